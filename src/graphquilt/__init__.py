@@ -1,0 +1,1 @@
+"""A 128-d vector for every node of a huge typed graph."""

@@ -1,0 +1,1 @@
+"""Where bytes and facts are kept: immutable blobs, and a small transactional catalog."""

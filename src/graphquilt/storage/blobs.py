@@ -1,0 +1,72 @@
+"""The contract of a blob store.
+
+A blob is immutable, named by the SHA-256 of its bytes, and has one of two shapes:
+
+* *sections*: a list of byte strings, each read whole. A shuffle writes one section for each reader.
+* *table*: rows of one width, of which a reader gathers just those that it needs.
+
+Every section and every row carries a checksum that is bound to its blob and its position and is checked
+by the reader, so a partial read is as safe as a whole one.
+"""
+
+from collections.abc import Sequence
+from typing import Any, NamedTuple, Protocol, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+Bytes: TypeAlias = bytes | bytearray | memoryview | NDArray[Any]
+
+
+class BlobRef(NamedTuple):
+    """Names a blob. It says nothing of where the copies are, so it outlives any repair."""
+
+    space: str
+    """Whose blob it is, such as a run's. Spaces share nothing, so each can be freed alone."""
+    digest: str
+    size: int
+    salt: int
+    """Derived from the content; seeds the checksums of the parts."""
+    count: int
+    """How many sections or rows it has."""
+    width: int
+    """Bytes in a table's row; 0 for sections."""
+
+
+class Blobs(Protocol):
+    """Safe to share between threads.
+
+    A put returns once the blob is durable, and raises `UnavailableError` if it cannot be made so. A read
+    returns sound bytes, or raises `BlobLostError` or `UnavailableError`. Reads take lists so that
+    thousands of small parts cost one request for each storage node.
+    """
+
+    def put_sections(self, space: str, sections: Sequence[Bytes]) -> BlobRef: ...
+
+    def put_table(self, space: str, rows: NDArray[np.uint8]) -> BlobRef:
+        """`rows` is (count, width), with a width that is a multiple of 4."""
+
+    def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]: ...
+
+    def gather_rows(self, wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]]) -> NDArray[np.uint8]:
+        """The given rows of one or more tables of one width, in the order asked, as (rows, width)."""
+
+    def delete(self, refs: Sequence[BlobRef]) -> None:
+        """Best effort: a node that is down keeps its copy until a later sweep."""
+
+    def sweep(self, space: str, keep: Sequence[BlobRef] = ()) -> None:
+        """Delete every other blob in the space. Best effort, and safe to repeat."""
+
+    def spaces(self) -> set[str]: ...
+
+    def audit(self, refs: Sequence[BlobRef], *, deep: bool) -> list[int]:
+        """How many sound copies each blob has. Only a deep audit reads the bytes."""
+
+    def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
+        """Bring each blob back to `copies` sound copies where possible. Returns those with none."""
+
+    @property
+    def copies(self) -> int:
+        """How many copies a put makes."""
+
+    def close(self) -> None: ...
