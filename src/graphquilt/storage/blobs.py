@@ -62,6 +62,9 @@ class Blobs(Protocol):
     def audit(self, refs: Sequence[BlobRef], *, deep: bool) -> list[int]:
         """How many sound copies each blob has. Only a deep audit reads the bytes."""
 
+    def rotten(self, refs: Sequence[BlobRef]) -> list[BlobRef]:
+        """Those that have a corrupt copy, however many sound ones they also have. Reads the bytes."""
+
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
         """Bring each blob back to `copies` sound copies where possible. Returns those with none."""
 

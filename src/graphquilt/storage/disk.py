@@ -1,0 +1,189 @@
+"""One copy of each blob, in one folder: what both a storage node and the embedded store stand on."""
+
+import enum
+import hashlib
+import mmap
+import os
+import re
+import struct
+import time
+import uuid
+from collections.abc import Collection, Iterable
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from graphquilt.crashpoints import crash_point
+from graphquilt.errors import UsageError
+from graphquilt.storage.formats import HEADER, OFFSET, ROW_CHECKSUM_BYTES
+
+_SPACE = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}")
+_DIGEST = re.compile(r"[0-9a-f]{64}")
+_SPAN = struct.Struct("<QQ")
+_ONE_READ = 1 << 30
+NOTHING = memoryview(b"")
+"""What a read gives for a part that is missing or unreadable. No stored part is empty."""
+
+
+class Copy(enum.IntEnum):
+    MISSING = 0
+    SOUND = 1
+    ROTTEN = 2
+
+
+def check_space(space: str) -> None:
+    if not _SPACE.fullmatch(space):
+        raise UsageError(f"a space's name must match {_SPACE.pattern}, and {space[:200]!r} does not")
+
+
+class Disk:
+    """Files at `root/space/digest`. Safe to share between threads and between processes.
+
+    Reads return the stored bytes unchecked: the checksums are for whoever finally uses them.
+    """
+
+    def __init__(self, root: Path) -> None:
+        self._root = root.absolute()
+        self._incoming = self._root / ".incoming"
+
+    def write(self, space: str, digest: str, chunks: Iterable[memoryview]) -> None:
+        """Store a blob durably, over any copy that is there. If `chunks` raises, nothing is stored."""
+        target = Path(self._path(space, digest))
+        _make_folder(self._incoming)
+        draft = self._incoming / uuid.uuid4().hex
+        try:
+            with draft.open("xb") as file:
+                file.writelines(chunks)
+                file.flush()
+                crash_point("blob-before-fsync")
+                os.fsync(file.fileno())
+            crash_point("blob-after-fsync")
+            while not _move(draft, target):
+                pass
+        except BaseException:
+            draft.unlink(missing_ok=True)
+            raise
+        _sync(target.parent)
+        # Always, since whoever made the space's folder may not have synced its entry yet.
+        _sync(self._root)
+
+    def section(self, space: str, digest: str, index: int) -> memoryview:
+        try:
+            fd = os.open(self._path(space, digest), os.O_RDONLY)
+        except OSError:
+            return NOTHING
+        try:
+            start, end = _SPAN.unpack(os.pread(fd, _SPAN.size, HEADER.size + OFFSET.size * index))
+            # A rotten offset must not make us allocate terabytes. Small reads are spared the system call.
+            if end <= start or (end - start > 1 << 20 and end > os.fstat(fd).st_size):
+                return NOTHING
+            return _read(fd, start, end)
+        except (OSError, OverflowError, struct.error):
+            return NOTHING
+        finally:
+            os.close(fd)
+
+    def rows(self, space: str, digest: str, width: int, indices: NDArray[np.uint32]) -> memoryview:
+        try:
+            fd = os.open(self._path(space, digest), os.O_RDONLY)
+        except OSError:
+            return NOTHING
+        try:
+            # Mapped for this read alone, at the size that the file has now: a kept map would pin a
+            # deleted file, and would kill the process if the file were later cut short.
+            mapped = mmap.mmap(fd, 0, prot=mmap.PROT_READ)
+            stride = width + ROW_CHECKSUM_BYTES
+            table = np.ndarray(((len(mapped) - HEADER.size) // stride, stride), np.uint8, mapped, HEADER.size)
+            return table.take(indices, axis=0).reshape(-1).data
+        except (OSError, ValueError, IndexError):
+            return NOTHING
+        finally:
+            os.close(fd)
+
+    def whole(self, space: str, digest: str) -> memoryview:
+        try:
+            return memoryview(Path(self._path(space, digest)).read_bytes())
+        except OSError:
+            return NOTHING
+
+    def inspect(self, space: str, digest: str, size: int, *, deep: bool) -> Copy:
+        path = Path(self._path(space, digest))
+        try:
+            if path.stat().st_size != size:
+                return Copy.ROTTEN
+            if deep:
+                with path.open("rb") as file:
+                    if hashlib.file_digest(file, "sha256").hexdigest() != digest:
+                        return Copy.ROTTEN
+        except FileNotFoundError:
+            return Copy.MISSING
+        except OSError:
+            return Copy.ROTTEN
+        return Copy.SOUND
+
+    def delete(self, space: str, digest: str) -> None:
+        with suppress(OSError):
+            Path(self._path(space, digest)).unlink()
+
+    def sweep(self, space: str, keep: Collection[str]) -> None:
+        check_space(space)
+        with suppress(OSError):
+            for path in (self._root / space).iterdir():
+                if path.name not in keep:
+                    path.unlink(missing_ok=True)
+            (self._root / space).rmdir()
+
+    def spaces(self) -> set[str]:
+        return {path.name for path in self._root.glob("*/") if _SPACE.fullmatch(path.name)}
+
+    def drop_drafts(self, *, older_than: float) -> None:
+        """Remove what writers that crashed have left behind."""
+        for draft in self._incoming.glob("*"):
+            with suppress(OSError):
+                if time.time() - draft.stat().st_mtime >= older_than:
+                    draft.unlink()
+
+    def _path(self, space: str, digest: str) -> str:
+        check_space(space)
+        if not _DIGEST.fullmatch(digest):
+            raise UsageError(f"{digest[:200]!r} is not a SHA-256 digest")
+        # A string, because joining Paths would take longer than reading a small section.
+        return f"{self._root}/{space}/{digest}"
+
+
+def _read(fd: int, start: int, end: int) -> memoryview:
+    if end - start <= _ONE_READ:
+        return memoryview(os.pread(fd, end - start, start))
+    # Linux reads less than 2 GiB at a time.
+    pieces = [os.pread(fd, min(_ONE_READ, end - at), at) for at in range(start, end, _ONE_READ)]
+    return memoryview(b"".join(pieces))
+
+
+def _move(draft: Path, target: Path) -> bool:
+    """False if the target's folder had to be made first. A sweep may remove an empty one at any time."""
+    try:
+        draft.replace(target)
+    except FileNotFoundError:
+        if not draft.exists():
+            raise
+        with suppress(FileExistsError):
+            target.parent.mkdir()
+        return False
+    return True
+
+
+def _make_folder(folder: Path) -> None:
+    if not folder.is_dir():
+        _make_folder(folder.parent)
+        folder.mkdir(exist_ok=True)
+        _sync(folder.parent)
+
+
+def _sync(folder: Path) -> None:
+    fd = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(fd)
+    finally:
+        os.close(fd)

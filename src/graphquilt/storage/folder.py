@@ -1,0 +1,88 @@
+"""The embedded blob store: a folder, which keeps one copy."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from graphquilt.errors import BlobLostError, UnavailableError
+from graphquilt.storage import formats
+from graphquilt.storage.blobs import BlobRef, Bytes
+from graphquilt.storage.disk import Copy, Disk
+
+_ABANDONED_SECONDS = 600
+"""Other processes write to the folder too, so only a draft this old is surely nobody's."""
+
+
+class FolderBlobs:
+    """Implements `Blobs`. Many processes may share the folder."""
+
+    copies = 1
+
+    def __init__(self, path: Path | str) -> None:
+        self._path = Path(path)
+        self._disk = Disk(self._path)
+
+    def put_sections(self, space: str, sections: Sequence[Bytes]) -> BlobRef:
+        return self._put(formats.seal_sections(space, sections))
+
+    def put_table(self, space: str, rows: NDArray[np.uint8]) -> BlobRef:
+        return self._put(formats.seal_table(space, rows))
+
+    def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
+        formats.check_sections(wanted)
+        sections, lost = [], set()
+        for ref, index in wanted:
+            section = formats.open_section(ref, int(index), self._disk.section(ref.space, ref.digest, index))
+            if section is None:
+                lost.add(ref.digest)
+            else:
+                sections.append(section)
+        if lost:
+            raise BlobLostError(sorted(lost))
+        return sections
+
+    def gather_rows(self, wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]]) -> NDArray[np.uint8]:
+        rows, runs = formats.plan_gather(wanted)
+        lost = set()
+        for run in runs:
+            stored = self._disk.rows(run.ref.space, run.ref.digest, run.ref.width, run.indices)
+            if not formats.open_rows(run, stored):
+                lost.add(run.ref.digest)
+        if lost:
+            raise BlobLostError(sorted(lost))
+        return rows
+
+    def delete(self, refs: Sequence[BlobRef]) -> None:
+        for ref in refs:
+            self._disk.delete(ref.space, ref.digest)
+
+    def sweep(self, space: str, keep: Sequence[BlobRef] = ()) -> None:
+        self._disk.sweep(space, {ref.digest for ref in keep})
+        self._disk.drop_drafts(older_than=_ABANDONED_SECONDS)
+
+    def spaces(self) -> set[str]:
+        return self._disk.spaces()
+
+    def audit(self, refs: Sequence[BlobRef], *, deep: bool) -> list[int]:
+        return [int(self._inspect(ref, deep=deep) is Copy.SOUND) for ref in refs]
+
+    def rotten(self, refs: Sequence[BlobRef]) -> list[BlobRef]:
+        return [ref for ref in refs if self._inspect(ref, deep=True) is Copy.ROTTEN]
+
+    def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
+        return [ref for ref in refs if self._inspect(ref, deep=deep) is not Copy.SOUND]
+
+    def close(self) -> None:
+        """Nothing stays open between calls."""
+
+    def _inspect(self, ref: BlobRef, *, deep: bool) -> Copy:
+        return self._disk.inspect(ref.space, ref.digest, ref.size, deep=deep)
+
+    def _put(self, blob: formats.Sealed) -> BlobRef:
+        try:
+            self._disk.write(blob.ref.space, blob.ref.digest, [blob.data])
+        except OSError as error:
+            raise UnavailableError(f"waiting until {self._path} can be written: {error.strerror}") from error
+        return blob.ref

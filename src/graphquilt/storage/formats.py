@@ -1,0 +1,132 @@
+"""The bytes of a blob, as docs/formats.md describes them: how they are made, and how parts are checked."""
+
+import hashlib
+import struct
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest
+
+from graphquilt.errors import UsageError
+from graphquilt.storage.blobs import BlobRef, Bytes
+
+MAGIC = b"GQB1"
+HEADER = struct.Struct("<4sIQQ")
+"""Magic, width, count and salt."""
+OFFSET = struct.Struct("<Q")
+SECTION_CHECKSUM = struct.Struct("<Q")
+ROW_CHECKSUM_BYTES = 4
+
+_GOLDEN = 0x9E3779B97F4A7C15
+_RUN_BYTES = 1 << 20
+
+
+class Sealed(NamedTuple):
+    """A blob that is ready to be stored."""
+
+    ref: BlobRef
+    data: memoryview
+
+
+class RowRun(NamedTuple):
+    """Some rows of one table, and the part of a gather's result that they fill."""
+
+    ref: BlobRef
+    indices: NDArray[np.uint32]
+    out: NDArray[np.uint32]
+
+
+def seal_sections(space: str, sections: Sequence[Bytes]) -> Sealed:
+    views = [_flat(section) for section in sections]
+    hashes = [xxh3_64_intdigest(view) for view in views]
+    salt = _salt(np.array(hashes, "<u8").data)
+    first = HEADER.size + OFFSET.size * (len(views) + 1)
+    offsets = np.cumsum([first, *(len(view) + SECTION_CHECKSUM.size for view in views)], dtype="<u8")
+    pieces: list[bytes | memoryview] = [HEADER.pack(MAGIC, 0, len(views), salt), offsets.tobytes()]
+    for index, view in enumerate(views):
+        pieces += view, SECTION_CHECKSUM.pack(_bind(hashes[index], salt, index))
+    return _name(space, memoryview(b"".join(pieces)))
+
+
+def seal_table(space: str, rows: NDArray[np.uint8]) -> Sealed:
+    from graphquilt.storage import row_checksums  # Numba is slow to load, and storage nodes never need it.
+
+    if rows.dtype != np.uint8 or rows.ndim != 2 or rows.shape[1] == 0 or rows.shape[1] % 4:
+        raise UsageError(f"a table's rows must be a multiple of 4 bytes, not {rows.dtype} {rows.shape}")
+    count, width = rows.shape
+    words = np.require(np.ascontiguousarray(rows).view(np.uint32), requirements="CA")
+    salt = _salt(_flat(words))
+    data = np.empty(HEADER.size + count * (width + ROW_CHECKSUM_BYTES), np.uint8)
+    HEADER.pack_into(data.data, 0, MAGIC, width, count, salt)
+    row_checksums.seal(words, salt, data[HEADER.size :].view(np.uint32).reshape(count, width // 4 + 1))
+    return _name(space, data.data)
+
+
+def open_section(ref: BlobRef, index: int, stored: memoryview) -> memoryview | None:
+    """The section without its checksum, or None if it is not sound."""
+    end = len(stored) - SECTION_CHECKSUM.size
+    if end < 0:
+        return None
+    section = stored[:end]
+    (checksum,) = SECTION_CHECKSUM.unpack_from(stored, end)
+    return section if checksum == _bind(xxh3_64_intdigest(section), ref.salt, index) else None
+
+
+def open_rows(run: RowRun, stored: memoryview) -> bool:
+    """Copy the rows to `run.out` without their checksums. False if any is not sound."""
+    from graphquilt.storage import row_checksums
+
+    if len(stored) != len(run.indices) * (run.ref.width + ROW_CHECKSUM_BYTES):
+        return False
+    records = np.frombuffer(stored, np.uint32).reshape(len(run.indices), -1)
+    return bool(row_checksums.unseal(records, run.indices, run.ref.salt, run.out))
+
+
+def check_sections(wanted: Sequence[tuple[BlobRef, int]]) -> None:
+    """A caller's mistake must not be taken for a lost blob."""
+    for ref, index in wanted:
+        if ref.width or not 0 <= index < ref.count:
+            raise UsageError(f"{ref} has no section {index}")
+
+
+def plan_gather(
+    wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]],
+) -> tuple[NDArray[np.uint8], list[RowRun]]:
+    """An empty result, and runs that fill it, each small enough to stay in a processor's cache."""
+    width = wanted[0][0].width if wanted else 0
+    out = np.empty((sum(len(indices) for _, indices in wanted), width // 4), np.uint32)
+    step = max(1, _RUN_BYTES // (width + ROW_CHECKSUM_BYTES))
+    runs, filled = [], 0
+    for ref, indices in wanted:
+        if ref.width != width or not width:
+            raise UsageError(f"expected tables of one width, found {wanted[0][0]} and {ref}")
+        if len(indices) and indices.max() >= ref.count:
+            raise UsageError(f"{ref} has no row {indices.max()}")
+        for start in range(0, len(indices), step):
+            some = np.ascontiguousarray(indices[start : start + step], np.uint32)
+            runs.append(RowRun(ref, some, out[filled : filled + len(some)]))
+            filled += len(some)
+    return out.view(np.uint8), runs
+
+
+def _flat(section: Bytes) -> memoryview:
+    if isinstance(section, np.ndarray):
+        return np.ascontiguousarray(section).reshape(-1).view(np.uint8).data
+    view = memoryview(section)
+    return view.cast("B") if view.c_contiguous and view.nbytes else memoryview(view.tobytes())
+
+
+def _salt(content: memoryview) -> int:
+    # 53 bits pass unharmed through any JSON reader and any signed column.
+    return xxh3_64_intdigest(content) >> 11
+
+
+def _bind(content_hash: int, salt: int, index: int) -> int:
+    return content_hash ^ ((salt + (index + 1) * _GOLDEN) & 0xFFFF_FFFF_FFFF_FFFF)
+
+
+def _name(space: str, data: memoryview) -> Sealed:
+    _, width, count, salt = HEADER.unpack_from(data)
+    return Sealed(BlobRef(space, hashlib.sha256(data).hexdigest(), len(data), salt, count, width), data)

@@ -1,0 +1,62 @@
+"""Kernels that add and check the 4-byte checksum after each row of a table.
+
+Rows are as short as 4 bytes, so a call to a hash library for each would cost more than moving them. The
+checksum is a multilinear hash, which compiles to vector instructions, mixed with the salt and the row's index.
+"""
+
+import numpy as np
+from numba import njit, types
+from numpy.typing import NDArray
+
+_GOLDEN = np.uint64(0x9E3779B97F4A7C15)
+_ROWS = types.Array(types.uint32, 2, "C", readonly=True)
+_INDICES = types.Array(types.uint32, 1, "C", readonly=True)
+_OUT = types.Array(types.uint32, 2, "C")
+
+
+@njit(inline="always")
+def _mix(x: np.uint64) -> np.uint64:
+    """The finaliser of SplitMix64."""
+    x = (x ^ (x >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+    x = (x ^ (x >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    return x ^ (x >> np.uint64(31))
+
+
+@njit(inline="always")
+def _keys(words: int, salt: np.uint64) -> NDArray[np.uint64]:
+    keys = np.empty(words, np.uint64)
+    for j in range(words):
+        keys[j] = _mix(salt + np.uint64(j + 1) * _GOLDEN) | np.uint64(1)
+    return keys
+
+
+@njit(types.void(_ROWS, types.uint64, _OUT), cache=True, nogil=True)
+def seal(rows: NDArray[np.uint32], salt: np.uint64, records: NDArray[np.uint32]) -> None:
+    """Fill `records` (count, words + 1) from `rows` (count, words)."""
+    count, words = rows.shape
+    keys = _keys(words, salt)
+    for i in range(count):
+        total = salt + np.uint64(i + 1) * _GOLDEN
+        for j in range(words):
+            word = rows[i, j]
+            records[i, j] = word
+            total += keys[j] * np.uint64(word)
+        records[i, words] = _mix(total) >> np.uint64(32)
+
+
+@njit(types.boolean(_ROWS, _INDICES, types.uint64, _OUT), cache=True, nogil=True)
+def unseal(
+    records: NDArray[np.uint32], indices: NDArray[np.uint32], salt: np.uint64, rows: NDArray[np.uint32]
+) -> bool:
+    """Fill `rows` (count, words) from `records` (count, words + 1), which claim to be rows `indices`."""
+    count, words = rows.shape
+    keys = _keys(words, salt)
+    for i in range(count):
+        total = salt + (np.uint64(indices[i]) + np.uint64(1)) * _GOLDEN
+        for j in range(words):
+            word = records[i, j]
+            rows[i, j] = word
+            total += keys[j] * np.uint64(word)
+        if records[i, words] != _mix(total) >> np.uint64(32):
+            return False
+    return True

@@ -1,0 +1,112 @@
+"""The embedded catalog: one SQLite file, which the processes of one machine may share."""
+
+import fcntl
+import sqlite3
+import threading
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+
+from graphquilt.errors import UnavailableError
+from graphquilt.storage.catalog import ABSENT, Entry
+
+_SCHEMA = """
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+PRAGMA foreign_keys = ON;
+CREATE TABLE IF NOT EXISTS leases (id INTEGER PRIMARY KEY AUTOINCREMENT, seconds INTEGER, ends REAL);
+CREATE TABLE IF NOT EXISTS entries (
+    key TEXT PRIMARY KEY, value BLOB, revision INTEGER, lease INTEGER REFERENCES leases ON DELETE CASCADE
+);
+CREATE INDEX IF NOT EXISTS leased ON entries (lease) WHERE lease IS NOT NULL;
+CREATE TABLE IF NOT EXISTS clock (id INTEGER PRIMARY KEY, revision INTEGER);
+"""
+_TICK = "INSERT INTO clock VALUES (0, 1) ON CONFLICT DO UPDATE SET revision = revision + 1 RETURNING revision"
+_LAST_CHARACTER = "\U0010ffff"
+
+
+class SqliteCatalog:
+    """Implements `Catalog`."""
+
+    def __init__(self, path: Path | str) -> None:
+        self._path = Path(path)
+        self._path.parent.mkdir(parents=True, exist_ok=True)
+        self._lock = threading.Lock()
+        self._db = sqlite3.connect(path, timeout=60, isolation_level=None, check_same_thread=False)
+        # SQLite does not wait for its lock while it switches a new file to WAL, so openers take turns.
+        with Path(f"{path}-open").open("a") as turn, self._errors():
+            fcntl.flock(turn, fcntl.LOCK_EX)
+            self._db.executescript(_SCHEMA)
+
+    def get(self, key: str) -> Entry | None:
+        return self._between(key, key).get(key)
+
+    def scan(self, prefix: str) -> dict[str, Entry]:
+        return self._between(prefix, prefix + _LAST_CHARACTER)
+
+    def commit(
+        self,
+        *,
+        expect: Mapping[str, int],
+        put: Mapping[str, bytes] | None = None,
+        delete: Sequence[str] = (),
+        lease: int | None = None,
+    ) -> int | None:
+        with self._transaction() as db:
+            for key, expected in expect.items():
+                found = db.execute("SELECT revision FROM entries WHERE key = ?", [key]).fetchone()
+                if (found[0] if found else ABSENT) != expected:
+                    return None
+            live = "SELECT 1 FROM leases WHERE id = ?"
+            if put and lease is not None and not db.execute(live, [lease]).fetchone():
+                return None
+            revision: int = db.execute(_TICK).fetchall()[0][0]
+            db.executemany("DELETE FROM entries WHERE key = ?", [(key,) for key in delete])
+            rows = [(key, value, revision, lease) for key, value in (put or {}).items()]
+            db.executemany("INSERT OR REPLACE INTO entries VALUES (?, ?, ?, ?)", rows)
+            return revision
+
+    def delete_prefix(self, prefix: str) -> None:
+        with self._transaction() as db:
+            db.execute("DELETE FROM entries WHERE key BETWEEN ? AND ?", [prefix, prefix + _LAST_CHARACTER])
+
+    def grant(self, seconds: int) -> int:
+        with self._transaction() as db:
+            insert = "INSERT INTO leases (seconds, ends) VALUES (?, ?) RETURNING id"
+            return int(db.execute(insert, [seconds, time.time() + seconds]).fetchall()[0][0])
+
+    def renew(self, lease: int) -> bool:
+        with self._transaction() as db:
+            update = "UPDATE leases SET ends = ? + seconds WHERE id = ?"
+            return db.execute(update, [time.time(), lease]).rowcount == 1
+
+    def revoke(self, lease: int) -> None:
+        with self._transaction() as db:
+            db.execute("DELETE FROM leases WHERE id = ?", [lease])
+
+    def close(self) -> None:
+        with self._lock:
+            self._db.close()
+
+    def _between(self, first: str, last: str) -> dict[str, Entry]:
+        """Takes no write lock: entries whose lease has ended are hidden here, and removed by the next write."""
+        query = """SELECT key, value, revision FROM entries LEFT JOIN leases ON lease = leases.id
+                   WHERE key BETWEEN ? AND ? AND (lease IS NULL OR ends > ?) ORDER BY key"""
+        with self._lock, self._errors():
+            rows = self._db.execute(query, [first, last, time.time()])
+            return {key: Entry(value, revision) for key, value, revision in rows}
+
+    @contextmanager
+    def _transaction(self) -> Iterator[sqlite3.Connection]:
+        with self._lock, self._errors(), self._db:
+            self._db.execute("BEGIN IMMEDIATE")
+            self._db.execute("DELETE FROM leases WHERE ends <= ?", [time.time()])
+            yield self._db
+
+    @contextmanager
+    def _errors(self) -> Iterator[None]:
+        try:
+            yield
+        except sqlite3.OperationalError as error:
+            raise UnavailableError(f"waiting for the catalog at {self._path}: {error}") from error
