@@ -1,0 +1,80 @@
+"""A home: the folder that says which installation is meant.
+
+graphquilt.toml     settings; optional
+cluster.toml        present only if the installation is a cluster
+credentials/        of a node, or of a reader
+nodes/NAME/         all of a node's state, unless `node --data-dir` puts it elsewhere
+catalog.sqlite      the embedded default's catalog
+blobs/              and its blobs
+"""
+
+import os
+from functools import cached_property
+from pathlib import Path
+from typing import Final
+
+from graphquilt.errors import UsageError
+from graphquilt.home.config import Config, read_toml
+from graphquilt.home.credentials import Credentials
+from graphquilt.home.description import ClusterDescription, Node, Port, Role
+from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.catalog import Catalog
+
+__all__ = ["ClusterDescription", "Config", "Credentials", "Home", "Node", "Port", "Role"]
+
+DATA_DIR_VARIABLE: Final = "GRAPHQUILT_DATA_DIR"
+"""How a supervisor tells its children where their node's state is."""
+
+
+class Home:
+    def __init__(self, path: str | os.PathLike[str]) -> None:
+        self.path = Path(path).expanduser().resolve()
+        if self.path.is_file():
+            raise UsageError(f"{self.path} is a file, and a home is a folder")
+        self.description_file = self.path / "cluster.toml"
+        self.embedded_catalog_file = self.path / "catalog.sqlite"
+        self.credentials = Credentials(self.path / "credentials")
+
+    @cached_property
+    def config(self) -> Config:
+        file = self.path / "graphquilt.toml"
+        return read_toml(file, Config) if file.exists() else Config()
+
+    @cached_property
+    def cluster(self) -> ClusterDescription | None:
+        """None for the embedded default."""
+        file = self.description_file
+        return read_toml(file, ClusterDescription) if file.exists() else None
+
+    def require_cluster(self) -> ClusterDescription:
+        if self.cluster is None:
+            raise UsageError(f"{self.path} holds no cluster: make one with `cluster up` or `cluster init`")
+        return self.cluster
+
+    def data_dir(self, name: str) -> Path:
+        return Path(os.environ.get(DATA_DIR_VARIABLE) or self.path / "nodes" / name)
+
+    # Backends are imported on demand, since most processes need only one of them, and supervisors none.
+
+    def catalog(self) -> Catalog:
+        """A new connection, which the caller closes."""
+        if self.cluster is None:
+            from graphquilt.storage.sqlite import SqliteCatalog
+
+            self.path.mkdir(parents=True, exist_ok=True)
+            return SqliteCatalog(self.embedded_catalog_file)
+        from graphquilt.storage.etcd import EtcdCatalog
+
+        endpoints = [node.url(Port.CATALOG) for node in self.cluster.having("catalog")]
+        return EtcdCatalog(endpoints, self.credentials.client_context(), login=self.credentials.login())
+
+    def blobs(self) -> Blobs:
+        """A new client."""
+        if self.cluster is None:
+            from graphquilt.storage.folder import FolderBlobs
+
+            return FolderBlobs(self.path / "blobs")
+        from graphquilt.storage.replicated import ReplicatedBlobs
+
+        stores = {node.name: node.url(Port.STORE) for node in self.cluster.having("store")}
+        return ReplicatedBlobs(stores, self.credentials.client_context())

@@ -1,0 +1,43 @@
+"""graphquilt.toml, and the reading of any TOML file so that a mistake in it is named."""
+
+import tomllib
+from pathlib import Path
+from typing import TypeVar
+
+from pydantic import Field, ValidationError
+
+from graphquilt.errors import UsageError
+from graphquilt.settings import Frozen, InputSettings, RunSettings
+
+Model = TypeVar("Model", bound=Frozen)
+
+
+class Config(Frozen):
+    """The defaults of an installation. A command's flags override them."""
+
+    run: RunSettings = Field(default_factory=RunSettings.model_construct)
+    input: InputSettings = Field(default_factory=InputSettings.model_construct)
+    keep_runs: int = Field(default=3, ge=1, description="Published runs that retention keeps.")
+
+
+def read_toml(path: Path, model: type[Model]) -> Model:
+    try:
+        return model.model_validate(tomllib.loads(path.read_text(encoding="utf-8")))
+    except ValidationError as error:
+        raise UsageError(f"{path}: {describe_mistakes(error)}") from error
+    except (OSError, UnicodeDecodeError, tomllib.TOMLDecodeError) as error:
+        raise UsageError(f"{path}: {error}") from error
+
+
+def describe_mistakes(error: ValidationError) -> str:
+    mistakes = []
+    for mistake in error.errors():
+        where = ".".join(map(str, mistake["loc"]))
+        if mistake["type"] == "extra_forbidden":
+            what = "there is no such setting"
+        elif mistake["type"] in ("value_error", "missing"):
+            what = mistake["msg"].removeprefix("Value error, ")
+        else:
+            what = f"{mistake['msg']}, found {mistake['input']!r}"
+        mistakes.append(f"{where}: {what}" if where else what)
+    return "; ".join(mistakes)

@@ -1,0 +1,75 @@
+"""The files by which a machine or a reader proves who it is. docs/security.md gives the reasoning."""
+
+import ssl
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Final
+
+from graphquilt.errors import UsageError
+
+NODE: Final = "graphquilt-node"
+READER: Final = "graphquilt-reader"
+
+
+@dataclass(frozen=True)
+class Credentials:
+    folder: Path
+
+    @property
+    def ca(self) -> Path:
+        """Vouches for nodes alone. Dask and etcd's peer port trust nothing else."""
+        return self.folder / "ca.pem"
+
+    @property
+    def ca_with_readers(self) -> Path:
+        """Vouches for readers too: for the ports that tell them from nodes."""
+        return self.folder / "ca-with-readers.pem"
+
+    @property
+    def ca_key(self) -> Path:
+        return self.folder / "ca.key"
+
+    @property
+    def cert(self) -> Path:
+        return self.folder / "cert.pem"
+
+    @property
+    def key(self) -> Path:
+        return self.folder / "key.pem"
+
+    @property
+    def login_file(self) -> Path:
+        return self.folder / "catalog-login"
+
+    @property
+    def token_key(self) -> Path:
+        """Signs etcd's tokens, so that each member accepts those of the others."""
+        return self.folder / "catalog-token.key"
+
+    @property
+    def reader(self) -> "Credentials":
+        return Credentials(self.folder / "reader")
+
+    def login(self) -> tuple[str, str]:
+        """The user and password for the catalog."""
+        user, _, password = self.login_file.read_text().strip().partition(":")
+        return user, password
+
+    def client_context(self) -> ssl.SSLContext:
+        context = self._context(ssl.PROTOCOL_TLS_CLIENT, self.ca)
+        # All machines share one identity, so a host's name would prove nothing that the CA does not.
+        context.check_hostname = False
+        return context
+
+    def server_context(self, *, admit_readers: bool) -> ssl.SSLContext:
+        return self._context(ssl.PROTOCOL_TLS_SERVER, self.ca_with_readers if admit_readers else self.ca)
+
+    def _context(self, protocol: int, trusted: Path) -> ssl.SSLContext:
+        context = ssl.SSLContext(protocol)
+        context.verify_mode = ssl.CERT_REQUIRED
+        try:
+            context.load_verify_locations(trusted)
+            context.load_cert_chain(self.cert, self.key)
+        except OSError as error:
+            raise UsageError(f"cannot use the credentials in {self.folder}: {error}") from error
+        return context

@@ -1,0 +1,61 @@
+"""Structured logs: one JSON object a line, naming the node, run, stage and task that it is about.
+
+Modules log through `logging.getLogger(__name__)` as usual:
+
+    with logs.context(run=run_id, stage="train", task="train/17"):
+        log.info("saved", extra={"seconds": 4.2})
+"""
+
+import json
+import logging
+import os
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from contextvars import ContextVar
+from datetime import UTC, datetime
+from pathlib import Path
+from types import MappingProxyType
+
+LEVEL_VARIABLE = "GRAPHQUILT_LOG_LEVEL"
+
+_context: ContextVar[Mapping[str, object]] = ContextVar("context", default=MappingProxyType({}))
+_STANDARD_FIELDS = {*vars(logging.makeLogRecord({})), "message", "asctime"}
+
+
+@contextmanager
+def context(**fields: object) -> Iterator[None]:
+    """Add these fields to every line that this thread or coroutine logs inside the block."""
+    token = _context.set({**_context.get(), **fields})
+    try:
+        yield
+    finally:
+        _context.reset(token)
+
+
+def configure(file: Path | None = None, **fields: object) -> None:
+    """Send this process's logs to the file, or else to standard error, with these fields on every line."""
+    handler = logging.FileHandler(file) if file else logging.StreamHandler()
+    handler.setFormatter(_JsonLines(fields))
+    # Libraries are heard only when something is wrong: httpx alone would log every request.
+    logging.basicConfig(handlers=[handler], level=logging.WARNING, force=True)
+    logging.getLogger("graphquilt").setLevel(os.environ.get(LEVEL_VARIABLE, "INFO").upper())
+
+
+class _JsonLines(logging.Formatter):
+    def __init__(self, fields: Mapping[str, object]) -> None:
+        super().__init__()
+        self._fields = fields
+
+    def format(self, record: logging.LogRecord) -> str:
+        line = {
+            "time": datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds"),
+            "level": record.levelname.lower(),
+            "logger": record.name,
+            "message": record.getMessage(),
+            **self._fields,
+            **_context.get(),
+            **{name: value for name, value in vars(record).items() if name not in _STANDARD_FIELDS},
+        }
+        if record.exc_info:
+            line["exception"] = self.formatException(record.exc_info)
+        return json.dumps(line, default=str)
