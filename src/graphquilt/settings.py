@@ -1,6 +1,6 @@
 """Everything that a user can choose, with its default and its check."""
 
-from typing import Final, Literal
+from typing import Final, Literal, TypeAlias
 
 from pydantic import BaseModel, ConfigDict, Field, NonNegativeFloat
 
@@ -29,4 +29,27 @@ class RunSettings(Frozen):
     stitches: int = Field(2, ge=0, le=16, description="Rounds of smoothing over all edges.")
     relation_weights: dict[str, NonNegativeFloat] = Field(
         default_factory=dict, description="Multiplies the weights of a relation's edges."
+    )
+
+
+Label: TypeAlias = Literal["src_type", "relation", "dst_type", "type"]
+Column: TypeAlias = Literal[Label, "src", "dst", "weight", "id"]
+
+
+class InputSettings(Frozen):
+    """How to read files that differ from the standard layout."""
+
+    columns: dict[Column, str] = Field(
+        default_factory=dict,
+        description="What the files call a column; without a header, its position from 1.",
+    )
+    defaults: dict[Label, str] = Field(
+        default_factory=dict, description="The type or relation for files that have no column for it."
+    )
+    csv_ids: Literal["auto", "int", "string"] = Field(
+        "auto", description="With auto, ids in text files are integers only if all are written canonically."
+    )
+    csv_header: bool | None = Field(None, description="By default, judged from the first line.")
+    csv_delimiter: str | None = Field(
+        None, pattern=r"^[\t -~]$", description="By default, judged from the file's suffix or first line."
     )

@@ -1,13 +1,19 @@
 """A snapshot, and the splits in which tasks read it."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
+from typing import TypeVar
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from graphquilt.settings import Frozen
+from graphquilt.inputs import columns, parquet, text
+from graphquilt.inputs.files import InputFile
+from graphquilt.settings import Column, Frozen, Label
 from graphquilt.storage.blobs import BlobRef, Blobs
+
+T = TypeVar("T")
 
 
 class Snapshot(Frozen):
@@ -15,21 +21,47 @@ class Snapshot(Frozen):
 
     source: str
     fingerprint: str
-    """A hash of the files' names, sizes and checksums."""
+    """A hash of the files' names, sizes and checksums, and of the settings for reading them."""
     edge_rows: int
     node_rows: int
     splits: int
     listing: BlobRef
+    """A section for each split, and a last one that lists the blobs holding the files."""
+
+
+class TextFormat(Frozen):
+    delimiter: str
+    header: tuple[str, ...]
+    integer_ids: bool
+
+
+class Piece(Frozen):
+    """Consecutive rows of one file, with all that is needed to read them."""
+
+    file: InputFile
+    binding: columns.Binding
+    blocks: tuple[int, int]
+    """The first block, and the one after the last."""
+    span: tuple[int, int]
+    """The bytes of those blocks."""
+    skip: int
+    rows: int
+    tail_bytes: int
+    text: TextFormat | None
+
+
+class Split(Frozen):
+    pieces: tuple[Piece, ...]
 
 
 @dataclass(frozen=True)
 class Rows:
-    """Checked rows of one file. Nothing in them is null."""
+    """Checked rows of one file. There is at least one, and nothing in them is null."""
 
     file: str
     ends: tuple[tuple[str, pa.DictionaryArray, pa.Array], ...]
     """(name of the id column, types, ids): source and target for edges, a single one for listed nodes.
-    Ids are int64 or large_string."""
+    Ids are int64 or large_string. Dictionaries have int32 indices, and only names that occur."""
     relations: pa.DictionaryArray | None
     """None for listed nodes."""
     weights: NDArray[np.float32] | None
@@ -38,4 +70,49 @@ class Rows:
 
 def read_split(blobs: Blobs, snapshot: Snapshot, index: int) -> list[Rows]:
     """Raises `BadInputError`, naming the file and the column, for anything unusable or changed."""
-    raise NotImplementedError
+    [section] = blobs.read_sections([(snapshot.listing, index)])
+    return [_read_piece(blobs, piece) for piece in Split.model_validate_json(bytes(section)).pieces]
+
+
+def _read_piece(blobs: Blobs, piece: Piece) -> Rows:
+    name, binding = piece.file.name, piece.binding
+    decode = _text_decoder(blobs, piece, piece.text) if piece.text else _parquet_decoder(blobs, piece)
+
+    def read(column: Column, check: Callable[[pa.ChunkedArray], T]) -> T:
+        with columns.blaming(name, binding.columns[column]):
+            return check(decode(column))
+
+    def labels(label: Label) -> pa.DictionaryArray:
+        if label in binding.constants:
+            return columns.constant_label(binding.constants[label], piece.rows)
+        return read(label, columns.checked_labels)
+
+    def end(types: Label, ids: Column) -> tuple[str, pa.DictionaryArray, pa.Array]:
+        return binding.columns[ids], labels(types), read(ids, columns.checked_ids)
+
+    if piece.file.holds == "nodes":
+        return Rows(name, (end("type", "id"),), None, None)
+    weights = read("weight", columns.checked_weights) if "weight" in binding.columns else None
+    return Rows(name, (end("src_type", "src"), end("dst_type", "dst")), labels("relation"), weights)
+
+
+def _parquet_decoder(blobs: Blobs, piece: Piece) -> Callable[[Column], pa.ChunkedArray]:
+    file, names = piece.file, piece.binding.columns
+    labels = [names[label] for label in columns.LABELS[file.holds] if label in names]
+    with columns.blaming(file.name):
+        groups = parquet.open_groups(file.reader(blobs), file.size, piece.span, piece.tail_bytes, labels)
+    return lambda column: parquet.read_column(
+        groups, names[column], range(*piece.blocks), piece.skip, piece.rows
+    )
+
+
+def _text_decoder(blobs: Blobs, piece: Piece, form: TextFormat) -> Callable[[Column], pa.ChunkedArray]:
+    lines = piece.file.reader(blobs)(*piece.span)
+    table = text.parse(piece.file.name, lines, form.delimiter, form.header).slice(piece.skip, piece.rows)
+
+    def decode(column: Column) -> pa.ChunkedArray:
+        values = table[piece.binding.columns[column]].cast(pa.large_string())
+        is_id = column in columns.IDS[piece.file.holds]
+        return values.cast(pa.int64()) if is_id and form.integer_ids else values
+
+    return decode

@@ -1,0 +1,79 @@
+"""Reading Parquet: a file's footer for the snapshot, and some of its rows for a task."""
+
+from collections.abc import Sequence
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from graphquilt.inputs.columns import blaming
+from graphquilt.inputs.files import Block, RangeFile, ReadRange, Survey
+
+FOOTER_PROBE_BYTES = 1 << 16
+"""Arrow reads this much of a file's end, however short the footer is."""
+PREFETCH_BYTES = 1 << 27
+"""Row groups up to this size are fetched in one request. Larger ones are streamed."""
+
+
+def survey(name: str, size: int, read: ReadRange) -> Survey:
+    with blaming(f"{name}: not a sound Parquet file"):
+        file = pq.ParquetFile(RangeFile(read, size), pre_buffer=False)
+        footer, schema = file.metadata, file.schema_arrow
+        if len(set(schema.names)) < len(schema):
+            raise ValueError(f"a column's name is repeated in {', '.join(schema.names)}")
+        blocks = tuple(_block(footer.row_group(index), size) for index in range(footer.num_row_groups))
+        if sum(block.rows for block in blocks) != footer.num_rows:
+            raise ValueError("its row groups do not add up to its number of rows")
+    return Survey(
+        columns={field.name: _kind(field.type) for field in schema},
+        blocks=blocks,
+        tail_bytes=min(max(footer.serialized_size + 8, FOOTER_PROBE_BYTES), size),
+    )
+
+
+def _block(group: pq.RowGroupMetaData, size: int) -> Block:
+    if group.num_rows == 0:
+        return Block(0, 0, 0)
+    chunks = [group.column(index) for index in range(group.num_columns)]
+    starts = [min(c.dictionary_page_offset or c.data_page_offset, c.data_page_offset) for c in chunks]
+    stop = max(start + chunk.total_compressed_size for start, chunk in zip(starts, chunks, strict=True))
+    if group.num_rows < 0 or not 0 <= min(starts) < stop <= size:
+        raise ValueError("a row group lies outside the file")
+    return Block(group.num_rows, min(starts), stop)
+
+
+def _kind(type_: pa.DataType) -> str:
+    if pa.types.is_dictionary(type_):
+        return _kind(type_.value_type)
+    if pa.types.is_integer(type_):
+        return "integer"
+    if type_ in (pa.string(), pa.large_string(), pa.string_view()):
+        return "string"
+    return "float" if pa.types.is_floating(type_) or pa.types.is_decimal(type_) else str(type_)
+
+
+def open_groups(
+    read: ReadRange, size: int, span: tuple[int, int], tail_bytes: int, dictionaries: Sequence[str]
+) -> pq.ParquetFile:
+    """Ready to read the row groups in the span."""
+    streamed = span[1] - span[0] > PREFETCH_BYTES
+    prefetch = [(size - tail_bytes, size)] + ([] if streamed else [span])
+    return pq.ParquetFile(
+        RangeFile(read, size, prefetch),
+        read_dictionary=dictionaries,
+        pre_buffer=False,
+        buffer_size=1 << 22 if streamed else 0,
+        page_checksum_verification=True,
+    )
+
+
+def read_column(file: pq.ParquetFile, column: str, groups: range, skip: int, rows: int) -> pa.ChunkedArray:
+    """Arrow cannot seek within a row group, so the rows to skip are decoded and dropped as they come."""
+    chunks, position = [], 0
+    for batch in file.iter_batches(rows, row_groups=groups, columns=[column], use_threads=False):
+        if position + len(batch) > skip:
+            start = max(skip - position, 0)
+            chunks.append(batch.column(0)[start : skip + rows - position])
+        position += len(batch)
+        if position >= skip + rows:
+            return pa.chunked_array(chunks)
+    raise ValueError(f"it ends after {position} rows, where the footer promises {skip + rows}")

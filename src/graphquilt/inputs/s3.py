@@ -1,0 +1,74 @@
+"""Objects in S3. The endpoint and the credentials come from the usual AWS_* environment variables."""
+
+import functools
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import timedelta
+from typing import NamedTuple
+
+from obstore import exceptions
+from obstore.store import S3Store
+
+from graphquilt.errors import BadInputError, UnavailableError
+
+
+class Listed(NamedTuple):
+    url: str
+    size: int
+    etag: str
+
+
+def locate(url: str) -> tuple[S3Store, str]:
+    """The bucket and the key of an s3:// URL."""
+    bucket, _, key = url.removeprefix("s3://").partition("/")
+    environment = frozenset(item for item in os.environ.items() if item[0].startswith("AWS_"))
+    return _connect(bucket, environment), key.strip("/")
+
+
+@functools.cache
+def _connect(bucket: str, environment: frozenset[tuple[str, str]]) -> S3Store:
+    plain_http = any("ENDPOINT" in name and value.startswith("http://") for name, value in environment)
+    return S3Store(
+        bucket,
+        client_options={"allow_http": plain_http},
+        retry_config={"max_retries": 5, "retry_timeout": timedelta(seconds=30)},
+    )
+
+
+@contextmanager
+def _our_errors(url: str) -> Iterator[None]:
+    try:
+        yield
+    except exceptions.PreconditionError as error:
+        raise BadInputError(f"{url}: it has changed since the snapshot was taken") from error
+    except FileNotFoundError as error:
+        raise BadInputError(f"{url}: no such object") from error
+    except (exceptions.PermissionDeniedError, exceptions.UnauthenticatedError) as error:
+        raise BadInputError(f"{url}: access is denied; check the AWS_* environment variables") from error
+    except exceptions.BaseError as error:
+        reason = str(error).splitlines()[0]
+        # A refused listing has no error class of its own.
+        if any(code in reason for code in ("403 Forbidden", "404 Not Found")):
+            raise BadInputError(f"{url}: no such bucket, or access is denied: {reason}") from error
+        raise UnavailableError(f"waiting for {url}: {reason}") from error
+
+
+def list_under(url: str) -> list[Listed]:
+    store, key = locate(url)
+    with _our_errors(url):
+        found = store.list(key).collect()
+    return [Listed(f"s3://{store.config['bucket']}/{o['path']}", o["size"], o["e_tag"] or "") for o in found]
+
+
+def describe(url: str) -> Listed:
+    store, key = locate(url)
+    with _our_errors(url):
+        found = store.head(key)
+    return Listed(url, found["size"], found["e_tag"] or "")
+
+
+def read(url: str, etag: str, start: int, stop: int) -> memoryview:
+    store, key = locate(url)
+    with _our_errors(url):
+        return memoryview(store.get(key, options={"if_match": etag, "range": (start, stop)}).bytes())

@@ -1,0 +1,112 @@
+"""Reading CSV and TSV. Text has no footer, so the snapshot scans it to count rows and to judge the ids."""
+
+import csv
+import re
+from collections.abc import Sequence
+from pathlib import PurePosixPath
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+
+from graphquilt.errors import BadInputError
+from graphquilt.inputs.columns import IDS, blaming
+from graphquilt.inputs.files import Block, Holds, ReadRange, Survey
+from graphquilt.settings import InputSettings
+
+BLOCK_BYTES = 1 << 21
+LONGEST_LINE = 1 << 20
+_PREAMBLE = re.compile(rb"(?:\xef\xbb\xbf)?(?:[#%][^\n]*\n|\r?\n)*")
+"""A byte order mark, and the comments with which published edge lists begin."""
+
+
+def survey(name: str, holds: Holds, size: int, read: ReadRange, settings: InputSettings) -> Survey:
+    head = bytes(read(0, min(size, LONGEST_LINE)))
+    preamble = _PREAMBLE.match(head)
+    start = preamble.end() if preamble else 0
+    line = head[start:].partition(b"\n")[0]
+    with blaming(name):
+        first_line = line.decode().removesuffix("\r")
+        delimiter = settings.csv_delimiter or _delimiter(name, first_line)
+        try:
+            fields = next(csv.reader([first_line], delimiter=delimiter))
+        except csv.Error as error:
+            raise ValueError(f"its first line is not CSV: {error}") from error
+    header = _is_header(name, holds, fields, settings)
+    if header and len(set(fields)) < len(fields):
+        raise BadInputError(f"{name}: a column's name is repeated in {', '.join(fields)}")
+    columns = fields if header else [str(position + 1) for position in range(len(fields))]
+    start += len(line) + 1 if header else 0
+
+    blocks, integers = [], set(columns)
+    while start < size:
+        lines = bytes(read(start, min(start + BLOCK_BYTES, size)))
+        if start + len(lines) < size:
+            lines = lines[: lines.rfind(b"\n") + 1]
+        if not lines:
+            raise BadInputError(f"{name}: the line at byte {start} is over {BLOCK_BYTES} bytes long")
+        table = parse(name, lines, delimiter, columns)
+        if b'"' in lines:
+            _refuse_line_breaks(name, table)
+        integers = {column for column in integers if _are_canonical_integers(table[column])}
+        blocks.append(Block(len(table), start, start + len(lines)))
+        start += len(lines)
+    return Survey(
+        columns={column: "integer" if column in integers else "string" for column in columns},
+        blocks=tuple(blocks),
+        delimiter=delimiter,
+        positional=not header,
+    )
+
+
+def _delimiter(name: str, first_line: str) -> str:
+    by_suffix = {".csv": ",", ".tsv": "\t"}.get(PurePosixPath(name).suffix.lower())
+    return by_suffix or next((mark for mark in "\t, " if mark in first_line), ",")
+
+
+def _is_header(name: str, holds: Holds, fields: Sequence[str], settings: InputSettings) -> bool:
+    """A wrong guess would drop an edge or invent one, so a doubtful first line is an error."""
+    if settings.csv_header is not None:
+        return settings.csv_header
+    ids = [settings.columns.get(column, column) for column in IDS[holds]]
+    if all(column.isdigit() for column in ids) or all(re.fullmatch(r"-?[\d.]+", field) for field in fields):
+        return False
+    if any(column in fields for column in ids):
+        return True
+    raise BadInputError(
+        f"{name}: column '{ids[0]}' is not in the first line ({', '.join(fields)}). If that is a header, "
+        f"say --column {IDS[holds][0]}=NAME; if it is data, say --no-csv-header"
+    )
+
+
+def parse(name: str, lines: bytes | memoryview, delimiter: str, columns: Sequence[str]) -> pa.Table:
+    """Every column as bytes. Only an empty, unquoted field is null: "NA" and "null" are ordinary ids."""
+    with blaming(name):
+        return pyarrow.csv.read_csv(
+            pa.BufferReader(lines),
+            pyarrow.csv.ReadOptions(column_names=columns, use_threads=False, block_size=len(lines) + 1),
+            pyarrow.csv.ParseOptions(delimiter=delimiter),
+            pyarrow.csv.ConvertOptions(
+                column_types=dict.fromkeys(columns, pa.large_binary()),
+                null_values=[""],
+                strings_can_be_null=True,
+                quoted_strings_can_be_null=False,
+            ),
+        )
+
+
+def _refuse_line_breaks(name: str, table: pa.Table) -> None:
+    """Blocks are cut at line ends. And one stray quote would swallow the rows after it."""
+    for column in table.column_names:
+        if pc.any(pc.match_substring(table[column], "\n")).as_py():
+            raise BadInputError(f"{name}: column '{column}': a quote is not closed by the end of its line")
+
+
+def _are_canonical_integers(values: pa.ChunkedArray) -> bool:
+    """Whether no two distinct values could become one number, as "007" and "7" would."""
+    try:
+        written = values.cast(pa.large_string())
+        canonical = written.cast(pa.int64()).cast(pa.large_string())
+    except pa.ArrowInvalid:
+        return False
+    return bool(canonical.equals(written))
