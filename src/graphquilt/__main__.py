@@ -1,0 +1,5 @@
+"""`python -m graphquilt`."""
+
+from graphquilt.cli import main
+
+main()

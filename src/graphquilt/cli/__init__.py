@@ -1,0 +1,30 @@
+"""Commands and terminal output, and nothing else.
+
+Each command imports its heavy libraries when it is called, so that the others start quickly.
+"""
+
+import sys
+
+import typer
+
+from graphquilt.errors import GraphquiltError
+
+app = typer.Typer(
+    help="A 128-d vector for every node of a huge typed graph.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+)
+
+
+@app.callback()
+def _group() -> None:
+    """A 128-d vector for every node of a huge typed graph."""
+
+
+def main() -> None:
+    try:
+        app(prog_name="graphquilt")
+    except GraphquiltError as error:
+        print(f"error: {error}", file=sys.stderr)
+        sys.exit(error.exit_code)

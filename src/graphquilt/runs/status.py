@@ -1,0 +1,165 @@
+"""How a run stands, as `graphquilt status` and the report show it."""
+
+import time
+from collections.abc import Sequence
+from itertools import groupby
+from typing import get_args
+
+from graphquilt.errors import UsageError
+from graphquilt.pipeline.tasks import PartitionFacts, Stage
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.records import PARTITION_STEP, Progress, Receipt, RunRecord, State, StepProgress
+from graphquilt.settings import Frozen, RunSettings
+
+STAGES: tuple[Stage, ...] = get_args(Stage)
+
+
+class StageStatus(Frozen):
+    name: Stage
+    seconds: float
+    """Wall time during which at least one of its steps was under way. Stages may overlap."""
+    cpu_seconds: float
+    tasks: int
+    done: int
+
+
+class PartitionStatus(Frozen):
+    """Its figures are zero until its first leg is done."""
+
+    id: int
+    nodes: int = 0
+    edges: int = 0
+    halo: int = 0
+    anchors: int = 0
+    work: int = 0
+    alignment_error: float | None = None
+    errors: tuple[float, ...] = ()
+    attempts: int = 0
+    saved: bool = False
+    seconds: float = 0
+
+
+class RunStatus(Frozen):
+    run_id: str
+    state: State
+    reason: str | None
+    """Why it was refused or failed, or what it is waiting for."""
+    nodes: int | None
+    edges: int | None
+    digest: str | None
+    drift: float | None
+    source: str
+    continues: str | None
+    settings: RunSettings
+    started: float
+    seconds: float
+    stages: list[StageStatus]
+    steps: tuple[StepProgress, ...]
+    partitions: list[PartitionStatus]
+
+
+def chosen_run(ledger: Ledger, run_id: str | None) -> RunRecord:
+    """The run named; else the current one; else, while none is published, the latest."""
+    if run_id is not None:
+        return ledger.run(run_id)
+    if current := ledger.current():
+        return current
+    if runs := ledger.runs():
+        return runs[-1]
+    raise UsageError("there is no run yet; start one with `graphquilt run`")
+
+
+def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
+    run = chosen_run(ledger, run_id)
+    progress = ledger.progress(run)
+    facts = run.facts
+    return RunStatus(
+        run_id=run.id,
+        state=run.state,
+        reason=progress.waiting_for if run.state == "running" else run.reason,
+        nodes=facts.nodes if facts else None,
+        edges=facts.edges if facts else None,
+        digest=facts.digest if facts else None,
+        drift=facts.drift if facts else None,
+        source=run.spec.snapshot.source,
+        continues=run.continues,
+        settings=run.spec.settings,
+        started=run.snapshot_cost.started,
+        seconds=elapsed(run),
+        stages=stages(run, progress),
+        steps=progress.steps,
+        partitions=_partitions(run, ledger.receipts(run, PARTITION_STEP)),
+    )
+
+
+def elapsed(run: RunRecord) -> float:
+    return (run.ended or time.time()) - run.snapshot_cost.started
+
+
+def stages(run: RunRecord, progress: Progress) -> list[StageStatus]:
+    """Alignment runs inside each partition's task, so its time is counted under "train"."""
+    cost = run.snapshot_cost
+    snapshot = StepProgress(
+        name="snapshot",
+        stage="snapshot",
+        tasks=1,
+        done=1,
+        started=cost.started,
+        ended=cost.started + cost.seconds,
+        cpu_seconds=cost.cpu_seconds,
+    )
+    return [_stage(name, [s for s in (snapshot, *progress.steps) if s.stage == name]) for name in STAGES]
+
+
+def seconds_left(progress: Progress, earlier: Progress) -> float | None:
+    """From the pace so far. Steps are weighed by their cost in an earlier run, or else by their tasks."""
+    costs = {step.name: step.seconds for step in earlier.steps}
+    known = all(costs.get(step.name) for step in progress.steps)
+    weights = [costs[step.name] if known else step.tasks for step in progress.steps]
+    done = sum(w * s.done / s.tasks for w, s in zip(weights, progress.steps, strict=True) if s.tasks)
+    if not done:
+        return None
+    return _busy_seconds(progress.steps) * (sum(weights) - done) / done
+
+
+def _stage(name: Stage, steps: Sequence[StepProgress]) -> StageStatus:
+    return StageStatus(
+        name=name,
+        seconds=_busy_seconds(steps),
+        cpu_seconds=sum(step.cpu_seconds for step in steps),
+        tasks=sum(step.tasks for step in steps),
+        done=sum(step.done for step in steps),
+    )
+
+
+def _busy_seconds(steps: Sequence[StepProgress]) -> float:
+    total = covered = 0.0
+    for started, ended in sorted((s.started, s.ended) for s in steps if s.started and s.ended):
+        total += max(0.0, ended - max(started, covered))
+        covered = max(covered, ended)
+    return total
+
+
+def _partitions(run: RunRecord, receipts: list[Receipt]) -> list[PartitionStatus]:
+    legs = {number: list(group) for number, group in groupby(receipts, lambda r: r.task.number)}
+    return [_partition(number, legs.get(number, [])) for number in range(run.partitions)]
+
+
+def _partition(number: int, legs: list[Receipt]) -> PartitionStatus:
+    if not legs:
+        return PartitionStatus(id=number)
+    result = legs[-1].result
+    facts = PartitionFacts.model_validate(result.facts, extra="ignore")
+    return PartitionStatus(
+        id=number,
+        nodes=facts.nodes,
+        edges=facts.edges,
+        halo=facts.halo,
+        anchors=facts.anchors,
+        work=facts.work,
+        alignment_error=facts.errors[-1] if facts.errors else None,
+        errors=facts.errors,
+        attempts=len(facts.errors),
+        saved=not result.unfinished and result.refusal is None,
+        seconds=sum(leg.cost.seconds for leg in legs),
+    )
