@@ -1,0 +1,195 @@
+"""Sixteen floats that kernels treat as one value.
+
+The width and the order of every sum are fixed here and not by the compiler, and a fused multiply-add is
+exactly rounded. So AVX-512 runs these at full speed, and AVX2, NEON or SSE2 give the very same bits.
+Nothing is bounds-checked, and rows must be contiguous.
+"""
+
+import operator
+from typing import Any
+
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+from numba.extending import intrinsic, lower_builtin, models, register_model, type_callable
+
+WIDTH = 16
+
+_FLOATS = ir.VectorType(ir.FloatType(), WIDTH)
+_INT = ir.IntType(32)
+_INTS = ir.VectorType(_INT, WIDTH)
+
+
+class _Lanes(types.Type):
+    def __init__(self) -> None:
+        super().__init__(name="lanes")
+
+
+_lanes = _Lanes()
+
+
+@register_model(_Lanes)
+class _LanesModel(models.PrimitiveModel):
+    def __init__(self, manager: Any, kind: Any) -> None:
+        super().__init__(manager, kind, _FLOATS)
+
+
+def _define(operation: Any, instruction: str) -> None:
+    type_callable(operation)(lambda _: lambda a, b: _lanes if a == b == _lanes else None)
+    lower_builtin(operation, _lanes, _lanes)(
+        lambda _, builder, __, args: getattr(builder, instruction)(*args)
+    )
+
+
+_define(operator.add, "fadd")
+_define(operator.sub, "fsub")
+_define(operator.mul, "fmul")
+
+
+def _address(context: Any, builder: Any, signature: Any, args: Any) -> Any:
+    """Of matrix[row, column], which are the first three arguments."""
+    matrix = context.make_array(signature.args[0])(context, builder, args[0])
+    index = [context.cast(builder, args[i], signature.args[i], types.intp) for i in (1, 2)]
+    return cgutils.get_item_pointer(context, builder, signature.args[0], matrix, index)
+
+
+def _shuffle(builder: Any, a: Any, b: Any, order: list[int]) -> Any:
+    return builder.shuffle_vector(a, b, ir.Constant(_INTS, order))
+
+
+def _constant(value: float) -> Any:
+    return ir.Constant(_FLOATS, [value] * WIDTH)
+
+
+def _fma(builder: Any, *args: Any) -> Any:
+    kind = ir.FunctionType(_FLOATS, [_FLOATS] * 3)
+    return builder.call(cgutils.get_or_insert_function(builder.module, kind, "llvm.fma.v16f32"), args)
+
+
+def _larger(builder: Any, a: Any, b: Any) -> Any:
+    return builder.select(builder.fcmp_ordered(">", a, b), a, b)
+
+
+def _fold(builder: Any, value: Any, combine: Any) -> Any:
+    for half in (8, 4, 2, 1):
+        value = combine(value, _shuffle(builder, value, value, [i ^ half for i in range(WIDTH)]))
+    return builder.extract_element(value, _INT(0))
+
+
+@intrinsic
+def load(_: Any, matrix: Any, row: Any, column: Any) -> Any:
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
+        address = builder.bitcast(_address(context, builder, signature, args), _FLOATS.as_pointer())
+        return builder.load(address, align=4)
+
+    return _lanes(matrix, row, column), emit
+
+
+@intrinsic
+def store(_: Any, matrix: Any, row: Any, column: Any, value: Any) -> Any:
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
+        address = builder.bitcast(_address(context, builder, signature, args), _FLOATS.as_pointer())
+        builder.store(args[3], address, align=4)
+
+    return types.void(matrix, row, column, value), emit
+
+
+@intrinsic
+def load_integers(_: Any, matrix: Any, row: Any, column: Any) -> Any:
+    """Sixteen signed integers, as floats."""
+
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
+        integers = ir.VectorType(ir.IntType(matrix.dtype.bitwidth), WIDTH)
+        address = builder.bitcast(_address(context, builder, signature, args), integers.as_pointer())
+        return builder.sitofp(builder.load(address, align=1), _FLOATS)
+
+    return _lanes(matrix, row, column), emit
+
+
+@intrinsic
+def prefetch(_: Any, matrix: Any, row: Any, column: Any) -> Any:
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
+        address = builder.bitcast(_address(context, builder, signature, args), cgutils.voidptr_t)
+        kind = ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t, _INT, _INT, _INT])
+        function = cgutils.get_or_insert_function(builder.module, kind, "llvm.prefetch.p0")
+        builder.call(function, [address, _INT(0), _INT(2), _INT(1)])
+
+    return types.void(matrix, row, column), emit
+
+
+@intrinsic
+def broadcast(_: Any, matrix: Any, row: Any, column: Any) -> Any:
+    """matrix[row, column] in every lane. This matrix may have any strides."""
+
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
+        return _spread(builder, builder.load(_address(context, builder, signature, args)))
+
+    return _lanes(matrix, row, column), emit
+
+
+def _spread(builder: Any, scalar: Any) -> Any:
+    first = builder.insert_element(_constant(0), scalar, _INT(0))
+    return _shuffle(builder, first, first, [0] * WIDTH)
+
+
+@intrinsic
+def splat(_: Any, value: Any) -> Any:
+    return _lanes(types.float32), lambda _, builder, __, args: _spread(builder, args[0])
+
+
+@intrinsic
+def fma(_: Any, a: Any, b: Any, c: Any) -> Any:
+    return _lanes(a, b, c), lambda _, builder, __, args: _fma(builder, *args)
+
+
+@intrinsic
+def larger(_: Any, a: Any, b: Any) -> Any:
+    return _lanes(a, b), lambda _, builder, __, args: _larger(builder, *args)
+
+
+@intrinsic
+def total(_: Any, value: Any) -> Any:
+    return types.float32(value), lambda _, builder, __, args: _fold(builder, args[0], builder.fadd)
+
+
+@intrinsic
+def largest(_: Any, value: Any) -> Any:
+    def emit(_: Any, builder: Any, __: Any, args: Any) -> Any:
+        return _fold(builder, args[0], lambda a, b: _larger(builder, a, b))
+
+    return types.float32(value), emit
+
+
+@intrinsic
+def exp(_: Any, value: Any) -> Any:
+    """e to the power of values that are at most 0, as (1 + x/256)^256: a softmax needs no more."""
+
+    def emit(_: Any, builder: Any, __: Any, args: Any) -> Any:
+        # The floor keeps the result clear of denormal numbers, which are a hundred times slower.
+        power = _fma(builder, _larger(builder, args[0], _constant(-24)), _constant(1 / 256), _constant(1))
+        for _ in range(8):
+            power = builder.fmul(power, power)
+        return power
+
+    return _lanes(value), emit
+
+
+@intrinsic
+def transpose_tile(_: Any, source: Any, row: Any, column: Any, target: Any) -> Any:
+    """Copy the 16 x 16 tile at source[row, column], transposed, to target[column, row]."""
+
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
+        def line(matrix: int, down: int, across: int, step: int) -> Any:
+            kinds = types.void(signature.args[matrix], types.intp, types.intp)
+            at = [args[matrix], builder.add(args[down], args[down].type(step)), args[across]]
+            return builder.bitcast(_address(context, builder, kinds, at), _FLOATS.as_pointer())
+
+        lines = [builder.load(line(0, 1, 2, step), align=4) for step in range(WIDTH)]
+        low = [i // 2 + WIDTH * (i % 2) for i in range(WIDTH)]
+        halves = low, [i + WIDTH // 2 for i in low]
+        for _ in range(4):  # four perfect shuffles of sixteen lines are a transposition
+            lines = [_shuffle(builder, lines[i], lines[i + 8], half) for i in range(8) for half in halves]
+        for step, value in enumerate(lines):
+            builder.store(value, line(3, 2, 1, step), align=4)
+
+    return types.void(source, types.intp, types.intp, target), emit

@@ -1,0 +1,129 @@
+"""The format of a published run.
+
+Nodes are spread over *shards* by a hash of (type, id), and within a shard over *buckets* by the same hash.
+So a lookup reads one bucket of keys and one row of vectors, and nobody needs a table of all the ids.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Self
+
+import numpy as np
+
+from graphquilt.numerics.codes import decode, encode
+from graphquilt.numerics.grouping import bounds_of, group
+from graphquilt.numerics.kernel import F32, I32, U8
+from graphquilt.numerics.keys import Keys
+from graphquilt.numerics.linalg import unit
+from graphquilt.settings import Frozen
+from graphquilt.storage.blobs import BlobRef, Blobs
+
+KEYS_PER_BUCKET = 256
+
+_ENTRY = np.dtype(
+    [("word", "i8"), ("type", "i4"), ("length", "i4"), ("partition", "i4"), ("seat", "i4"), ("row", "u4")]
+)
+
+
+class NodeType(Frozen):
+    name: str
+    textual: bool
+    """Whether its ids are strings. Otherwise they are int64."""
+    nodes: int
+
+
+class Shard(Frozen):
+    keys: BlobRef
+    """Two sections for each bucket: its entries, and the text of its string ids."""
+    vectors: BlobRef
+    """A table of 16-bit codes."""
+
+
+class Manifest(Frozen):
+    types: tuple[NodeType, ...]
+    """`Keys.types` are places in this list."""
+    shards: tuple[Shard, ...]
+    partitions: tuple[BlobRef, ...]
+    """The saved partitions: aligned but not yet stitched. The next night starts from them."""
+    preview: BlobRef
+    """A sample of nodes before and after alignment: see `read_preview`."""
+
+    @property
+    def type_names(self) -> list[str]:
+        return [kind.name for kind in self.types]
+
+    @classmethod
+    def read(cls, blobs: Blobs, ref: BlobRef) -> Self:
+        return cls.model_validate_json(bytes(blobs.read_sections([(ref, 0)])[0]))
+
+
+@dataclass(frozen=True)
+class Entries:
+    """What a run knows of some nodes, their vectors aside."""
+
+    keys: Keys
+    partitions: I32
+    seats: I32
+    """Each node's row in its saved partition."""
+    rows: I32
+    """Each node's row in its shard's table of vectors."""
+
+
+def write_shard(
+    blobs: Blobs, space: str, keys: Keys, buckets: I32, partitions: I32, seats: I32, vectors: F32
+) -> Shard:
+    """`buckets` come from `buckets_of`."""
+    order, bounds = group(buckets, bucket_count(len(keys)))
+    keys, entries = keys.take(order), np.empty(len(keys), _ENTRY)
+    entries["word"], entries["type"], entries["length"] = keys.words, keys.types, keys.lengths
+    entries["partition"], entries["seat"], entries["row"] = (
+        partitions[order],
+        seats[order],
+        np.arange(len(keys)),
+    )
+    texts = np.split(keys.text, bounds_of(keys.lengths)[bounds[1:-1]])
+    buckets_bytes = np.split(entries.view(np.uint8), bounds[1:-1] * _ENTRY.itemsize)
+    return Shard(
+        keys=blobs.put_sections(
+            space, [part for pair in zip(buckets_bytes, texts, strict=True) for part in pair]
+        ),
+        vectors=blobs.put_table(space, encode(vectors, bits=16)[order]),
+    )
+
+
+def bucket_count(nodes: int) -> int:
+    return nodes // KEYS_PER_BUCKET + 1
+
+
+def buckets_of(keys: Keys, type_names: Sequence[str], shards: int, buckets: int) -> I32:
+    """For keys that all lie in one shard, which has so many buckets."""
+    return keys.places(type_names, shards * buckets) % np.int32(buckets)
+
+
+def read_buckets(blobs: Blobs, wanted: Sequence[tuple[Shard, int]]) -> Entries:
+    parts = blobs.read_sections(
+        [(shard.keys, 2 * bucket + half) for shard, bucket in wanted for half in (0, 1)]
+    )
+    entries = np.frombuffer(b"".join(parts[::2]), _ENTRY)
+    text = np.frombuffer(bytearray().join(parts[1::2]), np.uint8)
+    keys = Keys(entries["type"].copy(), entries["word"].copy(), entries["length"].copy(), text)
+    return Entries(keys, entries["partition"].copy(), entries["seat"].copy(), entries["row"].astype(np.int32))
+
+
+def read_shard(blobs: Blobs, shard: Shard) -> Entries:
+    """Every entry, in the order of the shard's vectors."""
+    return read_buckets(blobs, [(shard, bucket) for bucket in range(shard.keys.count // 2)])
+
+
+def published_vectors(codes: U8) -> F32:
+    """Rows of a shard's table, as the unit vectors that users get."""
+    return unit(decode(codes))
+
+
+def read_preview(blobs: Blobs, manifest: Manifest) -> tuple[I32, F32, F32]:
+    """For a few nodes of each partition: the partition, and the vector before and after its rotation."""
+    partitions, before, after = blobs.read_sections([(manifest.preview, part) for part in range(3)])
+    codes = [
+        np.frombuffer(bytearray(part), np.uint8).reshape(len(partitions) // 4, -1) for part in (before, after)
+    ]
+    return np.frombuffer(partitions, np.int32), published_vectors(codes[0]), published_vectors(codes[1])
