@@ -1,0 +1,9 @@
+"""A synthetic retail graph of any size, with the truth to score its vectors against.
+
+write_graph("market", Recipe(edges=1_000_000, seed=7))
+"""
+
+from graphquilt.synth.recipe import Recipe
+from graphquilt.synth.writing import Written, store_part, write_graph, write_truth
+
+__all__ = ["Recipe", "Written", "store_part", "write_graph", "write_truth"]

@@ -1,0 +1,170 @@
+"""Writing the synthetic market as Parquet: to a folder with its truth, or straight into storage."""
+
+import os
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from graphquilt.errors import UsageError
+from graphquilt.inputs.columns import constant_label
+from graphquilt.inputs.files import Holds
+from graphquilt.inputs.sources import Found
+from graphquilt.inputs.stored import Part, StoredFile, StoredGraphs
+from graphquilt.synth.edges import Edges, Shard, draw, shards
+from graphquilt.synth.population import RING_SEATS, Market
+from graphquilt.synth.recipe import Recipe
+
+ROWS_PER_GROUP = 250_000
+MOST_THREADS = 16
+"""Each holds one shard in memory."""
+
+Save: TypeAlias = Callable[[Holds, str, memoryview], object]
+
+
+class Written(NamedTuple):
+    nodes: int
+    edges: int
+
+
+def write_graph(out: str | os.PathLike[str], recipe: Recipe, threads: int | None = None) -> Written:
+    """Write edges/, nodes/ and truth/ under `out`. Edges appear last, so half a graph cannot be run."""
+    root = Path(out)
+    if (root / "edges").exists():
+        raise UsageError(f"{root} already holds a graph: remove it, or choose another folder")
+    folders = {"edges": root / "edges.partial", "nodes": root / "nodes"}
+    for folder in folders.values():
+        folder.mkdir(parents=True, exist_ok=True)
+        if any(folder.iterdir()):
+            raise UsageError(f"{folder} is not empty: remove it, or choose another folder")
+    written = _write(
+        root, recipe, threads, lambda holds, name, data: (folders[holds] / name).write_bytes(data)
+    )
+    folders["edges"].rename(root / "edges")
+    return written
+
+
+def write_truth(out: str | os.PathLike[str], recipe: Recipe, threads: int | None = None) -> Written:
+    """Write truth/ alone, to score a graph that was generated straight into storage."""
+    return _write(Path(out), recipe, threads, save=None)
+
+
+def store_part(
+    graphs: StoredGraphs, url: str, recipe: Recipe, index: int = 0, of: int = 1, threads: int | None = None
+) -> Written:
+    """Put one part of the graph into storage. All the parts hold the very files that `write_graph` makes."""
+    market = Market(recipe)
+    files: list[StoredFile] = []
+
+    def save(holds: Holds, name: str, data: memoryview) -> None:
+        found = Found(f"{holds}/{name}", holds, len(data), lambda start, stop: data[start:stop])
+        files.extend(graphs.put_files(url, [found]))
+
+    with _pool(threads) as pool:
+        counts = list(pool.map(lambda shard: _make(market, shard, save).written, shards(market)[index::of]))
+    part = Part(index=index, of=of, origin=recipe.model_dump_json())
+    graphs.add_part(url, part, sorted(files, key=lambda kept: kept.file.name))
+    return _total(counts)
+
+
+class _Made(NamedTuple):
+    written: Written
+    labels: pa.Table
+    held_out: pa.Table
+
+
+def _write(root: Path, recipe: Recipe, threads: int | None, save: Save | None) -> Written:
+    market, truth = Market(recipe), root / "truth"
+    truth.mkdir(parents=True, exist_ok=True)
+    counts, held_out = [], []
+    schema = _labels(market, Shard(0, 2**62)).schema
+    with _pool(threads) as pool, pq.ParquetWriter(truth / "labels.parquet", schema) as labels:
+        for made in pool.map(lambda shard: _make(market, shard, save), shards(market)):
+            labels.write_table(made.labels)
+            counts.append(made.written)
+            held_out.append(made.held_out)
+    pq.write_table(pa.concat_tables(held_out).combine_chunks(), truth / "heldout.parquet")
+    pq.write_table(_rings(market), truth / "rings.parquet")
+    return _total(counts)
+
+
+def _pool(threads: int | None) -> ThreadPoolExecutor:
+    return ThreadPoolExecutor(threads or min(pa.cpu_count(), MOST_THREADS))
+
+
+def _total(counts: Sequence[Written]) -> Written:
+    return Written(sum(count.nodes for count in counts), sum(count.edges for count in counts))
+
+
+def _make(market: Market, shard: Shard, save: Save | None) -> _Made:
+    kept, held_out = draw(market, shard)
+    labels = _labels(market, shard)
+    if save:
+        name = f"part-{shard.index:05}.parquet"
+        save("edges", name, _encode(_edge_table(kept, weights=market.recipe.weights)))
+        save("nodes", name, _encode(labels.select(["type", "id"])))
+    written = Written(len(labels), sum(len(edges.src) for edges in kept))
+    return _Made(written, labels, _edge_table(held_out, weights=False))
+
+
+def _encode(table: pa.Table) -> memoryview:
+    sink = pa.BufferOutputStream()
+    repetitive = [name for name in table.column_names if name not in ("src", "dst", "id")]
+    pq.write_table(
+        table,
+        sink,
+        row_group_size=ROWS_PER_GROUP,
+        use_dictionary=repetitive,
+        compression="zstd",
+        write_page_checksum=True,
+    )
+    return memoryview(sink.getvalue()).cast("B")
+
+
+def _concatenated(tables: Sequence[pa.Table]) -> pa.Table:
+    """With one dictionary a column: Parquet's writer gives up encoding a column whose dictionary changes."""
+    return pa.concat_tables(tables).unify_dictionaries()
+
+
+def _edge_table(batches: Sequence[Edges], *, weights: bool) -> pa.Table:
+    def table(edges: Edges) -> pa.Table:
+        rows = len(edges.src)
+        columns = {
+            "src_type": constant_label(edges.source.type, rows),
+            "src": edges.source.ids(edges.src),
+            "relation": constant_label(edges.relation, rows),
+            "dst_type": constant_label(edges.target.type, rows),
+            "dst": edges.target.ids(edges.dst),
+        }
+        return pa.table(columns | ({"weight": edges.weight} if weights else {}))
+
+    return _concatenated([table(edges) for edges in batches])
+
+
+def _labels(market: Market, shard: Shard) -> pa.Table:
+    tables = []
+    for population in market.populations.values():
+        seats = shard.share(population.seats)
+        community = population.community(seats).astype(np.int32)
+        columns = {
+            "type": constant_label(population.type, len(seats)),
+            "id": population.ids(seats),
+            "community": community,
+            "department": community // market.department_size,
+        }
+        tables.append(pa.table(columns))
+    return _concatenated(tables)
+
+
+def _rings(market: Market) -> pa.Table:
+    tables = []
+    for population in market.populations.values():
+        seats = np.arange(population.members, population.first_extra)
+        ring = np.repeat(np.arange(market.rings, dtype=np.int32), RING_SEATS[population.type])
+        types = constant_label(population.type, len(seats))
+        tables.append(pa.table({"type": types, "id": population.ids(seats), "ring": ring}))
+    return _concatenated(tables)
