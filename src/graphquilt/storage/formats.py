@@ -56,7 +56,7 @@ def seal_table(space: str, rows: NDArray[np.uint8]) -> Sealed:
     if rows.dtype != np.uint8 or rows.ndim != 2 or rows.shape[1] == 0 or rows.shape[1] % 4:
         raise UsageError(f"a table's rows must be a multiple of 4 bytes, not {rows.dtype} {rows.shape}")
     count, width = rows.shape
-    words = np.require(np.ascontiguousarray(rows).view(np.uint32), requirements="CA")
+    words = np.require(np.ascontiguousarray(rows).view(np.uint32), requirements=["C", "A"])
     salt = _salt(_flat(words))
     data = np.empty(HEADER.size + count * (width + ROW_CHECKSUM_BYTES), np.uint8)
     HEADER.pack_into(data.data, 0, MAGIC, width, count, salt)

@@ -1,7 +1,7 @@
 """Kernels that add and check the 4-byte checksum after each row of a table.
 
 Rows are as short as 4 bytes, so a call to a hash library for each would cost more than moving them. The
-checksum is a multilinear hash, which compiles to vector instructions, mixed with the salt and the row's index.
+checksum is a multilinear hash, which compiles to vector instructions, mixed with the salt and the index.
 """
 
 import numpy as np

@@ -90,7 +90,7 @@ class SqliteCatalog:
             self._db.close()
 
     def _between(self, first: str, last: str) -> dict[str, Entry]:
-        """Takes no write lock: entries whose lease has ended are hidden here, and removed by the next write."""
+        """Takes no write lock: entries whose lease has ended are hidden, and the next write removes them."""
         query = """SELECT key, value, revision FROM entries LEFT JOIN leases ON lease = leases.id
                    WHERE key BETWEEN ? AND ? AND (lease IS NULL OR ends > ?) ORDER BY key"""
         with self._lock, self._errors():

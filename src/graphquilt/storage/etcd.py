@@ -1,0 +1,220 @@
+"""The cluster's catalog: etcd, through its JSON gateway."""
+
+import itertools
+import ssl
+import time
+from base64 import b64decode, b64encode
+from collections.abc import Mapping, Sequence
+from typing import Any, TypeAlias
+
+import httpx
+
+from graphquilt.errors import OutcomeUnknownError, UnavailableError, UsageError
+from graphquilt.storage.catalog import Entry
+
+Json: TypeAlias = dict[str, Any]
+
+_PAGE = 5000
+_MAX_OPERATIONS = 128
+_NESTED_OPERATIONS = 25
+_FIRST_TIMEOUT = 2.0
+_COMMIT_TIMEOUT = 5.0
+# A member that is cut off then says so at once, and before it has proposed anything.
+_NEEDS_LEADER = {"Grpc-Metadata-hasleader": "true"}
+
+# The gateway's status codes lump together errors that mean different things, so we go by the message.
+_NOT_PROPOSED = ("no leader", "too many requests", "not supported for learner")
+_BAD_TOKEN = ("invalid auth token", "revision of auth store is old", "user name is empty")
+_FORBIDDEN = ("permission denied", "authentication failed", "CommonName of client")
+_TOO_LARGE = ("request is too large", "larger than max", "too many operations")
+
+
+class _NotAppliedError(Exception):
+    """The member certainly did nothing, so the request may go to another."""
+
+
+class _NoAnswerError(Exception):
+    """The member may have acted on the request."""
+
+
+class _LeaseEndedError(Exception):
+    pass
+
+
+class EtcdCatalog:
+    """Implements `Catalog`. It stays with one member until that fails, then tries the next.
+
+    `login` is a user and a password, for when etcd's authentication is on: the gateway does not take
+    the user from the certificate. A call gives up after about `patience` seconds.
+    """
+
+    def __init__(
+        self,
+        endpoints: Sequence[str],
+        tls: ssl.SSLContext,
+        login: tuple[str, str] | None = None,
+        *,
+        patience: float = 10,
+    ) -> None:
+        self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
+        self._login = login
+        self._patience = patience
+        self._http = httpx.Client(verify=tls, trust_env=False, headers=_NEEDS_LEADER)
+        self._member = 0
+        self._token: str | None = None
+
+    def get(self, key: str) -> Entry | None:
+        return _entries(self._call("kv/range", {"key": _text(key.encode())})).get(key)
+
+    def scan(self, prefix: str) -> dict[str, Entry]:
+        request: Json = {**_span(prefix), "limit": _PAGE}
+        found: dict[str, Entry] = {}
+        while True:
+            page = self._call("kv/range", request)
+            found |= _entries(page)
+            if not page.get("more"):
+                return found
+            request.setdefault("revision", page["header"]["revision"])
+            request["key"] = _text(b64decode(page["kvs"][-1]["key"]) + b"\0")
+
+    def commit(
+        self,
+        *,
+        expect: Mapping[str, int],
+        put: Mapping[str, bytes] | None = None,
+        delete: Sequence[str] = (),
+        lease: int | None = None,
+    ) -> int | None:
+        compare = [
+            {"key": _text(key.encode()), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
+            for key, revision in expect.items()
+        ]
+        request = {"compare": compare, "success": _operations(put or {}, delete, lease)}
+        try:
+            reply = self._call("kv/txn", request, repeatable=False)
+        except _LeaseEndedError:
+            return None
+        return int(reply["header"]["revision"]) if reply.get("succeeded") else None
+
+    def delete_prefix(self, prefix: str) -> None:
+        self._call("kv/deleterange", _span(prefix))
+
+    def grant(self, seconds: int) -> int:
+        # Safe to repeat: a lease that nobody heard of holds no keys, and ends by itself.
+        return int(self._call("lease/grant", {"TTL": seconds})["ID"])
+
+    def renew(self, lease: int) -> bool:
+        try:
+            return int(self._call("lease/keepalive", {"ID": lease})["result"].get("TTL", 0)) > 0
+        except _LeaseEndedError:
+            return False
+
+    def revoke(self, lease: int) -> None:
+        try:
+            self._call("lease/revoke", {"ID": lease})
+        except _LeaseEndedError:
+            return
+
+    def close(self) -> None:
+        self._http.close()
+
+    def _call(self, route: str, request: Json, *, repeatable: bool = True) -> Json:
+        deadline = time.monotonic() + self._patience
+        members = len(self._endpoints)
+        for attempt in itertools.count(1):
+            member = self._member
+            # Quick to leave a paused member, and more patient once all of them have seemed slow.
+            timeout = _FIRST_TIMEOUT * (1 + (attempt - 1) // members) if repeatable else _COMMIT_TIMEOUT
+            try:
+                return self._ask(self._endpoints[member], route, request, timeout)
+            except (_NotAppliedError, _NoAnswerError) as error:
+                failure = error
+            self._member = (member + 1) % members
+            if isinstance(failure, _NoAnswerError) and not repeatable:
+                raise OutcomeUnknownError(f"{self._endpoints[member]} did not confirm a commit: {failure}")
+            if attempt % members == 0:
+                if time.monotonic() > deadline:
+                    break
+                time.sleep(0.2)
+        raise UnavailableError(f"waiting for a majority of the catalog's {members} member(s): {failure}")
+
+    def _ask(self, endpoint: str, route: str, request: Json, timeout: float) -> Json:
+        token = self._token
+        if token is None and self._login:
+            token = self._token = self._authenticate(endpoint, *self._login)
+        return self._post(f"{endpoint}/v3/{route}", request, timeout, token)
+
+    def _authenticate(self, endpoint: str, name: str, password: str) -> str | None:
+        request = {"name": name, "password": password}
+        try:
+            return str(
+                self._post(f"{endpoint}/v3/auth/authenticate", request, _COMMIT_TIMEOUT, None)["token"]
+            )
+        except _NoAnswerError as error:
+            if "authentication is not enabled" in str(error):
+                return None
+            raise _NotAppliedError(error) from error
+
+    def _post(self, url: str, request: Json, timeout: float, token: str | None) -> Json:
+        try:
+            response = self._http.post(
+                url,
+                json=request,
+                headers={"Authorization": token} if token else None,
+                timeout=httpx.Timeout(timeout, connect=min(timeout, _FIRST_TIMEOUT * 2)),
+            )
+            reply: Json = response.json() if response.is_success else {"error": response.text}
+        except (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout) as error:
+            raise _NotAppliedError(repr(error)) from error
+        except (httpx.HTTPError, OSError, ValueError) as error:
+            raise _NoAnswerError(repr(error)) from error
+        if "error" in reply:
+            raise self._interpret(str(reply["error"]))
+        return reply
+
+    def _interpret(self, message: str) -> Exception:
+        def says(phrases: Sequence[str]) -> bool:
+            return any(phrase in message for phrase in phrases)
+
+        if "lease not found" in message:
+            return _LeaseEndedError()
+        if says(_BAD_TOKEN) and self._login:
+            self._token = None
+            return _NotAppliedError(message)
+        if says(_FORBIDDEN + _BAD_TOKEN):
+            return UsageError(f"the catalog does not allow this with these credentials: {message}")
+        if says(_TOO_LARGE):
+            return UsageError(f"a commit is too large for the catalog: {message}")
+        return _NotAppliedError(message) if says(_NOT_PROPOSED) else _NoAnswerError(message)
+
+
+def _operations(put: Mapping[str, bytes], delete: Sequence[str], lease: int | None) -> list[Json]:
+    # etcd refuses a transaction that touches a key twice.
+    operations: list[Json] = [
+        {"request_delete_range": {"key": _text(key.encode())}} for key in delete if key not in put
+    ]
+    operations += [
+        {"request_put": {"key": _text(key.encode()), "value": _text(value), "lease": lease or 0}}
+        for key, value in put.items()
+    ]
+    if len(operations) <= _MAX_OPERATIONS:
+        return operations
+    # The limit applies to each level of nested transactions, which still commit as one.
+    starts = range(0, len(operations), _NESTED_OPERATIONS)
+    return [{"request_txn": {"success": operations[at : at + _NESTED_OPERATIONS]}} for at in starts]
+
+
+def _span(prefix: str) -> Json:
+    """No UTF-8 text holds the byte 0xFF, so every key with the prefix sorts before the range's end."""
+    return {"key": _text(prefix.encode() or b"\0"), "range_end": _text(prefix.encode() + b"\xff")}
+
+
+def _entries(reply: Json) -> dict[str, Entry]:
+    return {
+        b64decode(pair["key"]).decode(): Entry(b64decode(pair.get("value", "")), int(pair["mod_revision"]))
+        for pair in reply.get("kvs", ())
+    }
+
+
+def _text(raw: bytes) -> str:
+    return b64encode(raw).decode()

@@ -1,0 +1,106 @@
+"""Reading many parts from whichever storage nodes turn out to have them."""
+
+import itertools
+import random
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
+
+from graphquilt.errors import BlobLostError, UnavailableError
+from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.fleet import Call, Fleet, Race
+from graphquilt.storage.links import Request
+from graphquilt.storage.placement import Ring
+
+LIKELY_HOLDERS = 4
+"""A copy is among this many of its blob's favourite nodes, unless three of them were down at once."""
+_ITEMS_PER_REQUEST = 4096
+_WEIGHT_PER_REQUEST = 8 << 20
+
+
+class Fetch:
+    """One batched read. Items are numbered like `refs`, and each moves down its own blob's order of nodes.
+
+    `encode` makes the body of a request for some items, and `weights` says how many bytes each adds to it.
+    `accept` is given an item's part, and says whether it was sound.
+    """
+
+    def __init__(
+        self,
+        route: str,
+        refs: Sequence[BlobRef],
+        encode: Callable[[list[int]], memoryview],
+        accept: Callable[[int, memoryview], bool],
+        weights: Sequence[int] | None = None,
+    ) -> None:
+        self._route, self._refs, self._encode, self._accept = route, refs, encode, accept
+        self._weights = weights or [0] * len(refs)
+        self._missing = set(range(len(refs)))
+        self._asked = [0] * len(refs)
+        self._unsettled: dict[Call, list[int]] = {}
+        self._anyone_answered = False
+
+    def run(self, fleet: Fleet, ring: Ring) -> None:
+        if not self._refs:
+            return
+        suspects, swap = fleet.suspects(), random.random() < 0.5
+        orders = [_preference(ring.order(ref.digest), suspects, swap) for ref in self._refs]
+        failure = None
+        with Race(fleet, fleet.timing.patience) as race:
+            self._ask_next(race, orders, range(len(self._refs)))
+            for call in race:
+                self._anyone_answered |= call.succeeded
+                failure = f"{call.node}: {call.error}" if call.error else failure
+                self._ask_next(race, orders, self._unsettled.pop(call, ()))
+                # A prompt reply is read to its very end, so that its connection can be kept.
+                if not self._missing and not self._unsettled:
+                    break
+        if self._missing and self._anyone_answered:
+            raise BlobLostError(sorted({self._refs[item].digest for item in self._missing}))
+        if self._missing:
+            raise UnavailableError(f"waiting for any of {len(fleet.urls)} storage node(s); {failure}")
+
+    def _ask_next(self, race: Race, orders: list[Iterator[str]], items: Iterable[int]) -> None:
+        by_node = defaultdict(list)
+        for item in items:
+            if item in self._missing:
+                self._asked[item] += 1
+                # Past the likely holders, all the rest are asked at once: a miss costs next to nothing.
+                for node in itertools.islice(
+                    orders[item], 1 if self._asked[item] <= LIKELY_HOLDERS else None
+                ):
+                    by_node[node].append(item)
+        for node, share in by_node.items():
+            for batch in self._batches(share):
+                request = Request("POST", self._route, self._encode(batch), self._receiver(batch))
+                self._unsettled[race.start(node, request)] = batch
+
+    def _batches(self, items: list[int]) -> Iterator[list[int]]:
+        start = weight = 0
+        for end, item in enumerate(items, 1):
+            weight += self._weights[item]
+            if end == len(items) or end - start == _ITEMS_PER_REQUEST or weight > _WEIGHT_PER_REQUEST:
+                yield items[start:end]
+                start, weight = end, 0
+
+    def _receiver(self, batch: list[int]) -> Callable[[memoryview], None]:
+        items = iter(batch)
+
+        def receive(part: memoryview) -> None:
+            item = next(items, None)
+            # A second answer for an item is not even looked at, lest a corrupt one spoil the first.
+            if item is not None and item in self._missing and self._accept(item, part):
+                self._missing.remove(item)
+
+        return receive
+
+
+def _preference(order: Iterator[str], suspects: set[str], swap: bool) -> Iterator[str]:
+    """Readers share the load between the two usual holders, and try suspects after the other likely ones."""
+    if not suspects:
+        pair = list(itertools.islice(order, 2))
+        yield from reversed(pair) if swap else pair
+    else:
+        likely = list(itertools.islice(order, LIKELY_HOLDERS))
+        likely[:2] = likely[1::-1] if swap else likely[:2]
+        yield from sorted(likely, key=suspects.__contains__)
+    yield from order

@@ -1,0 +1,164 @@
+"""One request to one storage node, as a coroutine over a non-blocking TLS socket.
+
+This speaks only the narrow HTTP that our own node speaks. A general client costs several times the
+processor for each byte, and needs a thread or an event loop for each request that is in flight: see
+journal/storage-transport.md.
+"""
+
+import os
+import socket
+import ssl
+from collections.abc import Callable, Generator
+from selectors import EVENT_READ, EVENT_WRITE
+from typing import NamedTuple, TypeAlias
+from urllib.parse import urlsplit
+
+import numpy as np
+
+from graphquilt.storage import wire
+
+Steps: TypeAlias = Generator[int, None, None]
+"""Yields the selector event that it needs before it can go on."""
+
+_RECORD_BYTES = 16 << 10
+_SEND_BYTES = 256 << 10
+_CHUNK_LINE_BYTES = len(wire.CHUNK_LINE % 0)
+
+
+class Request(NamedTuple):
+    method: str
+    path: str
+    body: memoryview
+    on_part: Callable[[memoryview], None] = lambda part: None
+
+
+class StatusError(OSError):
+    """The node answered, with an error."""
+
+    def __init__(self, status: int, reason: str) -> None:
+        super().__init__(f"{status} {reason}")
+        self.status = status
+
+
+class Link:
+    """A connection that is made when it is first needed, and kept. One thread uses it at a time."""
+
+    def __init__(self, url: str, tls: ssl.SSLContext) -> None:
+        self._url = urlsplit(url)
+        self._tls = tls
+        self._socket: socket.socket | None = None
+        self._ahead = memoryview(b"")
+        self._answered = False
+        self.moved = 0
+        """Bytes sent and received so far."""
+
+    def fileno(self) -> int:
+        return self._socket.fileno() if self._socket else -1
+
+    def close(self) -> None:
+        if self._socket:
+            self._socket.close()
+            self._socket = None
+
+    def exchange(self, request: Request) -> Steps:
+        """Raises OSError if it fails, after which the link must be closed."""
+        if self._socket:
+            try:
+                return (yield from self._converse(self._socket, request))
+            except OSError:
+                # The node may have restarted while the connection lay idle. Every request is safe to repeat.
+                if self._answered:
+                    raise
+                self.close()
+        connection = yield from self._connect()
+        return (yield from self._converse(connection, request))
+
+    def _connect(self) -> Generator[int, None, socket.socket]:
+        host = self._url.hostname or ""
+        plain = self._socket = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
+        plain.setblocking(False)
+        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        try:
+            plain.connect((host, self._url.port))
+        except BlockingIOError:
+            yield EVENT_WRITE
+        if code := plain.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            raise OSError(code, os.strerror(code))
+        secure = self._socket = self._tls.wrap_socket(
+            plain, server_hostname=host, do_handshake_on_connect=False
+        )
+        while True:
+            try:
+                secure.do_handshake()
+                return secure
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as blocked:
+                yield _needs(blocked)
+
+    def _converse(self, connection: socket.socket, request: Request) -> Steps:
+        self._answered = False
+        method, path, body, on_part = request
+        head = f"{method} {path} HTTP/1.1\r\nHost: {self._url.netloc}\r\nContent-Length: {len(body)}\r\n\r\n"
+        yield from self._send(connection, memoryview(head.encode() + body[:_RECORD_BYTES]))
+        yield from self._send(connection, body[_RECORD_BYTES:])
+        yield from self._receive_head(connection)
+        line = memoryview(bytearray(_CHUNK_LINE_BYTES))
+        size = -1
+        while size:
+            yield from self._fill(connection, line)
+            size = _number(bytes(line), 16)
+            chunk = np.empty(size + len(b"\r\n"), np.uint8).data
+            yield from self._fill(connection, chunk)
+            for part in wire.parts(chunk[:size]):
+                on_part(part)
+
+    def _send(self, connection: socket.socket, data: memoryview) -> Steps:
+        while data:
+            try:
+                sent = connection.send(data[:_SEND_BYTES])
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as blocked:
+                yield _needs(blocked)
+            else:
+                data = data[sent:]
+                self.moved += sent
+
+    def _receive_head(self, connection: socket.socket) -> Steps:
+        """The node writes a head at the start of a TLS record, so one read has all of it."""
+        while True:
+            try:
+                record = connection.recv(_RECORD_BYTES)
+                break
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as blocked:
+                yield _needs(blocked)
+        if not record:
+            raise ConnectionResetError("the node closed the connection")
+        self._answered = True
+        head, _, rest = record.partition(b"\r\n\r\n")
+        status = _number(head.removeprefix(b"HTTP/1.1 ")[:3], 10)
+        if status != 200:
+            raise StatusError(status, rest.decode(errors="replace"))
+        self._ahead = memoryview(rest)
+
+    def _fill(self, connection: socket.socket, view: memoryview) -> Steps:
+        size, filled = len(view), min(len(view), len(self._ahead))
+        view[:filled], self._ahead = self._ahead[:filled], self._ahead[filled:]
+        while filled < size:
+            try:
+                got = connection.recv_into(view[filled:], min(size - filled, _RECORD_BYTES))
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as blocked:
+                yield _needs(blocked)
+                continue
+            if not got:
+                raise ConnectionResetError("the node closed the connection")
+            filled += got
+            self.moved += got
+
+
+def _needs(blocked: ssl.SSLError) -> int:
+    return EVENT_READ if isinstance(blocked, ssl.SSLWantReadError) else EVENT_WRITE
+
+
+def _number(text: bytes, base: int) -> int:
+    try:
+        return int(text, base)
+    except ValueError:
+        raise ConnectionError(f"this is no storage node: it said {text!r}") from None

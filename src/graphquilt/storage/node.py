@@ -1,0 +1,304 @@
+"""The storage node: one disk, served over mutual TLS. It knows nothing of other nodes.
+
+Each connection has a thread, because reading, hashing, encrypting and syncing all run without the GIL.
+journal/storage-transport.md compares this with an event loop.
+"""
+
+import errno
+import hashlib
+import logging
+import shutil
+import socket
+import socketserver
+import ssl
+import time
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler
+from pathlib import Path
+from typing import Annotated, Any, ClassVar
+
+import numpy as np
+from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Counter, Gauge, generate_latest
+from pydantic import Field, TypeAdapter, ValidationError
+
+from graphquilt.crashpoints import crash_point
+from graphquilt.errors import UsageError
+from graphquilt.storage import wire
+from graphquilt.storage.disk import NOTHING, Copy, Disk
+
+log = logging.getLogger(__name__)
+
+_HANDSHAKE_SECONDS = 30
+_IDLE_SECONDS = 600
+_STALLED_SECONDS = 120
+_CHUNK_BYTES = 512 << 10
+_CHUNK_SECONDS = 0.25
+"""A slow disk still yields a chunk this often, so that the client can tell it from a dead one."""
+_MAX_PART_OF_ROWS = 2 * wire.MAX_WIDTH
+
+_Number = Annotated[int, Field(ge=0, le=wire.MAX_BLOB_BYTES)]
+_NAMES = TypeAdapter(list[str])
+_BLOBS = TypeAdapter(list[tuple[str, str]])
+_NUMBERED = TypeAdapter(list[tuple[str, str, _Number]])
+_ROW_RUNS = TypeAdapter(list[tuple[str, str, _Number, _Number]])
+
+_Parts = Iterator[memoryview]
+
+
+class _RefusalError(Exception):
+    def __init__(self, status: HTTPStatus, reason: str) -> None:
+        super().__init__(reason)
+        self.status = status
+
+
+def serve(data_dir: Path | str, host: str, port: int, tls: ssl.SSLContext) -> None:
+    """Serve until the process is ended. There is nothing to flush, so any signal will do."""
+    wire.allow_many_sockets()
+    with _Server(Path(data_dir), (host, port), tls) as server:
+        server.serve_forever(poll_interval=5)
+
+
+class _Metrics:
+    def __init__(self, data_dir: Path) -> None:
+        self.registry = CollectorRegistry()
+        common: dict[str, Any] = {"namespace": "graphquilt_store", "registry": self.registry}
+        self.requests = Counter("requests", "Requests answered.", ["route", "status"], **common)
+        self.stored = Counter("stored_bytes", "Bytes made durable.", **common)
+        self.sent = Counter("sent_bytes", "Bytes read for clients.", **common)
+        self.rotten = Counter("rotten_copies", "Times that an audit found a corrupt copy.", **common)
+        free = Gauge("free_bytes", "Room left on the disk.", **common)
+        free.set_function(lambda: shutil.disk_usage(data_dir).free if data_dir.exists() else 0)
+
+
+class _Server(socketserver.ThreadingTCPServer):
+    allow_reuse_address = True
+    daemon_threads = True
+    request_queue_size = 4096
+
+    def __init__(self, data_dir: Path, address: tuple[str, int], tls: ssl.SSLContext) -> None:
+        self.address_family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
+        super().__init__(address, _Handler)
+        tls.verify_mode = ssl.CERT_REQUIRED
+        self.tls = tls
+        self.metrics = _Metrics(data_dir)
+        self.disk = Disk(data_dir)
+        self.disk.drop_drafts(older_than=0)
+
+    def finish_request(self, request: Any, client_address: Any) -> None:
+        # The handshake runs in the connection's own thread, so a stranger who stalls holds up nobody.
+        with suppress(OSError):
+            request.settimeout(_HANDSHAKE_SECONDS)
+            request.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            with self.tls.wrap_socket(request, server_side=True) as connection:
+                _Handler(connection, client_address, self)
+
+
+class _Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    server: _Server
+    connection: ssl.SSLSocket
+
+    def setup(self) -> None:
+        super().setup()
+        subject: Any = (self.connection.getpeercert() or {}).get("subject", ())
+        self._role = dict(pair for group in subject for pair in group).get("commonName")
+        self._unread = 0
+        self._replying = False
+
+    def handle_one_request(self) -> None:
+        self.connection.settimeout(_IDLE_SECONDS)
+        super().handle_one_request()
+
+    def log_message(self, format: str, *args: Any) -> None:
+        log.debug(format, *args)
+
+    def do_GET(self) -> None:
+        self._answer("metrics" if self.path == "/metrics" else "unknown", self._show_metrics)
+
+    def do_PUT(self) -> None:
+        self._answer("put", self._put)
+
+    def do_POST(self) -> None:
+        route = self.path.removeprefix("/")
+        self._answer(route if route in self._ROUTES else "unknown", lambda: self._batch(route))
+
+    def _answer(self, route: str, act: Callable[[], None]) -> None:
+        self.connection.settimeout(_STALLED_SECONDS)
+        self._replying = False
+        status = HTTPStatus.OK
+        try:
+            self._admit(route)
+            act()
+        except _RefusalError as refusal:
+            status = refusal.status
+            self._refuse(status, str(refusal))
+        except (UsageError, ValidationError) as error:
+            status = HTTPStatus.BAD_REQUEST
+            self._refuse(status, str(error)[:500])
+        self.server.metrics.requests.labels(route, status.value).inc()
+
+    def _admit(self, route: str) -> None:
+        length = self.headers.get("Content-Length", "0")
+        if not (length.isascii() and length.isdigit() and len(length) < 20):
+            raise _RefusalError(HTTPStatus.BAD_REQUEST, "Content-Length is not a size")
+        if int(length) > (wire.MAX_BLOB_BYTES if route == "put" else wire.MAX_REQUEST_BYTES):
+            raise _RefusalError(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, f"{length} bytes are too many")
+        self._unread = int(length)
+        allowed = [wire.WRITER] if route in ("put", "delete", "sweep") else [wire.WRITER, wire.READER]
+        if self._role not in allowed:
+            raise _RefusalError(HTTPStatus.FORBIDDEN, f"{route} needs the certificate of a {allowed[-1]}")
+        if route == "unknown":
+            raise _RefusalError(HTTPStatus.NOT_FOUND, "no such route")
+
+    def _refuse(self, status: HTTPStatus, reason: str) -> None:
+        self.close_connection = True
+        if not self._replying:
+            self._send_whole(status, "text/plain", reason.encode())
+            # Closing with the request half read would reset the connection, and the reason would be lost.
+            for _ in self._body():
+                pass
+
+    def _show_metrics(self) -> None:
+        self._send_whole(HTTPStatus.OK, CONTENT_TYPE_LATEST, generate_latest(self.server.metrics.registry))
+
+    def _put(self) -> None:
+        space, _, digest = self.path.removeprefix("/blobs/").partition("/")
+        size = self._unread
+        try:
+            self.server.disk.write(space, digest, _checked(self._body(), digest))
+        except (ConnectionError, TimeoutError, ssl.SSLError):
+            raise
+        except OSError as error:
+            log.warning("cannot store %s/%s: %s", space, digest, error)
+            full = error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+            status = HTTPStatus.INSUFFICIENT_STORAGE if full else HTTPStatus.INTERNAL_SERVER_ERROR
+            raise _RefusalError(status, str(error.strerror)) from error
+        self.server.metrics.stored.inc(size)
+        crash_point("store-before-ack")
+        self._send_parts(iter(()))
+
+    def _batch(self, route: str) -> None:
+        body, self._unread = self.rfile.read(self._unread), 0
+        self._send_parts(self._ROUTES[route](self, *wire.split_request(body)))
+
+    def _sections(self, listing: bytes, _: memoryview) -> _Parts:
+        for space, digest, index in _NUMBERED.validate_json(listing):
+            yield self.server.disk.section(space, digest, index)
+
+    def _rows(self, listing: bytes, tail: memoryview) -> _Parts:
+        runs = _ROW_RUNS.validate_json(listing)
+        if 4 * sum(count for *_, count in runs) != len(tail):
+            raise UsageError("the row indices do not match their counts")
+        if any(count * (width + 4) > _MAX_PART_OF_ROWS for *_, width, count in runs):
+            raise UsageError("too many rows in one item")
+        indices = np.frombuffer(tail, "<u4")
+        for space, digest, width, count in runs:
+            yield self.server.disk.rows(space, digest, width, indices[:count])
+            indices = indices[count:]
+
+    def _blobs(self, listing: bytes, _: memoryview) -> _Parts:
+        for space, digest in _BLOBS.validate_json(listing):
+            yield self.server.disk.whole(space, digest)
+
+    def _audit(self, listing: bytes, _: memoryview) -> _Parts:
+        return self._inspect(listing, deep=False)
+
+    def _scrub(self, listing: bytes, _: memoryview) -> _Parts:
+        return self._inspect(listing, deep=True)
+
+    def _inspect(self, listing: bytes, *, deep: bool) -> _Parts:
+        for space, digest, size in _NUMBERED.validate_json(listing):
+            copy = self.server.disk.inspect(space, digest, size, deep=deep)
+            if copy is Copy.ROTTEN:
+                log.warning("the copy of %s/%s is corrupt", space, digest)
+                self.server.metrics.rotten.inc()
+            yield memoryview(bytes([copy]))
+
+    def _spaces(self, _listing: bytes, _: memoryview) -> _Parts:
+        for space in self.server.disk.spaces():
+            yield memoryview(space.encode())
+
+    def _delete(self, listing: bytes, _: memoryview) -> _Parts:
+        for space, digest in _BLOBS.validate_json(listing):
+            self.server.disk.delete(space, digest)
+            yield NOTHING
+
+    def _sweep(self, listing: bytes, _: memoryview) -> _Parts:
+        space, *keep = _NAMES.validate_json(listing) or [""]
+        self.server.disk.sweep(space, set(keep))
+        yield NOTHING
+
+    _ROUTES: ClassVar[dict[str, Callable[["_Handler", bytes, memoryview], _Parts]]] = {
+        "sections": _sections,
+        "rows": _rows,
+        "blobs": _blobs,
+        "audit": _audit,
+        "scrub": _scrub,
+        "spaces": _spaces,
+        "delete": _delete,
+        "sweep": _sweep,
+    }
+
+    def _body(self) -> _Parts:
+        """The request's body, in pieces that share one buffer."""
+        buffer = memoryview(bytearray(min(self._unread, _CHUNK_BYTES)))
+        while self._unread:
+            got = self.rfile.readinto(buffer[: self._unread])
+            if not got:
+                raise ConnectionResetError("the client left in the middle of its request")
+            self._unread -= got
+            yield buffer[:got]
+
+    def _send_whole(self, status: HTTPStatus, content_type: str, body: bytes) -> None:
+        head = f"HTTP/1.1 {status.value} {status.phrase}\r\nContent-Type: {content_type}\r\n"
+        self.close_connection = True
+        self.wfile.write(f"{head}Connection: close\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body)
+
+    def _send_parts(self, parts: _Parts) -> None:
+        # Framing waits to go out with the next chunk: a small reply is then a single write, and a bad
+        # request can still be refused.
+        framing = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
+        for pieces, size, last in _chunks(parts):
+            self._replying = True
+            pieces = [framing, wire.CHUNK_LINE % size, *pieces, b"\r\n"] if size else [framing]
+            if last:
+                pieces.append(wire.CHUNK_LINE % 0 + b"\r\n")
+            self._write(pieces)
+            self.server.metrics.sent.inc(size)
+            framing = b""
+
+    def _write(self, pieces: list[bytes | memoryview]) -> None:
+        """Small pieces are joined, to fill TLS records. Large ones are not worth copying."""
+        small: list[bytes | memoryview] = []
+        for piece in pieces:
+            if len(piece) < _CHUNK_BYTES // 4:
+                small.append(piece)
+            else:
+                self.connection.sendall(b"".join(small))
+                self.connection.sendall(piece)
+                small.clear()
+        self.connection.sendall(b"".join(small))
+
+
+def _chunks(parts: _Parts) -> Iterator[tuple[list[bytes | memoryview], int, bool]]:
+    """Each chunk's pieces, its size, and whether it is the last, which may be empty."""
+    pieces: list[bytes | memoryview] = []
+    size, due = 0, time.monotonic() + _CHUNK_SECONDS
+    for part in parts:
+        pieces += wire.LENGTH.pack(len(part)), part
+        size += wire.LENGTH.size + len(part)
+        if size >= _CHUNK_BYTES or time.monotonic() > due:
+            yield pieces, size, False
+            pieces, size, due = [], 0, time.monotonic() + _CHUNK_SECONDS
+    yield pieces, size, True
+
+
+def _checked(pieces: _Parts, digest: str) -> _Parts:
+    running = hashlib.sha256()
+    for piece in pieces:
+        running.update(piece)
+        yield piece
+    if running.hexdigest() != digest:
+        raise _RefusalError(HTTPStatus.UNPROCESSABLE_ENTITY, f"the bytes hash to {running.hexdigest()}")

@@ -1,0 +1,285 @@
+"""The cluster's blob store: the client writes each blob to two storage nodes, and reads from either."""
+
+import hashlib
+import itertools
+import logging
+import ssl
+import time
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+from numpy.typing import NDArray
+
+from graphquilt.crashpoints import crash_point
+from graphquilt.errors import BlobLostError, UnavailableError
+from graphquilt.storage import formats, wire
+from graphquilt.storage.blobs import BlobRef, Bytes
+from graphquilt.storage.disk import Copy, check_space
+from graphquilt.storage.fetch import LIKELY_HOLDERS, Fetch
+from graphquilt.storage.fleet import Call, Fleet, Race, Timing
+from graphquilt.storage.links import Request
+from graphquilt.storage.placement import Ring
+
+log = logging.getLogger(__name__)
+
+_REFS_PER_REQUEST = 50_000
+_PARALLEL_REPAIRS = 4
+_FIRST_COPY_GRACE = 5
+"""When both of a put's nodes are slow, the cluster is most likely busy, and a third copy would not help."""
+
+_Findings = dict[str, Copy]
+"""What the nodes that have some copy of a blob say of it."""
+
+
+class ReplicatedBlobs:
+    """Implements `Blobs`. `stores` maps each node's name, which decides what it holds, to its URL."""
+
+    copies = 2
+
+    def __init__(self, stores: Mapping[str, str], tls: ssl.SSLContext, timing: Timing | None = None) -> None:
+        self._fleet = Fleet(stores, tls, timing or Timing())
+        self._ring = Ring(stores)
+
+    def put_sections(self, space: str, sections: Sequence[Bytes]) -> BlobRef:
+        return self._put(formats.seal_sections(space, sections))
+
+    def put_table(self, space: str, rows: NDArray[np.uint8]) -> BlobRef:
+        return self._put(formats.seal_table(space, rows))
+
+    def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
+        formats.check_sections(wanted)
+        refs, indices = [ref for ref, _ in wanted], [int(index) for _, index in wanted]
+        sections = [memoryview(b"")] * len(wanted)
+
+        def encode(items: list[int]) -> memoryview:
+            return wire.request_body([(refs[i].space, refs[i].digest, indices[i]) for i in items])
+
+        def accept(item: int, stored: memoryview) -> bool:
+            section = formats.open_section(refs[item], indices[item], stored)
+            if section is not None:
+                sections[item] = section
+            return section is not None
+
+        Fetch("/sections", refs, encode, accept).run(self._fleet, self._ring)
+        return sections
+
+    def gather_rows(self, wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]]) -> NDArray[np.uint8]:
+        rows, runs = formats.plan_gather(wanted)
+
+        def encode(items: list[int]) -> memoryview:
+            some = [runs[item] for item in items]
+            listing = [(ref.space, ref.digest, ref.width, len(indices)) for ref, indices, _ in some]
+            return wire.request_body(listing, [run.indices.data for run in some])
+
+        def accept(item: int, stored: memoryview) -> bool:
+            return formats.open_rows(runs[item], stored)
+
+        weights = [run.indices.nbytes for run in runs]
+        Fetch("/rows", [run.ref for run in runs], encode, accept, weights).run(self._fleet, self._ring)
+        return rows
+
+    def delete(self, refs: Sequence[BlobRef]) -> None:
+        shares = defaultdict(list)
+        for ref in refs:
+            for node in self._likely_holders(ref):
+                shares[node].append((ref.space, ref.digest))
+        self._tell(
+            (node, Request("POST", "/delete", wire.request_body(share[at : at + _REFS_PER_REQUEST])))
+            for node, share in shares.items()
+            for at in range(0, len(share), _REFS_PER_REQUEST)
+        )
+
+    def sweep(self, space: str, keep: Sequence[BlobRef] = ()) -> None:
+        check_space(space)
+        request = Request("POST", "/sweep", wire.request_body([space, *{ref.digest for ref in keep}]))
+        self._tell((node, request) for node in self._fleet.urls)
+
+    def spaces(self) -> set[str]:
+        found: set[str] = set()
+        request = Request(
+            "POST", "/spaces", wire.request_body([]), lambda name: found.add(str(name, "ascii"))
+        )
+        self._tell((node, request) for node in self._fleet.urls)
+        return found
+
+    def audit(self, refs: Sequence[BlobRef], *, deep: bool) -> list[int]:
+        return [len(_having(Copy.SOUND, findings)) for findings in self._survey(refs, deep=deep)]
+
+    def rotten(self, refs: Sequence[BlobRef]) -> list[BlobRef]:
+        survey = zip(refs, self._survey(refs, deep=True), strict=True)
+        return [ref for ref, findings in survey if _having(Copy.ROTTEN, findings)]
+
+    def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
+        survey = dict(zip(refs, self._survey(refs, deep=deep), strict=True))
+        damaged = [
+            ref
+            for ref, findings in survey.items()
+            if len(_having(Copy.SOUND, findings)) < self.copies or _having(Copy.ROTTEN, findings)
+        ]
+        with ThreadPoolExecutor(_PARALLEL_REPAIRS) as pool:
+            alive = list(pool.map(lambda ref: self._mend(ref, survey[ref]), damaged))
+        return [ref for ref, is_alive in zip(damaged, alive, strict=True) if not is_alive]
+
+    def close(self) -> None:
+        self._fleet.close()
+
+    def _put(self, blob: formats.Sealed) -> BlobRef:
+        check_space(blob.ref.space)
+        self._store(blob, self._writable(blob.ref), self.copies)
+        crash_point("put-before-return")
+        return blob.ref
+
+    def _writable(self, ref: BlobRef) -> Iterator[str]:
+        suspects = self._fleet.suspects()
+        yield from (node for node in self._ring.order(ref.digest) if node not in suspects)
+        yield from (node for node in self._ring.order(ref.digest) if node in suspects)
+
+    def _store(self, blob: formats.Sealed, nodes: Iterator[str], copies: int) -> None:
+        """Write to the first nodes, and to one more for each that fails or is late."""
+        request = Request("PUT", f"/blobs/{blob.ref.space}/{blob.ref.digest}", blob.data)
+        began = time.monotonic()
+        confirmed: set[str] = set()
+        with Race(self._fleet, self._fleet.timing.disk_patience) as race:
+            race.late_after *= _FIRST_COPY_GRACE
+            calls = [race.start(node, request) for node in itertools.islice(nodes, copies)]
+            replaced: set[Call] = set()
+            for call in race:
+                if call.succeeded:
+                    confirmed.add(call.node)
+                    if len(confirmed) == copies:
+                        return
+                    crash_point("put-after-first-copy")
+                    race.late_after = self._fleet.timing.late + 2 * (time.monotonic() - began)
+                elif call not in replaced:
+                    replaced.add(call)
+                    calls += [race.start(node, request) for node in itertools.islice(nodes, 1)]
+        reasons = "".join(f"; {call.node}: {call.error}" for call in calls[:5] if call.error)
+        raise UnavailableError(
+            f"waiting for {copies} storage nodes that can take a copy, and {len(confirmed)} of "
+            f"{len(self._fleet.urls)} can{reasons}"
+        )
+
+    def _tell(self, requests: Iterable[tuple[str, Request]]) -> None:
+        """Best effort: suspects are left out, unless there is nobody else."""
+        suspects = self._fleet.suspects()
+        if len(suspects) == len(self._fleet.urls):
+            suspects.clear()
+        self._await([(node, request) for node, request in requests if node not in suspects], patient=False)
+
+    def _await(
+        self, requests: Sequence[tuple[str, Request]], *, patient: bool, deep: bool = False
+    ) -> set[str]:
+        """The nodes that answered. Unless `patient`, those that are late are not waited for."""
+        timing = self._fleet.timing
+        with Race(self._fleet, timing.disk_patience if deep else timing.patience) as race:
+            if deep:
+                race.late_after = timing.patience
+            calls = [race.start(node, request) for node, request in requests]
+            awaited = set(calls)
+            for call in race:
+                if call.ended or not patient:
+                    awaited.discard(call)
+                if not awaited:
+                    break
+        return {call.node for call in calls if call.succeeded}
+
+    def _survey(self, refs: Sequence[BlobRef], *, deep: bool) -> list[_Findings]:
+        """Ask the likely holders, then everyone about blobs that are short of copies.
+
+        Suspects are waited for only where a blob would otherwise be declared lost, since that may make
+        the coordinator recompute it.
+        """
+        survey: list[_Findings] = [{} for _ in refs]
+        everyone = self._fleet.urls.keys()
+        likely = [self._likely_holders(ref) for ref in refs]
+
+        def short_of(copies: int) -> list[int]:
+            return [i for i, findings in enumerate(survey) if len(_having(Copy.SOUND, findings)) < copies]
+
+        def ask(plan: Mapping[int, Collection[str]], *, patient: bool) -> set[str]:
+            """Returns the nodes that did not answer."""
+            skipped = set() if patient else self._fleet.suspects()
+            requests = list(_audits(refs, survey, plan, skipped, deep=deep))
+            return {node for node, _ in requests} - self._await(
+                requests, patient=patient, deep=deep
+            ) | skipped
+
+        silent = ask(dict(enumerate(likely)), patient=False)
+        silent |= ask({i: everyone - likely[i] - silent for i in short_of(self.copies)}, patient=False)
+        if lost := short_of(1):
+            silent = ask(dict.fromkeys(lost, silent), patient=True)
+            if len(silent) == len(everyone):
+                raise UnavailableError(f"waiting for any of {len(everyone)} storage node(s)")
+        return survey
+
+    def _likely_holders(self, ref: BlobRef) -> list[str]:
+        return list(itertools.islice(self._ring.order(ref.digest), LIKELY_HOLDERS))
+
+    def _mend(self, ref: BlobRef, findings: _Findings) -> bool:
+        """False if there is no sound copy to start from."""
+        sound, rotten = _having(Copy.SOUND, findings), _having(Copy.ROTTEN, findings)
+        if not sound:
+            return False
+        suspects = self._fleet.suspects()
+        spare = (
+            node for node in self._ring.order(ref.digest) if node not in findings and node not in suspects
+        )
+        targets = itertools.chain(rotten, spare)
+        if (first := next(targets, None)) is None:
+            return True
+        try:
+            blob = self._read_whole(ref)
+            self._store(blob, itertools.chain([first], targets), max(len(rotten), self.copies - len(sound)))
+        except BlobLostError:
+            return False
+        except UnavailableError as error:
+            log.warning("cannot yet repair %s/%s: %s", ref.space, ref.digest, error)
+        return True
+
+    def _read_whole(self, ref: BlobRef) -> formats.Sealed:
+        found = []
+
+        def accept(_: int, data: memoryview) -> bool:
+            if hashlib.sha256(data).hexdigest() == ref.digest:
+                found.append(data)
+            return bool(found)
+
+        body = wire.request_body([(ref.space, ref.digest)])
+        Fetch("/blobs", [ref], lambda _: body, accept).run(self._fleet, self._ring)
+        return formats.Sealed(ref, found[0])
+
+
+def _having(state: Copy, findings: _Findings) -> list[str]:
+    return [node for node, copy in findings.items() if copy is state]
+
+
+def _audits(
+    refs: Sequence[BlobRef],
+    survey: list[_Findings],
+    plan: Mapping[int, Collection[str]],
+    skipped: set[str],
+    *,
+    deep: bool,
+) -> Iterator[tuple[str, Request]]:
+    """Requests that ask the planned nodes about each blob, and note the answers in `survey`."""
+    shares = defaultdict(list)
+    for item, nodes in plan.items():
+        for node in nodes:
+            shares[node].append(item)
+
+    def request(node: str, items: list[int]) -> Request:
+        unanswered = iter(items)
+
+        def note(part: memoryview) -> None:
+            item = next(unanswered)
+            if part[0] != Copy.MISSING:
+                survey[item][node] = Copy(part[0])
+
+        body = wire.request_body([refs[item][:3] for item in items])
+        return Request("POST", "/scrub" if deep else "/audit", body, note)
+
+    for node in shares.keys() - skipped:
+        for at in range(0, len(shares[node]), _REFS_PER_REQUEST):
+            yield node, request(node, shares[node][at : at + _REFS_PER_REQUEST])

@@ -1,0 +1,50 @@
+"""What a storage node and its clients say to each other. docs/formats.md describes it in full.
+
+A request lists items as JSON. The reply is chunked HTTP with one *part* for each item, in order, and each
+chunk holds whole parts. So a node streams any amount in little memory, and a client uses each chunk where
+it landed.
+"""
+
+import json
+import resource
+import struct
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+
+WRITER = "graphquilt-node"
+READER = "graphquilt-reader"
+
+MAX_REQUEST_BYTES = 64 << 20
+"""Of anything but a put."""
+MAX_BLOB_BYTES = 1 << 40
+MAX_WIDTH = 16 << 20
+
+LENGTH = struct.Struct("<Q")
+CHUNK_LINE = b"%016x\r\n"
+"""Of a fixed width, so that a client can read exactly that and then read the chunk straight into place."""
+
+
+def request_body(items: Sequence[object], tail: Sequence[memoryview] = ()) -> memoryview:
+    listing = json.dumps(items, separators=(",", ":")).encode()
+    padding = b" " * (-len(listing) % 8)
+    return memoryview(b"".join([LENGTH.pack(len(listing) + len(padding)), listing, padding, *tail]))
+
+
+def split_request(body: bytes) -> tuple[bytes, memoryview]:
+    end = LENGTH.size + int.from_bytes(body[: LENGTH.size], "little")
+    return body[LENGTH.size : end], memoryview(body)[end:]
+
+
+def parts(chunk: memoryview) -> Iterator[memoryview]:
+    at = 0
+    while at + LENGTH.size <= len(chunk):
+        start = at + LENGTH.size
+        at = start + LENGTH.unpack_from(chunk, at)[0]
+        yield chunk[start:at]
+
+
+def allow_many_sockets() -> None:
+    """Every worker keeps a connection to every node, which a large fleet cannot do in the usual 1,024."""
+    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with suppress(ValueError, OSError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))

@@ -1,0 +1,188 @@
+"""Real storage nodes and etcd members, as processes that a test can kill, pause and restart."""
+
+import datetime
+import ipaddress
+import os
+import signal
+import socket
+import ssl
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import NameOID
+
+from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.fleet import Timing
+from graphquilt.storage.replicated import ReplicatedBlobs
+from graphquilt.storage.wire import READER, WRITER
+
+NODE = """
+import ssl, sys
+from graphquilt.storage.node import serve
+folder, port, ca, identity = sys.argv[1:]
+tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=ca)
+tls.load_cert_chain(identity)
+serve(folder, "127.0.0.1", int(port), tls)
+"""
+
+
+def eventually(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 120
+    while not condition():
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.05)
+
+
+class Authority:
+    """A CA with a certificate for each role, and one for a role that does not exist."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self._key = ec.generate_private_key(ec.SECP256R1())
+        self.ca = folder / "ca.pem"
+        self.ca.write_bytes(self._sign("ca", self._key))
+        for role in (WRITER, READER, "guest"):
+            key = ec.generate_private_key(ec.SECP256R1())
+            secret = key.private_bytes(
+                serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+            )
+            self.identity(role).write_bytes(self._sign(role, key) + secret)
+
+    def identity(self, role: str = WRITER) -> Path:
+        return self.folder / f"{role}.pem"
+
+    def client(self, role: str | None = WRITER) -> ssl.SSLContext:
+        tls = ssl.create_default_context(cafile=self.ca)
+        tls.verify_flags &= ~ssl.VERIFY_X509_STRICT
+        if role:
+            tls.load_cert_chain(self.identity(role))
+        return tls
+
+    def _sign(self, name: str, key: ec.EllipticCurvePrivateKey) -> bytes:
+        now, day = datetime.datetime.now(datetime.UTC), datetime.timedelta(days=1)
+        issuer, subject = (x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, n)]) for n in ("ca", name))
+        loopback = x509.SubjectAlternativeName([x509.IPAddress(ipaddress.ip_address("127.0.0.1"))])
+        return (
+            x509.CertificateBuilder(
+                issuer, subject, key.public_key(), x509.random_serial_number(), now - day, now + day
+            )
+            .add_extension(x509.BasicConstraints(ca=name == "ca", path_length=None), critical=True)
+            .add_extension(loopback, critical=False)
+            .sign(self._key, hashes.SHA256())
+            .public_bytes(serialization.Encoding.PEM)
+        )
+
+
+class Service:
+    def __init__(self, folder: Path, authority: Authority) -> None:
+        self.folder, self.authority = folder, authority
+        self._reserved: list[socket.socket] = []
+        self.port = self.reserve_port()
+        self.url = f"https://127.0.0.1:{self.port}"
+        self.command: list[object] = []
+
+    def reserve_port(self) -> int:
+        """Bound but not listening: the service can take it, and no other test is given it meanwhile."""
+        holder = socket.socket()
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        self._reserved.append(holder)
+        return int(holder.getsockname()[1])
+
+    def start(self, **environment: str) -> None:
+        with self.folder.with_suffix(".log").open("a") as log:
+            command = [str(word) for word in self.command]
+            self.process = subprocess.Popen(command, env=os.environ | environment, stderr=log)
+
+    def listens(self) -> bool:
+        assert self.process.poll() is None, self.folder.with_suffix(".log").read_text()
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", self.port)) == 0
+
+    def restart(self, **environment: str) -> None:
+        self.kill()
+        self.start(**environment)
+        eventually(self.listens)
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def pause(self) -> None:
+        self.process.send_signal(signal.SIGSTOP)
+        os.waitpid(self.process.pid, os.WUNTRACED)
+
+    def resume(self) -> None:
+        self.process.send_signal(signal.SIGCONT)
+
+    def close(self) -> None:
+        self.kill()
+        for holder in self._reserved:
+            holder.close()
+
+
+class Store(Service):
+    def __init__(self, folder: Path, authority: Authority) -> None:
+        super().__init__(folder, authority)
+        self.command = [sys.executable, "-c", NODE, folder, self.port, authority.ca, authority.identity()]
+
+    def file(self, ref: BlobRef) -> Path:
+        return self.folder / ref.space / ref.digest
+
+
+class Stores:
+    def __init__(self, folder: Path, authority: Authority, count: int) -> None:
+        self.authority = authority
+        self.nodes = [Store(folder / f"store{n}", authority) for n in range(count)]
+        self._clients: list[ReplicatedBlobs] = []
+        for node in self.nodes:
+            node.start()
+        for node in self.nodes:
+            eventually(node.listens)
+
+    def client(self, role: str = WRITER, timing: Timing | None = None) -> ReplicatedBlobs:
+        urls = {node.folder.name: node.url for node in self.nodes}
+        self._clients.append(ReplicatedBlobs(urls, self.authority.client(role), timing))
+        return self._clients[-1]
+
+    def holders(self, ref: BlobRef) -> list[Store]:
+        return [node for node in self.nodes if node.file(ref).exists()]
+
+    def close(self) -> None:
+        for closable in (*self._clients, *self.nodes):
+            closable.close()
+
+
+class Etcd:
+    def __init__(self, folder: Path, authority: Authority, count: int) -> None:
+        self.members = [Service(folder / f"etcd{n}", authority) for n in range(count)]
+        self.urls = [member.url for member in self.members]
+        peers = {member.folder.name: f"http://127.0.0.1:{member.reserve_port()}" for member in self.members}
+        for member in self.members:
+            flags = {
+                "name": member.folder.name,
+                "data-dir": member.folder,
+                "listen-client-urls": member.url,
+                "advertise-client-urls": member.url,
+                "listen-peer-urls": peers[member.folder.name],
+                "initial-advertise-peer-urls": peers[member.folder.name],
+                "initial-cluster": ",".join(f"{name}={url}" for name, url in peers.items()),
+                "trusted-ca-file": authority.ca,
+                "cert-file": authority.identity(),
+                "key-file": authority.identity(),
+                "pre-vote": "true",
+            }
+            member.command = ["etcd", *(f"--{flag}={value}" for flag, value in flags.items())]
+            member.start()
+        for member in self.members:
+            eventually(member.listens)
+
+    def close(self) -> None:
+        for member in self.members:
+            member.close()
