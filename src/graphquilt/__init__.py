@@ -1,1 +1,22 @@
-"""A 128-d vector for every node of a huge typed graph."""
+"""A 128-d vector for every node of a huge typed graph.
+
+with graphquilt.open(home) as run:
+    run.vectors("product", [17, 42])
+"""
+
+import os
+from typing import TYPE_CHECKING
+
+from graphquilt.errors import GraphquiltError, UnavailableError, UnknownNodeError, UsageError
+
+if TYPE_CHECKING:
+    from graphquilt.reading.run import Run
+
+__all__ = ["GraphquiltError", "UnavailableError", "UnknownNodeError", "UsageError", "open"]
+
+
+def open(home: str | os.PathLike[str], run: str | None = None) -> "Run":
+    """The published run with this ID, or else the one that is current now. It stays that run until closed."""
+    from graphquilt.reading.run import Run  # Every process imports this package, and few of them read.
+
+    return Run(home, run)

@@ -5,6 +5,7 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import timedelta
+from pathlib import Path
 from typing import NamedTuple
 
 from obstore import exceptions
@@ -72,3 +73,15 @@ def read(url: str, etag: str, start: int, stop: int) -> memoryview:
     store, key = locate(url)
     with _our_errors(url):
         return memoryview(store.get(key, options={"if_match": etag, "range": (start, stop)}).bytes())
+
+
+def upload(url: str, file: Path) -> None:
+    store, key = locate(url)
+    with _our_errors(url):
+        store.put(key, file)
+
+
+def delete(url: str) -> None:
+    store, key = locate(url)
+    with _our_errors(url):
+        store.delete(key)

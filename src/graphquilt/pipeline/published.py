@@ -6,13 +6,14 @@ So a lookup reads one bucket of keys and one row of vectors, and nobody needs a 
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Self
 
 import numpy as np
 
 from graphquilt.numerics.codes import decode, encode
 from graphquilt.numerics.grouping import bounds_of, group
-from graphquilt.numerics.kernel import F32, I32, U8
+from graphquilt.numerics.kernel import F32, I32, I64, U8
 from graphquilt.numerics.keys import Keys
 from graphquilt.numerics.linalg import unit
 from graphquilt.settings import Frozen
@@ -51,6 +52,17 @@ class Manifest(Frozen):
     @property
     def type_names(self) -> list[str]:
         return [kind.name for kind in self.types]
+
+    @cached_property
+    def _bucket_counts(self) -> I64:
+        return np.array([shard.keys.count // 2 for shard in self.shards], np.int64)
+
+    def locate(self, keys: Keys) -> tuple[I64, I64]:
+        """The shard of each key, and its bucket there: `Keys.places` and `buckets_of` for all shards at once."""
+        finest = keys.places(self.type_names, 1 << 31).astype(np.int64)
+        shards = finest * len(self.shards) >> 31
+        counts = self._bucket_counts[shards]
+        return shards, (finest * len(self.shards) * counts >> 31) % counts
 
     @classmethod
     def read(cls, blobs: Blobs, ref: BlobRef) -> Self:

@@ -1,0 +1,1 @@
+"""Open a published run: look up, search, export, evaluate, report."""

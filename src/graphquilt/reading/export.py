@@ -1,0 +1,154 @@
+"""A run as files that other tools read: Parquet by type, or NumPy or word2vec text for small runs."""
+
+import hashlib
+import os
+import re
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from functools import partial
+from typing import Final, Literal, NamedTuple
+from urllib.parse import quote
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from graphquilt.errors import UsageError
+from graphquilt.pipeline.published import NodeType
+from graphquilt.reading import shards
+from graphquilt.reading.destinations import Claim, Destination, exporting
+from graphquilt.reading.run import Run
+from graphquilt.settings import DIMENSION
+
+Format = Literal["parquet", "npy", "word2vec"]
+
+SCHEMA_FILE: Final = "0-schema.parquet"
+"""Written if some types have integer ids and others strings. Readers of a whole folder take the schema of
+its first file, and this one, which has no rows, tells them to read every id as a string."""
+_FILES_PER_TYPE: Final = 32
+_NODES_PER_JOB: Final = 30_000, 1_000_000
+_MOST_THREADS: Final = 16
+
+
+class Job(NamedTuple):
+    """Work for one thread."""
+
+    files: list[str]
+    write: Callable[[Destination], int]
+    """Returns how many vectors it wrote."""
+
+
+def export(
+    run: Run,
+    out: str | os.PathLike[str],
+    *,
+    types: Sequence[str] = (),
+    format: Format = "parquet",
+    part: tuple[int, int] = (0, 1),
+) -> int:
+    """Write all types, or those named, to a folder or an s3:// URL. Returns how many vectors were written.
+
+    With `part=(i, n)`, this is the i-th of n machines that export together, counted from 0.
+    """
+    index, parts = part
+    if not 0 <= index < parts:
+        raise UsageError(f"there is no part {index}/{parts}: parts are counted from 0")
+    plan = {"parquet": _parquet_jobs, "npy": _npy_jobs, "word2vec": _word2vec_jobs}[format]
+    jobs = list(plan(run, run.type_numbers(list(types))))
+    files = tuple(name for job in jobs for name in job.files)
+    claim = Claim(run_id=run.id, digest=run.digest, parts=parts, files=files)
+    threads = min(_MOST_THREADS, pa.cpu_count())
+    with exporting(os.fspath(out), claim, index) as place, ThreadPoolExecutor(threads) as pool:
+        return sum(pool.map(lambda job: job.write(place), jobs[index::parts]))
+
+
+def folder_name(type_name: str) -> str:
+    """The name itself if it is harmless as a path, and is neither hidden nor taken for a Hive partition."""
+    if re.fullmatch(r"[A-Za-z][\w-]{0,63}", type_name, re.ASCII):
+        return type_name
+    readable = re.sub(r"\W+", "-", type_name, flags=re.ASCII)[:40].strip("-")
+    return f"type-{readable}.{hashlib.sha256(type_name.encode()).hexdigest()[:12]}"
+
+
+def _parquet_jobs(run: Run, types: list[int]) -> Iterator[Job]:
+    kinds, count = [run.manifest.types[number] for number in types], len(run.manifest.shards)
+    nodes = sum(kind.nodes for kind in run.manifest.types)
+    per_job = np.clip(nodes // _FILES_PER_TYPE, *_NODES_PER_JOB)
+    for number, some in enumerate(np.array_split(np.arange(count), np.clip(nodes // per_job, 1, count))):
+        # The digest in each name means that files of two runs can never pass for one export.
+        file = f"part-{number:05}-{run.digest[:8]}.parquet"
+        names = {kind.name: f"{folder_name(kind.name)}/{file}" for kind in kinds}
+        yield Job(list(names.values()), partial(_write_parquet, run, some.tolist(), types, names))
+    if len({kind.textual for kind in kinds}) > 1:
+        yield Job([SCHEMA_FILE], _write_schema)
+
+
+def _write_parquet(
+    run: Run, some_shards: list[int], types: list[int], names: dict[str, str], place: Destination
+) -> int:
+    writers: dict[str, pq.ParquetWriter] = {}
+    written = 0
+    with ExitStack() as stack:
+        for shard in some_shards:
+            for kind, batch in shards.batches(run.blobs, run.manifest, shard, types):
+                if kind.name not in writers:
+                    # Vectors neither repeat nor compress, and trying would take most of the time.
+                    writer = pq.ParquetWriter(
+                        stack.enter_context(place.writing(names[kind.name])),
+                        batch.schema,
+                        compression="none",
+                        use_dictionary=["type", "partition"],
+                        write_statistics=["type", "id", "partition"],
+                        write_batch_size=1 << 16,
+                    )
+                    writers[kind.name] = stack.enter_context(writer)
+                writers[kind.name].write_batch(batch)
+                written += len(batch)
+    return written
+
+
+def _write_schema(place: Destination) -> int:
+    with place.writing(SCHEMA_FILE) as path:
+        pq.write_table(shards.schema(textual=True).empty_table(), path)
+    return 0
+
+
+def _npy_jobs(run: Run, types: list[int]) -> Iterator[Job]:
+    for number in types:
+        kind = run.manifest.types[number]
+        names = [f"{folder_name(kind.name)}/{what}.npy" for what in ("ids", "vectors")]
+        yield Job(names, partial(_write_npy, run, kind, *names))
+
+
+def _write_npy(run: Run, kind: NodeType, ids_name: str, vectors_name: str, place: Destination) -> int:
+    header = {"descr": "<f4", "fortran_order": False, "shape": (kind.nodes, DIMENSION)}
+    ids = []
+    with place.writing(vectors_name) as path, path.open("wb") as file:
+        np.lib.format.write_array_header_1_0(file, header)
+        for batch in run.scan(kind.name):
+            file.write(shards.vectors_of(batch).data)
+            ids += batch["id"].to_pylist()
+    if kind.textual and any(one.endswith("\0") for one in ids):
+        raise UsageError(f"some {kind.name} ids end in a NUL, which NumPy would drop; export as Parquet")
+    with place.writing(ids_name) as path, path.open("wb") as file:
+        np.save(file, np.array(ids, str if kind.textual else np.int64))
+    return len(ids)
+
+
+def _word2vec_jobs(run: Run, types: list[int]) -> Iterator[Job]:
+    kinds = [run.manifest.types[number] for number in types]
+    yield Job(["vectors.txt"], partial(_write_word2vec, run, kinds))
+
+
+def _write_word2vec(run: Run, kinds: list[NodeType], place: Destination) -> int:
+    """Each word is type/id, both percent-encoded, since the format has no way to quote a space."""
+    nodes, line = sum(kind.nodes for kind in kinds), "%s/%s" + " %.6f" * DIMENSION + "\n"
+    with place.writing("vectors.txt") as path, path.open("w", encoding="ascii") as file:
+        file.write(f"{nodes} {DIMENSION}\n")
+        for kind in kinds:
+            name = quote(kind.name, safe="")
+            for batch in run.scan(kind.name):
+                for one, vector in zip(batch["id"].to_pylist(), shards.vectors_of(batch), strict=True):
+                    file.write(line % (name, quote(str(one), safe=""), *vector.tolist()))
+    return nodes

@@ -1,0 +1,66 @@
+"""The ids that callers pass, as Arrow arrays of a node type's own kind. Nothing is coerced: 17 is not "17"."""
+
+from collections.abc import Iterable
+from typing import Any, TypeAlias
+
+import numpy as np
+import pyarrow as pa
+
+from graphquilt.errors import UnknownNodeError, UsageError
+from graphquilt.pipeline.published import NodeType
+
+Id: TypeAlias = int | str
+Ids: TypeAlias = Iterable[Any]
+"""A list, a NumPy or Arrow array, or any other iterable of ids."""
+
+
+def arrow_type(kind: NodeType) -> pa.DataType:
+    return pa.large_string() if kind.textual else pa.int64()
+
+
+def id_array(kind: NodeType, ids: Ids) -> pa.Array:
+    """An id that no node of this type could have becomes a null."""
+    if isinstance(ids, np.ndarray) and ids.ndim == 1 and ids.dtype.kind == "i":
+        ids = pa.array(ids)
+    if isinstance(ids, pa.Array):
+        fitting = (pa.string(), pa.large_string()) if kind.textual else (pa.int64(), pa.int32())
+        if ids.type in fitting:
+            return ids.cast(arrow_type(kind))
+        ids = ids.to_pylist()
+    fit = _text if kind.textual else _integer
+    return pa.array([fit(one) for one in ids], arrow_type(kind))
+
+
+def listed(ids: Ids) -> Any:
+    """Something that can be indexed by position, and read twice."""
+    if isinstance(ids, str | bytes) or not isinstance(ids, Iterable):
+        raise UsageError(f"expected a list of ids, found {ids!r}; for a single node, pass [{ids!r}]")
+    if isinstance(ids, pa.ChunkedArray):
+        return ids.combine_chunks()
+    return ids if isinstance(ids, np.ndarray | pa.Array) else list(ids)
+
+
+def unknown(run_id: str, kind: NodeType, first: object, count: int) -> UnknownNodeError:
+    if isinstance(first, pa.Scalar):
+        first = first.as_py()
+    elif isinstance(first, np.generic):
+        first = first.item()
+    message = f"run {run_id} has no {kind.name} with id {first!r}"
+    if count > 1:
+        message += f", nor {count - 1:,} more of those asked for"
+    if (_text if kind.textual else _integer)(first) is None:
+        message += f"; its ids are {'strings' if kind.textual else 'int64'}"
+    return UnknownNodeError(message)
+
+
+def _integer(one: object) -> int | None:
+    if isinstance(one, int | np.integer) and not isinstance(one, bool) and -(2**63) <= int(one) < 2**63:
+        return int(one)
+    return None
+
+
+def _text(one: object) -> bytes | None:
+    try:
+        return one.encode() if isinstance(one, str) else None
+    except UnicodeEncodeError:
+        return None

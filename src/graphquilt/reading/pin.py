@@ -1,0 +1,63 @@
+"""A reader's connection to a home, and its hold on one run."""
+
+import os
+import threading
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
+
+from graphquilt.errors import UnavailableError, UsageError
+from graphquilt.home import Home
+from graphquilt.runs.leases import Lease
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.records import RunRecord
+from graphquilt.storage.blobs import Blobs
+
+_CHECK_SECONDS = 10
+
+
+@contextmanager
+def connected(home: Home) -> Iterator[tuple[Ledger, Blobs]]:
+    """Unlike a writer, a reader does not make a home out of a mistyped path."""
+    if home.cluster is None and not home.embedded_catalog_file.exists():
+        raise UsageError(f"{home.path} holds no run yet; start one with `graphquilt run`")
+    with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
+        yield Ledger(catalog), blobs
+
+
+class Pin:
+    """Keeps retention off a published run until it is closed. Reads themselves never need the catalog."""
+
+    def __init__(self, home: str | os.PathLike[str], run_id: str | None) -> None:
+        self.home = Home(home)
+        self.closed = threading.Event()
+        with ExitStack() as stack:
+            self.ledger, self.blobs = stack.enter_context(connected(self.home))
+            self.record, self._hold = _hold_published(self.ledger, run_id)
+            self._connections = stack.pop_all()
+        self._changing = threading.Lock()
+        threading.Thread(target=self._keep_holding, name="pin", daemon=True).start()
+
+    def close(self) -> None:
+        with self._changing:
+            self.closed.set()
+            self._hold.release()
+            self._connections.close()
+
+    def _keep_holding(self) -> None:
+        """A reader that was paused or cut off for longer than its lease takes a new one, if the run is left."""
+        while not self.closed.wait(_CHECK_SECONDS):
+            with self._changing, suppress(UnavailableError, UsageError):
+                if not self.closed.is_set() and not self._hold.alive:
+                    lapsed, self._hold = self._hold, self.ledger.hold(self.record.id)
+                    lapsed.release()
+
+
+def _hold_published(ledger: Ledger, run_id: str | None) -> tuple[RunRecord, Lease]:
+    while True:
+        record = ledger.current() if run_id is None else ledger.run(run_id)
+        if record is None:
+            raise UsageError("no run has been published yet; `graphquilt runs` lists those that were started")
+        if record.state != "published":
+            raise UsageError(f"run {record.id} is {record.state}: only a published run has vectors")
+        with suppress(UsageError):  # Retention took it between the two calls: look again.
+            return record, ledger.hold(record.id)

@@ -1,0 +1,74 @@
+"""Runs with chosen vectors, published without the pipeline."""
+
+import hashlib
+from collections.abc import Mapping, Sequence
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+
+from graphquilt.home import Home
+from graphquilt.inputs.splits import Snapshot
+from graphquilt.numerics.keys import Keys
+from graphquilt.pipeline.published import Manifest, NodeType, bucket_count, buckets_of, write_shard
+from graphquilt.pipeline.tasks import RunFacts, RunSpec
+from graphquilt.runs.ledger import Ledger, Stored
+from graphquilt.runs.records import Cost, RunRecord
+from graphquilt.settings import DIMENSION, RunSettings
+from graphquilt.storage.catalog import ABSENT
+
+Nodes = Mapping[str, tuple[Sequence[int] | Sequence[str], np.ndarray]]
+"""By type: ids, and their vectors."""
+
+
+def unit(vectors):
+    return (vectors / np.linalg.norm(vectors, axis=-1, keepdims=True)).astype(np.float32)
+
+
+def random_nodes(seed=0, **ids_by_type) -> Nodes:
+    rng = np.random.default_rng(seed)
+    return {
+        name: (ids, unit(rng.standard_normal((len(ids), DIMENSION), np.float32)))
+        for name, ids in ids_by_type.items()
+    }
+
+
+def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> RunRecord:
+    """A node's partition is its place in `nodes`, modulo 4."""
+    names, space = list(nodes), f"run-{run_id}"
+    types, parts = [], []
+    for number, (name, (ids, _)) in enumerate(nodes.items()):
+        textual = isinstance(ids[0], str)
+        types.append(NodeType(name=name, textual=textual, nodes=len(ids)))
+        array = pa.array(ids, pa.large_string() if textual else pa.int64())
+        parts.append(Keys.of(np.full(len(ids), number, np.int32), array))
+    keys, vectors = Keys.joined(parts), np.concatenate([vectors for _, vectors in nodes.values()])
+    with closing(Home(home).blobs()) as blobs, closing(Home(home).catalog()) as catalog:
+        written, places = [], keys.places(names, shards)
+        for shard in range(shards):
+            rows = np.flatnonzero(places == shard).astype(np.int32)
+            buckets = buckets_of(keys.take(rows), names, shards, bucket_count(len(rows)))
+            written.append(write_shard(blobs, space, keys.take(rows), buckets, rows % 4, rows, vectors[rows]))
+        nothing = blobs.put_sections(space, [b"", b"", b""])
+        manifest = Manifest(types=types, shards=written, partitions=(), preview=nothing)
+        snapshot = Snapshot(
+            source="graph", fingerprint="", edge_rows=0, node_rows=0, splits=0, listing=nothing
+        )
+        digest = hashlib.sha256(vectors).hexdigest()
+        ledger = Ledger(catalog)
+        record = RunRecord(
+            id=run_id,
+            order=len(ledger.all_stored()),
+            space=space,
+            spec=RunSpec(snapshot=snapshot, settings=RunSettings()),
+            code_version="test",
+            partitions=4,
+            snapshot_cost=Cost(started=1e9, seconds=1, cpu_seconds=1),
+            ended=1e9 + 60,
+            state="published",
+            manifest=blobs.put_sections(space, [manifest.model_dump_json().encode()]),
+            facts=RunFacts(nodes=len(keys), edges=0, partitions=4, digest=digest, drift=None),
+        ).model_copy(update=fields)
+        assert ledger.change(Stored(record, ABSENT), expect={}, make_current=record.state == "published")
+    return record

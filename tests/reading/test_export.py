@@ -1,0 +1,172 @@
+from urllib.parse import unquote
+
+import duckdb
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.dataset as ds
+import pyarrow.parquet as pq
+import pytest
+
+import graphquilt
+from graphquilt import UnavailableError, UsageError
+from graphquilt.reading import export as exporter
+from graphquilt.reading import shards
+from graphquilt.reading.export import export
+from tests.reading.published_runs import publish, random_nodes
+
+NODES = random_nodes(product=[*range(600), -(2**63), 2**63 - 1], seller=[17])
+TEXT = random_nodes(product=[1, 2], term=["007", "a b/c", "é\n%20"])
+
+
+@pytest.fixture
+def opened(tmp_path, monkeypatch):
+    """Publishes the nodes as a new run, and opens it."""
+    monkeypatch.setattr(exporter, "_NODES_PER_JOB", (100, 100))
+    runs = []
+
+    def open_new(nodes):
+        publish(tmp_path / "home", nodes, f"night-{len(runs)}")
+        runs.append(graphquilt.open(tmp_path / "home"))
+        return runs[-1]
+
+    yield open_new
+    for run in runs:
+        run.close()
+
+
+@pytest.fixture
+def out(tmp_path):
+    return tmp_path / "exports" / "out"
+
+
+def assert_holds(rows, nodes):
+    found = {(row["type"], row["id"]): list(row["vector"]) for row in rows}
+    expected = {(name, one): v for name, (ids, vs) in nodes.items() for one, v in zip(ids, vs, strict=True)}
+    assert len(rows) == len(expected)
+    np.testing.assert_allclose([found[key] for key in expected], list(expected.values()), atol=1e-4)
+
+
+def contents(folder):
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+READERS = {
+    "pyarrow": lambda out: pq.read_table(out).to_pylist(),
+    "hive": lambda out: ds.dataset(out, partitioning="hive").to_table().to_pylist(),
+    "pandas": lambda out: pd.read_parquet(out).to_dict("records"),
+    "polars": lambda out: pl.read_parquet(out / "*/*.parquet").to_dicts(),
+    "duckdb": lambda out: duckdb.sql(f"from '{out}/*/*.parquet'").pl().to_dicts(),
+}
+
+
+@pytest.mark.parametrize("reader", READERS)
+def test_other_tools_read_the_folder(opened, out, reader):
+    assert export(opened(NODES), out) == 603
+    assert_holds(READERS[reader](out), NODES)
+
+
+def test_the_columns_are_the_documented_ones(opened, out):
+    export(opened(NODES), out, types=["seller"])
+    table = pq.read_table(out)
+    assert table.schema.types == [pa.string(), pa.int64(), pa.list_(pa.float32(), 128), pa.int32()]
+    assert table.drop_columns("vector").to_pylist() == [{"type": "seller", "id": 17, "partition": 2}]
+    assert sorted(path.name for path in out.iterdir()) == ["_EXPORT", "_SUCCESS", "seller"]
+
+
+@pytest.mark.parametrize("reader", ["pyarrow", "hive", "duckdb"])
+def test_any_type_name_stays_inside_the_export_and_comes_back(opened, out, reader):
+    names = [
+        "../up",
+        "/",
+        "",
+        ".",
+        "_hidden",
+        "type=x",
+        "a.parquet",
+        "a b",
+        "a-b",
+        "é",
+        "x" * 500,
+        "_SUCCESS",
+    ]
+    nodes = random_nodes(**{name: [1] for name in names})
+    export(opened(nodes), out)
+    assert list(out.parent.iterdir()) == [out]
+    assert_holds(READERS[reader](out), nodes)
+
+
+def test_each_type_keeps_its_kind_of_id_and_the_whole_folder_still_reads(opened, out):
+    export(opened(TEXT), out)
+    for name in TEXT:
+        assert_holds(pq.read_table(out / name).to_pylist(), {name: TEXT[name]})
+    assert set(pq.read_table(out)["id"].to_pylist()) == {"1", "2", *TEXT["term"][0]}
+
+
+def test_numpy_files_load_without_pickles(opened, out):
+    export(opened(TEXT), out, format="npy")
+    for name in TEXT:
+        ids, vectors = (np.load(out / name / f"{what}.npy") for what in ("ids", "vectors"))
+        rows = [{"type": name, "id": i, "vector": v} for i, v in zip(ids.tolist(), vectors, strict=True)]
+        assert_holds(rows, {name: TEXT[name]})
+
+
+def test_word2vec_text_has_one_word_for_each_node(opened, out):
+    export(opened(TEXT), out, format="word2vec", types=["term"])
+    header, *lines = (line.split() for line in (out / "vectors.txt").read_text().splitlines())
+    assert header == ["3", "128"]
+    words = [(*map(unquote, word.split("/")), map(float, vector)) for word, *vector in lines]
+    assert_holds([{"type": t, "id": i, "vector": v} for t, i, v in words], {"term": TEXT["term"]})
+
+
+@pytest.mark.parametrize("in_place", [False, True])
+def test_a_new_export_leaves_nothing_of_the_older(opened, out, monkeypatch, in_place):
+    export(opened(NODES), out)
+    if in_place:
+        monkeypatch.chdir(out)
+    newer = random_nodes(1, shopper=[5])
+    export(opened(newer), out)
+    assert_holds(pq.read_table(out).to_pylist(), newer)
+    assert sorted(path.name for path in out.iterdir()) == ["_EXPORT", "_SUCCESS", "shopper"]
+
+
+@pytest.mark.parametrize("name", ["notes.txt", "product/mine.parquet", "_EXPORT"])
+def test_a_place_with_other_files_is_refused_and_left_alone(opened, out, name):
+    run = opened(NODES)
+    export(run, out)
+    (out / name).write_text("mine")
+    before = contents(out)
+    with pytest.raises(UsageError, match="which no export wrote"):
+        export(run, out)
+    assert contents(out) == before
+
+
+def test_a_failed_export_leaves_the_older_one_whole(opened, out, monkeypatch):
+    export(opened(TEXT), out)
+    before, batches = contents(out.parent), shards.batches
+
+    def failing(blobs, manifest, shard, types):
+        if shard == 3:
+            raise UnavailableError("storage is down")
+        return batches(blobs, manifest, shard, types)
+
+    monkeypatch.setattr(shards, "batches", failing)
+    with pytest.raises(UnavailableError):
+        export(opened(NODES), out)
+    assert contents(out.parent) == before
+
+
+def test_parts_add_up_and_only_the_last_marks_success(opened, out):
+    run = opened(NODES)
+    for part in (6, 0, 2, 2, 1, 3, 5, 4):
+        assert not (out / "_SUCCESS").exists()
+        export(run, out, part=(part, 7))
+    assert (out / "_SUCCESS").exists()
+    assert_holds(pq.read_table(out).to_pylist(), NODES)
+
+
+def test_parts_of_two_runs_do_not_mix(opened, out):
+    export(opened(NODES), out, part=(0, 2))
+    with pytest.raises(UsageError, match="another export, of run night-0"):
+        export(opened(TEXT), out, part=(1, 2))
