@@ -104,14 +104,17 @@ def test_find_tells_known_ids_from_unknown(run):
 
 def test_a_lookup_is_two_reads_of_only_what_it_needs(run, monkeypatch):
     reads = []
-    for name in ("read_sections", "gather_rows"):
 
-        def spy(self, wanted, read=getattr(FolderBlobs, name)):
+    def counted(read):
+        def spy(self, wanted):
             result = read(self, wanted)
             reads.append(sum(part.nbytes for part in result))
             return result
 
-        monkeypatch.setattr(FolderBlobs, name, spy)
+        return spy
+
+    for name in ("read_sections", "gather_rows"):
+        monkeypatch.setattr(FolderBlobs, name, counted(getattr(FolderBlobs, name)))
     run.vectors("product", [1, 2, 3] * 100)
     keys, rows = reads
     assert keys < 3 * 10_000

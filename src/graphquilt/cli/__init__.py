@@ -7,6 +7,7 @@ import sys
 
 import typer
 
+from graphquilt.cli import reading
 from graphquilt.errors import GraphquiltError
 
 app = typer.Typer(
@@ -20,6 +21,9 @@ app = typer.Typer(
 @app.callback()
 def _group() -> None:
     """A 128-d vector for every node of a huge typed graph."""
+
+
+app.command()(reading.export)
 
 
 def main() -> None:

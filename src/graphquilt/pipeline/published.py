@@ -58,7 +58,7 @@ class Manifest(Frozen):
         return np.array([shard.keys.count // 2 for shard in self.shards], np.int64)
 
     def locate(self, keys: Keys) -> tuple[I64, I64]:
-        """The shard of each key, and its bucket there: `Keys.places` and `buckets_of` for all shards at once."""
+        """Each key's shard and bucket: `Keys.places` and `buckets_of`, for all shards at once."""
         finest = keys.places(self.type_names, 1 << 31).astype(np.int64)
         shards = finest * len(self.shards) >> 31
         counts = self._bucket_counts[shards]

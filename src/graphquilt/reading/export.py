@@ -117,8 +117,8 @@ def _write_schema(place: Destination) -> int:
 def _npy_jobs(run: Run, types: list[int]) -> Iterator[Job]:
     for number in types:
         kind = run.manifest.types[number]
-        names = [f"{folder_name(kind.name)}/{what}.npy" for what in ("ids", "vectors")]
-        yield Job(names, partial(_write_npy, run, kind, *names))
+        ids, vectors = (f"{folder_name(kind.name)}/{what}.npy" for what in ("ids", "vectors"))
+        yield Job([ids, vectors], partial(_write_npy, run, kind, ids, vectors))
 
 
 def _write_npy(run: Run, kind: NodeType, ids_name: str, vectors_name: str, place: Destination) -> int:

@@ -1,4 +1,4 @@
-"""The ids that callers pass, as Arrow arrays of a node type's own kind. Nothing is coerced: 17 is not "17"."""
+"""The ids that callers pass, as Arrow arrays of a node type's kind. Nothing is coerced: 17 is not "17"."""
 
 from collections.abc import Iterable
 from typing import Any, TypeAlias

@@ -44,7 +44,7 @@ class Pin:
             self._connections.close()
 
     def _keep_holding(self) -> None:
-        """A reader that was paused or cut off for longer than its lease takes a new one, if the run is left."""
+        """A reader that was paused or cut off beyond its lease takes a new one, if the run is left."""
         while not self.closed.wait(_CHECK_SECONDS):
             with self._changing, suppress(UnavailableError, UsageError):
                 if not self.closed.is_set() and not self._hold.alive:
