@@ -1,0 +1,106 @@
+"""Commands that make and keep input graphs."""
+
+import re
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+from pydantic import ValidationError
+from typer import Argument, Option
+
+from graphquilt.errors import BadInputError, UsageError
+from graphquilt.home import Home
+from graphquilt.home.config import describe_mistakes
+
+if TYPE_CHECKING:
+    from graphquilt.inputs.stored import StoredGraphs
+
+StoreHome = Annotated[Path, Option("--home", help="The installation that stores the graph.")]
+
+
+def synth(
+    out: Annotated[str, Argument(help="A new folder, or store://NAME.")],
+    edges: Annotated[float, Option(help="About how many, such as 300e6.")] = 2e6,
+    seed: int = 0,
+    night: Annotated[int, Option(help="The same graph after so many nights of churn.")] = 0,
+    hub_share: Annotated[float, Option(help="The share of all edges that one node has.")] = 0.1,
+    hub_type: Annotated[str, Option(help="shopper, product, term or seller.")] = "product",
+    hub_end: Annotated[str, Option(help="src or dst.")] = "dst",
+    hub_distinct: Annotated[bool, Option("--hub-distinct", help="Never repeat a hub's neighbour.")] = False,
+    rings: Annotated[int | None, Option(help="Fraud rings. By default, one for 5,000 nodes.")] = None,
+    weights: bool = True,
+    only_truth: Annotated[bool, Option("--only-truth", help="Write truth/ alone, for a stored graph.")] = False,
+    home: Annotated[Path | None, Option(help="With store://NAME: the installation to store it in.")] = None,
+    part: Annotated[str, Option(help="With store://NAME: make only part I/N, counting from 0.")] = "0/1",
+    threads: Annotated[int | None, Option(min=1)] = None,
+) -> None:
+    """Generate a retail graph with planted communities, a hub and fraud rings."""
+    from graphquilt.inputs.stored import is_stored
+    from graphquilt.synth import Recipe, store_part, write_graph, write_truth
+
+    hub = {"hub_share": hub_share, "hub_type": hub_type, "hub_end": hub_end, "hub_distinct": hub_distinct}
+    try:
+        chosen = {"edges": edges, "seed": seed, "night": night, "rings": rings, "weights": weights}
+        recipe = Recipe.model_validate(chosen | hub)
+    except ValidationError as error:
+        raise UsageError(describe_mistakes(error)) from error
+
+    index, of = _parse_part(part)
+    if not is_stored(out):
+        if of > 1:
+            raise UsageError("--part is for store://NAME; a folder is written whole")
+        written = (write_truth if only_truth else write_graph)(out, recipe, threads)
+    elif home is None or only_truth:
+        raise UsageError(f"{out} needs --home, and holds no truth")
+    else:
+        with _stored_graphs(home) as stored:
+            written = store_part(stored, out, recipe, index, of, threads)
+    print(f"{out}: {written.nodes:,} nodes, {written.edges:,} edges" + (f" in part {part}" if of > 1 else ""))
+
+
+def upload(
+    graph: Annotated[str, Argument(help="A folder, a file of edges, or an s3:// URL.")],
+    url: Annotated[str, Argument(help="store://NAME")],
+    home: StoreHome,
+) -> None:
+    """Copy a graph into storage, so that runs of store://NAME start at once."""
+    with _stored_graphs(home) as stored:
+        stored.upload(graph, url)
+        print(_describe(stored, url))
+
+
+def graphs(
+    home: StoreHome,
+    remove: Annotated[str | None, Option(metavar="store://NAME", help="First remove this one.")] = None,
+) -> None:
+    """List the stored graphs, or remove one."""
+    with _stored_graphs(home) as stored:
+        if remove:
+            stored.remove(remove)
+        for url in stored.urls():
+            print(_describe(stored, url))
+
+
+def _describe(stored: "StoredGraphs", url: str) -> str:
+    try:
+        files = stored.files(url)
+    except BadInputError as incomplete:
+        return str(incomplete)
+    return f"{url}: {len(files):,} files, {sum(file.size for file, _ in files) / 1e6:,.1f} MB"
+
+
+def _parse_part(part: str) -> tuple[int, int]:
+    if not (match := re.fullmatch(r"(\d+)/(\d+)", part)) or int(match[1]) >= int(match[2]):
+        raise UsageError(f"--part {part}: expected I/N, with I from 0 to N-1")
+    return int(match[1]), int(match[2])
+
+
+@contextmanager
+def _stored_graphs(path: Path) -> Iterator["StoredGraphs"]:
+    from graphquilt.inputs.stored import StoredGraphs
+
+    home = Home(path)
+    with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
+        yield StoredGraphs(catalog, blobs)

@@ -1,0 +1,88 @@
+"""Fixtures that more than one package's tests use."""
+
+import json
+import random
+import socket
+import subprocess
+import sysconfig
+import time
+import uuid
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+S3_BUCKET = "graphs"
+S3_KEY, S3_SECRET = "tester", "not-a-secret"
+
+
+def _free_ports(count: int) -> list[int]:
+    """Below the range that the kernel hands to clients, which could take one before the server does."""
+    ports: set[int] = set()
+    while len(ports) < count:
+        with socket.socket() as probe:
+            port = random.SystemRandom().randrange(10_000, 20_000)
+            if probe.connect_ex(("127.0.0.1", port)):
+                ports.add(port)
+    return list(ports)
+
+
+def _s3_environment(endpoint: str) -> dict[str, str]:
+    return {
+        "AWS_ENDPOINT_URL": endpoint,
+        "AWS_ALLOW_HTTP": "true",
+        "AWS_REGION": "us-east-1",
+        "AWS_ACCESS_KEY_ID": S3_KEY,
+        "AWS_SECRET_ACCESS_KEY": S3_SECRET,
+    }
+
+
+def _wait_until_writable(endpoint: str, server: subprocess.Popen[bytes], log: Path) -> None:
+    from obstore.exceptions import BaseError
+    from obstore.store import S3Store
+
+    options = {"access_key_id": S3_KEY, "secret_access_key": S3_SECRET, "endpoint": endpoint}
+    store = S3Store(S3_BUCKET, client_options={"allow_http": True}, retry_config={"max_retries": 0}, **options)
+    deadline = time.monotonic() + 120
+    while server.poll() is None and time.monotonic() < deadline:
+        try:
+            store.put("ready", b"an administrator's first write makes the bucket")
+            return
+        except (BaseError, FileNotFoundError):
+            time.sleep(0.2)
+    pytest.fail(f"the S3 server did not start:\n{log.read_text()[-2000:]}")
+
+
+@pytest.fixture(scope="session")
+def s3_server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
+    """The endpoint of a real S3 server, SeaweedFS, on loopback."""
+    folder = tmp_path_factory.mktemp("s3")
+    credentials = [{"accessKey": S3_KEY, "secretKey": S3_SECRET}]
+    identity = {"name": S3_KEY, "credentials": credentials, "actions": ["Admin", "Read", "Write", "List"]}
+    (folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
+    names = [f"{part}.port{kind}" for part in ("master", "volume", "filer", "s3") for kind in ("", ".grpc")]
+    ports = dict(zip(names, _free_ports(len(names)), strict=True))
+    command = [
+        *(Path(sysconfig.get_path("scripts"), "weed"), "server", "-s3", "-s3.config=s3.json", "-dir=."),
+        *("-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false"),
+        *("-s3.port.iceberg=0", "-s3.port.lance=0"),
+        *("-volume.max=20", "-master.volumeSizeLimitMB=256", "-volume.minFreeSpace=0"),
+        *(f"-{name}={port}" for name, port in ports.items()),
+    ]
+    endpoint, log = f"http://127.0.0.1:{ports['s3.port']}", folder / "log"
+    with log.open("wb") as output:
+        server = subprocess.Popen(command, cwd=folder, stdout=output, stderr=output)
+    try:
+        _wait_until_writable(endpoint, server, log)
+        yield endpoint
+    finally:
+        server.kill()
+        server.wait()
+
+
+@pytest.fixture
+def s3_url(s3_server: str, monkeypatch: pytest.MonkeyPatch) -> str:
+    """An empty s3:// prefix of the test's own, with the AWS_* environment set to reach it."""
+    for name, value in _s3_environment(s3_server).items():
+        monkeypatch.setenv(name, value)
+    return f"s3://{S3_BUCKET}/{uuid.uuid4().hex}"

@@ -1,0 +1,122 @@
+"""The same files give the same splits from a folder, from S3 and from storage."""
+
+from contextlib import closing
+
+import pyarrow as pa
+import pytest
+
+from graphquilt.errors import BadInputError, UnavailableError, UsageError
+from graphquilt.inputs import s3
+from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
+from graphquilt.inputs.stored import SPACE_PREFIX, StoredGraphs
+from graphquilt.settings import InputSettings
+from graphquilt.storage.sqlite import SqliteCatalog
+from graphquilt.synth import Recipe, store_part, write_graph
+from graphquilt.synth import edges as synth_edges
+from tests.inputs.reading import all_rows, edges, rows_by_split, write
+
+PLAIN = InputSettings()
+pytestmark = pytest.mark.usefixtures("small_splits")
+
+
+@pytest.fixture
+def catalog(tmp_path):
+    with closing(SqliteCatalog(tmp_path / "catalog")) as catalog:
+        yield catalog
+
+
+@pytest.fixture
+def mixed(graph):
+    write(graph / "edges/a b+é%20.parquet", edges(2500), row_group_size=700)
+    write(graph / "edges/day=2/b.csv", "src_type,src,relation,dst_type,dst\n" + "shopper,1,saw,product,2\n" * 900)
+    write(graph / "edges/_SUCCESS", b"")
+    write(graph / "edges-old/a.parquet", edges())
+    write(graph / "nodes/a.parquet", pa.table({"type": ["seller"], "id": [1]}))
+    return graph
+
+
+def put(url, path):
+    store, key = s3.locate(url)
+    store.put(key, path.read_bytes())
+
+
+def test_s3_gives_the_same_splits_without_copying(mixed, blobs, s3_url):
+    for path in mixed.rglob("*"):
+        if path.is_file():
+            put(f"{s3_url}/{path.relative_to(mixed)}", path)
+    remote = take_snapshot(f"{s3_url}/", blobs, "remote", PLAIN)
+    assert rows_by_split(blobs, remote) == rows_by_split(blobs, take_snapshot(str(mixed), blobs, "run", PLAIN))
+    assert snapshot_blobs(blobs, remote) == [remote.listing]
+    assert fingerprint(s3_url, PLAIN) == remote.fingerprint
+
+
+def test_an_object_that_changes_or_goes_after_the_snapshot_is_noticed(graph, blobs, s3_url):
+    url = f"{s3_url}/a.csv"
+    put(url, write(graph / "a.csv", "1,2\n"))
+    snapshot = take_snapshot(url, blobs, "run", PLAIN)
+    put(url, write(graph / "a.csv", "1,3\n"))
+    assert fingerprint(url, PLAIN) != snapshot.fingerprint
+    with pytest.raises(BadInputError, match=r"a\.csv: it has changed"):
+        all_rows(blobs, snapshot)
+    store, key = s3.locate(url)
+    store.delete(key)
+    with pytest.raises(BadInputError, match=r"a\.csv"):
+        all_rows(blobs, snapshot)
+
+
+def test_mistakes_with_s3_are_told_apart_from_outages(read, s3_url, monkeypatch):
+    for wrong in (s3_url, f"{s3_url}/a.parquet", "s3://no-such-bucket/graph"):
+        with pytest.raises(BadInputError, match=wrong):
+            read(wrong)
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+    with pytest.raises(BadInputError, match="denied"):
+        read(s3_url)
+    monkeypatch.setenv("AWS_ENDPOINT_URL", "http://127.0.0.1:1")
+    with pytest.raises(UnavailableError):
+        read(s3_url)
+
+
+def test_an_uploaded_graph_is_the_same_graph(mixed, blobs, catalog):
+    graphs = StoredGraphs(catalog, blobs)
+    graphs.upload(str(mixed), "store://g")
+    graphs.upload(str(mixed), "store://g")
+    blobs.sweep(f"{SPACE_PREFIX}g", keep=graphs.blobs("store://g"))
+    stored = take_snapshot("store://g", blobs, "stored", PLAIN, catalog)
+    local = take_snapshot(str(mixed), blobs, "local", PLAIN)
+    assert rows_by_split(blobs, stored) == rows_by_split(blobs, local)
+    assert stored.fingerprint == local.fingerprint == fingerprint("store://g", PLAIN, blobs, catalog)
+
+
+def test_a_stored_graph_never_changes_but_can_be_removed(graph, blobs, catalog):
+    graphs = StoredGraphs(catalog, blobs)
+    graphs.upload(str(write(graph / "a.csv", "1,2\n")), "store://g")
+    graphs.upload(str(graph / "a.csv"), "store://g2")
+    with pytest.raises(UsageError, match="another graph"):
+        graphs.upload(str(write(graph / "a.csv", "1,3\n")), "store://g")
+    held = graphs.blobs("store://g")
+    graphs.remove("store://g")
+    assert graphs.urls() == ["store://g2"]
+    assert not any(blobs.audit(held, deep=False))
+    with pytest.raises(BadInputError, match="no such stored graph"):
+        take_snapshot("store://g", blobs, "run", PLAIN, catalog)
+    with pytest.raises(UsageError, match="expected store://NAME"):
+        graphs.remove("store://../g2")
+
+
+def test_parts_generated_into_storage_make_the_folders_graph_once_all_are_there(graph, blobs, catalog, monkeypatch):
+    monkeypatch.setattr(synth_edges, "EDGES_PER_SHARD", 1000)
+    graphs, recipe = StoredGraphs(catalog, blobs), Recipe(edges=5000)
+    for index in (2, 0, 0):
+        store_part(graphs, "store://g", recipe, index, 3)
+    with pytest.raises(BadInputError, match=r"incomplete.*1/3"):
+        take_snapshot("store://g", blobs, "run", PLAIN, catalog)
+    store_part(graphs, "store://g", recipe, 1, 3)
+    write_graph(graph, recipe)
+    assert take_snapshot("store://g", blobs, "run", PLAIN, catalog).fingerprint == fingerprint(str(graph), PLAIN)
+
+
+def test_parts_of_different_graphs_are_refused(blobs, catalog):
+    for index in range(2):
+        store_part(StoredGraphs(catalog, blobs), "store://g", Recipe(edges=1000, seed=index), index, 2)
+    with pytest.raises(BadInputError, match="different graphs"):
+        take_snapshot("store://g", blobs, "run", PLAIN, catalog)

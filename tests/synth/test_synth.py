@@ -1,0 +1,109 @@
+from collections import Counter, defaultdict
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+from graphquilt.errors import UsageError
+from graphquilt.synth import Recipe, write_graph, write_truth
+from graphquilt.synth import edges as synth_edges
+
+
+class Graph:
+    def __init__(self, root, **recipe):
+        self.written = write_graph(root, Recipe(**recipe))
+        self.edges = self._edges(root / "edges")
+        self.held_out = self._edges(root / "truth/heldout.parquet")
+        self.nodes = self._rows(root / "nodes", "type", "id")
+        labels = self._rows(root / "truth/labels.parquet", "type", "id", "community", "department")
+        self.labels = {row[:2]: row[2:] for row in labels}
+        self.rings = {row[:2]: row[2] for row in self._rows(root / "truth/rings.parquet", "type", "id", "ring")}
+        self.neighbours = defaultdict(list)
+        for src, dst in self.edges:
+            self.neighbours[src].append(dst)
+            self.neighbours[dst].append(src)
+
+    def _rows(self, path, *columns):
+        return list(zip(*pq.read_table(path, columns=list(columns)).to_pydict().values(), strict=True))
+
+    def _edges(self, path):
+        return [(row[:2], row[2:]) for row in self._rows(path, "src_type", "src", "dst_type", "dst")]
+
+
+@pytest.fixture(scope="module")
+def market(tmp_path_factory):
+    return Graph(tmp_path_factory.mktemp("market"), edges=200_000)
+
+
+def contents(root):
+    return {path.relative_to(root): path.read_bytes() for path in root.rglob("*.parquet")}
+
+
+@pytest.mark.parametrize("edges", [1000, 20_000])
+def test_every_node_is_listed_and_labelled_once(tmp_path, edges):
+    graph = Graph(tmp_path, edges=edges, night=2)
+    assert graph.written == (len(graph.nodes), len(graph.edges))
+    assert len(graph.edges) == pytest.approx(edges, rel=0.25)
+    assert sorted(graph.nodes) == sorted(graph.labels)
+    assert {*graph.neighbours, *graph.rings, *(end for edge in graph.held_out for end in edge)} <= {*graph.nodes}
+
+
+def test_communities_and_departments_are_planted(market):
+    src, dst = (np.array([market.labels[edge[end]] for edge in market.held_out]) for end in (0, 1))
+    same_community, same_department = (src == dst).mean(axis=0)
+    assert 0.55 < same_community < 0.7
+    assert same_community + 0.1 < same_department < 0.9
+
+
+def test_degrees_have_a_heavy_tail(market):
+    degrees = sorted(len(found) for found in market.neighbours.values())
+    assert degrees[-2] > 30 * np.median(degrees)
+
+
+def test_held_out_pairs_are_in_no_input_file(market):
+    assert len(market.held_out) > 1000
+    assert not set(market.held_out) & set(market.edges)
+
+
+def test_a_ring_is_dense_within_and_tied_to_the_rest(market):
+    assert set(Counter(market.rings.values()).values()) == {19}
+    inside = [market.rings.get(other) == ring for node, ring in market.rings.items() for other in market.neighbours[node]]
+    assert 0.3 < np.mean(inside) < 0.6
+
+
+@pytest.mark.parametrize(("hub_type", "end"), [("product", "dst"), ("shopper", "src"), ("seller", "src")])
+@pytest.mark.parametrize(("share", "distinct"), [(0.3, False), (0.3, True), (0.005, True)])
+def test_the_hub_is_as_chosen(tmp_path, hub_type, end, share, distinct):
+    hub = {"hub_type": hub_type, "hub_end": end, "hub_share": share, "hub_distinct": distinct}
+    graph = Graph(tmp_path, edges=20_000, rings=0, **hub)
+    [node] = [node for node, label in graph.labels.items() if node[0] == hub_type and label == (-1, -1)]
+    fans = graph.neighbours[node]
+    assert sum(edge[end == "dst"] == node for edge in graph.edges) == len(fans) == 20_000 * share
+    assert (len(set(fans)) == len(fans)) == distinct
+    assert set(fans) <= set(graph.nodes)
+
+
+def test_a_night_changes_a_few_percent_and_leaves_most_nodes_alone(tmp_path):
+    before, after = (Graph(tmp_path / str(night), edges=200_000, night=night) for night in (3, 4))
+    assert 0.015 < (Counter(after.edges) - Counter(before.edges)).total() / len(after.edges) < 0.06
+    stayed = set(before.nodes) & set(after.nodes)
+    assert 0.98 < len(stayed) / len(after.nodes) < 0.997
+    assert all(before.labels[node] == after.labels[node] for node in stayed)
+    assert np.mean([sorted(before.neighbours[node]) == sorted(after.neighbours[node]) for node in stayed]) > 0.7
+
+
+def test_the_recipe_alone_decides_the_graph(tmp_path, monkeypatch):
+    whole = Graph(tmp_path / "whole", edges=8000)
+    monkeypatch.setattr(synth_edges, "EDGES_PER_SHARD", 1000)
+    assert sorted(Graph(tmp_path / "sharded", edges=8000).edges) == sorted(whole.edges)
+    assert Graph(tmp_path / "reseeded", edges=8000, seed=1).edges != whole.edges
+    write_graph(tmp_path / "serial", Recipe(edges=8000), threads=1)
+    assert contents(tmp_path / "serial") == contents(tmp_path / "sharded")
+    write_truth(tmp_path / "only", Recipe(edges=8000))
+    assert contents(tmp_path / "only/truth") == contents(tmp_path / "serial/truth")
+
+
+def test_a_graph_is_never_overwritten(tmp_path):
+    write_graph(tmp_path, Recipe(edges=1000))
+    with pytest.raises(UsageError, match="already holds a graph"):
+        write_graph(tmp_path, Recipe(edges=1000))
