@@ -42,7 +42,9 @@ def _wait_until_writable(endpoint: str, server: subprocess.Popen[bytes], log: Pa
     from obstore.store import S3Store
 
     options = {"access_key_id": S3_KEY, "secret_access_key": S3_SECRET, "endpoint": endpoint}
-    store = S3Store(S3_BUCKET, client_options={"allow_http": True}, retry_config={"max_retries": 0}, **options)
+    store = S3Store(
+        S3_BUCKET, client_options={"allow_http": True}, retry_config={"max_retries": 0}, **options
+    )
     deadline = time.monotonic() + 120
     while server.poll() is None and time.monotonic() < deadline:
         try:

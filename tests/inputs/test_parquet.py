@@ -176,8 +176,13 @@ def test_a_file_spread_over_many_blobs_reads_back_after_it_is_gone(graph, blobs,
     path = write(graph / "a.parquet", pa.table({"src": ids, "dst": ids % 5}), row_group_size=800_000)
     snapshot = take_snapshot(str(path), blobs, "run", InputSettings())
     path.unlink()
-    found = [rows.ends[0][2] for index in range(snapshot.splits) for rows in read_split(blobs, snapshot, index)]
+    found = [
+        rows.ends[0][2] for index in range(snapshot.splits) for rows in read_split(blobs, snapshot, index)
+    ]
     assert np.array_equal(np.concatenate(found), ids)
+    blobs.delete([snapshot_blobs(blobs, snapshot)[2]])
+    with pytest.raises(BlobLostError):
+        read_split(blobs, snapshot, 0)
 
 
 def test_the_listed_blobs_are_enough_and_losing_one_is_not_bad_input(graph, blobs):

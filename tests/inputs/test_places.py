@@ -28,7 +28,10 @@ def catalog(tmp_path):
 @pytest.fixture
 def mixed(graph):
     write(graph / "edges/a b+é%20.parquet", edges(2500), row_group_size=700)
-    write(graph / "edges/day=2/b.csv", "src_type,src,relation,dst_type,dst\n" + "shopper,1,saw,product,2\n" * 900)
+    write(
+        graph / "edges/day=2/b.csv",
+        "src_type,src,relation,dst_type,dst\n" + "shopper,1,saw,product,2\n" * 900,
+    )
     write(graph / "edges/_SUCCESS", b"")
     write(graph / "edges-old/a.parquet", edges())
     write(graph / "nodes/a.parquet", pa.table({"type": ["seller"], "id": [1]}))
@@ -45,7 +48,9 @@ def test_s3_gives_the_same_splits_without_copying(mixed, blobs, s3_url):
         if path.is_file():
             put(f"{s3_url}/{path.relative_to(mixed)}", path)
     remote = take_snapshot(f"{s3_url}/", blobs, "remote", PLAIN)
-    assert rows_by_split(blobs, remote) == rows_by_split(blobs, take_snapshot(str(mixed), blobs, "run", PLAIN))
+    assert rows_by_split(blobs, remote) == rows_by_split(
+        blobs, take_snapshot(str(mixed), blobs, "run", PLAIN)
+    )
     assert snapshot_blobs(blobs, remote) == [remote.listing]
     assert fingerprint(s3_url, PLAIN) == remote.fingerprint
 
@@ -103,7 +108,9 @@ def test_a_stored_graph_never_changes_but_can_be_removed(graph, blobs, catalog):
         graphs.remove("store://../g2")
 
 
-def test_parts_generated_into_storage_make_the_folders_graph_once_all_are_there(graph, blobs, catalog, monkeypatch):
+def test_parts_generated_into_storage_make_the_folders_graph_once_all_are_there(
+    graph, blobs, catalog, monkeypatch
+):
     monkeypatch.setattr(synth_edges, "EDGES_PER_SHARD", 1000)
     graphs, recipe = StoredGraphs(catalog, blobs), Recipe(edges=5000)
     for index in (2, 0, 0):
@@ -112,7 +119,9 @@ def test_parts_generated_into_storage_make_the_folders_graph_once_all_are_there(
         take_snapshot("store://g", blobs, "run", PLAIN, catalog)
     store_part(graphs, "store://g", recipe, 1, 3)
     write_graph(graph, recipe)
-    assert take_snapshot("store://g", blobs, "run", PLAIN, catalog).fingerprint == fingerprint(str(graph), PLAIN)
+    assert take_snapshot("store://g", blobs, "run", PLAIN, catalog).fingerprint == fingerprint(
+        str(graph), PLAIN
+    )
 
 
 def test_parts_of_different_graphs_are_refused(blobs, catalog):

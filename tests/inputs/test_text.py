@@ -21,7 +21,10 @@ def pairs(rows):
     ],
 )
 def test_plain_edge_lists(graph, read, name, content):
-    assert read(write(graph / name, content)) == [("node", 1, "node", 2, "edge"), ("node", -3, "node", 4, "edge")]
+    assert read(write(graph / name, content)) == [
+        ("node", 1, "node", 2, "edge"),
+        ("node", -3, "node", 4, "edge"),
+    ]
 
 
 def test_a_typed_graph_with_weights_and_nodes(graph, read):

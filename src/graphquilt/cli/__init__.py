@@ -7,7 +7,7 @@ import sys
 
 import typer
 
-from graphquilt.cli import reading
+from graphquilt.cli import graphs, reading
 from graphquilt.errors import GraphquiltError
 
 app = typer.Typer(
@@ -24,6 +24,9 @@ def _group() -> None:
 
 
 app.command()(reading.export)
+app.command()(graphs.synth)
+app.command()(graphs.upload)
+app.command()(graphs.graphs)
 
 
 def main() -> None:

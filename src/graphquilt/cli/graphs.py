@@ -6,7 +6,6 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
-import typer
 from pydantic import ValidationError
 from typer import Argument, Option
 
@@ -31,7 +30,9 @@ def synth(
     hub_distinct: Annotated[bool, Option("--hub-distinct", help="Never repeat a hub's neighbour.")] = False,
     rings: Annotated[int | None, Option(help="Fraud rings. By default, one for 5,000 nodes.")] = None,
     weights: bool = True,
-    only_truth: Annotated[bool, Option("--only-truth", help="Write truth/ alone, for a stored graph.")] = False,
+    only_truth: Annotated[
+        bool, Option("--only-truth", help="Write truth/ alone, for a stored graph.")
+    ] = False,
     home: Annotated[Path | None, Option(help="With store://NAME: the installation to store it in.")] = None,
     part: Annotated[str, Option(help="With store://NAME: make only part I/N, counting from 0.")] = "0/1",
     threads: Annotated[int | None, Option(min=1)] = None,

@@ -1,6 +1,7 @@
 """Reading Parquet: a file's footer for the snapshot, and some of its rows for a task."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -20,6 +21,7 @@ def survey(name: str, size: int, read: ReadRange) -> Survey:
         footer, schema = file.metadata, file.schema_arrow
         if len(set(schema.names)) < len(schema):
             raise ValueError(f"a column's name is repeated in {', '.join(schema.names)}")
+        _check_chunks(footer, size)
         blocks = tuple(_block(footer.row_group(index), size) for index in range(footer.num_row_groups))
         if sum(block.rows for block in blocks) != footer.num_rows:
             raise ValueError("its row groups do not add up to its number of rows")
@@ -28,6 +30,24 @@ def survey(name: str, size: int, read: ReadRange) -> Survey:
         blocks=blocks,
         tail_bytes=min(max(footer.serialized_size + 8, FOOTER_PROBE_BYTES), size),
     )
+
+
+class _ReadBeganError(Exception):
+    pass
+
+
+def _check_chunks(footer: pq.FileMetaData, size: int) -> None:
+    """Asking a damaged footer about a column chunk aborts the whole process, where a read raises an error.
+
+    A buffered read looks at every chunk before it fetches any, so begin one and stop it at its first fetch.
+    """
+
+    def stop(_start: int, _stop: int) -> memoryview:
+        raise _ReadBeganError
+
+    with suppress(_ReadBeganError):
+        file = pq.ParquetFile(RangeFile(stop, size), metadata=footer, pre_buffer=True)
+        next(file.iter_batches(use_threads=False), None)
 
 
 def _block(group: pq.RowGroupMetaData, size: int) -> Block:
