@@ -1,0 +1,174 @@
+"""A whole cluster on this machine: each node a process group with its own ports and folder, on loopback."""
+
+import fcntl
+import os
+import random
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from itertools import islice
+from pathlib import Path
+from typing import Final, TextIO
+
+import psutil
+
+from graphquilt.cluster import processes, reports
+from graphquilt.cluster.health import is_paused
+from graphquilt.cluster.membership.etcd import find_etcd
+from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
+from graphquilt.home import Home, Node, Port, Role
+from graphquilt.home.setup import create_cluster
+
+LOOPBACK: Final = "127.0.0.1"
+DEFAULT_WORKERS: Final = 4
+DEFAULT_STORES: Final = 3
+
+_BASE_PORTS = range(10_000, 32_000, len(Port))  # Linux gives outgoing connections the ports from 32768.
+_PATIENCE_SECONDS = 180
+_PATIENCE_WITH_PAUSED_SECONDS = 20
+
+
+def create(home: Home, workers: int | None = None, stores: int | None = None) -> None:
+    """Describe the cluster, unless that has been done, in which case any counts must agree with it."""
+    find_etcd()
+    with _locked(home.path / "locks" / ".create"):
+        if not home.description_file.exists():
+            counts: dict[Role, int] = {"catalog": 3, "coordinator": 2}
+            counts |= {"store": stores or DEFAULT_STORES, "worker": workers or DEFAULT_WORKERS}
+            create_cluster(home, _describe(counts))
+    cluster = home.require_cluster()
+    if any(node.listen != LOOPBACK for node in cluster.nodes):
+        raise UsageError(f"{home.path} describes real machines: run `graphquilt node` on each of them")
+    found = len(cluster.having("worker")), len(cluster.having("store"))
+    if (workers or found[0], stores or found[1]) != found:
+        raise UsageError(f"{home.path} already has {found[0]} workers and {found[1]} stores")
+
+
+def up(home: Home) -> list[str]:
+    """Start the nodes that are down, and wait until all are ready. Returns the names of paused nodes.
+
+    Those are left as they are. The rest may need them, so then the wait is short, and its end no error.
+    """
+    nodes, tls = home.require_cluster().nodes, home.credentials.client_context()
+    started: dict[str, int] = {}
+    ready: set[str] = set()
+    began = time.monotonic()
+    while True:
+        for node in nodes:
+            if _ensure_started(home, node, started):
+                ready.discard(node.name)
+        paused = [node.name for node in nodes if is_paused(home, node)]
+        pending = [node for node in nodes if node.name not in ready and node.name not in paused]
+        # Nothing is ready before the catalog is, and asking every node would only slow its start.
+        asked = [node for node in pending if "catalog" in node.roles] or pending
+        answers = reports.ask(asked, tls)
+        ready |= {name for name, report in answers.items() if not report.waiting}
+        waited = time.monotonic() - began
+        if ready >= {node.name for node in pending} or (paused and waited > _PATIENCE_WITH_PAUSED_SECONDS):
+            return paused
+        if waited > _PATIENCE_SECONDS:
+            late = next(node.name for node in pending if node.name not in ready)
+            why = answers[late].waiting if late in answers else "no answer"
+            raise UnavailableError(f"{late} is not ready ({why}): see {log_file(home, late)}")
+        time.sleep(0.2)
+
+
+def down(home: Home) -> None:
+    """Kill the nodes on this machine, paused ones too, and wait until they are gone. Their data stays."""
+    pids = (processes.supervisor_pid(home, node.name) for node in home.require_cluster().nodes)
+    kill_groups({pid for pid in pids if pid})
+
+
+def kill_groups(groups: set[int]) -> None:
+    for group in groups:
+        with suppress(ProcessLookupError):
+            os.killpg(group, signal.SIGKILL)
+    while any(_is_alive_in(pid, groups) for pid in psutil.pids()):
+        time.sleep(0.02)
+
+
+def start(home: Home, name: str) -> int:
+    """Start one node's supervisor, detached. Returns its pid, which is also its group's."""
+    log_file(home, name).parent.mkdir(exist_ok=True)
+    command = [sys.executable, "-m", "graphquilt", "node", "--home", str(home.path), "--name", name]
+    streams = [
+        (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
+        (os.POSIX_SPAWN_OPEN, 1, str(log_file(home, name)), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644),
+        (os.POSIX_SPAWN_DUP2, 1, 2),
+    ]
+    return os.posix_spawn(sys.executable, command, os.environ, file_actions=streams, setsid=True)
+
+
+def log_file(home: Home, name: str) -> Path:
+    return home.path / "logs" / f"{name}.log"
+
+
+def _ensure_started(home: Home, node: Node, started: dict[str, int]) -> bool:
+    """Whether it had to be started."""
+    if processes.supervisor_pid(home, node.name):
+        return False
+    if node.name in started:
+        ended, status = os.waitpid(started[node.name], os.WNOHANG)
+        if not ended:
+            return False
+        if os.WIFEXITED(status):
+            raise GraphquiltError(f"{node.name} could not start: see {log_file(home, node.name)}")
+    started[node.name] = start(home, node.name)
+    return True
+
+
+def _is_alive_in(pid: int, groups: set[int]) -> bool:
+    with suppress(ProcessLookupError, psutil.NoSuchProcess):
+        if os.getpgid(pid) in groups:
+            process = psutil.Process(pid)
+            # A process shows as a zombie while its other threads, still ending, hold its files open.
+            return bool(process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1)
+    return False
+
+
+def _describe(counts: dict[Role, int]) -> list[dict[str, object]]:
+    nodes = [(f"{role}-{number}", role) for role, count in counts.items() for number in range(count)]
+    return [
+        {"name": name, "roles": [role], "host": LOOPBACK, "listen": LOOPBACK, "port": port, "slots": 1}
+        for (name, role), port in zip(nodes, _take_base_ports(len(nodes)), strict=True)
+    ]
+
+
+def _take_base_ports(count: int) -> list[int]:
+    """Ports are handed out in rotation, machine-wide.
+
+    A port that is free now may belong to a cluster that is just starting, or to a node that is down.
+    """
+    with _locked(Path(tempfile.gettempdir()) / f"graphquilt-ports-{os.getuid()}") as cursor:
+        last = cursor.read()
+        after = int(last) if last.isdigit() else random.choice(_BASE_PORTS)
+        free = filter(_is_free, sorted(_BASE_PORTS, key=lambda port: port <= after))
+        ports = list(islice(free, count))
+        if len(ports) < count:
+            raise UsageError(f"this machine has free ports for {len(ports)} nodes, not {count}")
+        cursor.seek(0)
+        cursor.write(str(ports[-1]))
+    return ports
+
+
+def _is_free(base_port: int) -> bool:
+    for service in Port:
+        with socket.socket() as probe:
+            try:
+                probe.bind((LOOPBACK, base_port + service))
+            except OSError:
+                return False
+    return True
+
+
+@contextmanager
+def _locked(path: Path) -> Iterator[TextIO]:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with open(os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield file

@@ -1,0 +1,207 @@
+"""One life of a node's etcd member: decide how it may start, start it, and watch it."""
+
+import logging
+import subprocess
+import time
+from collections.abc import Iterator, Mapping
+from contextlib import AbstractContextManager, suppress
+from pathlib import Path
+
+import httpx
+from prometheus_client import Metric
+from prometheus_client.parser import text_string_to_metric_families
+
+from graphquilt.cluster import processes, reports
+from graphquilt.cluster.membership.admin import Admin, Identity
+from graphquilt.cluster.membership.disk import SLOTS, MemberDisk
+from graphquilt.cluster.membership.etcd import etcd_command, find_etcd
+from graphquilt.cluster.membership.rules import Start, start_without_quorum
+from graphquilt.crashpoints import crash_point
+from graphquilt.errors import UnavailableError
+from graphquilt.home import Home, Node, Port
+
+log = logging.getLogger(__name__)
+
+_ELECTION_SECONDS = 3.0
+"""Two healthy members elect a leader within this time, so only then do we take it that they cannot."""
+_TIMEOUT_SECONDS = 2.0
+_POLL_SECONDS = 0.05
+
+Process = subprocess.Popen[bytes]
+
+
+class Member:
+    def __init__(self, home: Home, node: Node, folder: Path) -> None:
+        find_etcd()
+        self.disk = MemberDisk(folder)
+        self._node = node
+        self._members = home.require_cluster().having("catalog")
+        self._others = [member for member in self._members if member != node]
+        self._credentials = home.credentials
+        self._tls = home.credentials.client_context()
+        self._http = httpx.Client(verify=self._tls, timeout=_TIMEOUT_SECONDS, trust_env=False)
+        self._waiting_for: str | None = "the other catalog members"
+
+    def run(self) -> None:
+        try:
+            self._start()
+        except UnavailableError as error:
+            log.warning("the catalog member will start again: %s", error)
+        finally:
+            self._waiting_for = "the other catalog members"
+
+    def waiting_for(self) -> str | None:
+        return self._waiting_for
+
+    def metrics(self) -> list[Metric]:
+        try:
+            text = self._http.get(f"{self._node.url(Port.CATALOG)}/metrics").text
+        except httpx.HTTPError:
+            return []
+        return [family for family in text_string_to_metric_families(text) if "grpc" not in family.name]
+
+    def _start(self) -> None:
+        began = time.monotonic()
+        while True:
+            if leader := self._leader():
+                if self._learner_place_is_free(leader):
+                    return self._rejoin(leader)
+            else:
+                start = start_without_quorum(self._node.name, self._disks())
+                if start is Start.FOUND:
+                    return self._found()
+                if start is Start.RESUME and time.monotonic() - began > _ELECTION_SECONDS:
+                    return self._resume()
+            time.sleep(2 * _POLL_SECONDS)
+
+    def _found(self) -> None:
+        """Alone. The others join as they would after a wipe, once the users exist."""
+        log.info("founding the catalog, since no member has any data")
+        self.disk.wipe("a")
+        with self._etcd("a", {}, found=True) as etcd:
+            for _ in _while_running(etcd):
+                with suppress(UnavailableError):
+                    if self._admin(self._node).progress().is_leader:
+                        break
+            crash_point("member-founded")
+            self.disk.seal("a")
+            self._watch(etcd)
+
+    def _resume(self) -> None:
+        if (slot := self.disk.slot()) is None:
+            return
+        if self.disk.state() == "suspect":
+            log.warning("most catalog disks are restored copies: whatever they all lack is lost")
+            self.disk.seal(slot)
+        log.info("resuming the catalog member from its disk, since the others have no quorum")
+        with self._etcd(slot, {}) as etcd:
+            self._watch(etcd)
+
+    def _rejoin(self, leader: Admin) -> None:
+        """The old identity goes last. Until then, it can still make up a quorum if another member fails."""
+        log.info("joining the catalog as a new member", extra={"disk": self.disk.state()})
+        self._waiting_for = "its copy to catch up"
+        old = [identity for identity in leader.identities() if self._is_mine(identity)]
+        taken = {identity.peer_url for identity in old}
+        slot = next(slot for slot, port in SLOTS.items() if self._node.url(port) not in taken)
+        self.disk.wipe(slot)
+        identities = leader.add_learner(self._node.url(SLOTS[slot]))
+        crash_point("member-added")
+        (new,) = (identity for identity in identities if identity.is_learner)
+        peers = {identity.id: identity.peer_url for identity in identities if identity != new}
+        with self._etcd(slot, peers) as etcd:
+            self._catch_up(etcd, leader)
+            crash_point("member-caught-up")
+            for identity in old:
+                leader.remove(identity)
+            crash_point("member-removed")
+            self.disk.seal(slot)
+            crash_point("member-sealed")
+            self._promote(etcd, leader, new)
+            self._watch(etcd)
+
+    def _catch_up(self, etcd: Process, leader: Admin) -> None:
+        target = leader.progress().committed
+        for _ in _while_running(etcd):
+            if not leader.progress().is_leader:
+                raise UnavailableError("the catalog's leader changed")
+            with suppress(UnavailableError):
+                if self._admin(self._node).progress().applied >= target:
+                    return
+
+    def _promote(self, etcd: Process, leader: Admin, learner: Identity) -> None:
+        for _ in _while_running(etcd):
+            try:
+                return leader.promote(learner)
+            except UnavailableError as error:
+                if "in sync with leader" not in str(error):
+                    raise
+
+    def _watch(self, etcd: Process) -> None:
+        self._waiting_for = "a quorum"
+        for _ in _while_running(etcd):
+            if self.disk.state() != "sound":
+                raise UnavailableError("its disk was changed under it")
+            if self._waiting_for is None:
+                time.sleep(0.5)
+                continue
+            me = self._admin(self._node)
+            with suppress(UnavailableError):
+                if me.progress().is_learner and self._is_listed_as_learner():
+                    return  # It crashed just short of its promotion, and was resumed.
+                me.secure()
+                self._waiting_for = None
+                log.info("the catalog member is ready")
+
+    def _is_listed_as_learner(self) -> bool:
+        leader = self._leader()
+        return leader is not None and any(i.is_learner and self._is_mine(i) for i in leader.identities())
+
+    def _leader(self) -> Admin | None:
+        """Logged in to whichever of the others leads a quorum."""
+        for node in self._others:
+            admin = self._admin(node)
+            with suppress(UnavailableError):
+                if admin.progress().is_leader:
+                    admin.log_in()
+                    return admin
+        return None
+
+    def _learner_place_is_free(self, leader: Admin) -> bool:
+        """etcd allows one learner at a time. Clear away one that nobody is going to promote."""
+        for learner in (identity for identity in leader.identities() if identity.is_learner):
+            owners = [node for node in self._others if learner.peer_url in _peer_urls(node)]
+            if reports.ask(owners, self._tls):
+                return False
+            leader.remove(learner)
+        return True
+
+    def _disks(self) -> dict[str, reports.DiskState | None]:
+        answers = reports.ask(self._others, self._tls)
+        disks = {name: report.catalog_disk for name, report in answers.items()}
+        disks[self._node.name] = self.disk.state()
+        return {member.name: disks.get(member.name) for member in self._members}
+
+    def _is_mine(self, identity: Identity) -> bool:
+        return identity.node == self._node.name or identity.peer_url in _peer_urls(self._node)
+
+    def _admin(self, node: Node) -> Admin:
+        return Admin(self._http, node, self._credentials)
+
+    def _etcd(
+        self, slot: str, peers: Mapping[str, str], *, found: bool = False
+    ) -> AbstractContextManager[Process]:
+        command = etcd_command(self._node, self._credentials, self.disk.folder, slot, peers, found=found)
+        # etcd also takes settings, and a proxy, from the environment. Ours must be the only ones.
+        return processes.child(command, env={})
+
+
+def _peer_urls(node: Node) -> set[str]:
+    return {node.url(port) for port in SLOTS.values()}
+
+
+def _while_running(etcd: Process) -> Iterator[None]:
+    while etcd.poll() is None:
+        yield
+        time.sleep(_POLL_SECONDS)
+    raise UnavailableError(f"etcd ended with exit code {etcd.returncode}")

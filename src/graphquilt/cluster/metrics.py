@@ -1,0 +1,41 @@
+"""Prometheus metrics. A role defines its own with prometheus_client, and its supervisor serves them."""
+
+from collections.abc import Iterable, Mapping
+from multiprocessing.connection import Connection
+from typing import Final
+
+from prometheus_client import Gauge, Metric, generate_latest
+from prometheus_client.parser import text_string_to_metric_families
+
+READY_NAME: Final = "graphquilt_ready"
+READY_HELP: Final = "1 while the role is at its post; for a worker, once it has joined."
+READY: Final = Gauge(READY_NAME, READY_HELP)
+
+
+def answer_scrapes(supervisor: Connection) -> None:
+    """In a role's process: send its metrics each time that the supervisor asks."""
+    while True:
+        supervisor.recv_bytes()
+        supervisor.send_bytes(generate_latest())
+
+
+def scrape(role: Connection, timeout: float) -> list[Metric]:
+    """In the supervisor: the other end of `answer_scrapes`. A role that is silent has no metrics."""
+    try:
+        while role.poll():
+            role.recv_bytes()  # The late answer to an earlier question.
+        role.send_bytes(b"")
+        return list(text_string_to_metric_families(role.recv_bytes().decode())) if role.poll(timeout) else []
+    except (OSError, EOFError):
+        return []
+
+
+def merge(by_role: Mapping[str, Iterable[Metric]]) -> list[Metric]:
+    """One family for each name, with samples labelled by their role."""
+    merged: dict[str, Metric] = {}
+    for role, families in by_role.items():
+        for family in families:
+            into = merged.setdefault(family.name, Metric(family.name, family.documentation, family.type))
+            for sample in family.samples:
+                into.add_sample(sample.name, {**sample.labels, "role": role}, sample.value)
+    return list(merged.values())

@@ -1,0 +1,79 @@
+"""The processes of a node: children that die with their supervisor, and the lock that finds it."""
+
+import ctypes
+import fcntl
+import os
+import signal
+import struct
+import subprocess
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+
+from graphquilt.errors import UsageError
+from graphquilt.home import Home
+
+_PR_SET_PDEATHSIG = 1
+_prctl = ctypes.CDLL(None).prctl
+_FLOCK = struct.Struct("hhqqi4x")  # Linux's struct flock: type, whence, start, length, pid.
+
+
+@contextmanager
+def child(
+    command: Sequence[str], *, env: Mapping[str, str] | None = None, pass_fds: Sequence[int] = ()
+) -> Iterator[subprocess.Popen[bytes]]:
+    """A process in our own group, which is killed when the block ends or we do."""
+    parent = os.getpid()
+
+    def die_with_parent() -> None:
+        _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        if os.getppid() != parent:
+            os._exit(1)
+
+    with subprocess.Popen(
+        command, stdin=subprocess.DEVNULL, env=env, pass_fds=pass_fds, preexec_fn=die_with_parent
+    ) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def attempts() -> Iterator[None]:
+    """For ever, with a pause that grows while attempts keep ending soon after they began."""
+    shortest, longest, steady = 0.1, 2.0, 5.0
+    pause = shortest
+    while True:
+        began = time.monotonic()
+        yield
+        pause = shortest if time.monotonic() - began > steady else min(2 * pause, longest)
+        time.sleep(pause)
+
+
+def claim(home: Home, name: str) -> None:
+    """Be this node's only supervisor until the process ends."""
+    path = _lock_file(home, name)
+    path.parent.mkdir(exist_ok=True)
+    descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+    try:
+        fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except (BlockingIOError, PermissionError) as error:
+        os.close(descriptor)
+        raise UsageError(f"{name} is already running, as process {supervisor_pid(home, name)}") from error
+
+
+def supervisor_pid(home: Home, name: str) -> int | None:
+    """The kernel names the lock's holder, so no old file and no reused pid can mislead us."""
+    try:
+        with _lock_file(home, name).open("rb") as file:
+            answer = fcntl.fcntl(file, fcntl.F_GETLK, _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0))
+    except (FileNotFoundError, PermissionError):
+        return None
+    kind, *_, pid = _FLOCK.unpack(answer)
+    # The pid is 0 if the holder is in another namespace, and signalling 0 would hit our own group.
+    return int(pid) if kind != fcntl.F_UNLCK and pid > 0 else None
+
+
+def _lock_file(home: Home, name: str) -> Path:
+    return home.path / "locks" / name

@@ -1,0 +1,33 @@
+"""The process of one role. It imports that role alone."""
+
+import sys
+import threading
+from multiprocessing.connection import Connection
+
+from graphquilt import logs
+from graphquilt.cluster import metrics
+from graphquilt.home import Home, Port
+
+
+def main(role: str, home_path: str, name: str, pipe: str) -> None:
+    home = Home(home_path)
+    logs.configure(node=name, role=role)
+    threading.Thread(target=metrics.answer_scrapes, args=(Connection(int(pipe)),), daemon=True).start()
+    if role == "store":
+        from graphquilt.storage.node import serve
+
+        node = home.require_cluster().node(name)
+        tls = home.credentials.server_context(admit_readers=True)
+        serve(home.data_dir(name) / "store", node.listen, node.port_of(Port.STORE), tls)
+    elif role == "coordinator":
+        from graphquilt.cluster import coordinator
+
+        coordinator.serve(home, name)
+    else:
+        from graphquilt.cluster import worker
+
+        worker.serve(home, name)
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -1,0 +1,41 @@
+"""Turns a folder into the home of a cluster, or of one of its readers."""
+
+import shutil
+from collections.abc import Iterable, Mapping
+
+from pydantic import ValidationError
+
+from graphquilt.errors import UsageError
+from graphquilt.home import ClusterDescription, Home
+from graphquilt.home.authority import create_credentials, write_private
+from graphquilt.home.config import describe_mistakes
+
+
+def create_cluster(home: Home, nodes: Iterable[Mapping[str, object]]) -> None:
+    """`nodes` are entries as in cluster.toml."""
+    try:
+        description = ClusterDescription.model_validate({"nodes": list(nodes)})
+    except ValidationError as error:
+        raise UsageError(describe_mistakes(error)) from error
+    _require_unused(home)
+    create_credentials(home.credentials)
+    # Last and atomically: it is this file that makes the folder a cluster.
+    draft = home.description_file.with_suffix(".new")
+    write_private(draft, description.to_toml().encode())
+    draft.replace(home.description_file)
+    home.cluster = description
+
+
+def create_reader(home: Home, reader: Home) -> None:
+    """The description, and credentials that cannot write."""
+    home.require_cluster()
+    if not home.credentials.reader.folder.is_dir():
+        raise UsageError(f"{home.path} is itself a reader's home: copy it")
+    _require_unused(reader)
+    shutil.copytree(home.credentials.reader.folder, reader.credentials.folder)
+    shutil.copyfile(home.description_file, reader.description_file)
+
+
+def _require_unused(home: Home) -> None:
+    if home.description_file.exists() or home.embedded_catalog_file.exists():
+        raise UsageError(f"{home.path} already holds an installation: choose a new folder")
