@@ -29,6 +29,13 @@ class NodeStatus(Frozen):
     data_dir: str
     metrics_url: str
 
+    def summary(self) -> str:
+        if not self.up or self.paused:
+            return "paused" if self.paused else "down"
+        if self.ready:
+            return "ready, leader" if self.leader else "ready"
+        return "; ".join(f"{role} waits for {what}" for role, what in self.waiting.items()) or "starting"
+
 
 class ClusterStatus(Frozen):
     nodes: list[NodeStatus]

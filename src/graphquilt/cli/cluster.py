@@ -1,0 +1,106 @@
+"""`graphquilt cluster ...` and `graphquilt node`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from graphquilt import logs
+from graphquilt.cli.options import HomeOption, JsonOption
+from graphquilt.errors import UsageError
+from graphquilt.home import Home, Role
+from graphquilt.home.description import DEFAULT_PORT, expand
+
+app = typer.Typer(help="Describe, start, inspect and stop a cluster.", no_args_is_help=True)
+
+
+@app.command()
+def init(
+    home: HomeOption,
+    catalog: Annotated[str, typer.Option(help="Three or five hosts, such as 'm[0-2]' or 'a,b,c'.")],
+    stores: Annotated[str, typer.Option(help="The hosts that keep data.")],
+    workers: Annotated[str, typer.Option(help="The hosts that compute.")],
+    coordinators: Annotated[str | None, typer.Option(help="By default, the catalog's hosts.")] = None,
+    slots: Annotated[int | None, typer.Option(help="Tasks at once on a worker; by default one a core.")] = None,
+    port: Annotated[int, typer.Option(help="The first of the seven ports of each machine.")] = DEFAULT_PORT,
+) -> None:
+    """Write the description and credentials of a cluster of real machines. A host may have several roles."""
+    from graphquilt.home.setup import create_cluster
+
+    patterns: dict[Role, str] = {
+        "catalog": catalog,
+        "coordinator": coordinators or catalog,
+        "store": stores,
+        "worker": workers,
+    }
+    roles: dict[str, list[Role]] = {}
+    for role, pattern in patterns.items():
+        try:
+            for host in dict.fromkeys(expand(pattern)):
+                roles.setdefault(host, []).append(role)
+        except ValueError as error:
+            raise UsageError(str(error)) from error
+    create_cluster(Home(home), ({"name": h, "roles": r, "port": port, "slots": slots} for h, r in roles.items()))
+    print(f"Described {len(roles)} machines. Copy {home} to each, and there run:")
+    print(f"  graphquilt node --home {home} --name HOST")
+
+
+@app.command()
+def reader(out: Annotated[Path, typer.Argument(help="A new folder.")], home: HomeOption) -> None:
+    """Write a home for a team that reads vectors: its credentials cannot write or run code."""
+    from graphquilt.home.setup import create_reader
+
+    create_reader(Home(home), Home(out))
+    print(f"Wrote a reader's home to {out}")
+
+
+@app.command()
+def up(
+    home: HomeOption,
+    workers: Annotated[int | None, typer.Option(min=1, help="In a new cluster, 4 by default.")] = None,
+    stores: Annotated[int | None, typer.Option(min=2, help="In a new cluster, 3 by default.")] = None,
+) -> None:
+    """Start a cluster on this machine, or restart those of its nodes that are down."""
+    from graphquilt.cluster import local
+
+    installation = Home(home)
+    local.create(installation, workers, stores)
+    paused = local.up(installation)
+    total = len(installation.require_cluster().nodes)
+    print(f"{total} nodes are up." + (f" Paused, and left so: {', '.join(paused)}." if paused else ""))
+
+
+@app.command()
+def down(home: HomeOption) -> None:
+    """Stop the cluster's nodes on this machine. Their data stays."""
+    from graphquilt.cluster import local
+
+    local.down(Home(home))
+
+
+@app.command()
+def status(home: HomeOption, json: JsonOption = False) -> None:
+    """Show which nodes are up, what they wait for, and which coordinator leads."""
+    from graphquilt.cluster.health import cluster_status
+
+    cluster = cluster_status(Home(home))
+    if json:
+        print(cluster.model_dump_json(indent=2))
+        return
+    rows = [(node.name, ",".join(node.roles), node.summary()) for node in cluster.nodes]
+    name_width, roles_width = (max(len(row[column]) for row in rows) for column in (0, 1))
+    for name, roles, summary in rows:
+        print(f"{name:{name_width}}  {roles:{roles_width}}  {summary}")
+
+
+def node(
+    home: HomeOption,
+    name: Annotated[str, typer.Option(help="This machine's name in cluster.toml.")],
+    data_dir: Annotated[Path | None, typer.Option(help="For its state; by default HOME/nodes/NAME.")] = None,
+) -> None:
+    """Run this machine's roles, and restart any that ends."""
+    from graphquilt.cluster.supervisor import supervise
+
+    installation = Home(home)
+    logs.configure(node=name)
+    supervise(installation, name, data_dir.resolve() if data_dir else installation.data_dir(name))
