@@ -2,6 +2,7 @@
 
 import json
 import random
+import shutil
 import socket
 import subprocess
 import sysconfig
@@ -11,6 +12,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+
+from tests.local_cluster import LocalCluster
 
 S3_BUCKET = "graphs"
 S3_KEY, S3_SECRET = "tester", "not-a-secret"
@@ -88,3 +91,19 @@ def s3_url(s3_server: str, monkeypatch: pytest.MonkeyPatch) -> str:
     for name, value in _s3_environment(s3_server).items():
         monkeypatch.setenv(name, value)
     return f"s3://{S3_BUCKET}/{uuid.uuid4().hex}"
+
+
+@pytest.fixture
+def idle_cluster(tmp_path: Path) -> Iterator[LocalCluster]:
+    """Described, with two workers and three stores, for a test that starts only the nodes it needs."""
+    cluster = LocalCluster(tmp_path / "cluster")
+    yield cluster
+    cluster.down()
+    shutil.rmtree(cluster.home.path / "nodes", ignore_errors=True)  # etcd sets aside 128 MB a member.
+
+
+@pytest.fixture
+def cluster(idle_cluster: LocalCluster) -> LocalCluster:
+    """The same, with every node ready."""
+    idle_cluster.up()
+    return idle_cluster

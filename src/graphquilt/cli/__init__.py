@@ -7,7 +7,7 @@ import sys
 
 import typer
 
-from graphquilt.cli import graphs, reading
+from graphquilt.cli import cluster, graphs, reading
 from graphquilt.errors import GraphquiltError
 
 app = typer.Typer(
@@ -27,6 +27,8 @@ app.command()(reading.export)
 app.command()(graphs.synth)
 app.command()(graphs.upload)
 app.command()(graphs.graphs)
+app.command()(cluster.node)
+app.add_typer(cluster.app, name="cluster")
 
 
 def main() -> None:

@@ -21,7 +21,9 @@ def init(
     stores: Annotated[str, typer.Option(help="The hosts that keep data.")],
     workers: Annotated[str, typer.Option(help="The hosts that compute.")],
     coordinators: Annotated[str | None, typer.Option(help="By default, the catalog's hosts.")] = None,
-    slots: Annotated[int | None, typer.Option(help="Tasks at once on a worker; by default one a core.")] = None,
+    slots: Annotated[
+        int | None, typer.Option(help="Tasks at once on a worker; by default one a core.")
+    ] = None,
     port: Annotated[int, typer.Option(help="The first of the seven ports of each machine.")] = DEFAULT_PORT,
 ) -> None:
     """Write the description and credentials of a cluster of real machines. A host may have several roles."""
@@ -40,7 +42,9 @@ def init(
                 roles.setdefault(host, []).append(role)
         except ValueError as error:
             raise UsageError(str(error)) from error
-    create_cluster(Home(home), ({"name": h, "roles": r, "port": port, "slots": slots} for h, r in roles.items()))
+    create_cluster(
+        Home(home), ({"name": h, "roles": r, "port": port, "slots": slots} for h, r in roles.items())
+    )
     print(f"Described {len(roles)} machines. Copy {home} to each, and there run:")
     print(f"  graphquilt node --home {home} --name HOST")
 

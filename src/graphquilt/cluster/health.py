@@ -45,7 +45,9 @@ def cluster_status(home: Home) -> ClusterStatus:
     nodes = home.require_cluster().nodes
     paused = {node.name for node in nodes if is_paused(home, node)}
     answers = reports.ask([n for n in nodes if n.name not in paused], home.credentials.client_context())
-    members = [n for n in nodes if n.name in answers and "catalog" in set(n.roles) - answers[n.name].waiting.keys()]
+    members = [
+        n for n in nodes if n.name in answers and "catalog" in set(n.roles) - answers[n.name].waiting.keys()
+    ]
     leader = _leader(home, members) if members else None
 
     def status(node: Node) -> NodeStatus:

@@ -48,7 +48,9 @@ class Admin:
     def log_in(self) -> None:
         """This goes through Raft, so it also proves that the member has a quorum and is up to date."""
         name, password = self._credentials.login()
-        self._headers = {"Authorization": self._call("auth/authenticate", name=name, password=password)["token"]}
+        self._headers = {
+            "Authorization": self._call("auth/authenticate", name=name, password=password)["token"]
+        }
 
     def secure(self) -> None:
         """Log in, having created the users if the catalog is new. An interrupted call can be repeated."""

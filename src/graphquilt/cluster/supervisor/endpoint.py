@@ -1,14 +1,11 @@
 """The supervisor's port: /metrics for Prometheus and /report for `cluster status`, under mutual TLS."""
 
-import logging
 import socket
-import threading
 from collections.abc import Callable
 from contextlib import suppress
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
-from socketserver import BaseServer, ThreadingTCPServer
-from typing import NoReturn
+from socketserver import ThreadingTCPServer
 
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, generate_latest
 from prometheus_client.registry import Collector

@@ -1,0 +1,1 @@
+"""Running on many machines: supervisors, the elected coordinator and the workers."""
