@@ -27,6 +27,9 @@ _ELECTION_SECONDS = 3.0
 _TIMEOUT_SECONDS = 2.0
 _POLL_SECONDS = 0.05
 
+_OTHERS = "the other catalog members"
+_CATCHING_UP = "its copy to catch up"
+
 Process = subprocess.Popen[bytes]
 
 
@@ -40,7 +43,7 @@ class Member:
         self._credentials = home.credentials
         self._tls = home.credentials.client_context()
         self._http = httpx.Client(verify=self._tls, timeout=_TIMEOUT_SECONDS, trust_env=False)
-        self._waiting_for: str | None = "the other catalog members"
+        self._waiting_for: str | None = _OTHERS
 
     def run(self) -> None:
         try:
@@ -48,7 +51,7 @@ class Member:
         except UnavailableError as error:
             log.warning("the catalog member will start again: %s", error)
         finally:
-            self._waiting_for = "the other catalog members"
+            self._waiting_for = _OTHERS
 
     def waiting_for(self) -> str | None:
         return self._waiting_for
@@ -100,7 +103,7 @@ class Member:
     def _rejoin(self, leader: Admin) -> None:
         """The old identity goes last. Until then, it can still make up a quorum if another member fails."""
         log.info("joining the catalog as a new member", extra={"disk": self.disk.state()})
-        self._waiting_for = "its copy to catch up"
+        self._waiting_for = _CATCHING_UP
         old = [identity for identity in leader.identities() if self._is_mine(identity)]
         taken = {identity.peer_url for identity in old}
         slot = next(slot for slot, port in SLOTS.items() if self._node.url(port) not in taken)
@@ -132,7 +135,8 @@ class Member:
     def _promote(self, etcd: Process, leader: Admin, learner: Identity) -> None:
         for _ in _while_running(etcd):
             try:
-                return leader.promote(learner)
+                leader.promote(learner)
+                return
             except UnavailableError as error:
                 if "in sync with leader" not in str(error):
                     raise
@@ -171,7 +175,7 @@ class Member:
         """etcd allows one learner at a time. Clear away one that nobody is going to promote."""
         for learner in (identity for identity in leader.identities() if identity.is_learner):
             owners = [node for node in self._others if learner.peer_url in _peer_urls(node)]
-            if reports.ask(owners, self._tls):
+            if any(r.waiting.get("catalog") == _CATCHING_UP for r in reports.ask(owners, self._tls).values()):
                 return False
             leader.remove(learner)
         return True

@@ -1,0 +1,126 @@
+"""No port admits a stranger, and a reader cannot write."""
+
+import socket
+import ssl
+from collections.abc import Iterator
+from contextlib import closing
+
+import httpx
+import psutil
+import pytest
+
+from graphquilt.errors import GraphquiltError, UsageError
+from graphquilt.home import Credentials, Home, Port
+from graphquilt.home.authority import create_credentials
+from graphquilt.home.setup import create_reader
+from graphquilt.storage.etcd import EtcdCatalog
+from tests.local_cluster import LocalCluster
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    cluster = LocalCluster(tmp_path_factory.mktemp("cluster"), workers=1, stores=2)
+    try:
+        cluster.up()
+        yield cluster
+    finally:
+        cluster.down()
+
+
+@pytest.fixture(scope="module")
+def reader(cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory) -> Home:
+    home = Home(tmp_path_factory.mktemp("reader"))
+    create_reader(cluster.home, home)
+    return home
+
+
+def listeners(cluster: LocalCluster) -> set[tuple[str, int]]:
+    """What the processes really listen on, not what we believe that they do."""
+    supervisors = [psutil.Process(cluster.pgid(node.name)) for node in cluster.description.nodes]
+    return {
+        tuple(connection.laddr)
+        for supervisor in supervisors
+        for process in (supervisor, *supervisor.children(recursive=True))
+        for connection in process.net_connections()
+        if connection.status == psutil.CONN_LISTEN
+    }
+
+
+def ports(cluster: LocalCluster, *services: Port) -> set[int]:
+    return {node.port_of(service) for node in cluster.description.nodes for service in services}
+
+
+def is_admitted(address: tuple[str, int], tls: ssl.SSLContext) -> bool:
+    # Under TLS 1.2 the handshake itself fails if the server dislikes the client's certificate.
+    tls.maximum_version = ssl.TLSVersion.TLSv1_2
+    tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
+    with socket.create_connection(address, timeout=60) as connection:
+        try:
+            tls.wrap_socket(connection).close()
+        except (ssl.SSLError, ConnectionError):
+            return False
+    return True
+
+
+def test_every_port_is_on_loopback_and_admits_only_those_it_should(
+    cluster: LocalCluster, reader: Home, tmp_path
+) -> None:
+    stranger = Credentials(tmp_path / "another cluster's")
+    create_credentials(stranger)
+    addresses = listeners(cluster)
+    for_readers = ports(cluster, Port.SUPERVISOR, Port.STORE, Port.CATALOG)
+
+    assert {port for _, port in addresses} & ports(cluster, Port.SCHEDULER)
+    for address in addresses:
+        assert address[0] == "127.0.0.1"
+        assert is_admitted(address, cluster.home.credentials.client_context()), address
+        assert is_admitted(address, reader.credentials.client_context()) == (address[1] in for_readers), address
+        assert not is_admitted(address, stranger.client_context()), address
+        assert not is_admitted(address, ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)), address
+
+
+def test_a_reader_writes_nothing_to_the_catalog_but_its_holds(cluster: LocalCluster, reader: Home) -> None:
+    with closing(cluster.home.catalog()) as ours, closing(reader.catalog()) as theirs:
+        lease = ours.grant(600)
+        ours.commit(expect={}, put={"test/key": b"ours"}, lease=lease)
+        assert theirs.get("test/key").value == b"ours"
+        assert theirs.commit(expect={"test/absent": 0}, put={"holds/test": b""}, lease=(held := theirs.grant(60)))
+        assert theirs.renew(held)
+        theirs.revoke(held)
+
+        # Over 128 operations are sent as nested transactions, which etcd must look inside.
+        many = {"put": {f"test/{n}": b"" for n in range(100)}, "delete": [f"test/-{n}" for n in range(100)]}
+        for attack in (
+            lambda: theirs.commit(expect={}, put={"test/key": b"theirs"}),
+            lambda: theirs.commit(expect={}, delete=["test/key"]),
+            lambda: theirs.commit(expect={}, **many),
+            lambda: theirs.delete_prefix("test/"),
+            lambda: theirs.revoke(lease),
+        ):
+            with pytest.raises(UsageError, match="permission denied"):
+                attack()
+        assert {key: entry.value for key, entry in ours.scan("test/").items()} == {"test/key": b"ours"}
+
+
+def test_a_certificate_alone_opens_nothing_in_the_catalog(cluster: LocalCluster, reader: Home) -> None:
+    url = cluster.description.node("catalog-0").url(Port.CATALOG)
+    tls = reader.credentials.client_context()
+    with closing(EtcdCatalog([url], tls)) as anonymous, pytest.raises(UsageError):
+        anonymous.commit(expect={}, put={"test/anonymous": b""})
+    with httpx.Client(base_url=url, verify=tls, trust_env=False, timeout=60) as http:
+        name, password = reader.credentials.login()
+        token = http.post("/v3/auth/authenticate", json={"name": name, "password": password}).json()["token"]
+        for route, request in {
+            "/v3/auth/disable": {},
+            "/v3/auth/user/grant": {"user": name, "role": "root"},
+            "/v3/cluster/member/add": {"peerURLs": ["https://127.0.0.1:1"], "isLearner": True},
+        }.items():
+            assert "permission denied" in http.post(route, json=request, headers={"Authorization": token}).text
+        assert http.put("/v2/keys/test", data={"value": "x"}).status_code == 404
+
+
+def test_a_readers_home_holds_no_secret_of_the_nodes(cluster: LocalCluster, reader: Home) -> None:
+    node = cluster.home.credentials
+    secrets = {path.read_bytes() for path in (node.key, node.ca_key, node.login_file, node.token_key)}
+    assert not secrets & {path.read_bytes() for path in reader.path.rglob("*") if path.is_file()}
+    assert not any(path.stat().st_mode & 0o077 for path in node.folder.rglob("*"))
