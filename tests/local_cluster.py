@@ -8,7 +8,6 @@ from collections.abc import Callable
 from pathlib import Path
 
 from graphquilt.cluster import local, processes, reports
-from graphquilt.cluster.health import cluster_status, is_paused
 from graphquilt.home import Home, Role
 
 
@@ -52,6 +51,8 @@ class LocalCluster:
         eventually(lambda: all((report := self.report(name)) and not report.waiting for name in names))
 
     def leader(self) -> str | None:
+        from graphquilt.cluster.health import cluster_status
+
         return next((node.name for node in cluster_status(self.home).nodes if node.leader), None)
 
     def pgid(self, name: str) -> int:
@@ -64,7 +65,7 @@ class LocalCluster:
 
     def pause(self, name: str) -> None:
         os.killpg(self.pgid(name), signal.SIGSTOP)
-        eventually(lambda: is_paused(self.home, self.description.node(name)))
+        eventually(lambda: processes.is_paused(self.home, name))
 
     def resume(self, name: str) -> None:
         os.killpg(self.pgid(name), signal.SIGCONT)

@@ -7,13 +7,13 @@ from pathlib import Path
 import httpx
 import psutil
 import pytest
-from graphquilt.storage.etcd import EtcdCatalog
 
 from graphquilt.cluster import processes
 from graphquilt.cluster.membership.admin import Admin, Identity
 from graphquilt.cluster.membership.rules import Start, start_without_quorum
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Port
+from graphquilt.storage.etcd import EtcdCatalog
 from tests.local_cluster import LocalCluster, eventually
 
 MEMBERS = A, B, C = "catalog-0", "catalog-1", "catalog-2"

@@ -3,7 +3,7 @@
 import socket
 import ssl
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 
 import httpx
 import psutil
@@ -74,7 +74,9 @@ def test_every_port_is_on_loopback_and_admits_only_those_it_should(
     for address in addresses:
         assert address[0] == "127.0.0.1"
         assert is_admitted(address, cluster.home.credentials.client_context()), address
-        assert is_admitted(address, reader.credentials.client_context()) == (address[1] in for_readers), address
+        assert is_admitted(address, reader.credentials.client_context()) == (address[1] in for_readers), (
+            address
+        )
         assert not is_admitted(address, stranger.client_context()), address
         assert not is_admitted(address, ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)), address
 
@@ -84,7 +86,8 @@ def test_a_reader_writes_nothing_to_the_catalog_but_its_holds(cluster: LocalClus
         lease = ours.grant(600)
         ours.commit(expect={}, put={"test/key": b"ours"}, lease=lease)
         assert theirs.get("test/key").value == b"ours"
-        assert theirs.commit(expect={"test/absent": 0}, put={"holds/test": b""}, lease=(held := theirs.grant(60)))
+        held = theirs.grant(60)
+        assert theirs.commit(expect={"test/absent": 0}, put={"holds/test": b""}, lease=held)
         assert theirs.renew(held)
         theirs.revoke(held)
 
@@ -102,6 +105,21 @@ def test_a_reader_writes_nothing_to_the_catalog_but_its_holds(cluster: LocalClus
         assert {key: entry.value for key, entry in ours.scan("test/").items()} == {"test/key": b"ours"}
 
 
+def test_a_reader_reads_blobs_and_neither_writes_nor_deletes_them(
+    cluster: LocalCluster, reader: Home
+) -> None:
+    with closing(cluster.home.blobs()) as ours, closing(reader.blobs()) as theirs:
+        ref = ours.put_sections("test", [b"ours"])
+        assert theirs.read_sections([(ref, 0)]) == [b"ours"]
+        with pytest.raises(GraphquiltError):
+            theirs.put_sections("theirs", [b"theirs"])
+        for attack in (lambda: theirs.delete([ref]), lambda: theirs.sweep("test")):
+            with suppress(GraphquiltError):  # Deleting is best effort, so a refusal may pass in silence.
+                attack()
+        assert ours.spaces() == {"test"}
+        assert ours.audit([ref], deep=True) == [2]
+
+
 def test_a_certificate_alone_opens_nothing_in_the_catalog(cluster: LocalCluster, reader: Home) -> None:
     url = cluster.description.node("catalog-0").url(Port.CATALOG)
     tls = reader.credentials.client_context()
@@ -115,7 +133,9 @@ def test_a_certificate_alone_opens_nothing_in_the_catalog(cluster: LocalCluster,
             "/v3/auth/user/grant": {"user": name, "role": "root"},
             "/v3/cluster/member/add": {"peerURLs": ["https://127.0.0.1:1"], "isLearner": True},
         }.items():
-            assert "permission denied" in http.post(route, json=request, headers={"Authorization": token}).text
+            assert (
+                "permission denied" in http.post(route, json=request, headers={"Authorization": token}).text
+            )
         assert http.put("/v2/keys/test", data={"value": "x"}).status_code == 404
 
 

@@ -22,7 +22,10 @@ def graphquilt(home: Home, *arguments: str) -> subprocess.CompletedProcess[str]:
 
 
 def status(home: Home) -> dict[str, dict]:
-    return {node["name"]: node for node in json.loads(graphquilt(home, "cluster", "status", "--json").stdout)["nodes"]}
+    return {
+        node["name"]: node
+        for node in json.loads(graphquilt(home, "cluster", "status", "--json").stdout)["nodes"]
+    }
 
 
 def family(pgid: int) -> list[psutil.Process]:

@@ -62,7 +62,9 @@ def test_a_thousand_machines_take_a_few_lines(tmp_path: Path, hosts: str) -> Non
         ({"m[0-2]": "catalog coordinator store wroker"}, "found 'wroker'"),
     ],
 )
-def test_a_cluster_that_cannot_keep_the_promises_is_refused(tmp_path: Path, entries: dict, message: str) -> None:
+def test_a_cluster_that_cannot_keep_the_promises_is_refused(
+    tmp_path: Path, entries: dict, message: str
+) -> None:
     lines = (f'[[nodes]]\nname = "{name}"\nroles = {roles.split()}\n' for name, roles in entries.items())
     (tmp_path / "cluster.toml").write_text("".join(lines))
     with pytest.raises(UsageError, match=message):

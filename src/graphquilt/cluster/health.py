@@ -4,8 +4,6 @@ import threading
 from collections.abc import Sequence
 from contextlib import closing, suppress
 
-import psutil
-
 from graphquilt.cluster import election, processes, reports
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port, Role
@@ -43,7 +41,7 @@ class ClusterStatus(Frozen):
 
 def cluster_status(home: Home) -> ClusterStatus:
     nodes = home.require_cluster().nodes
-    paused = {node.name for node in nodes if is_paused(home, node)}
+    paused = {node.name for node in nodes if processes.is_paused(home, node.name)}
     answers = reports.ask([n for n in nodes if n.name not in paused], home.credentials.client_context())
     members = [
         n for n in nodes if n.name in answers and "catalog" in set(n.roles) - answers[n.name].waiting.keys()
@@ -70,21 +68,13 @@ def cluster_status(home: Home) -> ClusterStatus:
     return ClusterStatus(nodes=[status(node) for node in nodes])
 
 
-def is_paused(home: Home, node: Node) -> bool:
-    """Known only for nodes on this machine."""
-    pid = processes.supervisor_pid(home, node.name)
-    with suppress(psutil.NoSuchProcess):
-        return pid is not None and psutil.Process(pid).status() == psutil.STATUS_STOPPED
-    return False
-
-
 def _leader(home: Home, members: Sequence[Node]) -> str | None:
     """The catalog's client is patient and a person is not, so a read without a quorum is left behind."""
     found: list[str | None] = []
 
     def read() -> None:
         endpoints = [member.url(Port.CATALOG) for member in members]
-        catalog = EtcdCatalog(endpoints, home.credentials.client_context(), login=home.credentials.login())
+        catalog = EtcdCatalog(endpoints, home.credentials.client_context(), home.credentials.login())
         with closing(catalog), suppress(UnavailableError):
             leader = election.leader(catalog)
             found.append(leader.name if leader else None)

@@ -17,7 +17,6 @@ from typing import Final, TextIO
 import psutil
 
 from graphquilt.cluster import processes, reports
-from graphquilt.cluster.health import is_paused
 from graphquilt.cluster.membership.etcd import find_etcd
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home, Node, Port, Role
@@ -61,7 +60,7 @@ def up(home: Home) -> list[str]:
         for node in nodes:
             if _ensure_started(home, node, started):
                 ready.discard(node.name)
-        paused = [node.name for node in nodes if is_paused(home, node)]
+        paused = [node.name for node in nodes if processes.is_paused(home, node.name)]
         pending = [node for node in nodes if node.name not in ready and node.name not in paused]
         # Nothing is ready before the catalog is, and asking every node would only slow its start.
         asked = [node for node in pending if "catalog" in node.roles] or pending

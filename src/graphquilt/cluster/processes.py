@@ -8,8 +8,10 @@ import struct
 import subprocess
 import time
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
+
+import psutil
 
 from graphquilt.errors import UsageError
 from graphquilt.home import Home
@@ -73,6 +75,14 @@ def supervisor_pid(home: Home, name: str) -> int | None:
     kind, *_, pid = _FLOCK.unpack(answer)
     # The pid is 0 if the holder is in another namespace, and signalling 0 would hit our own group.
     return int(pid) if kind != fcntl.F_UNLCK and pid > 0 else None
+
+
+def is_paused(home: Home, name: str) -> bool:
+    """Known only for nodes on this machine."""
+    pid = supervisor_pid(home, name)
+    with suppress(psutil.NoSuchProcess):
+        return pid is not None and psutil.Process(pid).status() == psutil.STATUS_STOPPED
+    return False
 
 
 def _lock_file(home: Home, name: str) -> Path:

@@ -11,14 +11,16 @@ blobs/              and its blobs
 import os
 from functools import cached_property
 from pathlib import Path
-from typing import Final
+from typing import TYPE_CHECKING, Final
 
 from graphquilt.errors import UsageError
 from graphquilt.home.config import Config, read_toml
 from graphquilt.home.credentials import Credentials
 from graphquilt.home.description import ClusterDescription, Node, Port, Role
-from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.catalog import Catalog
+
+if TYPE_CHECKING:
+    from graphquilt.storage.blobs import Blobs  # It would bring NumPy into every supervisor.
 
 __all__ = ["ClusterDescription", "Config", "Credentials", "Home", "Node", "Port", "Role"]
 
@@ -68,7 +70,7 @@ class Home:
         endpoints = [node.url(Port.CATALOG) for node in self.cluster.having("catalog")]
         return EtcdCatalog(endpoints, self.credentials.client_context(), login=self.credentials.login())
 
-    def blobs(self) -> Blobs:
+    def blobs(self) -> "Blobs":
         """A new client."""
         if self.cluster is None:
             from graphquilt.storage.folder import FolderBlobs

@@ -20,7 +20,14 @@ from pathlib import Path
 from typing import Annotated, Any, ClassVar
 
 import numpy as np
-from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Counter, Gauge, generate_latest
+from prometheus_client import (
+    CONTENT_TYPE_LATEST,
+    REGISTRY,
+    CollectorRegistry,
+    Counter,
+    Gauge,
+    generate_latest,
+)
 from pydantic import Field, TypeAdapter, ValidationError
 
 from graphquilt.crashpoints import crash_point
@@ -57,6 +64,7 @@ def serve(data_dir: Path | str, host: str, port: int, tls: ssl.SSLContext) -> No
     """Serve until the process is ended. There is nothing to flush, so any signal will do."""
     wire.allow_many_sockets()
     with _Server(Path(data_dir), (host, port), tls) as server:
+        REGISTRY.register(server.metrics.registry)  # So that the node's supervisor serves them too.
         server.serve_forever(poll_interval=5)
 
 
