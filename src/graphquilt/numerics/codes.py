@@ -11,6 +11,10 @@ from graphquilt.numerics.linalg import empty_vectors
 from graphquilt.settings import DIMENSION
 
 
+WIDTH_8 = DIMENSION + 4
+"""Bytes in an 8-bit code."""
+
+
 @kernel("void(f4[:, ::1], i8, i1[:, ::1], f4[:])", "void(f4[:, ::1], i8, i2[:, ::1], f4[:])")
 def _encode(vectors: F32, top: int, integers: NDArray[Any], scales: F32) -> None:
     for i in range(len(vectors)):

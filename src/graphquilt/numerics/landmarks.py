@@ -1,0 +1,110 @@
+"""Choosing landmarks, linking those that share neighbourhoods, and training the frame on the links."""
+
+import numpy as np
+
+from graphquilt.numerics import codes, handles
+from graphquilt.numerics.arcs import Arcs
+from graphquilt.numerics.chance import below, derive, mix, random_vectors
+from graphquilt.numerics.grouping import distinct, group
+from graphquilt.numerics.kernel import F32, I32, I64, Mask, kernel
+from graphquilt.numerics.linalg import aligned, lengths, multiply, row_dots, unit
+from graphquilt.numerics.procrustes import fit
+from graphquilt.numerics.smoothing import moments, surroundings, whiten, whitening
+from graphquilt.numerics.training import Model, lessons, train
+from graphquilt.tune import T
+
+LINKS = int(T("links", 32))
+"""The most links that a landmark keeps."""
+
+_PARTNERS = int(T("partners", 3))
+
+
+def choose(degrees: I64, types: I32, quota: int) -> Mask:
+    """Mostly the best-connected nodes; but also each type's best, and a few from anywhere.
+
+    The nodes come in random order. The last kind gives sparse regions and islands their share.
+    """
+    by_degree = np.argsort(-degrees, kind="stable")
+    chosen = np.zeros(len(degrees), np.bool_)
+    order, bounds = group(types[by_degree], types.max(initial=0) + 1)
+    place_in_type = np.arange(len(order)) - np.repeat(bounds[:-1], np.diff(bounds))
+    chosen[by_degree[order[place_in_type <= quota // (10 * len(bounds))]]] = True
+    chosen[np.flatnonzero(degrees > 1)[: quota // 10]] = True
+    rest = by_degree[~chosen[by_degree]]
+    chosen[rest[: max(quota - chosen.sum(), 0)]] = True
+    return chosen
+
+
+@kernel("i4[:, ::1](i8[::1], i4[::1], i8, i8, i8, i8)")
+def companions(bounds: I64, heads: I32, targets: int, landmarks: int, most: int, seed: int) -> I32:
+    """(2, pairs): a sample of the pairs of landmarks that lie in one hyperedge.
+
+    Every head is a landmark, as are the nodes under `landmarks`, whose rows among the targets are their
+    own numbers. No landmark gets more than `most` companions here, so a hub cannot swamp the shuffle.
+    """
+    pairs = np.empty((2, (_PARTNERS + 2) * len(heads)), np.int32)
+    sent, count = np.zeros(targets, np.int32), 0
+    for node in range(len(bounds) - 1):
+        first, size = bounds[node], bounds[node + 1] - bounds[node]
+        for i in range(size):
+            head, start = heads[first + i], below(mix(seed, first + i), size - 1)
+            if node < landmarks:
+                pairs[0, count], pairs[1, count], count = node, head, count + 1
+            for turn in range(min(_PARTNERS, size - 1, most - sent[head])):
+                other = heads[first + (i + 1 + (start + turn) % (size - 1)) % size]
+                pairs[0, count], pairs[1, count], count = head, other, count + 1
+                sent[head] += 1
+    return pairs[:, :count].copy()
+
+
+def strongest_links(ranks: I32, others: I64, landmarks: int) -> I64:
+    """(landmarks, LINKS): each link is the other's handle * 256 + how often they met; 0 is no link."""
+    firsts, codes_of_others = distinct(others)
+    pairs, repeats = distinct(ranks.astype(np.int64) * len(firsts) + codes_of_others)
+    ranks, others, meetings = ranks[pairs], others[pairs], np.bincount(repeats, minlength=len(pairs))
+    order = np.argsort(-meetings * handles.damping(others), kind="stable")
+    by_rank, bounds = group(ranks[order], landmarks)
+    order = order[by_rank]
+    places = np.arange(len(order)) - bounds[ranks[order]]
+    order, places = order[places < LINKS], places[places < LINKS]
+    links = np.zeros((landmarks, LINKS), np.int64)
+    links[ranks[order], places] = others[order] << 8 | np.minimum(meetings[order], 255)
+    return links
+
+
+def linked(links: I64, rows: I32, known: I64) -> Arcs:
+    """The links of the given rows as arcs both ways, among the nodes whose handles are `known`."""
+    tails, places = np.nonzero(links)
+    links = links[tails, places]
+    heads = distinct(np.concatenate([known, links >> 8]))[1][len(known) :]
+    inside = heads < len(known)
+    tails, heads, weights = rows[tails[inside]], heads[inside], (links[inside] & 255).astype(np.float32)
+    return Arcs.of(
+        np.concatenate([tails, heads]), np.concatenate([heads, tails]), np.tile(weights, 2), len(known)
+    )
+
+
+def sketch(arcs: Arcs, start: F32) -> F32:
+    """A rough frame by diffusion, which finds the coarse structure far sooner than training does."""
+    vectors = start
+    for _ in range(int(T("sketch", 6))):
+        vectors = unit(surroundings(arcs, codes.encode(vectors)) + np.float32(T("skeep", 0.5)) * vectors)
+        sample = vectors[:: len(vectors) // 16384 + 1].copy()
+        vectors = whiten(vectors, whitening(moments(sample), len(sample)))
+    return vectors
+
+
+def agreement(arcs: Arcs, vectors: F32) -> float:
+    """How much nearer linked vectors are than any two: about 0 if they were made for another graph."""
+    some = slice(None, None, len(arcs.heads) // 100_000 + 1)
+    tails, heads = unit(vectors[arcs.tails()[some]]), unit(vectors[arcs.heads[some]])
+    gain = row_dots(tails, heads) - row_dots(tails, np.roll(heads, len(heads) // 2, axis=0))
+    return float(gain.sum(dtype=np.float64) / max(len(gain), 1))
+
+
+def train_frame(arcs: Arcs, known: I64, start: F32, pairs: int, seed: int, threads: int) -> F32:
+    pace = np.tile(np.array([T("frate", 0.3), T("fsq", 10)], np.float32), (len(start), 1))
+    model = Model(aligned(start), pace)
+    course = lessons(arcs, handles.types(known), np.arange(len(start), dtype=np.int32))
+    train(model, course, derive(seed, "frame"), pairs, threads, T("ftwo", 0.5))
+    return model.vectors

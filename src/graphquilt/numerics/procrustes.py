@@ -1,0 +1,54 @@
+"""Rotating a partition onto the frame, and judging the result."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from graphquilt.numerics.kernel import F32
+from graphquilt.numerics.linalg import cross_products, multiply, row_dots, svd, unit
+from graphquilt.settings import DIMENSION
+
+_LEAST_COVERAGE = 0.25
+
+
+class Fit(NamedTuple):
+    rotation: F32
+    """Orthogonal; applied as vectors @ rotation."""
+    rank: float
+    """The effective rank of the anchors' cross-covariance: how many directions they pin down."""
+
+
+def _effective_rank(singular_values: F32) -> float:
+    """Of the square roots, which are spreads: 128 if all are equal, k if only k are not zero."""
+    whole = singular_values.sum(dtype=np.float64)
+    return float(np.square(np.sqrt(singular_values).sum(dtype=np.float64)) / whole) if whole else 0.0
+
+
+def rank_of(vectors: F32) -> float:
+    directions = unit(vectors)
+    return _effective_rank(svd(cross_products(directions, directions))[1])
+
+
+def fit(anchors: F32, frame: F32, weights: F32) -> Fit:
+    """Orthogonal Procrustes: the rotation that brings the anchors' directions closest to the frame's."""
+    covariance = cross_products(unit(anchors) * weights[:, None], unit(frame))
+    # Directions that no anchor reaches, as in a graph of ten nodes, are left as they are.
+    ridge = np.float32(1e-5) * np.abs(covariance).max() or np.float32(1)
+    left, singular_values, right = svd(covariance + ridge * np.eye(DIMENSION, dtype=np.float32))
+    return Fit(cross_products(left, right), _effective_rank(singular_values))
+
+
+def alignment_error(fitted: Fit, judges: F32, frame: F32, frame_rank: float) -> float:
+    """How far the judges land from their frame vectors, relative to how far they would if shuffled.
+
+    A fit that leaves most of the frame's directions open scores 1, however well the judges land: they
+    may all lie in the few directions that it does fix.
+    """
+    if fitted.rank < _LEAST_COVERAGE * frame_rank:
+        return 1.0
+    if len(judges) < 2:
+        return 0.0
+    landed, wanted = unit(multiply(judges, fitted.rotation)), unit(frame)
+    matched = row_dots(landed, wanted).mean(dtype=np.float64)
+    shuffled = (landed.mean(axis=0, dtype=np.float64) * wanted.mean(axis=0, dtype=np.float64)).sum()
+    return float(max(1 - matched, 0) / max(1 - shuffled, 1e-6))

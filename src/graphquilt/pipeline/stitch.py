@@ -1,0 +1,72 @@
+"""Stitch: smooth the aligned vectors over all edges, the cut ones too, and partly whiten them.
+
+Each partition writes its vectors once, and the others gather the rows that they need. A shuffle would
+write every vector again for each partition that borders on it.
+"""
+
+import numpy as np
+
+from graphquilt.numerics import codes, handles, smoothing
+from graphquilt.numerics.arcs import Arcs
+from graphquilt.numerics.grouping import bounds_of, group, inverse
+from graphquilt.pipeline import exchange
+from graphquilt.pipeline.exchange import Neighbourhoods
+from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.tasks import Result, Task
+from graphquilt.settings import DIMENSION
+from graphquilt.tune import T
+
+
+def seat(task: Task) -> Result:
+    """For one shard: each node's address, which is its partition and its *seat*, the row that it has there."""
+    owners = exchange.load(task, task.own_of("deal.owners")).next()
+    first_seats = exchange.receive(task, "pack.seats").next()
+    order, bounds = group(owners, len(first_seats))
+    seats = inverse(order) - bounds[owners] + first_seats[owners]
+    return Result(
+        blobs={"addresses": exchange.put_rows(task, np.stack([owners, seats.astype(np.int32)], axis=1))}
+    )
+
+
+def wire(task: Task) -> Result:
+    """For one partition: which rows to gather from which others, and its arcs into what is gathered."""
+    nodes, arcs = Neighbourhoods.load(task, "pack.graph")
+    owners, seats = (
+        exchange.look_up(task, "seat.addresses", handles.numbers(nodes[arcs.nodes :])).view(np.int32).T
+    )
+    order, bounds = group(owners.copy(), layout(task.spec).partitions)
+    rows = np.concatenate([np.arange(arcs.nodes, dtype=np.int32), arcs.nodes + inverse(order)])
+    weights = exchange.narrow(arcs.scaled(handles.damping(nodes) ** np.float32(T("sdamp", 1))).weights)
+    return Result(
+        blobs={
+            "wiring": exchange.save(
+                task, bounds, seats.take(order), arcs.counts(), rows.take(arcs.heads), weights
+            )
+        }
+    )
+
+
+def stitch(task: Task, source: str) -> Result:
+    wiring, tables = exchange.load(task, task.own_of("wire.wiring")), task.all_of(source)
+    others = exchange.gather_sorted(task.blobs, tables, wiring.next(np.int64), wiring.next())
+    arcs = Arcs(bounds_of(wiring.next()), wiring.next(), exchange.widen(wiring.next()))
+    vectors = smoothing.stitch(
+        arcs, np.concatenate([exchange.read_rows(task.blobs, tables[task.index]), others])
+    )
+    return Result(blobs={"vectors": exchange.put_rows(task, codes.encode(vectors))})
+
+
+def fit_whitening(task: Task, source: str) -> Result:
+    """From a sample: 128 x 128 numbers need no more, and the stage stays short at any size."""
+    tables = task.all_of(source)
+    stride = sum(table.count for table in tables) // 100_000 + 1
+    wanted = [
+        (table, np.arange(index % stride, table.count, stride, np.uint32))
+        for index, table in enumerate(tables)
+    ]
+    sample = smoothing.unit(codes.decode(task.blobs.gather_rows(wanted)))
+    return Result(
+        blobs={
+            "transform": exchange.put_rows(task, smoothing.whitening(smoothing.moments(sample), len(sample)))
+        }
+    )
