@@ -114,8 +114,8 @@ def checked_labels(values: pa.ChunkedArray) -> pa.DictionaryArray:
     names = labels.dictionary.cast(pa.string())
     names.validate(full=True)
     indices = labels.indices.cast(pa.int32())
-    used = np.sort(pc.unique(indices).to_numpy()) if len(names) > 1 else np.zeros(1, np.int32)
-    if used[0] < 0 or used[-1] >= len(names):
+    used = np.sort(pc.unique(indices).to_numpy())
+    if used[0] < 0 or used[-1] >= len(names):  # Arrow does not check, and would read out of bounds
         raise ValueError("its dictionary is damaged")
     if len(used) < len(names):
         names, indices = names.take(used), pc.index_in(indices, pa.array(used))

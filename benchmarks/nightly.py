@@ -1,0 +1,102 @@
+"""Time the nightly run, from raw edges to exported vectors, and fail if its quality is under the floors.
+
+    python benchmarks/nightly.py --edges 20e6 --partitions 32 --workers 8 --stores 3
+
+It uses only the command line, so it can time any version: put that version's src/ on PYTHONPATH.
+Wall time covers `run` and `export`. CPU time covers all processes, from the cluster's start to its end.
+Options that are not listed here go to `graphquilt run`. The last line printed is one JSON object.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+import tempfile
+from collections.abc import Sequence
+from dataclasses import asdict
+from pathlib import Path
+from typing import Any
+
+from meter import Meter, add_graph_options, chosen_graph, print_table, score
+
+GRAPHQUILT = (sys.executable, "-m", "graphquilt")
+FLOORS = {"community": 0.88, "department": 0.91, "link": 0.65, "seam_label": 0.85}
+FLOORS_HOLD_FROM_EDGES = 19e6
+"""They were set on the market at 20e6 edges. At 2e6, the peers too score far under the floor for link."""
+
+
+def warm_up(scratch: Path) -> None:
+    """Numba compiles once for each installation, which is no part of a night."""
+    for command in (
+        ["synth", scratch / "graph", "--edges=50000"],
+        ["run", scratch / "graph", "--partitions=2", "--home", scratch / "home"],
+        ["export", scratch / "vectors", "--home", scratch / "home"],
+    ):
+        subprocess.run([*GRAPHQUILT, *command], check=True, stdout=subprocess.DEVNULL)
+
+
+def measure(
+    graph: Path,
+    work: Path,
+    cores: int | None,
+    cluster: Sequence[str] = (),
+    run_options: Sequence[str] = (),
+) -> dict[str, Any]:
+    """One run in a fresh home: embedded, unless there are options for `cluster up`."""
+    with tempfile.TemporaryDirectory(dir=work) as scratch:
+        warm_up(Path(scratch, "warm-up"))
+        home, vectors = Path(scratch, "home"), Path(scratch, "vectors")
+        meter, costs = Meter(cores, home), {}
+        try:
+            if cluster:
+                costs["cluster up"] = meter.run(*GRAPHQUILT, "cluster", "up", "--home", home, *cluster)
+            costs["run"] = meter.run(*GRAPHQUILT, "run", graph, "--home", home, *run_options)
+            costs["export"] = meter.run(*GRAPHQUILT, "export", vectors, "--home", home)
+            status = json.loads(subprocess.check_output([*GRAPHQUILT, "status", "--json", "--home", home]))
+        finally:
+            if cluster:
+                costs["cluster down"] = meter.run(*GRAPHQUILT, "cluster", "down", "--home", home)
+        scores = score(graph, vectors)
+    return {
+        **{name: status[name] for name in ("nodes", "edges", "digest")},
+        "partitions": len(status["partitions"]),
+        "cores": len(meter.cores),
+        "stages": [
+            {"name": s["name"], "seconds": round(s["seconds"], 1), "cpu_seconds": round(s["cpu_seconds"], 1)}
+            for s in status["stages"]
+        ],
+        "commands": [{"name": name, **asdict(cost)} for name, cost in costs.items()],
+        "scores": scores,
+        "peak_rss_gb": round(meter.peak_rss / 1e9, 2),
+        "peak_disk_gb": round(meter.peak_disk / 1e9, 2),
+        "cpu_seconds": round(sum(cost.cpu_seconds for cost in costs.values()), 1),
+        "wall_seconds": round(costs["run"].seconds + costs["export"].seconds, 1),
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False
+    )
+    add_graph_options(parser)
+    parser.add_argument("--workers", type=int, help="run on a local cluster with so many; else embedded")
+    parser.add_argument("--stores", type=int, default=3)
+    parser.add_argument("--cores", type=int, help="pin every process to so many cores")
+    options, run_options = parser.parse_known_args()
+
+    cluster = [f"--workers={options.workers}", f"--stores={options.stores}"] if options.workers else []
+    result = measure(chosen_graph(options), options.work, options.cores, cluster, run_options)
+    scores = result["scores"]
+    floors = FLOORS if result["edges"] >= FLOORS_HOLD_FROM_EDGES else {}
+    # A graph that was trained whole has no seams to score.
+    missed = [name for name, floor in floors.items() if name in scores and scores[name] < floor]
+
+    print_table(result["stages"])
+    print_table(result["commands"])
+    print_table([{"score": name, "value": scores[name], "floor": floors.get(name, "")} for name in scores])
+    print(json.dumps({"under_floor": missed, **result}))
+    sys.exit(1 if missed else 0)
+
+
+if __name__ == "__main__":
+    main()
