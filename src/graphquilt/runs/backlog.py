@@ -1,0 +1,161 @@
+"""Which tasks are still due, and which blobs are still needed.
+
+A task is due if it has no result, or if a blob of its result is needed and gone. Tasks are pure, so a
+result stays true when its blobs are lost: the task runs again only to put the same bytes back.
+
+Dependencies are kept by step and by number, never as pairs of tasks.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Sequence
+
+from graphquilt.pipeline.tasks import Result, Step
+from graphquilt.runs.records import PARTITION_STEP, RunRecord, TaskId
+from graphquilt.storage.blobs import BlobRef
+
+
+class StepState:
+    def __init__(self, step: Step) -> None:
+        self.step = step
+        self.legs: list[list[Result]] = [[] for _ in range(step.tasks)]
+        self.due = dict.fromkeys(range(step.tasks), 0)
+        """For each task that is due, the leg to run next."""
+        self.queue = dict.fromkeys(range(step.tasks))
+        """In order, tasks that may have become ready. Every ready task that is not under way is here."""
+        self.reads_all: list[StepState] = []
+        self.reads_own: list[StepState] = []
+        self.all_readers: defaultdict[str, list[StepState]] = defaultdict(list)
+        """By the name of the blob that they read, which is empty if they want only facts."""
+        self.own_readers: defaultdict[str, list[StepState]] = defaultdict(list)
+
+    def results(self) -> list[Result]:
+        return [legs[-1] for legs in self.legs]
+
+    def is_ready(self, number: int) -> bool:
+        return (
+            number in self.due
+            and not any(source.due for source in self.reads_all)
+            and not any(number in source.due for source in self.reads_own)
+        )
+
+    def is_precious(self, blob: str) -> bool:
+        """Never freed while the run lasts, and worth waiting for."""
+        return blob in self.step.keeps or self.step.name == PARTITION_STEP
+
+    def is_needed(self, number: int, blob: str) -> bool:
+        return (
+            self.is_precious(blob)
+            or any(reader.due for reader in self.all_readers[blob])
+            or any(number in reader.due for reader in self.own_readers[blob])
+        )
+
+
+class Backlog:
+    def __init__(self, run: RunRecord, plan: Sequence[Step]) -> None:
+        self._run = run
+        self.steps = {step.name: StepState(step) for step in plan}
+        self._holders: dict[BlobRef, set[tuple[TaskId, str]]] = {}
+        """The blobs believed to be in storage. Results with equal bytes share one."""
+        for state in self.steps.values():
+            for source, blob in self._outputs(state.step.reads_all):
+                source.all_readers[blob].append(state)
+                if source not in state.reads_all:
+                    state.reads_all.append(source)
+            for source, blob in self._outputs(state.step.reads_own):
+                source.own_readers[blob].append(state)
+                if source not in state.reads_own:
+                    state.reads_own.append(source)
+
+    def is_empty(self) -> bool:
+        return not any(state.due for state in self.steps.values())
+
+    def is_due(self, task: TaskId) -> bool:
+        return self.steps[task.step].due.get(task.number) == task.leg
+
+    def result(self, task: TaskId) -> Result | None:
+        legs = self.steps[task.step].legs[task.number]
+        return legs[task.leg] if task.leg < len(legs) else None
+
+    def stored(self) -> list[BlobRef]:
+        return list(self._holders)
+
+    def kept(self) -> list[BlobRef]:
+        finals = ((s.step.keeps, result) for s in self.steps.values() for result in s.results())
+        return [ref for keeps, result in finals for blob, ref in result.blobs.items() if blob in keeps]
+
+    def is_precious(self, ref: BlobRef) -> bool:
+        return any(
+            self.steps[task.step].is_precious(blob) and task.number not in self.steps[task.step].due
+            for task, blob in self._holders.get(ref, ())
+        )
+
+    def finish(self, task: TaskId, result: Result) -> list[BlobRef]:
+        """Returns the blobs that nothing needs any more."""
+        state, number = self.steps[task.step], task.number
+        if task.leg == len(state.legs[number]):
+            state.legs[number].append(result)
+        if number not in state.due or task.leg < state.due[number]:
+            return []
+        for blob, ref in self._own_blobs(result):
+            self._holders.setdefault(ref, set()).add((task, blob))
+        freed = [ref for leg in range(task.leg) for ref in self._release(task._replace(leg=leg), keep=())]
+        if result.unfinished:
+            state.due[number] = task.leg + 1
+            state.queue[number] = None
+            return freed
+        del state.due[number]
+        for readers in state.own_readers.values():
+            for reader in readers:
+                reader.queue[number] = None
+        if state.due:
+            return freed + self._free(state.reads_own, [number])
+        return freed + self._free([state, *state.reads_all, *state.reads_own], None)
+
+    def lose(self, refs: Iterable[BlobRef]) -> None:
+        """Make due whatever it takes to restore these blobs, back through inputs that were freed."""
+        for ref in refs:
+            self._holders.pop(ref, None)
+        for name, state in reversed(self.steps.items()):
+            for number, legs in enumerate(state.legs):
+                leg = state.due.get(number)
+                if leg is None:
+                    leg = len(legs) - 1
+                    if not any(state.is_needed(number, b) for b in self._gone(TaskId(name, number, leg))):
+                        continue
+                while leg and self._gone(TaskId(name, number, leg - 1)):
+                    leg -= 1
+                state.due[number] = leg
+                state.queue[number] = None
+
+    def _outputs(self, outputs: Sequence[str]) -> list[tuple[StepState, str]]:
+        return [(self.steps[step], blob) for step, _, blob in (name.partition(".") for name in outputs)]
+
+    def _own_blobs(self, result: Result) -> list[tuple[str, BlobRef]]:
+        """A result may also name blobs of the snapshot or an earlier run, which are not ours to free."""
+        prefix = self._run.space_of("")
+        return [(blob, ref) for blob, ref in result.blobs.items() if ref.space.startswith(prefix)]
+
+    def _gone(self, task: TaskId) -> list[str]:
+        blobs = self._own_blobs(self.steps[task.step].legs[task.number][task.leg])
+        return [blob for blob, ref in blobs if (task, blob) not in self._holders.get(ref, ())]
+
+    def _free(self, states: Sequence[StepState], numbers: Sequence[int] | None) -> list[BlobRef]:
+        freed = []
+        for state in states:
+            if state.due:  # One of its tasks may be putting the same bytes at this moment.
+                continue
+            for number in numbers or range(state.step.tasks):
+                legs = state.legs[number]
+                needed = [blob for blob in legs[-1].blobs if state.is_needed(number, blob)]
+                freed += self._release(TaskId(state.step.name, number, len(legs) - 1), keep=needed)
+        return freed
+
+    def _release(self, task: TaskId, keep: Collection[str]) -> list[BlobRef]:
+        freed = []
+        for blob, ref in self.steps[task.step].legs[task.number][task.leg].blobs.items():
+            if blob not in keep and (holders := self._holders.get(ref)):
+                holders.discard((task, blob))
+                if not holders:
+                    del self._holders[ref]
+                    freed.append(ref)
+        return freed

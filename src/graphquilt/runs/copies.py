@@ -1,0 +1,56 @@
+"""Checking the copies of what must last."""
+
+from contextlib import suppress
+from typing import NamedTuple
+
+from graphquilt.errors import BlobLostError
+from graphquilt.inputs.snapshot import snapshot_blobs
+from graphquilt.inputs.stored import StoredGraphs
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.records import RunRecord
+from graphquilt.storage.blobs import BlobRef, Blobs
+
+
+class Verdict(NamedTuple):
+    refs: list[BlobRef]
+    problems: list[str]
+
+
+def verify(ledger: Ledger, blobs: Blobs, run: RunRecord) -> Verdict:
+    """Reads every copy of every blob that the run keeps."""
+    refs = ledger.kept(run)
+    problems = [
+        f"{ref.space}/{ref.digest} has {found} sound copies, and should have {blobs.copies}"
+        for ref, found in zip(refs, blobs.audit(refs, deep=True), strict=True)
+        if found < blobs.copies
+    ]
+    problems += [f"{ref.space}/{ref.digest} has a corrupt copy" for ref in blobs.rotten(refs)]
+    return Verdict(refs, problems)
+
+
+class Inventory:
+    """Lists the blobs that are kept in repair, and remembers the lists of runs that cannot change."""
+
+    def __init__(self, ledger: Ledger, blobs: Blobs) -> None:
+        self._ledger, self._blobs = ledger, blobs
+        self._known: dict[tuple[str, str, float | None], list[BlobRef]] = {}
+
+    def refs(self) -> list[BlobRef]:
+        """All but the blobs of the run being driven, which its driver knows."""
+        known, held = {}, self._ledger.held_spaces()
+        for run, _ in self._ledger.all_stored():
+            key = (run.space, run.state, run.ended)
+            if not run.retired or run.space in held:
+                with suppress(BlobLostError):
+                    known[key] = self._known.get(key) or self._of_run(run)
+        self._known = known
+        refs = [ref for listed in known.values() for ref in listed]
+        graphs = StoredGraphs(self._ledger.catalog, self._blobs)
+        for url in graphs.urls():
+            with suppress(BlobLostError):
+                refs += graphs.blobs(url)
+        return refs
+
+    def _of_run(self, run: RunRecord) -> list[BlobRef]:
+        resumable = run.state in ("running", "failed")
+        return self._ledger.kept(run) + (snapshot_blobs(self._blobs, run.spec.snapshot) if resumable else [])

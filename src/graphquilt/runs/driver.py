@@ -1,0 +1,219 @@
+"""Carries out a schedule's instructions, and tells it what happened. All blocking I/O runs in threads."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable, Coroutine, Sequence
+from contextlib import AbstractContextManager
+from typing import Any, Final, Protocol, TypeVar
+
+from graphquilt import logs
+from graphquilt.crashpoints import crash_point
+from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
+from graphquilt.pipeline.tasks import Step
+from graphquilt.runs import events
+from graphquilt.runs.events import End, Event, Instruction
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.orders import write_roster
+from graphquilt.runs.pipelines import Pipeline
+from graphquilt.runs.records import Incident, Progress, Receipt, RunRecord
+from graphquilt.runs.schedule import Schedule
+from graphquilt.runs.scribe import Scribe, Tally
+from graphquilt.storage.blobs import BlobRef, Blobs
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+TICK_SECONDS: Final = 0.1
+PROGRESS_SECONDS: Final = 0.5
+RETRY_SECONDS: Final = 0.5
+PATIENCE_SECONDS: Final = 900.0
+"""How long both machines that hold a saved partition may be away before it is trained again."""
+
+
+class Engine(Protocol):
+    def listening(self, listener: Callable[[Event], None]) -> AbstractContextManager[None]:
+        """Send it all news of workers and attempts, starting with the workers that are already there."""
+
+    def start(self, starts: Sequence[events.Start]) -> None: ...
+
+    async def evict(self, worker: str) -> None: ...
+
+
+class Term(Protocol):
+    """A coordinator's time in office."""
+
+    @property
+    def name(self) -> str: ...
+
+    @property
+    def fence(self) -> int: ...
+
+    @property
+    def alive(self) -> bool: ...
+
+
+class Driver:
+    """Takes one run to its end. Raises `DeposedError`, perhaps in a group, if the term ends first."""
+
+    def __init__(self, run: RunRecord, ledger: Ledger, blobs: Blobs, engine: Engine, term: Term) -> None:
+        self.run = run
+        self.progress = Progress()
+        self._ledger, self._blobs, self._engine, self._term = ledger, blobs, engine, term
+        self._scribe = Scribe(ledger, run, term.fence)
+        self._schedule: Schedule | None = None
+        self._news: list[Event] = []
+        self._has_news = asyncio.Event()
+        self._unwritten: list[Receipt | Incident | events.Free] = []
+        self._held_up: dict[object, str] = {}
+        self._group = asyncio.TaskGroup()
+        self._chores: set[asyncio.Task[None]] = set()
+
+    def stored(self) -> list[BlobRef]:
+        """The blobs that the run still needs."""
+        return self._schedule.backlog.stored() if self._schedule else []
+
+    async def drive(self, pipeline: Pipeline) -> None:
+        with logs.context(run=self.run.id):
+            log.info("driving")
+            try:
+                plan = self._plan(pipeline)
+            except Exception as error:  # Or the run would block the queue, and end every coordinator in turn.
+                log.exception("cannot plan")
+                end = End("failed", str(error), error.exit_code if isinstance(error, GraphquiltError) else 1)
+            else:
+                end = await self._follow(plan)
+            await self._persist(lambda: self._scribe.conclude(end))
+            log.info(end.state, extra={"reason": end.reason})
+
+    def _plan(self, pipeline: Pipeline) -> list[Step]:
+        if (version := str(pipeline.CODE_VERSION)) != self.run.code_version:
+            raise UsageError(f"it was begun by code version {self.run.code_version}, and this is {version}")
+        return pipeline.plan(self.run.spec)
+
+    async def _follow(self, plan: list[Step]) -> End:
+        receipts = await self._persist(lambda: self._ledger.receipts(self.run))
+        tally = Tally(plan)
+        tally.add(receipts)
+        patience = PATIENCE_SECONDS if self._blobs.copies > 1 else 0
+        schedule = self._schedule = Schedule(self.run, plan, receipts, time.time(), patience)
+        self._unwritten.append(Incident(time.time(), "coordinator", self._term.name))
+        ended = asyncio.Event()
+        with self._engine.listening(self._hear):
+            async with self._group:
+                writer = self._group.create_task(self._keep_writing(schedule, tally, ended))
+                self._spawn(self._tick())
+                end = await self._react(schedule)
+                ended.set()
+                await writer
+                for chore in self._chores:
+                    chore.cancel()
+        return end
+
+    def _hear(self, event: Event) -> None:
+        self._news.append(event)
+        self._has_news.set()
+
+    def _spawn(self, chore: Coroutine[Any, Any, None]) -> None:
+        task = self._group.create_task(chore)
+        self._chores.add(task)
+        task.add_done_callback(self._chores.discard)
+
+    async def _tick(self) -> None:
+        while True:
+            self._hear(events.Ticked())
+            await asyncio.sleep(TICK_SECONDS)
+
+    async def _react(self, schedule: Schedule) -> End:
+        while True:
+            await self._has_news.wait()
+            self._has_news.clear()
+            if not self._term.alive:
+                continue  # A successor may have saved the very partitions that we would start.
+            news, self._news = self._news, []
+            instructions = schedule.handle(news, time.time())
+            self._engine.start([start for start in instructions if isinstance(start, events.Start)])
+            for instruction in instructions:
+                if isinstance(instruction, End):
+                    return instruction
+                self._carry_out(instruction)
+
+    def _carry_out(self, instruction: Instruction) -> None:
+        match instruction:
+            case Receipt() | Incident() | events.Free():
+                self._unwritten.append(instruction)
+            case events.Evict(worker):
+                self._spawn(self._engine.evict(worker))
+            case events.WriteRoster(step, results):
+                space = self.run.space_of("rosters")
+                self._ask(lambda: events.RosterWritten(step, write_roster(self._blobs, space, results)))
+            case events.Audit(refs):
+                self._ask(lambda: events.Audited(refs, self._blobs.repair(refs, deep=True)))
+            case events.Secure(refs):
+                self._ask(lambda: self._secure(refs))
+
+    def _ask(self, job: Callable[[], Event]) -> None:
+        async def ask() -> None:
+            self._hear(await self._persist(job))
+
+        self._spawn(ask())
+
+    def _secure(self, refs: list[BlobRef]) -> events.Secured:
+        lost: list[BlobRef] = []
+        if short := self._short_of_copies(refs):
+            lost = self._blobs.repair(short, deep=False)
+            short = self._short_of_copies(short)
+        return events.Secured(lost, len(short))
+
+    def _short_of_copies(self, refs: list[BlobRef]) -> list[BlobRef]:
+        copies = self._blobs.audit(refs, deep=False)
+        return [ref for ref, found in zip(refs, copies, strict=True) if found < self._blobs.copies]
+
+    async def _keep_writing(self, schedule: Schedule, tally: Tally, ended: asyncio.Event) -> None:
+        """One group commit a tick, and a last one when the run has ended."""
+        progress_due = 0.0
+        while True:
+            last = ended.is_set()
+            items, self._unwritten = self._unwritten, []
+            tally.add(item for item in items if isinstance(item, Receipt))
+            progress = None
+            if last or time.monotonic() >= progress_due:
+                progress_due = time.monotonic() + PROGRESS_SECONDS
+                waiting_for = next(iter(self._held_up.values()), schedule.waiting_for)
+                progress = tally.progress(None if last else waiting_for)
+            await self._write(items, None if progress == self.progress else progress)
+            if last:
+                return
+            await asyncio.wait([waiter := asyncio.create_task(ended.wait())], timeout=TICK_SECONDS)
+            waiter.cancel()
+
+    async def _write(self, items: list[Receipt | Incident | events.Free], progress: Progress | None) -> None:
+        receipts = [item for item in items if isinstance(item, Receipt)]
+        incidents = [item for item in items if isinstance(item, Incident)]
+        for incident in incidents:
+            if incident.kind != "started":
+                log.info(incident.kind, extra={"machine": incident.machine, "task": str(incident.task or "")})
+        if receipts or incidents or progress:
+            await self._persist(lambda: self._scribe.write(receipts, incidents, progress))
+        self.progress = progress or self.progress
+        if freed := [ref for item in items if isinstance(item, events.Free) for ref in item.refs]:
+            self._spawn(self._persist(lambda: self._free(freed)))
+
+    def _free(self, refs: list[BlobRef]) -> None:
+        crash_point("before-freeing")
+        self._blobs.delete(refs)
+        crash_point("after-freeing")
+
+    async def _persist(self, job: Callable[[], T]) -> T:
+        """Repeat a job until the machines that it needs answer."""
+        try:
+            while True:
+                try:
+                    return await asyncio.to_thread(job)
+                except UnavailableError as error:
+                    if job not in self._held_up:
+                        log.warning("held up", extra={"reason": str(error)})
+                    self._held_up[job] = str(error)
+                    await asyncio.sleep(RETRY_SECONDS)
+        finally:
+            self._held_up.pop(job, None)

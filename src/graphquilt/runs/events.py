@@ -1,0 +1,96 @@
+"""The schedule's vocabulary. Events, named in the past tense, come in; instructions go out."""
+
+from dataclasses import dataclass
+from typing import NamedTuple, TypeAlias
+
+from graphquilt.pipeline.tasks import Result
+from graphquilt.runs.orders import Order, Outcome
+from graphquilt.runs.records import Incident, Receipt, State
+from graphquilt.storage.blobs import BlobRef
+
+
+class Joined(NamedTuple):
+    worker: str
+    slots: int
+
+
+class Left(NamedTuple):
+    worker: str
+
+
+class Heard(NamedTuple):
+    """These attempts are still under way."""
+
+    attempts: list[int]
+
+
+class Reported(NamedTuple):
+    attempt: int
+    outcome: Outcome
+
+
+class RosterWritten(NamedTuple):
+    step: str
+    roster: BlobRef
+
+
+class Audited(NamedTuple):
+    asked: list[BlobRef]
+    lost: list[BlobRef]
+
+
+class Secured(NamedTuple):
+    lost: list[BlobRef]
+    short_of_copies: int
+
+
+class Ticked(NamedTuple):
+    """Time has passed."""
+
+
+Event: TypeAlias = Joined | Left | Heard | Reported | RosterWritten | Audited | Secured | Ticked
+
+
+class Start(NamedTuple):
+    attempt: int
+    worker: str
+    order: Order
+
+
+class Evict(NamedTuple):
+    worker: str
+
+
+class Free(NamedTuple):
+    """Not before every earlier receipt is in the catalog: the next coordinator would need these again."""
+
+    refs: list[BlobRef]
+
+
+class WriteRoster(NamedTuple):
+    step: str
+    results: list[Result]
+
+
+class Audit(NamedTuple):
+    """A worker could not read these. See whether anyone can."""
+
+    refs: list[BlobRef]
+
+
+class Secure(NamedTuple):
+    """Every task is done. See that what will be published has all its copies."""
+
+    refs: list[BlobRef]
+
+
+@dataclass(frozen=True)
+class End:
+    state: State
+    reason: str | None = None
+    exit_code: int = 0
+    manifest: Result | None = None
+
+
+Instruction: TypeAlias = Start | Evict | Receipt | Incident | Free | WriteRoster | Audit | Secure | End
+"""A receipt or an incident is an instruction to record it."""

@@ -1,0 +1,29 @@
+"""Finding the pipeline. Tests name another module in the environment, which reaches every process."""
+
+import importlib
+import os
+from typing import Final, Protocol, cast
+
+from graphquilt.pipeline.tasks import RunSpec, Step
+
+PIPELINE_VARIABLE: Final = "GRAPHQUILT_PIPELINE"
+
+
+class Layout(Protocol):
+    @property
+    def partitions(self) -> int: ...
+
+
+class Pipeline(Protocol):
+    CODE_VERSION: int | str
+
+    def plan(self, spec: RunSpec) -> list[Step]: ...
+
+    def layout(self, spec: RunSpec) -> Layout: ...
+
+    def warm_up(self) -> None: ...
+
+
+def load_pipeline() -> Pipeline:
+    name = os.environ.get(PIPELINE_VARIABLE, "graphquilt.pipeline.plan")
+    return cast(Pipeline, importlib.import_module(name))

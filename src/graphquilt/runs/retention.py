@@ -1,0 +1,95 @@
+"""Giving disk back: old runs, the scratch of finished ones, and snapshots that never became runs.
+
+A run goes in two moves. It is *retired* by a compare-and-swap on its record, which a new hold, a rollback
+and a run that would continue it all expect to be unchanged. Only then are holds looked for again, so
+whoever got in first is seen. Every deletion is of something that can never be needed again, which makes
+all of this safe to interrupt, and safe in the hands of a deposed coordinator.
+"""
+
+from collections.abc import Sequence
+
+from graphquilt.crashpoints import crash_point
+from graphquilt.runs.ledger import (
+    CURRENT,
+    LEADER,
+    Ledger,
+    Stored,
+    history_prefix,
+    progress_key,
+    receipts_prefix,
+    run_key,
+)
+from graphquilt.runs.records import PARTITION_STEP, SPACE_PREFIX, RunRecord
+from graphquilt.storage.blobs import Blobs
+
+
+def tidy(ledger: Ledger, blobs: Blobs, fence: int, keep_runs: int) -> None:
+    _retire(ledger, fence, keep_runs)
+    # A client holds a space before it writes there, and records the run before it lets go. So of these
+    # three readings, in this order, the second or the third explains any space in the first.
+    spaces = {space for space in blobs.spaces() if space.startswith(SPACE_PREFIX)}
+    held = ledger.held_spaces()
+    runs = ledger.all_stored()
+    for stored in runs:
+        record = stored.record
+        own = {space for space in spaces if record.owns(space)}
+        spaces -= own
+        if record.retired:
+            if not _is_wanted(record, ledger.held_spaces(), runs):
+                _purge(ledger, blobs, stored, own, fence)
+        elif record.state in ("published", "refused"):
+            _drop_scratch(ledger, blobs, record, own)
+    for space in spaces - held:
+        blobs.sweep(space)
+
+
+def fail_abandoned(ledger: Ledger, fence: int) -> None:
+    """An embedded run is driven by its own client alone, so it has stopped once that client's hold ends."""
+    running = [stored for stored in ledger.all_stored() if stored.record.state == "running"]
+    held = ledger.held_spaces()
+    for stored in running:
+        if stored.record.space not in held:
+            reason = "interrupted: repeat the command with this run ID to resume it"
+            ledger.change(stored, expect={LEADER: fence}, state="failed", reason=reason, exit_code=1)
+
+
+def _retire(ledger: Ledger, fence: int, keep_runs: int) -> None:
+    """Spares the last `keep_runs` published runs, and the last `keep_runs` of any kind."""
+    current, pointer = ledger.pointer()
+    runs = [stored for stored in ledger.all_stored() if not stored.record.retired]
+    published = [stored for stored in runs if stored.record.state == "published"]
+    spared = {stored.record.id for stored in (*runs[-keep_runs:], *published[-keep_runs:], current) if stored}
+    held = ledger.held_spaces()
+    for stored in reversed(runs):
+        record = stored.record
+        if record.id not in spared and record.state != "running" and not _is_wanted(record, held, runs):
+            ledger.change(stored, expect={LEADER: fence, CURRENT: pointer}, retired=True)
+            crash_point("after-retiring")
+
+
+def _is_wanted(record: RunRecord, held: set[str], runs: Sequence[Stored]) -> bool:
+    return record.space in held or any(
+        other.continues == record.id and other.state in ("running", "failed") and not other.retired
+        for other, _ in runs
+    )
+
+
+def _drop_scratch(ledger: Ledger, blobs: Blobs, record: RunRecord, spaces: set[str]) -> None:
+    receipts = ledger.receipts(record)
+    kept = ledger.kept(record)
+    for space in sorted(spaces):
+        blobs.sweep(space, [ref for ref in kept if ref.space == space])
+        crash_point("while-sweeping")
+    keeping = {receipt.task.step for receipt in receipts if receipt.keeps} | {PARTITION_STEP}
+    for step in {receipt.task.step for receipt in receipts} - keeping:
+        ledger.catalog.delete_prefix(receipts_prefix(record, step))
+
+
+def _purge(ledger: Ledger, blobs: Blobs, stored: Stored, spaces: set[str], fence: int) -> None:
+    record = stored.record
+    for space in spaces:
+        blobs.sweep(space)
+    ledger.catalog.delete_prefix(receipts_prefix(record))
+    ledger.catalog.delete_prefix(history_prefix(record))
+    key = run_key(record.id)
+    ledger.catalog.commit(expect={LEADER: fence, key: stored.revision}, delete=[key, progress_key(record)])

@@ -1,0 +1,109 @@
+"""Everything that a coordinator writes about a run. Each commit is fenced, and safe to repeat."""
+
+import bisect
+import time
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, Final
+
+from graphquilt.crashpoints import crash_point
+from graphquilt.errors import GraphquiltError
+from graphquilt.pipeline.tasks import RunFacts, Step
+from graphquilt.runs.events import End
+from graphquilt.runs.ledger import (
+    CURRENT,
+    INCIDENTS,
+    LEADER,
+    Ledger,
+    history_prefix,
+    progress_key,
+    receipts_prefix,
+)
+from graphquilt.runs.records import Incident, Progress, Receipt, RunRecord, StepProgress
+
+KEYS_A_COMMIT: Final = 100
+INCIDENTS_A_KEY: Final = 1000
+
+
+class DeposedError(GraphquiltError):
+    """Another coordinator has taken over, so this one can write nothing."""
+
+
+class Tally:
+    """Folds receipts into a `Progress`."""
+
+    def __init__(self, plan: Sequence[Step]) -> None:
+        self._steps = {s.name: StepProgress(name=s.name, stage=s.stage, tasks=s.tasks) for s in plan}
+        self._seconds: dict[str, list[float]] = {step.name: [] for step in plan}
+
+    def add(self, receipts: Iterable[Receipt]) -> None:
+        for receipt in receipts:
+            step, cost, result = self._steps[receipt.task.step], receipt.cost, receipt.result
+            seconds = self._seconds[step.name]
+            bisect.insort(seconds, cost.seconds)
+            self._steps[step.name] = step.model_copy(
+                update={
+                    "done": step.done + (not result.unfinished and result.refusal is None),
+                    "started": min(step.started or cost.started, cost.started),
+                    "ended": max(step.ended or 0, cost.started + cost.seconds),
+                    "seconds": step.seconds + cost.seconds,
+                    "cpu_seconds": step.cpu_seconds + cost.cpu_seconds,
+                    "median_task_seconds": seconds[len(seconds) // 2],
+                    "max_task_seconds": seconds[-1],
+                    "peak_rss": max(step.peak_rss, cost.peak_rss),
+                    "bytes_written": step.bytes_written + sum(ref.size for ref in result.blobs.values()),
+                }
+            )
+
+    def progress(self, waiting_for: str | None) -> Progress:
+        return Progress(steps=tuple(self._steps.values()), waiting_for=waiting_for)
+
+
+class Scribe:
+    def __init__(self, ledger: Ledger, run: RunRecord, fence: int) -> None:
+        self._ledger, self._run, self._fence = ledger, run, fence
+
+    def write(self, receipts: Sequence[Receipt], incidents: Sequence[Incident], progress: Progress | None) -> None:
+        """In order, so that the catalog never has a receipt without those of the task's inputs."""
+        entries = []
+        for at in range(0, len(incidents), INCIDENTS_A_KEY):
+            key = f"{history_prefix(self._run)}{incidents[0].time:.6f}-{self._fence}-{at}"
+            entries.append((key, INCIDENTS.dump_json(list(incidents[at : at + INCIDENTS_A_KEY]))))
+        for receipt in receipts:
+            value = receipt.model_dump_json(exclude_defaults=True).encode()
+            entries.append((f"{receipts_prefix(self._run)}{receipt.task}", value))
+        if progress:
+            entries.append((progress_key(self._run), progress.model_dump_json().encode()))
+        if receipts:
+            crash_point("before-receipts")
+        for at in range(0, len(entries), KEYS_A_COMMIT):
+            self._commit(dict(entries[at : at + KEYS_A_COMMIT]))
+        if receipts:
+            crash_point("after-receipts")
+
+    def conclude(self, end: End) -> None:
+        """One compare-and-swap sets the record and, for a publication, the pointer to it.
+
+        It starts by reading, so calling it again settles a commit whose outcome was unknown.
+        """
+        while (stored := self._ledger.find(self._run.id)).record.state == "running":
+            fields: dict[str, Any] = {"state": end.state, "reason": end.reason, "exit_code": end.exit_code}
+            expect = {LEADER: self._fence}
+            if end.manifest:
+                current, expect[CURRENT] = self._ledger.pointer()
+                fields["manifest"] = end.manifest.blobs["manifest"]
+                fields["facts"] = RunFacts.model_validate(end.manifest.facts, extra="ignore")
+                if current and current.record.order > self._run.order:
+                    fields["reason"] = f"not made current, since run {current.record.id} has a newer snapshot"
+                else:
+                    fields["make_current"] = True
+            crash_point("before-publication")
+            if self._ledger.change(stored, expect=expect, ended=time.time(), **fields):
+                crash_point("after-publication")
+                return
+            leader = self._ledger.catalog.get(LEADER)
+            if leader is None or leader.revision != self._fence:
+                raise DeposedError
+
+    def _commit(self, put: Mapping[str, bytes]) -> None:
+        if self._ledger.catalog.commit(expect={LEADER: self._fence}, put=put) is None:
+            raise DeposedError

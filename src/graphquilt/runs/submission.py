@@ -1,0 +1,168 @@
+"""What a client does: take a snapshot and queue a run, or rejoin the run that has its ID."""
+
+import logging
+import re
+import secrets
+import time
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, field
+from typing import Final, TypeVar
+
+from pydantic import ValidationError
+
+from graphquilt.crashpoints import crash_point
+from graphquilt.errors import BlobLostError, GraphquiltError, UnavailableError, UsageError
+from graphquilt.home.config import Config, describe_mistakes
+from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
+from graphquilt.inputs.splits import Snapshot
+from graphquilt.pipeline.tasks import RunSpec
+from graphquilt.runs.ledger import ORDER, Ledger, queue_key, run_key
+from graphquilt.runs.pipelines import load_pipeline
+from graphquilt.runs.records import SPACE_PREFIX, Cost, RunRecord
+from graphquilt.settings import RunSettings
+from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.catalog import ABSENT
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+_RUN_ID: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:+-]{0,127}")
+RETRY_SECONDS: Final = 0.5
+
+
+def new_run_id() -> str:
+    return f"{time.strftime('%Y%m%d-%H%M%S', time.gmtime())}-{secrets.token_hex(2)}"
+
+
+@dataclass(frozen=True)
+class Request:
+    source: str
+    run_id: str = field(default_factory=new_run_id)
+    overrides: Mapping[str, object] = field(default_factory=dict)
+    """The settings that were given as flags."""
+    fresh: bool = False
+
+    def __post_init__(self) -> None:
+        if not _RUN_ID.fullmatch(self.run_id):
+            raise UsageError(f"a run ID must match {_RUN_ID.pattern}, and {self.run_id!r} does not")
+
+    def settings(self, defaults: RunSettings) -> RunSettings:
+        try:
+            return RunSettings.model_validate({**defaults.model_dump(), **self.overrides})
+        except ValidationError as error:
+            raise UsageError(describe_mistakes(error)) from error
+
+
+class Submitter:
+    def __init__(self, ledger: Ledger, blobs: Blobs, config: Config, say: Callable[[str], None]) -> None:
+        """`say` is told what is being waited for."""
+        self._ledger, self._blobs, self._config, self._say = ledger, blobs, config, say
+
+    @contextmanager
+    def submitted(self, request: Request) -> Iterator[RunRecord]:
+        """The run, queued unless it is over, and held against retention inside the block."""
+        settings = request.settings(self._config.run)
+        with ExitStack() as holds:
+            record = None
+            if self._patiently(lambda: self._ledger.stored(request.run_id)) is None:
+                record = self._submit(request, settings, holds)
+            if record is None:
+                holds.callback(self._patiently(lambda: self._ledger.hold(request.run_id)).release)
+                record = self._patiently(lambda: self._rejoin(request))
+            yield record
+
+    def wait(self, run_id: str, poll_seconds: float = 0.1) -> RunRecord:
+        while (record := self._patiently(lambda: self._ledger.run(run_id))).state == "running":
+            time.sleep(poll_seconds)
+        return record
+
+    def _patiently(self, job: Callable[[], T]) -> T:
+        said = None
+        while True:
+            try:
+                return job()
+            except UnavailableError as error:
+                if said is None:
+                    self._say(said := str(error))
+                time.sleep(RETRY_SECONDS)
+
+    def _submit(self, request: Request, settings: RunSettings, holds: ExitStack) -> RunRecord | None:
+        """None if another client was first with this ID."""
+        space = SPACE_PREFIX + secrets.token_hex(8)
+        # Until its record exists, only the hold tells the space from one that a dead client left behind.
+        while not (hold := self._patiently(lambda: self._ledger.hold_space(space, {}))):
+            pass
+        holds.callback(hold.release)
+        started, cpu = time.time(), time.process_time()
+        snapshot = self._patiently(lambda: self._snapshot(request.source, space))
+        cost = Cost(started=started, seconds=time.time() - started, cpu_seconds=time.process_time() - cpu)
+        crash_point("before-submission")
+        spec = RunSpec(snapshot=snapshot, settings=settings)
+        while not (stored := self._patiently(lambda: self._ledger.stored(request.run_id))):
+            self._patiently(lambda: self._try_to_queue(request, space, spec, cost))
+        crash_point("after-submission")
+        return stored.record if stored.record.space == space else None
+
+    def _snapshot(self, source: str, space: str) -> Snapshot:
+        return take_snapshot(source, self._blobs, space, self._config.input, self._ledger.catalog)
+
+    def _try_to_queue(self, request: Request, space: str, spec: RunSpec, cost: Cost) -> None:
+        pipeline = load_pipeline()
+        count = self._ledger.catalog.get(ORDER)
+        expect = {run_key(request.run_id): ABSENT, ORDER: count.revision if count else ABSENT}
+        previous = None if request.fresh else self._ledger.pointer()[0]
+        if previous:
+            expect[run_key(previous.record.id)] = previous.revision
+            spec = spec.model_copy(update={"previous": previous.record.manifest})
+        record = RunRecord(
+            id=request.run_id,
+            order=int(count.value) + 1 if count else 1,
+            space=space,
+            spec=spec,
+            code_version=str(pipeline.CODE_VERSION),
+            partitions=pipeline.layout(spec).partitions,
+            continues=previous.record.id if previous else None,
+            snapshot_cost=cost,
+        )
+        put = {
+            run_key(record.id): record.model_dump_json().encode(),
+            queue_key(record.id): b"1",
+            ORDER: str(record.order).encode(),
+        }
+        self._ledger.catalog.commit(expect=expect, put=put)
+
+    def _rejoin(self, request: Request) -> RunRecord:
+        record = self._ledger.run(request.run_id)
+        _check_settings(request, record)
+        found = fingerprint(request.source, self._config.input, self._blobs, self._ledger.catalog)
+        if found != record.spec.snapshot.fingerprint:
+            raise UsageError(f"{request.source} has changed since run {record.id} began: use a new run ID")
+        if record.state in ("running", "failed"):
+            self._restore_snapshot(record)
+        while (stored := self._ledger.find(request.run_id)).record.state in ("running", "failed"):
+            # Written even if it is running, so that nobody who thought it abandoned can act on that.
+            if self._ledger.change(stored, expect={}, state="running", reason=None, exit_code=0, ended=None):
+                return self._ledger.run(request.run_id)
+        return stored.record
+
+    def _restore_snapshot(self, record: RunRecord) -> None:
+        snapshot = record.spec.snapshot
+        try:
+            refs = snapshot_blobs(self._blobs, snapshot)
+            # Reading every byte is worth it only after a failure, which a rotten blob may have caused.
+            if all(self._blobs.audit(refs, deep=record.state == "failed")):
+                return
+        except BlobLostError:
+            log.warning("the snapshot's listing is lost")
+        if self._snapshot(snapshot.source, record.space) != snapshot:
+            raise GraphquiltError(f"the snapshot of run {record.id} is lost: use a new run ID")
+
+
+def _check_settings(request: Request, record: RunRecord) -> None:
+    recorded = {**record.spec.settings.model_dump(), "partitions": record.partitions}
+    for name, value in request.overrides.items():
+        if value not in (recorded[name], getattr(record.spec.settings, name)):
+            raise UsageError(f"run {record.id} has {name} = {recorded[name]}, not {value}: use a new run ID")
+    if request.fresh and record.continues:
+        raise UsageError(f"run {record.id} continues run {record.continues}, so it cannot be fresh")
