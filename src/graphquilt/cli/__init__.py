@@ -7,7 +7,7 @@ import sys
 
 import typer
 
-from graphquilt.cli import cluster, graphs, reading
+from graphquilt.cli import cluster, graphs, reading, runs
 from graphquilt.errors import GraphquiltError
 
 app = typer.Typer(
@@ -18,11 +18,11 @@ app = typer.Typer(
 )
 
 
-@app.callback()
-def _group() -> None:
-    """A 128-d vector for every node of a huge typed graph."""
-
-
+app.command()(runs.run)
+app.command()(runs.status)
+app.command()(runs.runs)
+app.command()(runs.rollback)
+app.command()(runs.verify)
 app.command()(reading.export)
 app.command()(graphs.synth)
 app.command()(graphs.upload)

@@ -5,7 +5,8 @@ cluster.toml        present only if the installation is a cluster
 credentials/        of a node, or of a reader
 nodes/NAME/         all of a node's state, unless `node --data-dir` puts it elsewhere
 catalog.sqlite      the embedded default's catalog
-blobs/              and its blobs
+blobs/              its blobs
+log.jsonl           and its log
 """
 
 import os
@@ -52,6 +53,11 @@ class Home:
         if self.cluster is None:
             raise UsageError(f"{self.path} holds no cluster: make one with `cluster up` or `cluster init`")
         return self.cluster
+
+    @property
+    def log_file(self) -> Path | None:
+        """The embedded default keeps its logs off the terminal. A node's go to its standard error."""
+        return self.path / "log.jsonl" if self.cluster is None else None
 
     def data_dir(self, name: str) -> Path:
         return Path(os.environ.get(DATA_DIR_VARIABLE) or self.path / "nodes" / name)

@@ -10,7 +10,6 @@ from graphquilt.numerics.lanes import WIDTH, larger, largest, load, load_integer
 from graphquilt.numerics.linalg import empty_vectors
 from graphquilt.settings import DIMENSION
 
-
 WIDTH_8 = DIMENSION + 4
 """Bytes in an 8-bit code."""
 

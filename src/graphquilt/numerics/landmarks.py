@@ -4,11 +4,10 @@ import numpy as np
 
 from graphquilt.numerics import codes, handles
 from graphquilt.numerics.arcs import Arcs
-from graphquilt.numerics.chance import below, derive, mix, random_vectors
+from graphquilt.numerics.chance import below, derive, mix
 from graphquilt.numerics.grouping import distinct, group
 from graphquilt.numerics.kernel import F32, I32, I64, Mask, kernel
-from graphquilt.numerics.linalg import aligned, lengths, multiply, row_dots, unit
-from graphquilt.numerics.procrustes import fit
+from graphquilt.numerics.linalg import aligned, row_dots, unit
 from graphquilt.numerics.smoothing import moments, surroundings, whiten, whitening
 from graphquilt.numerics.training import Model, lessons, train
 from graphquilt.tune import T

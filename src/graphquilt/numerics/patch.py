@@ -10,7 +10,7 @@ from graphquilt.numerics.arcs import Arcs
 from graphquilt.numerics.chance import random_vectors
 from graphquilt.numerics.kernel import F32, I32, I64, Mask
 from graphquilt.numerics.landmarks import linked
-from graphquilt.numerics.linalg import aligned, lengths, multiply, unit
+from graphquilt.numerics.linalg import aligned, lengths, multiply
 from graphquilt.numerics.smoothing import surroundings
 from graphquilt.numerics.training import Lessons, Model, lessons
 from graphquilt.tune import T

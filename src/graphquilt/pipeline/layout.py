@@ -3,7 +3,6 @@
 from typing import NamedTuple
 
 from graphquilt.pipeline.tasks import RunSpec
-from graphquilt.tune import T
 
 _BYTES_PER_ROW = 400
 """The most memory that any task takes for each input row of its share, measured with slack."""

@@ -13,7 +13,6 @@ from graphquilt.pipeline import exchange
 from graphquilt.pipeline.exchange import Neighbourhoods
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.tasks import Result, Task
-from graphquilt.settings import DIMENSION
 from graphquilt.tune import T
 
 

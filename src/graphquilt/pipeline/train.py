@@ -1,12 +1,11 @@
 """Train and align: one partition, alone, until it passes the gate or the run is refused."""
 
-import numpy as np
 
-from graphquilt.numerics import codes, patch as patches
+from graphquilt.numerics import codes
+from graphquilt.numerics import patch as patches
 from graphquilt.numerics.chance import derive
 from graphquilt.numerics.training import train as run
 from graphquilt.pipeline import exchange
-from graphquilt.pipeline.cut import work_of
 from graphquilt.pipeline.pack import unpack
 from graphquilt.pipeline.tasks import PartitionFacts, Result, Task
 from graphquilt.tune import T

@@ -7,7 +7,7 @@ from graphquilt.errors import BlobLostError
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.records import RunRecord
+from graphquilt.runs.records import RunRecord, State
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 
@@ -33,7 +33,7 @@ class Inventory:
 
     def __init__(self, ledger: Ledger, blobs: Blobs) -> None:
         self._ledger, self._blobs = ledger, blobs
-        self._known: dict[tuple[str, str, float | None], list[BlobRef]] = {}
+        self._known: dict[tuple[str, State, float | None], list[BlobRef]] = {}
 
     def refs(self) -> list[BlobRef]:
         """All but the blobs of the run being driven, which its driver knows."""

@@ -16,7 +16,7 @@ from graphquilt.runs.events import End, Event, Instruction
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.orders import write_roster
 from graphquilt.runs.pipelines import Pipeline
-from graphquilt.runs.records import Incident, Progress, Receipt, RunRecord
+from graphquilt.runs.records import Incident, Progress, Receipt, RunRecord, State
 from graphquilt.runs.schedule import Schedule
 from graphquilt.runs.scribe import Scribe, Tally
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -35,7 +35,7 @@ class Engine(Protocol):
     def listening(self, listener: Callable[[Event], None]) -> AbstractContextManager[None]:
         """Send it all news of workers and attempts, starting with the workers that are already there."""
 
-    def start(self, starts: Sequence[events.Start]) -> None: ...
+    def submit(self, starts: Sequence[events.Start]) -> None: ...
 
     async def evict(self, worker: str) -> None: ...
 
@@ -73,7 +73,7 @@ class Driver:
         """The blobs that the run still needs."""
         return self._schedule.backlog.stored() if self._schedule else []
 
-    async def drive(self, pipeline: Pipeline) -> None:
+    async def drive(self, pipeline: Pipeline) -> State:
         with logs.context(run=self.run.id):
             log.info("driving")
             try:
@@ -85,6 +85,7 @@ class Driver:
                 end = await self._follow(plan)
             await self._persist(lambda: self._scribe.conclude(end))
             log.info(end.state, extra={"reason": end.reason})
+        return end.state
 
     def _plan(self, pipeline: Pipeline) -> list[Step]:
         if (version := str(pipeline.CODE_VERSION)) != self.run.code_version:
@@ -132,7 +133,7 @@ class Driver:
                 continue  # A successor may have saved the very partitions that we would start.
             news, self._news = self._news, []
             instructions = schedule.handle(news, time.time())
-            self._engine.start([start for start in instructions if isinstance(start, events.Start)])
+            self._engine.submit([start for start in instructions if isinstance(start, events.Start)])
             for instruction in instructions:
                 if isinstance(instruction, End):
                     return instruction

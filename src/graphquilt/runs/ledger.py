@@ -95,6 +95,13 @@ class Ledger:
         stored, _ = self.pointer()
         return stored.record if stored else None
 
+    def before_current(self) -> RunRecord:
+        current = self.current()
+        earlier = [r for r in self.runs() if r.state == "published" and current and r.order < current.order]
+        if not earlier:
+            raise UsageError("no published run is older than the current one")
+        return earlier[-1]
+
     def queue(self) -> list[RunRecord]:
         """The runs that have not ended, oldest first."""
         found = (self.stored(key.removeprefix(queue_key(""))) for key in self.catalog.scan(queue_key("")))
@@ -122,7 +129,7 @@ class Ledger:
     def change(
         self, stored: Stored, *, expect: Mapping[str, int], make_current: bool = False, **fields: Any
     ) -> bool:
-        """Change a record's fields if nobody else has. The queue and the pointer follow in the same commit."""
+        """Change a record's fields if nobody else has, with the queue and the pointer in one commit."""
         record = stored.record.model_copy(update=fields)
         put = {run_key(record.id): record.model_dump_json().encode()}
         if make_current:

@@ -311,7 +311,9 @@ class Schedule:
         if not seconds:
             return RACE_BLIND_SECONDS
         usual = RACE_MEDIANS * seconds[len(seconds) // 2]
-        return max(usual, RACE_AT_LEAST_SECONDS if 2 * len(seconds) >= state.step.tasks else RACE_BLIND_SECONDS)
+        return max(
+            usual, RACE_AT_LEAST_SECONDS if 2 * len(seconds) >= state.step.tasks else RACE_BLIND_SECONDS
+        )
 
     def _start(self, task: TaskId, worker: str, threads: int) -> None:
         state = self.backlog.steps[task.step]

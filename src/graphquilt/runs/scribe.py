@@ -62,7 +62,9 @@ class Scribe:
     def __init__(self, ledger: Ledger, run: RunRecord, fence: int) -> None:
         self._ledger, self._run, self._fence = ledger, run, fence
 
-    def write(self, receipts: Sequence[Receipt], incidents: Sequence[Incident], progress: Progress | None) -> None:
+    def write(
+        self, receipts: Sequence[Receipt], incidents: Sequence[Incident], progress: Progress | None
+    ) -> None:
         """In order, so that the catalog never has a receipt without those of the task's inputs."""
         entries = []
         for at in range(0, len(incidents), INCIDENTS_A_KEY):

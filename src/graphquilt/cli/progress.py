@@ -1,0 +1,133 @@
+"""Showing a run's progress: a live table on a terminal, and plain lines anywhere else."""
+
+import sys
+import threading
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager, suppress
+from datetime import timedelta
+from typing import Final, NamedTuple
+
+from rich.console import Console
+from rich.live import Live
+from rich.progress_bar import ProgressBar
+from rich.table import Table
+from rich.text import Text
+
+from graphquilt.errors import GraphquiltError
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.records import Progress, RunRecord
+from graphquilt.runs.status import RunStatus, StageStatus, seconds_left, stages
+
+POLL_SECONDS: Final = 0.5
+
+
+class _View(NamedTuple):
+    stages: list[StageStatus]
+    waiting_for: str | None
+    seconds_left: float | None
+
+    @property
+    def time_left(self) -> str:
+        return f"about {timedelta(seconds=round(self.seconds_left))} left" if self.seconds_left else ""
+
+
+def say(message: str) -> None:
+    print(message, file=sys.stderr, flush=True)
+
+
+@contextmanager
+def showing_progress(ledger: Ledger, run: RunRecord) -> Iterator[threading.Thread]:
+    """On standard error, from a thread that ends with the run or with the block."""
+    say(f"run {run.id}: {run.spec.snapshot.edge_rows:,} rows of edges, {run.partitions} partition(s)")
+    with ExitStack() as stack:
+        show: Callable[[_View], None] = _Lines().show
+        if sys.stderr.isatty():
+            live = stack.enter_context(Live(console=Console(stderr=True), auto_refresh=False))
+
+            def show(view: _View) -> None:
+                live.update(_bars(view), refresh=True)
+
+        stop = threading.Event()
+        watcher = threading.Thread(target=_watch, args=(ledger, run, show, stop), daemon=True)
+        watcher.start()
+        stack.callback(watcher.join, POLL_SECONDS)
+        stack.callback(stop.set)
+        yield watcher
+
+
+def print_status(status: RunStatus) -> None:
+    saved = sum(partition.saved for partition in status.partitions)
+    errors = [p.alignment_error for p in status.partitions if p.alignment_error is not None]
+    print(f"run {status.run_id}: {status.state}" + (f" ({status.reason})" if status.reason else ""))
+    if status.digest:
+        print(f"{status.nodes:,} nodes, {status.edges:,} edges, digest {status.digest}")
+    worst = f"; worst alignment error {max(errors):.3f} of {status.settings.max_alignment_error} allowed"
+    print(f"{saved} of {len(status.partitions)} partition(s) saved{worst if errors else ''}\n")
+    print_table(
+        [
+            {
+                "stage": s.name,
+                "tasks": f"{s.done}/{s.tasks}",
+                "seconds": s.seconds,
+                "cpu_seconds": s.cpu_seconds,
+            }
+            for s in status.stages
+            if s.tasks
+        ]
+    )
+
+
+def print_table(rows: Sequence[Mapping[str, object]]) -> None:
+    table = Table(*(name.replace("_", " ") for row in rows[:1] for name in row), box=None, pad_edge=False)
+    for row in rows:
+        table.add_row(*(Text(_cell(value)) for value in row.values()))
+    Console(width=None if sys.stdout.isatty() else 1000).print(table)
+
+
+def _cell(value: object) -> str:
+    if value is None or isinstance(value, bool):
+        return "*" if value else ""
+    return f"{value:,.1f}" if isinstance(value, float) else str(value)
+
+
+def _watch(ledger: Ledger, run: RunRecord, show: Callable[[_View], None], stop: threading.Event) -> None:
+    earlier = None
+    while True:
+        last = stop.is_set()
+        with suppress(GraphquiltError):  # A failover of the catalog only makes the picture stale.
+            if earlier is None:
+                current = ledger.current()
+                earlier = ledger.progress(current) if current else Progress()
+            last = last or ledger.run(run.id).state != "running"
+            progress = ledger.progress(run)
+            left = None if last else seconds_left(progress, earlier)
+            show(_View([stage for stage in stages(run, progress) if stage.tasks], progress.waiting_for, left))
+        if last:
+            return
+        stop.wait(POLL_SECONDS)
+
+
+def _bars(view: _View) -> Table:
+    table = Table(box=None, show_header=False, caption=Text(view.waiting_for or view.time_left))
+    for stage in view.stages:
+        bar = ProgressBar(stage.tasks, stage.done, width=36)
+        table.add_row(stage.name, bar, f"{stage.done}/{stage.tasks}", f"{stage.seconds:.1f} s")
+    return table
+
+
+class _Lines:
+    """A line when a stage ends, and when the run starts to wait for something."""
+
+    def __init__(self) -> None:
+        self._ended: set[str] = set()
+        self._waiting = False
+
+    def show(self, view: _View) -> None:
+        for stage in view.stages:
+            if stage.done == stage.tasks and stage.name not in self._ended:
+                self._ended.add(stage.name)
+                cost = f"{stage.tasks:>6} task(s) {stage.seconds:8.1f} s {stage.cpu_seconds:9.1f} CPU s"
+                say(f"{stage.name:<9}{cost}   {view.time_left}".rstrip())
+        if view.waiting_for and not self._waiting:
+            say(view.waiting_for)
+        self._waiting = view.waiting_for is not None

@@ -1,0 +1,55 @@
+"""How Dask is set up on both sides. It moves orders and outcomes; the decisions are the schedule's."""
+
+import logging
+import warnings
+from typing import Final
+
+import dask
+from distributed.security import Security
+
+from graphquilt.home import Credentials
+
+TOPIC: Final = "graphquilt"
+"""Of the events in which workers report."""
+
+_CONFIG: Final[dict[str, object]] = {
+    "scheduler.work-stealing": False,
+    "scheduler.worker-saturation": float("inf"),
+    "scheduler.worker-ttl": None,  # Its floor is a minute at 1,000 workers, so the engine has a watchdog.
+    "scheduler.active-memory-manager.start": False,
+    "scheduler.http.routes": [],
+    "worker.http.routes": [],
+    "worker.use-file-locking": False,
+    "comm.timeouts.connect": "3s",
+    "comm.timeouts.tcp": "15s",
+    # The rest feed a dashboard that nobody can open, at a cost to every task or every idle second.
+    "worker.profile.enabled": False,
+    "diagnostics.computations.nframes": 0,
+    "diagnostics.nvml": False,
+    "admin.low-level-log-length": 0,
+    "admin.tick.interval": "2s",
+    "admin.tick.limit": "1h",
+    "admin.tick.cycle": "1h",
+    "admin.system-monitor.interval": "1h",
+    "client.scheduler-info-interval": "1h",
+}
+
+
+def configure() -> None:
+    dask.config.set({f"distributed.{key}": value for key, value in _CONFIG.items()})
+    # Dask logs every lost peer at length, and to us that is routine.
+    logger = logging.getLogger("distributed")
+    logger.handlers.clear()
+    logger.propagate = True
+    logger.setLevel(logging.ERROR)
+    warnings.filterwarnings("ignore", "Couldn't detect a suitable IP address")
+
+
+def mutual_tls(credentials: Credentials) -> Security:
+    """An open Dask port runs any code, so this trusts the CA that does not vouch for readers."""
+    files = {
+        f"tls_{role}_{kind}": str(path)
+        for role in ("scheduler", "worker")
+        for kind, path in (("cert", credentials.cert), ("key", credentials.key))
+    }
+    return Security(require_encryption=True, tls_ca_file=str(credentials.ca), **files)

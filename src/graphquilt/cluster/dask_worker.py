@@ -1,0 +1,71 @@
+"""A Dask worker that hands each order to a child process, and keeps saying which it is working on."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from pathlib import Path
+from typing import Any, Final, cast
+
+from distributed import Worker, get_worker
+from tornado.ioloop import PeriodicCallback
+
+from graphquilt.cluster import dask_setup
+from graphquilt.cluster.children import ChildDiedError, Children
+from graphquilt.runs.orders import Trouble
+
+PULSE_SECONDS: Final = 0.7
+JOIN_SECONDS: Final = 20.0
+CLOSE_SECONDS: Final = 3.0
+
+
+class TaskWorker(Worker):
+    def __init__(self, address: str, children: Children, **options: Any) -> None:
+        super().__init__(address, dashboard=False, memory_limit=0, **options)
+        self.children = children
+        self._unanswered_since: float | None = None
+        self.periodic_callbacks["pulse"] = PeriodicCallback(self._pulse, PULSE_SECONDS * 1000)
+
+    def start_http_server(self, *args: Any, **kwargs: Any) -> None:
+        """Dask's would ask nobody for credentials."""
+
+    @property
+    def seconds_unanswered(self) -> float:
+        return time.monotonic() - self._unanswered_since if self._unanswered_since else 0
+
+    async def heartbeat(self) -> None:
+        self._unanswered_since = self._unanswered_since or time.monotonic()
+        await super().heartbeat()
+
+    def _update_latency(self, latency: float) -> None:
+        """Dask calls this for each answer of the scheduler's, and swallows the failures."""
+        self._unanswered_since = None
+        super()._update_latency(latency)
+
+    def _pulse(self) -> None:
+        if attempts := [cast(tuple[str, int], task.key)[1] for task in self.state.executing]:
+            self.log_event(dask_setup.TOPIC, {"attempts": attempts})
+
+
+async def perform(attempt: int, order: bytes) -> None:
+    """The one function that Dask runs."""
+    worker = cast(TaskWorker, get_worker())
+    try:
+        outcome = await worker.children.ask(order)
+    except ChildDiedError as error:
+        outcome = Trouble(kind="crash", message=str(error)).model_dump_json().encode()
+    worker.log_event(dask_setup.TOPIC, {"attempt": attempt, "outcome": outcome})
+
+
+@asynccontextmanager
+async def working_for(
+    address: str, children: Children, *, name: str, slots: int, folder: Path, **listen: Any
+) -> AsyncIterator[TaskWorker]:
+    """Leaving the block kills the tasks that are still running."""
+    dask_setup.configure()
+    worker = TaskWorker(address, children, name=name, nthreads=slots, local_directory=str(folder), **listen)
+    try:
+        await asyncio.wait_for(worker.start(), JOIN_SECONDS)
+        yield worker
+    finally:
+        await asyncio.wait_for(worker.close(timeout=0.5, executor_wait=False), CLOSE_SECONDS)

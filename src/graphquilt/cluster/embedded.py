@@ -1,0 +1,93 @@
+"""The embedded default: coordinator, scheduler and worker in the calling process, with no port open."""
+
+import asyncio
+import os
+import time
+from collections.abc import Callable
+from typing import Final
+
+import psutil
+
+from graphquilt.cluster import election
+from graphquilt.cluster.children import Children
+from graphquilt.cluster.dask_worker import working_for
+from graphquilt.cluster.engine import dask_engine
+from graphquilt.home import Home
+from graphquilt.runs import retention
+from graphquilt.runs.driver import Driver
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.pipelines import load_pipeline
+from graphquilt.runs.records import RunRecord
+from graphquilt.runs.scribe import DeposedError
+from graphquilt.storage.blobs import Blobs
+
+LEASE_SECONDS: Final = 15
+POLL_SECONDS: Final = 0.1
+ROWS_A_WORKER: Final = 50_000
+"""Below this, a process costs more than it saves."""
+
+
+def default_workers(run: RunRecord) -> int:
+    rows = run.spec.snapshot.edge_rows + run.spec.snapshot.node_rows
+    return min(len(os.sched_getaffinity(0)), max(2, rows // ROWS_A_WORKER))
+
+
+class Embedded:
+    def __init__(self, home: Home, ledger: Ledger, blobs: Blobs, children: Children) -> None:
+        self._home, self._ledger, self._blobs, self._children = home, ledger, blobs, children
+
+    def carry_out(self, run: RunRecord, workers: int, say: Callable[[str], None]) -> None:
+        """Returns once the run has ended, by this process's work or another's. Processes take turns."""
+        told = False
+        while self._ledger.run(run.id).state == "running":
+            term = election.campaign(
+                self._ledger.catalog, str(os.getpid()), "", seconds=LEASE_SECONDS, is_dead=_has_exited
+            )
+            if term is None:
+                if not told:
+                    say("waiting for another `graphquilt run` on this home")
+                told = True
+                time.sleep(POLL_SECONDS)
+                continue
+            try:
+                if self._ledger.run(run.id).state == "running":
+                    asyncio.run(self._drive(run, term, workers))
+                retention.fail_abandoned(self._ledger, term.fence)
+                retention.tidy(self._ledger, self._blobs, term.fence, self._home.config.keep_runs)
+            except* DeposedError:
+                say("another process took over while this one stood still")
+            finally:
+                term.lease.release()
+
+    async def _drive(self, run: RunRecord, term: election.Term, workers: int) -> None:
+        try:
+            async with dask_engine() as engine, asyncio.TaskGroup() as group:
+                helpers = [
+                    group.create_task(self._work(engine.address, workers)),
+                    group.create_task(_outlive(term)),
+                ]
+                await Driver(run, self._ledger, self._blobs, engine, term).drive(load_pipeline())
+                for helper in helpers:
+                    helper.cancel()
+        finally:
+            self._children.dismiss()
+
+    async def _work(self, address: str, slots: int) -> None:
+        name = self._children.name
+        folder = self._home.data_dir(name) / "dask"
+        while True:
+            async with working_for(address, self._children, name=name, slots=slots, folder=folder) as worker:
+                await worker.finished()
+
+
+async def _outlive(term: election.Term) -> None:
+    while term.alive:
+        await asyncio.sleep(1)
+    raise DeposedError
+
+
+def _has_exited(leader: election.Leader) -> bool:
+    try:
+        return bool(psutil.Process(int(leader.name)).status() == psutil.STATUS_ZOMBIE)
+    except psutil.NoSuchProcess:
+        return True

@@ -1,0 +1,92 @@
+"""The worker role: find the leader, work for it, and find the next.
+
+A worker asks the catalog only while it has no leader that answers, so a calm fleet leaves etcd alone.
+"""
+
+import asyncio
+import logging
+import os
+import random
+from contextlib import closing, suppress
+from typing import Final
+
+from graphquilt.cluster import dask_setup, election, metrics
+from graphquilt.cluster.children import Children
+from graphquilt.cluster.dask_worker import TaskWorker, working_for
+from graphquilt.errors import UnavailableError
+from graphquilt.home import Home, Port
+from graphquilt.storage.catalog import Catalog
+
+log = logging.getLogger(__name__)
+
+DOUBT_SECONDS: Final = 1.5
+"""How long a heartbeat may go unanswered before the catalog is asked who leads."""
+FLEET_READS_A_SECOND: Final = 400
+SHORTEST_POLL_SECONDS: Final = 0.2
+
+
+def serve(home: Home, name: str) -> None:
+    with closing(Children(home.path, name)) as children, closing(home.catalog()) as catalog:
+        asyncio.run(_Follower(home, name, children, catalog).follow())
+
+
+class _Follower:
+    def __init__(self, home: Home, name: str, children: Children, catalog: Catalog) -> None:
+        self._home, self._children, self._catalog = home, children, catalog
+        cluster = home.require_cluster()
+        self._node = cluster.node(name)
+        self._poll_seconds = max(SHORTEST_POLL_SECONDS, len(cluster.having("worker")) / FLEET_READS_A_SECOND)
+        self._worker: TaskWorker | None = None
+
+    async def follow(self) -> None:
+        await self._children.warm()
+        while True:
+            leader = await self._next_leader(after=None)
+            work = asyncio.create_task(self._work_for(leader))
+            successor = asyncio.create_task(self._next_leader(after=leader))
+            await asyncio.wait([work, successor], return_when=asyncio.FIRST_COMPLETED)
+            work.cancel()
+            successor.cancel()
+            with suppress(asyncio.CancelledError):
+                await work
+            if successor.cancelled() or not successor.done():
+                await self._pause()
+
+    async def _next_leader(self, after: election.Leader | None) -> election.Leader:
+        while True:
+            if after:
+                await self._pause()
+            if self._worker and self._worker.seconds_unanswered < DOUBT_SECONDS:
+                continue
+            with suppress(UnavailableError):
+                leader = await asyncio.to_thread(election.leader, self._catalog)
+                if leader and leader != after:
+                    return leader
+            if not after:
+                await self._pause()
+
+    async def _pause(self) -> None:
+        await asyncio.sleep(self._poll_seconds * random.uniform(0.5, 1.5))
+
+    async def _work_for(self, leader: election.Leader) -> None:
+        node = self._node
+        try:
+            async with working_for(
+                leader.address,
+                self._children,
+                name=node.name,
+                slots=node.slots or len(os.sched_getaffinity(0)),
+                folder=self._home.data_dir(node.name) / "dask",
+                host=node.listen,
+                port=node.port_of(Port.WORKER),
+                protocol="tls",
+                security=dask_setup.mutual_tls(self._home.credentials),
+            ) as self._worker:
+                log.info("joined", extra={"leader": leader.name})
+                metrics.READY.set(1)
+                await self._worker.finished()
+        except (OSError, RuntimeError) as error:
+            log.warning("cannot work for the leader", extra={"leader": leader.name, "reason": repr(error)})
+        finally:
+            self._worker = None
+            metrics.READY.set(0)

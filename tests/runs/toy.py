@@ -1,0 +1,101 @@
+"""A pipeline with the real one's shapes and none of its arithmetic: every blob is a hash of its inputs.
+
+`TOY_*` variables make it slow, large or faulty.
+"""
+
+import hashlib
+import os
+import signal
+import time
+from collections.abc import Iterable
+from pathlib import Path
+from types import SimpleNamespace
+
+from graphquilt.errors import BadInputError
+from graphquilt.pipeline.tasks import PartitionFacts, Result, RunFacts, RunSpec, Step, Task
+from graphquilt.storage.blobs import BlobRef
+
+CODE_VERSION = "toy"
+LEGS = 3
+
+
+def warm_up() -> None:
+    pass
+
+
+def layout(spec: RunSpec) -> SimpleNamespace:
+    return SimpleNamespace(partitions=spec.settings.partitions or 10)
+
+
+def plan(spec: RunSpec) -> list[Step]:
+    n = layout(spec).partitions
+    return [
+        Step("scatter", "index", n, _scatter),
+        Step("gather", "index", n, _gather, reads_all=("scatter.out",), keeps=("ids",)),
+        Step("frame", "frame", 1, _frame, reads_all=("gather.out",), threaded=True),
+        Step("pack", "pack", n, _pack, reads_all=("gather.out", "scatter")),
+        Step("train", "train", n, _train, reads_all=("frame.out",), reads_own=("pack.out",), keeps=("out",)),
+        Step(
+            "stitch", "stitch", n, _stitch, reads_all=("train.out",), reads_own=("pack.out",), keeps=("out",)
+        ),
+        Step("manifest", "publish", 1, _manifest, reads_all=("stitch.out",), keeps=("manifest",)),
+    ]
+
+
+def _mix(task: Task, label: str, inputs: Iterable[BlobRef]) -> BlobRef:
+    time.sleep(float(os.environ.get("TOY_SECONDS", 0)))
+    digest = hashlib.sha256(f"{label} {task.index} {task.spec.settings.seed}".encode())
+    for section in task.blobs.read_sections([(ref, 0) for ref in inputs]):
+        digest.update(section)
+    return task.blobs.put_sections(task.space, [digest.digest()])
+
+
+def _scatter(task: Task) -> Result:
+    if os.environ.get("TOY_FAULT") == "bad input":
+        raise BadInputError("edges/0.parquet, column src: has nulls")
+    task.blobs.read_sections([(task.spec.snapshot.listing, 0)])
+    previous = [task.spec.previous] if task.spec.previous else []
+    return Result(blobs={"out": _mix(task, "scatter", previous)})
+
+
+def _gather(task: Task) -> Result:
+    same_for_all = task.blobs.put_sections(task.space, [b"ids"])
+    return Result(blobs={"out": _mix(task, "gather", task.all_of("scatter.out")), "ids": same_for_all})
+
+
+def _frame(task: Task) -> Result:
+    if os.environ.get("TOY_FAULT") == "out of memory":
+        os.kill(os.getpid(), signal.SIGKILL)
+    return Result(blobs={"out": _mix(task, "frame", task.all_of("gather.out"))})
+
+
+def _pack(task: Task) -> Result:
+    return Result(blobs={"out": _mix(task, f"pack {len(task.every['scatter'])}", task.all_of("gather.out"))})
+
+
+def _train(task: Task) -> Result:
+    """Odd partitions take several legs."""
+    leg = task.last_leg.facts["work"] if task.last_leg else 0
+    inputs = [task.own_of("pack.out"), *task.all_of("frame.out")]
+    out = _mix(task, "train", inputs + ([task.last_leg.blobs["out"]] if task.last_leg else []))
+    facts = PartitionFacts(nodes=5, edges=9, halo=1, anchors=3, judges=1, work=leg + 1, errors=(0.25,))
+    refused = task.spec.settings.max_alignment_error < 0.25
+    return Result(
+        blobs={"out": out},
+        facts=facts.model_dump(mode="json"),
+        unfinished=task.index % 2 == 1 and leg + 1 < LEGS and not refused,
+        refusal=f"partition {task.index} has error 0.25" if refused else None,
+    )
+
+
+def _stitch(task: Task) -> Result:
+    while (gate := os.environ.get("TOY_STITCH_AFTER")) and not Path(gate).exists():
+        time.sleep(0.02)
+    return Result(blobs={"out": _mix(task, "stitch", [task.own_of("pack.out"), *task.all_of("train.out")])})
+
+
+def _manifest(task: Task) -> Result:
+    manifest = _mix(task, "manifest", task.all_of("stitch.out"))
+    partitions = len(task.every["stitch"])
+    facts = RunFacts(nodes=5, edges=9, partitions=partitions, digest=manifest.digest, drift=None)
+    return Result(blobs={"manifest": manifest}, facts=facts.model_dump())
