@@ -2,6 +2,7 @@
 
 import datetime
 import ipaddress
+import json
 import os
 import signal
 import socket
@@ -29,6 +30,15 @@ folder, port, ca, identity = sys.argv[1:]
 tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=ca)
 tls.load_cert_chain(identity)
 serve(folder, "127.0.0.1", int(port), tls)
+"""
+PUT = """
+import json, ssl, sys
+from graphquilt.storage.replicated import ReplicatedBlobs
+urls, ca, identity = sys.argv[1:]
+tls = ssl.create_default_context(cafile=ca)
+tls.verify_flags &= ~ssl.VERIFY_X509_STRICT
+tls.load_cert_chain(identity)
+ReplicatedBlobs(json.loads(urls), tls).put_sections("run", [sys.stdin.buffer.read()])
 """
 
 
@@ -98,10 +108,15 @@ class Service:
     def start(self, **environment: str) -> None:
         with self.folder.with_suffix(".log").open("a") as log:
             command = [str(word) for word in self.command]
-            self.process = subprocess.Popen(command, env=os.environ | environment, stderr=log)
+            self.process = subprocess.Popen(
+                command, env=os.environ | environment, stderr=log, process_group=0
+            )
 
     def listens(self) -> bool:
         assert self.process.poll() is None, self.folder.with_suffix(".log").read_text()
+        return self._accepts()
+
+    def _accepts(self) -> bool:
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", self.port)) == 0
 
@@ -111,15 +126,17 @@ class Service:
         eventually(self.listens)
 
     def kill(self) -> None:
-        self.process.kill()
+        if self.process.returncode is None:
+            os.killpg(self.process.pid, signal.SIGKILL)
         self.process.wait()
+        eventually(lambda: not self._accepts())
 
     def pause(self) -> None:
-        self.process.send_signal(signal.SIGSTOP)
+        os.killpg(self.process.pid, signal.SIGSTOP)
         os.waitpid(self.process.pid, os.WUNTRACED)
 
     def resume(self) -> None:
-        self.process.send_signal(signal.SIGCONT)
+        os.killpg(self.process.pid, signal.SIGCONT)
 
     def close(self) -> None:
         self.kill()
@@ -140,6 +157,7 @@ class Stores:
     def __init__(self, folder: Path, authority: Authority, count: int) -> None:
         self.authority = authority
         self.nodes = [Store(folder / f"store{n}", authority) for n in range(count)]
+        self.urls = {node.folder.name: node.url for node in self.nodes}
         self._clients: list[ReplicatedBlobs] = []
         for node in self.nodes:
             node.start()
@@ -147,9 +165,19 @@ class Stores:
             eventually(node.listens)
 
     def client(self, role: str = WRITER, timing: Timing | None = None) -> ReplicatedBlobs:
-        urls = {node.folder.name: node.url for node in self.nodes}
-        self._clients.append(ReplicatedBlobs(urls, self.authority.client(role), timing))
+        self._clients.append(ReplicatedBlobs(self.urls, self.authority.client(role), timing))
         return self._clients[-1]
+
+    def put_in_a_process(self, section: bytes, **environment: str) -> int:
+        command = [
+            sys.executable,
+            "-c",
+            PUT,
+            json.dumps(self.urls),
+            self.authority.ca,
+            self.authority.identity(),
+        ]
+        return subprocess.run(command, input=section, env=os.environ | environment).returncode
 
     def holders(self, ref: BlobRef) -> list[Store]:
         return [node for node in self.nodes if node.file(ref).exists()]
@@ -186,3 +214,9 @@ class Etcd:
     def close(self) -> None:
         for member in self.members:
             member.close()
+
+
+def flip_byte(path: Path, position: int) -> None:
+    data = bytearray(path.read_bytes())
+    data[position] ^= 0x80
+    path.write_bytes(data)

@@ -9,10 +9,8 @@ from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.fleet import Call, Fleet, Race
 from graphquilt.storage.links import Request
-from graphquilt.storage.placement import Ring
+from graphquilt.storage.placement import LIKELY_HOLDERS, Ring
 
-LIKELY_HOLDERS = 4
-"""A copy is among this many of its blob's favourite nodes, unless three of them were down at once."""
 _ITEMS_PER_REQUEST = 4096
 _WEIGHT_PER_REQUEST = 8 << 20
 

@@ -9,7 +9,8 @@ import ssl
 import threading
 import time
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from http import HTTPStatus
 from typing import NamedTuple, Self
@@ -22,10 +23,11 @@ _IN_FLIGHT = 64
 _IDLE_LINKS = 4
 _TICK_SECONDS = 0.1
 _STRIDE_BYTES = 2 << 20
-"""What the requests in flight must move, between them, to count as progress. A trickle is late too."""
-_PROBE_SECONDS = 1.0
-_LONGEST_PENALTY = 16.0
+_PROBE_SECONDS = 0.5
+_FIRST_PENALTY = 1.0
+_LONGEST_PENALTY = 32.0
 _FORGIVEN_SECONDS = 60.0
+_PING = Request("POST", "/audit", wire.request_body([]))
 
 
 class Timing(NamedTuple):
@@ -38,13 +40,9 @@ class Timing(NamedTuple):
     """The same, where the node must first sync or hash a whole blob."""
 
 
-@dataclass
-class _Record:
-    """A node's recent failures."""
-
-    failed_at: float
-    penalty: float
-    suspect: bool = True
+class _Penalty(NamedTuple):
+    seconds: float
+    ends: float
 
 
 class Fleet:
@@ -56,35 +54,55 @@ class Fleet:
         self.timing = timing
         self._tls = tls
         self._idle: dict[str, list[Link]] = {name: [] for name in stores}
-        self._records: dict[str, _Record] = {}
+        self._silent: set[str] = set()
+        self._penalties: dict[str, _Penalty] = {}
         self._lock = threading.Lock()
         self._closed = threading.Event()
         self._probing = False
 
-    def suspects(self) -> set[str]:
+    def silent(self) -> set[str]:
+        """Nodes that failed or were late, and have not answered a probe since."""
         with self._lock:
-            return {name for name, record in self._records.items() if record.suspect}
+            return set(self._silent)
 
-    def suspect(self, node: str, *, slow: bool) -> None:
-        """Avoid the node until it answers a probe.
-
-        One with a slow disk answers probes at once, so each relapse doubles the wait for the next probe.
-        """
+    def suspects(self) -> set[str]:
+        """Nodes to read from and write to only when no others will do."""
         now = time.monotonic()
         with self._lock:
-            old = self._records.get(node)
-            if old and old.suspect:
-                return
-            relapse = old.penalty * 2 if slow and old and now - old.failed_at < _FORGIVEN_SECONDS else 0
-            self._records[node] = _Record(now, min(max(relapse, _PROBE_SECONDS), _LONGEST_PENALTY))
+            return self._silent | {node for node, penalty in self._penalties.items() if now < penalty.ends}
+
+    def penalise(self, node: str) -> None:
+        """A slow or full node answers probes, so it is avoided for a time that doubles with each relapse."""
+        now = time.monotonic()
+        with self._lock:
+            last = self._penalties.get(node)
+            if last is None or now > last.ends + _FORGIVEN_SECONDS:
+                self._penalties[node] = _Penalty(_FIRST_PENALTY, now + _FIRST_PENALTY)
+            elif now > last.ends and node not in self._silent:
+                seconds = min(2 * last.seconds, _LONGEST_PENALTY)
+                self._penalties[node] = _Penalty(seconds, now + seconds)
+
+    def mark_silent(self, node: str) -> None:
+        with self._lock:
+            self._silent.add(node)
             if not self._probing:
                 self._probing = True
                 threading.Thread(target=self._probe, name="probe-stores", daemon=True).start()
 
-    def acquit(self, node: str) -> None:
-        with self._lock:
-            if record := self._records.get(node):
-                record.suspect = False
+    def broadcast(
+        self, requests: Iterable[tuple[str, Request]], *, patient: bool = False, deep: bool = False
+    ) -> set[str]:
+        """Returns the nodes that did not answer in full. Late ones are waited for only if `patient`.
+
+        `deep` says that a node must hash whole blobs between the parts of its answer.
+        """
+        with Race(self, self.timing.disk_patience if deep else self.timing.patience) as race:
+            race.stride = 0
+            race.late_after = self.timing.patience if deep else self.timing.late
+            calls = [race.start(node, request) for node, request in requests]
+            for _ in race if patient else race.until_late():
+                pass
+        return {call.node for call in calls if not call.succeeded}
 
     def borrow(self, node: str) -> Link:
         with self._lock:
@@ -106,19 +124,19 @@ class Fleet:
 
     def _probe(self) -> None:
         while not self._closed.wait(_PROBE_SECONDS / 2):
-            now = time.monotonic()
             with self._lock:
-                suspects = {name: record for name, record in self._records.items() if record.suspect}
-                if not suspects:
+                silent = list(self._silent)
+                if not silent:
                     self._probing = False
                     return
-            with Race(self, self.timing.late) as race:
-                for name, record in suspects.items():
-                    if now > record.failed_at + record.penalty:
-                        race.start(name, Request("POST", "/audit", wire.request_body([])))
-                for call in race:
+            # If our certificate is refused, the next real request will say so.
+            with suppress(UsageError), Race(self, self.timing.patience) as race:
+                for node in silent:
+                    race.start(node, _PING)
+                for call in race.until_late():
                     if call.succeeded:
-                        self.acquit(call.node)
+                        with self._lock:
+                            self._silent.discard(call.node)
 
 
 @dataclass(eq=False)
@@ -154,6 +172,8 @@ class Race:
 
     def __init__(self, fleet: Fleet, patience: float) -> None:
         self.late_after = fleet.timing.late
+        self.stride = _STRIDE_BYTES
+        """Bytes that the requests must move, between them, to count as progress. A trickle is late too."""
         self._fleet = fleet
         self._patience = patience
         self._selector = selectors.PollSelector()
@@ -185,6 +205,13 @@ class Race:
                     self._advance(key.data)
                 self._check_clocks(now)
 
+    def until_late(self) -> Iterator[Call]:
+        """Like iterating, but it stops once only late calls are left."""
+        for call in self:
+            yield call
+            if not self._waiting and not self._news and all(call.late for call in self._flights):
+                return
+
     def _take_off(self, call: Call) -> None:
         link = self._fleet.borrow(call.node)
         self._flights[call] = _Flight(link, link.exchange(call.request), progressed_to=link.moved)
@@ -202,7 +229,7 @@ class Race:
         else:
             flight.watched = self._selector.register(flight.link.fileno(), event, call).fd
             flight.heard_at = time.monotonic()
-            if flight.link.moved - flight.progressed_to > _STRIDE_BYTES / len(self._flights):
+            if flight.link.moved - flight.progressed_to > self.stride / len(self._flights):
                 flight.progressed_at, flight.progressed_to = flight.heard_at, flight.link.moved
 
     def _check_clocks(self, now: float) -> None:
@@ -211,7 +238,8 @@ class Race:
                 self._land(call, TimeoutError(f"silent for {self._patience:g} s"))
             elif not call.late and now - flight.progressed_at > self.late_after:
                 call.late = True
-                self._fleet.suspect(call.node, slow=True)
+                self._fleet.penalise(call.node)
+                self._fleet.mark_silent(call.node)
                 self._news.append(call)
 
     def _land(self, call: Call, error: OSError | None) -> None:
@@ -224,9 +252,11 @@ class Race:
             return
         flight.link.close()
         if not isinstance(error, StatusError):
-            self._fleet.suspect(call.node, slow=False)
-        elif error.status == HTTPStatus.FORBIDDEN and call.request.path != "/audit":
+            self._fleet.mark_silent(call.node)
+        elif error.status == HTTPStatus.FORBIDDEN:
             raise UsageError(f"{call.node} does not allow this: {error}")
+        else:
+            self._fleet.penalise(call.node)
 
     def _unwatch(self, flight: _Flight) -> None:
         if flight.watched is not None:

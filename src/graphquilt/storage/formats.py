@@ -60,7 +60,9 @@ def seal_table(space: str, rows: NDArray[np.uint8]) -> Sealed:
     salt = _salt(_flat(words))
     data = np.empty(HEADER.size + count * (width + ROW_CHECKSUM_BYTES), np.uint8)
     HEADER.pack_into(data.data, 0, MAGIC, width, count, salt)
-    row_checksums.seal(words, salt, data[HEADER.size :].view(np.uint32).reshape(count, width // 4 + 1))
+    row_checksums.seal(
+        words, np.uint64(salt), data[HEADER.size :].view(np.uint32).reshape(count, width // 4 + 1)
+    )
     return _name(space, data.data)
 
 
@@ -81,7 +83,7 @@ def open_rows(run: RowRun, stored: memoryview) -> bool:
     if len(stored) != len(run.indices) * (run.ref.width + ROW_CHECKSUM_BYTES):
         return False
     records = np.frombuffer(stored, np.uint32).reshape(len(run.indices), -1)
-    return bool(row_checksums.unseal(records, run.indices, run.ref.salt, run.out))
+    return row_checksums.unseal(records, run.indices, np.uint64(run.ref.salt), run.out)
 
 
 def check_sections(wanted: Sequence[tuple[BlobRef, int]]) -> None:

@@ -1,15 +1,10 @@
-"""The storage node: one disk, served over mutual TLS. It knows nothing of other nodes.
-
-Each connection has a thread, because reading, hashing, encrypting and syncing all run without the GIL.
-journal/storage-transport.md compares this with an event loop.
-"""
+"""The storage node: one disk, served over mutual TLS. It knows nothing of other nodes."""
 
 import errno
 import hashlib
 import logging
-import shutil
+import os
 import socket
-import socketserver
 import ssl
 import time
 from collections.abc import Callable, Iterator
@@ -20,23 +15,19 @@ from pathlib import Path
 from typing import Annotated, Any, ClassVar
 
 import numpy as np
-from prometheus_client import (
-    CONTENT_TYPE_LATEST,
-    REGISTRY,
-    CollectorRegistry,
-    Counter,
-    Gauge,
-    generate_latest,
-)
+from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 from pydantic import Field, TypeAdapter, ValidationError
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UsageError
 from graphquilt.storage import wire
 from graphquilt.storage.disk import NOTHING, Copy, Disk
+from graphquilt.storage.metrics import StoreMetrics
+from graphquilt.storage.prefork import accept_forever, fork_together
 
 log = logging.getLogger(__name__)
 
+_MAX_PROCESSES = 8
 _HANDSHAKE_SECONDS = 30
 _IDLE_SECONDS = 600
 _STALLED_SECONDS = 120
@@ -61,59 +52,39 @@ class _RefusalError(Exception):
 
 
 def serve(data_dir: Path | str, host: str, port: int, tls: ssl.SSLContext) -> None:
-    """Serve until the process is ended. There is nothing to flush, so any signal will do."""
+    """Serve until ended by any signal: there is nothing to flush. It forks, so give it a fresh process."""
     wire.allow_many_sockets()
-    with _Server(Path(data_dir), (host, port), tls) as server:
-        REGISTRY.register(server.metrics.registry)  # So that the node's supervisor serves them too.
-        server.serve_forever(poll_interval=5)
+    tls.verify_mode = ssl.CERT_REQUIRED
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    with socket.create_server((host, port), family=family, backlog=4096) as listener:
+        disk = Disk(Path(data_dir))
+        disk.drop_drafts(older_than=0)
+        processes = min(_MAX_PROCESSES, len(os.sched_getaffinity(0)))
+        metrics = StoreMetrics(Path(data_dir), processes)
+        metrics.process = fork_together(processes)
 
+        def handle(plain: socket.socket) -> None:
+            # The handshake runs in the connection's own thread, so a stranger who stalls holds up nobody.
+            with suppress(OSError), plain:
+                plain.settimeout(_HANDSHAKE_SECONDS)
+                plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                with tls.wrap_socket(plain, server_side=True) as connection:
+                    _Handler(connection, disk, metrics)
 
-class _Metrics:
-    def __init__(self, data_dir: Path) -> None:
-        self.registry = CollectorRegistry()
-        common: dict[str, Any] = {"namespace": "graphquilt_store", "registry": self.registry}
-        self.requests = Counter("requests", "Requests answered.", ["route", "status"], **common)
-        self.stored = Counter("stored_bytes", "Bytes made durable.", **common)
-        self.sent = Counter("sent_bytes", "Bytes read for clients.", **common)
-        self.rotten = Counter("rotten_copies", "Times that an audit found a corrupt copy.", **common)
-        free = Gauge("free_bytes", "Room left on the disk.", **common)
-        free.set_function(lambda: shutil.disk_usage(data_dir).free if data_dir.exists() else 0)
-
-
-class _Server(socketserver.ThreadingTCPServer):
-    allow_reuse_address = True
-    daemon_threads = True
-    request_queue_size = 4096
-
-    def __init__(self, data_dir: Path, address: tuple[str, int], tls: ssl.SSLContext) -> None:
-        self.address_family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
-        super().__init__(address, _Handler)
-        tls.verify_mode = ssl.CERT_REQUIRED
-        self.tls = tls
-        self.metrics = _Metrics(data_dir)
-        self.disk = Disk(data_dir)
-        self.disk.drop_drafts(older_than=0)
-
-    def finish_request(self, request: Any, client_address: Any) -> None:
-        # The handshake runs in the connection's own thread, so a stranger who stalls holds up nobody.
-        with suppress(OSError):
-            request.settimeout(_HANDSHAKE_SECONDS)
-            request.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            with self.tls.wrap_socket(request, server_side=True) as connection:
-                _Handler(connection, client_address, self)
+        accept_forever(listener, handle)
 
 
 class _Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
-    server: _Server
     connection: ssl.SSLSocket
 
-    def setup(self) -> None:
-        super().setup()
-        subject: Any = (self.connection.getpeercert() or {}).get("subject", ())
+    def __init__(self, connection: ssl.SSLSocket, disk: Disk, metrics: StoreMetrics) -> None:
+        self._disk, self._metrics = disk, metrics
+        subject: Any = (connection.getpeercert() or {}).get("subject", ())
         self._role = dict(pair for group in subject for pair in group).get("commonName")
         self._unread = 0
         self._replying = False
+        super().__init__(connection, connection.getpeername(), server=None)  # type: ignore[arg-type]
 
     def handle_one_request(self) -> None:
         self.connection.settimeout(_IDLE_SECONDS)
@@ -135,17 +106,14 @@ class _Handler(BaseHTTPRequestHandler):
     def _answer(self, route: str, act: Callable[[], None]) -> None:
         self.connection.settimeout(_STALLED_SECONDS)
         self._replying = False
-        status = HTTPStatus.OK
+        self._metrics.add("requests")
         try:
             self._admit(route)
             act()
         except _RefusalError as refusal:
-            status = refusal.status
-            self._refuse(status, str(refusal))
+            self._refuse(refusal.status, str(refusal))
         except (UsageError, ValidationError) as error:
-            status = HTTPStatus.BAD_REQUEST
-            self._refuse(status, str(error)[:500])
-        self.server.metrics.requests.labels(route, status.value).inc()
+            self._refuse(HTTPStatus.BAD_REQUEST, str(error)[:500])
 
     def _admit(self, route: str) -> None:
         length = self.headers.get("Content-Length", "0")
@@ -161,6 +129,7 @@ class _Handler(BaseHTTPRequestHandler):
             raise _RefusalError(HTTPStatus.NOT_FOUND, "no such route")
 
     def _refuse(self, status: HTTPStatus, reason: str) -> None:
+        self._metrics.add("refusals")
         self.close_connection = True
         if not self._replying:
             self._send_whole(status, "text/plain", reason.encode())
@@ -169,13 +138,13 @@ class _Handler(BaseHTTPRequestHandler):
                 pass
 
     def _show_metrics(self) -> None:
-        self._send_whole(HTTPStatus.OK, CONTENT_TYPE_LATEST, generate_latest(self.server.metrics.registry))
+        self._send_whole(HTTPStatus.OK, CONTENT_TYPE_LATEST, generate_latest(self._metrics))
 
     def _put(self) -> None:
         space, _, digest = self.path.removeprefix("/blobs/").partition("/")
         size = self._unread
         try:
-            self.server.disk.write(space, digest, _checked(self._body(), digest))
+            self._disk.write(space, digest, _checked(self._body(), digest))
         except (ConnectionError, TimeoutError, ssl.SSLError):
             raise
         except OSError as error:
@@ -183,7 +152,7 @@ class _Handler(BaseHTTPRequestHandler):
             full = error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
             status = HTTPStatus.INSUFFICIENT_STORAGE if full else HTTPStatus.INTERNAL_SERVER_ERROR
             raise _RefusalError(status, str(error.strerror)) from error
-        self.server.metrics.stored.inc(size)
+        self._metrics.add("stored_bytes", size)
         crash_point("store-before-ack")
         self._send_parts(iter(()))
 
@@ -193,7 +162,7 @@ class _Handler(BaseHTTPRequestHandler):
 
     def _sections(self, listing: bytes, _: memoryview) -> _Parts:
         for space, digest, index in _NUMBERED.validate_json(listing):
-            yield self.server.disk.section(space, digest, index)
+            yield self._disk.section(space, digest, index)
 
     def _rows(self, listing: bytes, tail: memoryview) -> _Parts:
         runs = _ROW_RUNS.validate_json(listing)
@@ -203,12 +172,12 @@ class _Handler(BaseHTTPRequestHandler):
             raise UsageError("too many rows in one item")
         indices = np.frombuffer(tail, "<u4")
         for space, digest, width, count in runs:
-            yield self.server.disk.rows(space, digest, width, indices[:count])
+            yield self._disk.rows(space, digest, width, indices[:count])
             indices = indices[count:]
 
     def _blobs(self, listing: bytes, _: memoryview) -> _Parts:
         for space, digest in _BLOBS.validate_json(listing):
-            yield self.server.disk.whole(space, digest)
+            yield self._disk.whole(space, digest)
 
     def _audit(self, listing: bytes, _: memoryview) -> _Parts:
         return self._inspect(listing, deep=False)
@@ -218,24 +187,30 @@ class _Handler(BaseHTTPRequestHandler):
 
     def _inspect(self, listing: bytes, *, deep: bool) -> _Parts:
         for space, digest, size in _NUMBERED.validate_json(listing):
-            copy = self.server.disk.inspect(space, digest, size, deep=deep)
+            copy = self._disk.inspect(space, digest, size, deep=deep)
             if copy is Copy.ROTTEN:
                 log.warning("the copy of %s/%s is corrupt", space, digest)
-                self.server.metrics.rotten.inc()
+                self._metrics.add("rotten_copies")
             yield memoryview(bytes([copy]))
 
     def _spaces(self, _listing: bytes, _: memoryview) -> _Parts:
-        for space in self.server.disk.spaces():
+        for space in self._disk.spaces():
             yield memoryview(space.encode())
 
     def _delete(self, listing: bytes, _: memoryview) -> _Parts:
-        for space, digest in _BLOBS.validate_json(listing):
-            self.server.disk.delete(space, digest)
-            yield NOTHING
+        blobs = iter(_BLOBS.validate_json(listing))
+        try:
+            for space, digest in blobs:
+                self._disk.delete(space, digest)
+                yield NOTHING
+        except GeneratorExit:
+            # The client has stopped waiting, and still wants the room back.
+            for space, digest in blobs:
+                self._disk.delete(space, digest)
 
     def _sweep(self, listing: bytes, _: memoryview) -> _Parts:
         space, *keep = _NAMES.validate_json(listing) or [""]
-        self.server.disk.sweep(space, set(keep))
+        self._disk.sweep(space, set(keep))
         yield NOTHING
 
     _ROUTES: ClassVar[dict[str, Callable[["_Handler", bytes, memoryview], _Parts]]] = {
@@ -274,7 +249,7 @@ class _Handler(BaseHTTPRequestHandler):
             if last:
                 pieces.append(wire.CHUNK_LINE % 0 + b"\r\n")
             self._write(pieces)
-            self.server.metrics.sent.inc(size)
+            self._metrics.add("sent_bytes", size)
             framing = b""
 
     def _write(self, pieces: list[bytes | memoryview]) -> None:

@@ -7,6 +7,9 @@ from collections.abc import Iterable, Iterator
 
 import numpy as np
 
+COPIES = 2
+LIKELY_HOLDERS = 4
+"""Both copies are on this many of a blob's favourite nodes, unless three of those were down at once."""
 _POINTS_PER_NODE = 256
 
 
@@ -22,6 +25,9 @@ class Ring:
         ranks = np.argsort(points, kind="stable")
         self._points = points[ranks].data
         self._owners = (ranks // _POINTS_PER_NODE).data
+
+    def likely_holders(self, digest: str) -> list[str]:
+        return list(itertools.islice(self.order(digest), LIKELY_HOLDERS))
 
     def order(self, digest: str) -> Iterator[str]:
         """Every node once, the blob's favourite first. Only what is taken is worked out."""

@@ -6,7 +6,7 @@ import logging
 import ssl
 import time
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -16,27 +16,24 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage import formats, wire
 from graphquilt.storage.blobs import BlobRef, Bytes
-from graphquilt.storage.disk import Copy, check_space
-from graphquilt.storage.fetch import LIKELY_HOLDERS, Fetch
+from graphquilt.storage.disk import check_space
+from graphquilt.storage.fetch import Fetch
 from graphquilt.storage.fleet import Call, Fleet, Race, Timing
 from graphquilt.storage.links import Request
-from graphquilt.storage.placement import Ring
+from graphquilt.storage.placement import COPIES, Ring
+from graphquilt.storage.survey import Findings, survey
 
 log = logging.getLogger(__name__)
 
-_REFS_PER_REQUEST = 50_000
 _PARALLEL_REPAIRS = 4
 _FIRST_COPY_GRACE = 5
 """When both of a put's nodes are slow, the cluster is most likely busy, and a third copy would not help."""
-
-_Findings = dict[str, Copy]
-"""What the nodes that have some copy of a blob say of it."""
 
 
 class ReplicatedBlobs:
     """Implements `Blobs`. `stores` maps each node's name, which decides what it holds, to its URL."""
 
-    copies = 2
+    copies = COPIES
 
     def __init__(self, stores: Mapping[str, str], tls: ssl.SSLContext, timing: Timing | None = None) -> None:
         self._fleet = Fleet(stores, tls, timing or Timing())
@@ -83,12 +80,12 @@ class ReplicatedBlobs:
     def delete(self, refs: Sequence[BlobRef]) -> None:
         shares = defaultdict(list)
         for ref in refs:
-            for node in self._likely_holders(ref):
+            for node in self._ring.likely_holders(ref.digest):
                 shares[node].append((ref.space, ref.digest))
         self._tell(
-            (node, Request("POST", "/delete", wire.request_body(share[at : at + _REFS_PER_REQUEST])))
+            (node, Request("POST", "/delete", wire.request_body(share[at : at + wire.NAMES_PER_REQUEST])))
             for node, share in shares.items()
-            for at in range(0, len(share), _REFS_PER_REQUEST)
+            for at in range(0, len(share), wire.NAMES_PER_REQUEST)
         )
 
     def sweep(self, space: str, keep: Sequence[BlobRef] = ()) -> None:
@@ -105,22 +102,19 @@ class ReplicatedBlobs:
         return found
 
     def audit(self, refs: Sequence[BlobRef], *, deep: bool) -> list[int]:
-        return [len(_having(Copy.SOUND, findings)) for findings in self._survey(refs, deep=deep)]
+        return [len(findings.sound) for findings in survey(self._fleet, self._ring, refs, deep=deep)]
 
     def rotten(self, refs: Sequence[BlobRef]) -> list[BlobRef]:
-        survey = zip(refs, self._survey(refs, deep=True), strict=True)
-        return [ref for ref, findings in survey if _having(Copy.ROTTEN, findings)]
+        return [
+            findings.ref for findings in survey(self._fleet, self._ring, refs, deep=True) if findings.rotten
+        ]
 
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
-        survey = dict(zip(refs, self._survey(refs, deep=deep), strict=True))
-        damaged = [
-            ref
-            for ref, findings in survey.items()
-            if len(_having(Copy.SOUND, findings)) < self.copies or _having(Copy.ROTTEN, findings)
-        ]
+        surveyed = survey(self._fleet, self._ring, list(dict.fromkeys(refs)), deep=deep)
+        damaged = [findings for findings in surveyed if len(findings.sound) < self.copies or findings.rotten]
         with ThreadPoolExecutor(_PARALLEL_REPAIRS) as pool:
-            alive = list(pool.map(lambda ref: self._mend(ref, survey[ref]), damaged))
-        return [ref for ref, is_alive in zip(damaged, alive, strict=True) if not is_alive]
+            alive = list(pool.map(self._mend, damaged))
+        return [findings.ref for findings, is_alive in zip(damaged, alive, strict=True) if not is_alive]
 
     def close(self) -> None:
         self._fleet.close()
@@ -162,70 +156,19 @@ class ReplicatedBlobs:
         )
 
     def _tell(self, requests: Iterable[tuple[str, Request]]) -> None:
-        """Best effort: suspects are left out, unless there is nobody else."""
-        suspects = self._fleet.suspects()
-        if len(suspects) == len(self._fleet.urls):
-            suspects.clear()
-        self._await([(node, request) for node, request in requests if node not in suspects], patient=False)
+        """Best effort: silent nodes are left out, unless there is nobody else."""
+        silent = self._fleet.silent()
+        if len(silent) == len(self._fleet.urls):
+            silent.clear()
+        self._fleet.broadcast((node, request) for node, request in requests if node not in silent)
 
-    def _await(
-        self, requests: Sequence[tuple[str, Request]], *, patient: bool, deep: bool = False
-    ) -> set[str]:
-        """The nodes that answered. Unless `patient`, those that are late are not waited for."""
-        timing = self._fleet.timing
-        with Race(self._fleet, timing.disk_patience if deep else timing.patience) as race:
-            if deep:
-                race.late_after = timing.patience
-            calls = [race.start(node, request) for node, request in requests]
-            awaited = set(calls)
-            for call in race:
-                if call.ended or not patient:
-                    awaited.discard(call)
-                if not awaited:
-                    break
-        return {call.node for call in calls if call.succeeded}
-
-    def _survey(self, refs: Sequence[BlobRef], *, deep: bool) -> list[_Findings]:
-        """Ask the likely holders, then everyone about blobs that are short of copies.
-
-        Suspects are waited for only where a blob would otherwise be declared lost, since that may make
-        the coordinator recompute it.
-        """
-        survey: list[_Findings] = [{} for _ in refs]
-        everyone = self._fleet.urls.keys()
-        likely = [self._likely_holders(ref) for ref in refs]
-
-        def short_of(copies: int) -> list[int]:
-            return [i for i, findings in enumerate(survey) if len(_having(Copy.SOUND, findings)) < copies]
-
-        def ask(plan: Mapping[int, Collection[str]], *, patient: bool) -> set[str]:
-            """Returns the nodes that did not answer."""
-            skipped = set() if patient else self._fleet.suspects()
-            requests = list(_audits(refs, survey, plan, skipped, deep=deep))
-            return {node for node, _ in requests} - self._await(
-                requests, patient=patient, deep=deep
-            ) | skipped
-
-        silent = ask(dict(enumerate(likely)), patient=False)
-        silent |= ask({i: everyone - likely[i] - silent for i in short_of(self.copies)}, patient=False)
-        if lost := short_of(1):
-            silent = ask(dict.fromkeys(lost, silent), patient=True)
-            if len(silent) == len(everyone):
-                raise UnavailableError(f"waiting for any of {len(everyone)} storage node(s)")
-        return survey
-
-    def _likely_holders(self, ref: BlobRef) -> list[str]:
-        return list(itertools.islice(self._ring.order(ref.digest), LIKELY_HOLDERS))
-
-    def _mend(self, ref: BlobRef, findings: _Findings) -> bool:
+    def _mend(self, findings: Findings) -> bool:
         """False if there is no sound copy to start from."""
-        sound, rotten = _having(Copy.SOUND, findings), _having(Copy.ROTTEN, findings)
+        ref, sound, rotten = findings
         if not sound:
             return False
-        suspects = self._fleet.suspects()
-        spare = (
-            node for node in self._ring.order(ref.digest) if node not in findings and node not in suspects
-        )
+        unfit = self._fleet.silent() | sound | rotten
+        spare = (node for node in self._writable(ref) if node not in unfit)
         targets = itertools.chain(rotten, spare)
         if (first := next(targets, None)) is None:
             return True
@@ -249,37 +192,3 @@ class ReplicatedBlobs:
         body = wire.request_body([(ref.space, ref.digest)])
         Fetch("/blobs", [ref], lambda _: body, accept).run(self._fleet, self._ring)
         return formats.Sealed(ref, found[0])
-
-
-def _having(state: Copy, findings: _Findings) -> list[str]:
-    return [node for node, copy in findings.items() if copy is state]
-
-
-def _audits(
-    refs: Sequence[BlobRef],
-    survey: list[_Findings],
-    plan: Mapping[int, Collection[str]],
-    skipped: set[str],
-    *,
-    deep: bool,
-) -> Iterator[tuple[str, Request]]:
-    """Requests that ask the planned nodes about each blob, and note the answers in `survey`."""
-    shares = defaultdict(list)
-    for item, nodes in plan.items():
-        for node in nodes:
-            shares[node].append(item)
-
-    def request(node: str, items: list[int]) -> Request:
-        unanswered = iter(items)
-
-        def note(part: memoryview) -> None:
-            item = next(unanswered)
-            if part[0] != Copy.MISSING:
-                survey[item][node] = Copy(part[0])
-
-        body = wire.request_body([refs[item][:3] for item in items])
-        return Request("POST", "/scrub" if deep else "/audit", body, note)
-
-    for node in shares.keys() - skipped:
-        for at in range(0, len(shares[node]), _REFS_PER_REQUEST):
-            yield node, request(node, shares[node][at : at + _REFS_PER_REQUEST])

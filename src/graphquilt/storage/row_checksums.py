@@ -5,16 +5,16 @@ checksum is a multilinear hash, which compiles to vector instructions, mixed wit
 """
 
 import numpy as np
-from numba import njit, types
 from numpy.typing import NDArray
 
+from graphquilt.numerics.kernel import inline, kernel
+
 _GOLDEN = np.uint64(0x9E3779B97F4A7C15)
-_ROWS = types.Array(types.uint32, 2, "C", readonly=True)
-_INDICES = types.Array(types.uint32, 1, "C", readonly=True)
-_OUT = types.Array(types.uint32, 2, "C")
+_ROWS = "Array(uint32, 2, 'C', readonly=True)"
+_INDICES = "Array(uint32, 1, 'C', readonly=True)"
 
 
-@njit(inline="always")
+@inline
 def _mix(x: np.uint64) -> np.uint64:
     """The finaliser of SplitMix64."""
     x = (x ^ (x >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
@@ -22,7 +22,7 @@ def _mix(x: np.uint64) -> np.uint64:
     return x ^ (x >> np.uint64(31))
 
 
-@njit(inline="always")
+@kernel("uint64[::1](int64, uint64)")
 def _keys(words: int, salt: np.uint64) -> NDArray[np.uint64]:
     keys = np.empty(words, np.uint64)
     for j in range(words):
@@ -30,7 +30,7 @@ def _keys(words: int, salt: np.uint64) -> NDArray[np.uint64]:
     return keys
 
 
-@njit(types.void(_ROWS, types.uint64, _OUT), cache=True, nogil=True)
+@kernel(f"void({_ROWS}, uint64, uint32[:, ::1])")
 def seal(rows: NDArray[np.uint32], salt: np.uint64, records: NDArray[np.uint32]) -> None:
     """Fill `records` (count, words + 1) from `rows` (count, words)."""
     count, words = rows.shape
@@ -44,7 +44,7 @@ def seal(rows: NDArray[np.uint32], salt: np.uint64, records: NDArray[np.uint32])
         records[i, words] = _mix(total) >> np.uint64(32)
 
 
-@njit(types.boolean(_ROWS, _INDICES, types.uint64, _OUT), cache=True, nogil=True)
+@kernel(f"boolean({_ROWS}, {_INDICES}, uint64, uint32[:, ::1])")
 def unseal(
     records: NDArray[np.uint32], indices: NDArray[np.uint32], salt: np.uint64, rows: NDArray[np.uint32]
 ) -> bool:

@@ -16,6 +16,7 @@ READER = "graphquilt-reader"
 
 MAX_REQUEST_BYTES = 64 << 20
 """Of anything but a put."""
+NAMES_PER_REQUEST = 50_000
 MAX_BLOB_BYTES = 1 << 40
 MAX_WIDTH = 16 << 20
 

@@ -1,0 +1,63 @@
+"""Finding out which storage nodes hold each of many blobs."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+from graphquilt.errors import UnavailableError
+from graphquilt.storage import wire
+from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.disk import Copy
+from graphquilt.storage.fleet import Fleet
+from graphquilt.storage.links import Request
+from graphquilt.storage.placement import COPIES, Ring
+
+
+class Findings(NamedTuple):
+    ref: BlobRef
+    sound: set[str]
+    rotten: set[str]
+
+
+def survey(fleet: Fleet, ring: Ring, refs: Sequence[BlobRef], *, deep: bool) -> list[Findings]:
+    """Ask each blob's likely holders, and then everyone about those that are short of copies.
+
+    Silent nodes are waited for only where a blob would otherwise be declared lost, since that may make the
+    coordinator recompute it.
+    """
+    blobs = [Findings(ref, set(), set()) for ref in refs]
+    everyone = set(fleet.urls)
+    silent = set() if deep else fleet.silent()
+
+    plan = [(blob, set(ring.likely_holders(blob.ref.digest))) for blob in blobs]
+    silent |= fleet.broadcast(_requests(((blob, likely - silent) for blob, likely in plan), deep), deep=deep)
+
+    short = [(blob, everyone - likely - silent) for blob, likely in plan if len(blob.sound) < COPIES]
+    silent |= fleet.broadcast(_requests(short, deep), deep=deep)
+
+    lost = [(blob, silent) for blob in blobs if not blob.sound]
+    if lost and fleet.broadcast(_requests(lost, deep), patient=True, deep=deep) == everyone:
+        raise UnavailableError(f"waiting for any of {len(everyone)} storage node(s)")
+    return blobs
+
+
+def _requests(plan: Iterable[tuple[Findings, set[str]]], deep: bool) -> Iterator[tuple[str, Request]]:
+    shares = defaultdict(list)
+    for blob, nodes in plan:
+        for node in nodes:
+            shares[node].append(blob)
+    for node, share in shares.items():
+        for at in range(0, len(share), wire.NAMES_PER_REQUEST):
+            yield node, _request(node, share[at : at + wire.NAMES_PER_REQUEST], deep)
+
+
+def _request(node: str, blobs: list[Findings], deep: bool) -> Request:
+    unanswered = iter(blobs)
+
+    def note(part: memoryview) -> None:
+        blob = next(unanswered)
+        if part[0] != Copy.MISSING:
+            (blob.sound if part[0] == Copy.SOUND else blob.rotten).add(node)
+
+    body = wire.request_body([(ref.space, ref.digest, ref.size) for ref, _, _ in blobs])
+    return Request("POST", "/scrub" if deep else "/audit", body, note)

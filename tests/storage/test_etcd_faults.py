@@ -1,0 +1,94 @@
+from collections.abc import Iterator
+from contextlib import closing
+from pathlib import Path
+
+import httpx
+import pytest
+
+from graphquilt.errors import OutcomeUnknownError, UnavailableError, UsageError
+from graphquilt.storage.catalog import ABSENT
+from graphquilt.storage.etcd import EtcdCatalog
+from tests.storage.services import Authority, Etcd
+
+
+@pytest.fixture
+def etcd(tmp_path: Path, authority: Authority) -> Iterator[Etcd]:
+    with closing(Etcd(tmp_path, authority, 3)) as etcd:
+        yield etcd
+
+
+@pytest.fixture
+def catalog(etcd: Etcd, authority: Authority) -> Iterator[EtcdCatalog]:
+    with closing(EtcdCatalog(etcd.urls, authority.client(), patience=60)) as catalog:
+        catalog.get("ready")
+        yield catalog
+
+
+def test_what_was_committed_outlives_each_member_in_turn(etcd: Etcd, catalog: EtcdCatalog) -> None:
+    for number, member in enumerate(etcd.members):
+        assert catalog.commit(expect={}, put={f"key/{number}": b"x"})
+        member.kill()
+        assert len(catalog.scan("key/")) == number + 1
+        member.restart()
+
+
+def test_a_commit_that_gets_no_answer_is_unknown_and_is_not_repeated(
+    etcd: Etcd, catalog: EtcdCatalog
+) -> None:
+    for member in etcd.members:
+        member.pause()
+    with pytest.raises(OutcomeUnknownError):
+        catalog.commit(expect={"key": ABSENT}, put={"key": b"x"})
+    for member in etcd.members[1:]:
+        member.resume()
+    assert [entry.value for entry in catalog.scan("key").values()] in ([], [b"x"])
+
+
+def test_a_commit_that_was_never_sent_is_known_to_have_failed(etcd: Etcd, authority: Authority) -> None:
+    for member in etcd.members:
+        member.kill()
+    with (
+        closing(EtcdCatalog(etcd.urls, authority.client(), patience=0)) as catalog,
+        pytest.raises(UnavailableError, match="majority") as caught,
+    ):
+        catalog.commit(expect={}, put={"key": b"x"})
+    assert not isinstance(caught.value, OutcomeUnknownError)
+
+
+def test_a_minority_does_not_answer(etcd: Etcd, catalog: EtcdCatalog, authority: Authority) -> None:
+    catalog.commit(expect={}, put={"key": b"x"})
+    for member in etcd.members[1:]:
+        member.kill()
+    with (
+        closing(EtcdCatalog(etcd.urls, authority.client(), patience=0)) as alone,
+        pytest.raises(UnavailableError),
+    ):
+        alone.get("key")
+
+
+def test_a_login_is_renewed_when_its_token_dies_and_a_readers_cannot_write(
+    tmp_path: Path, authority: Authority
+) -> None:
+    everything = {"permType": "READ", "key": "AA==", "range_end": "AA=="}
+    with (
+        closing(Etcd(tmp_path, authority, 1)) as etcd,
+        closing(EtcdCatalog(etcd.urls, authority.client(), ("root", "secret"), patience=60)) as root,
+        closing(EtcdCatalog(etcd.urls, authority.client(), ("reader", "secret"), patience=60)) as reader,
+        httpx.Client(
+            base_url=f"{etcd.urls[0]}/v3/auth/", verify=authority.client(), trust_env=False
+        ) as admin,
+    ):
+        assert root.get("before authentication is on") is None
+        for name in ("root", "reader"):
+            admin.post("user/add", json={"name": name, "password": "secret"}).raise_for_status()
+            admin.post("role/add", json={"name": name}).raise_for_status()
+            admin.post("user/grant", json={"user": name, "role": name}).raise_for_status()
+        admin.post("role/grant", json={"name": "reader", "perm": everything}).raise_for_status()
+        admin.post("enable", json={}).raise_for_status()
+
+        assert root.commit(expect={}, put={"key": b"x"})
+        assert reader.get("key")
+        with pytest.raises(UsageError):
+            reader.commit(expect={}, put={"key": b"y"})
+        root._token = "expired.1"
+        assert root.commit(expect={}, delete=["key"])

@@ -1,0 +1,126 @@
+"""A storage node, approached by an ordinary HTTP client that means harm."""
+
+import hashlib
+import http.client
+import socket
+from collections.abc import Iterator
+from contextlib import ExitStack, closing
+
+import numpy as np
+import pytest
+
+from graphquilt.errors import UsageError
+from graphquilt.storage import wire
+from graphquilt.storage.formats import seal_sections, seal_table
+from tests.storage.services import Store, Stores
+
+SECTIONS = seal_sections("run", [b"abc"])
+TABLE = seal_table("run", np.zeros((4, 8), np.uint8))
+DIGEST = hashlib.sha256(b"x").hexdigest()
+
+
+def ask(
+    node: Store,
+    method: str,
+    path: str,
+    body: bytes | memoryview = b"",
+    role: str | None = wire.WRITER,
+    length: str | None = None,
+) -> tuple[int, bytes]:
+    tls = node.authority.client(role)
+    with closing(http.client.HTTPSConnection("127.0.0.1", node.port, context=tls)) as connection:
+        connection.request(method, path, body, {"Content-Length": length} if length else {})
+        with connection.getresponse() as response:
+            return response.status, response.read()
+
+
+@pytest.fixture
+def node(shared_stores: Stores) -> Iterator[Store]:
+    """It holds two blobs, and after the test it must still serve just those."""
+    node = shared_stores.nodes[0]
+    for ref, data in (SECTIONS, TABLE):
+        assert ask(node, "PUT", f"/blobs/run/{ref.digest}", data)[0] == 200
+    yield node
+    assert shared_stores.client().read_sections([(SECTIONS.ref, 0)]) == [b"abc"]
+    assert set(node.folder.glob("[!.]*/*")) == {node.file(SECTIONS.ref), node.file(TABLE.ref)}
+    assert "Traceback" not in node.folder.with_suffix(".log").read_text()
+
+
+def test_nobody_gets_in_without_a_certificate_of_a_known_role(node: Store) -> None:
+    with pytest.raises((OSError, http.client.HTTPException)):
+        ask(node, "GET", "/metrics", role=None)
+    assert ask(node, "POST", "/spaces", wire.request_body([]), role="guest")[0] == 403
+
+
+def test_a_reader_cannot_write(node: Store, shared_stores: Stores) -> None:
+    reader = shared_stores.client(wire.READER)
+    assert reader.read_sections([(SECTIONS.ref, 0)]) == [b"abc"]
+    for write in (
+        lambda: reader.put_sections("run", [bytes(20 << 20)]),
+        lambda: reader.delete([SECTIONS.ref]),
+        lambda: reader.sweep("run"),
+        lambda: reader.repair([SECTIONS.ref], deep=False),
+    ):
+        with pytest.raises(UsageError, match="403"):
+            write()
+
+
+@pytest.mark.parametrize(
+    "space", ["..", ".incoming", "", "%2e%2e", "run/../..", "/etc", "a" * 129, "run\n", "\0"]
+)
+def test_hostile_spaces_are_refused(node: Store, space: str) -> None:
+    for route, item in (("sections", [space, DIGEST, 0]), ("delete", [space, DIGEST]), ("sweep", space)):
+        assert ask(node, "POST", f"/{route}", wire.request_body([item]))[0] == 400
+    if space.isprintable():
+        assert ask(node, "PUT", f"/blobs/{space}/{DIGEST}", b"x")[0] == 400
+
+
+@pytest.mark.parametrize("digest", ["../../store0.log", "", "A" * 64, DIGEST + "\n"])
+def test_hostile_digests_are_refused(node: Store, digest: str) -> None:
+    assert ask(node, "POST", "/blobs", wire.request_body([["run", digest]]))[0] == 400
+
+
+def test_bytes_that_do_not_match_their_name_replace_nothing(node: Store) -> None:
+    assert ask(node, "PUT", f"/blobs/run/{SECTIONS.ref.digest}", b"impostor")[0] == 422
+
+
+@pytest.mark.parametrize(
+    ("length", "status"), [("-1", 400), ("1e3", 400), ("9" * 5000, 400), ("9" * 18, 413)]
+)
+def test_hostile_sizes_are_refused(node: Store, length: str, status: int) -> None:
+    assert ask(node, "PUT", f"/blobs/run/{DIGEST}", length=length)[0] == status
+    assert ask(node, "POST", "/rows", length=length)[0] == status
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        b"",
+        b"\xff" * 64,
+        wire.LENGTH.pack(100_000) + b"[" * 100_000,
+        wire.request_body([["run", DIGEST, -1, 1]], [memoryview(bytes(4))]),
+        wire.request_body([["run", DIGEST, 8, 2]], [memoryview(bytes(4))]),
+        wire.request_body([["run", DIGEST, 1 << 39, 1]], [memoryview(bytes(4))]),
+        wire.request_body([["run", DIGEST, 8, 1 << 70]]),
+    ],
+    ids=["empty", "noise", "deep", "negative width", "too few indices", "huge width", "huge count"],
+)
+def test_malformed_requests_are_refused(node: Store, body: bytes) -> None:
+    assert ask(node, "POST", "/rows", body)[0] == 400
+
+
+def test_parts_out_of_range_are_missing(node: Store) -> None:
+    sections = wire.request_body([["run", SECTIONS.ref.digest, index] for index in (1, 2, 1 << 40)])
+    assert ask(node, "POST", "/sections", sections) == (200, bytes(8 * 3))
+    for index in (4, 2**32 - 1):
+        rows = wire.request_body([["run", TABLE.ref.digest, 8, 1]], [np.array([index], "<u4").data])
+        assert ask(node, "POST", "/rows", rows) == (200, bytes(8))
+
+
+def test_strangers_who_stall_hold_up_nobody(node: Store) -> None:
+    with ExitStack() as stack:
+        for _ in range(100):
+            stack.enter_context(socket.create_connection(("127.0.0.1", node.port))).sendall(b"\x16\x03")
+        status, text = ask(node, "GET", "/metrics", role=wire.READER)
+    assert status == 200 and b"graphquilt_store_stored_bytes_total" in text
+    assert b"graphquilt_store_stored_bytes_total 0.0" not in text
