@@ -27,7 +27,7 @@ class BlobRef(NamedTuple):
     size: int
     salt: int
     """Derived from the content; seeds the checksums of the parts."""
-    count: int
+    count: int  # type: ignore[assignment]  # Hides tuple.count, which a ref has no use for.
     """How many sections or rows it has."""
     width: int
     """Bytes in a table's row; 0 for sections."""

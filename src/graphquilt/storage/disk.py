@@ -79,7 +79,8 @@ class Disk:
             # A rotten offset must not make us allocate terabytes. Small reads are spared the system call.
             if end <= start or (end - start > 1 << 20 and end > os.fstat(fd).st_size):
                 return NOTHING
-            return _read(fd, start, end)
+            stored = _read(fd, start, end)
+            return stored if len(stored) == end - start else NOTHING
         except (OSError, OverflowError, struct.error):
             return NOTHING
         finally:

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Annotated, Any, ClassVar
 
 import numpy as np
-from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
+from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, generate_latest
 from pydantic import Field, TypeAdapter, ValidationError
 
 from graphquilt.crashpoints import crash_point
@@ -61,6 +61,7 @@ def serve(data_dir: Path | str, host: str, port: int, tls: ssl.SSLContext) -> No
         disk.drop_drafts(older_than=0)
         processes = min(_MAX_PROCESSES, len(os.sched_getaffinity(0)))
         metrics = StoreMetrics(Path(data_dir), processes)
+        REGISTRY.register(metrics)  # So that the node's supervisor serves them too.
         metrics.process = fork_together(processes)
 
         def handle(plain: socket.socket) -> None:
@@ -138,7 +139,7 @@ class _Handler(BaseHTTPRequestHandler):
                 pass
 
     def _show_metrics(self) -> None:
-        self._send_whole(HTTPStatus.OK, CONTENT_TYPE_LATEST, generate_latest(self._metrics))
+        self._send_whole(HTTPStatus.OK, CONTENT_TYPE_LATEST, REGISTRY, generate_latest(self._metrics))
 
     def _put(self) -> None:
         space, _, digest = self.path.removeprefix("/blobs/").partition("/")
