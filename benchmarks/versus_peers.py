@@ -1,7 +1,7 @@
 """Run graphquilt and its peers one after another on the same cores, from Parquet in to Parquet out.
 
     python3 -m venv .benchmarks/peers
-    .benchmarks/peers/bin/pip install torch torchbiggraph 'setuptools<81' pycleora numpy pyarrow psutil
+    .benchmarks/peers/bin/pip install torch torchbiggraph 'setuptools<81' pycleora scipy pyarrow psutil
     python benchmarks/versus_peers.py --peers-python .benchmarks/peers/bin/python --edges 20e6 --cores 8
 
 One meter times them all, start-up included, and one referee scores them. Options that are not listed here
