@@ -1,8 +1,8 @@
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import unquote
 
 import duckdb
 import numpy as np
-import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pyarrow.dataset as ds
@@ -11,6 +11,7 @@ import pytest
 
 import graphquilt
 from graphquilt import UnavailableError, UsageError
+from graphquilt.inputs import s3
 from graphquilt.reading import export as exporter
 from graphquilt.reading import shards
 from graphquilt.reading.export import export
@@ -52,10 +53,11 @@ def contents(folder):
     return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
 
 
+# pandas is no dependency of ours: once it is installed, PyArrow imports it in every process.
 READERS = {
     "pyarrow": lambda out: pq.read_table(out).to_pylist(),
     "hive": lambda out: ds.dataset(out, partitioning="hive").to_table().to_pylist(),
-    "pandas": lambda out: pd.read_parquet(out).to_dict("records"),
+    "pandas": lambda out: pytest.importorskip("pandas").read_parquet(out).to_dict("records"),
     "polars": lambda out: pl.read_parquet(out / "*/*.parquet").to_dicts(),
     "duckdb": lambda out: duckdb.sql(f"from '{out}/*/*.parquet'").pl().to_dicts(),
 }
@@ -170,3 +172,49 @@ def test_parts_of_two_runs_do_not_mix(opened, out):
     export(opened(NODES), out, part=(0, 2))
     with pytest.raises(UsageError, match="another export, of run night-0"):
         export(opened(TEXT), out, part=(1, 2))
+
+
+def download(url, folder):
+    for found in s3.list_under(url):
+        path = folder / found.url.removeprefix(f"{url}/")
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(s3.read(found.url, found.etag, 0, found.size) if found.size else b"")
+    return folder
+
+
+def test_an_export_to_s3_replaces_the_older_and_spares_its_neighbours(opened, out, s3_url):
+    export(opened(TEXT), f"{s3_url}/vectors-old")
+    export(opened(TEXT), f"{s3_url}/vectors")
+    newer = random_nodes(1, **{"product": [*range(30_000)], "../a b%": [7]})
+    export(opened(newer), f"{s3_url}/vectors/")
+    download(s3_url, out)
+    assert_holds(pq.read_table(out / "vectors").to_pylist(), newer)
+    assert (out / "vectors/_SUCCESS").exists()
+    assert len(pq.read_table(out / "vectors-old")) == 5
+
+
+def test_a_broken_export_to_s3_has_no_marker_and_can_be_repeated(opened, out, s3_url, monkeypatch):
+    export(opened(TEXT), s3_url)
+    run = opened(NODES)
+    with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+        patch.setattr(shards, "batches", lambda *_: 1 / 0)
+        export(run, s3_url)
+    assert [found.url for found in s3.list_under(s3_url)] == [f"{s3_url}/_EXPORT"]
+    export(run, s3_url)
+    assert_holds(pq.read_table(download(s3_url, out)).to_pylist(), NODES)
+
+
+def test_a_fleet_exports_to_s3_at_once(opened, out, s3_url):
+    run = opened(NODES)
+    with ThreadPoolExecutor(3) as fleet:
+        assert sum(fleet.map(lambda part: export(run, s3_url, part=(part, 3)), range(3))) == 603
+    assert (download(s3_url, out) / "_SUCCESS").exists()
+    assert_holds(pq.read_table(out).to_pylist(), NODES)
+
+
+def test_a_prefix_with_other_objects_is_refused(opened, tmp_path, s3_url):
+    (tmp_path / "notes").write_text("mine")
+    s3.upload(f"{s3_url}/notes", tmp_path / "notes")
+    with pytest.raises(UsageError, match="holds notes, which no export wrote"):
+        export(opened(NODES), s3_url)
+    assert len(s3.list_under(s3_url)) == 1

@@ -1,20 +1,25 @@
 """A published run, as `graphquilt.open` returns it."""
 
 import os
+import threading
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from functools import partial
 from typing import NamedTuple, Self
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import ArrayLike
 
 from graphquilt.errors import UnknownNodeError, UsageError
 from graphquilt.numerics.kernel import F32, I32, Mask
 from graphquilt.numerics.keys import Keys
+from graphquilt.numerics.linalg import unit
 from graphquilt.pipeline.published import Manifest, NodeType
-from graphquilt.reading import shards
-from graphquilt.reading.ids import Ids, id_array, listed, unknown
+from graphquilt.reading import search, shards
+from graphquilt.reading.ids import Id, Ids, id_array, listed, unknown
 from graphquilt.reading.pin import Pin
+from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import Blobs
 
 
@@ -36,6 +41,9 @@ class Run:
         self.id, self.digest = record.id, record.facts.digest
         self.manifest = Manifest.read(self.blobs, record.manifest)
         self.types = {kind.name: kind for kind in self.manifest.types}
+        self._small_types: dict[str, list[pa.RecordBatch]] = {}
+        self._indexes: dict[str, search.TypeIndex] = {}
+        self._indexing = threading.Lock()
 
     def vectors(self, type: str, ids: Ids) -> F32:
         """Unit vectors, as (len(ids), 128). Raises `UnknownNodeError` if the run lacks any of the nodes.
@@ -69,6 +77,71 @@ class Run:
             for shard in range(len(self.manifest.shards))
             for _, batch in shards.batches(self.blobs, self.manifest, shard, types)
         )
+
+    def similar(
+        self, type: str, id: Id, among: str | None = None, k: int = 10, *, exact: bool = False
+    ) -> list[search.Neighbour]:
+        """The k nodes nearest to this one, itself aside, among a type: by default its own. See `nearest`.
+
+        >>> run.similar("product", 17, among="term")
+        """
+        [found] = self.nearest(self.vectors(type, [id]), type if among is None else among, k + 1, exact=exact)
+        return [other for other in found if (other.type, other.id) != (type, id)][:k]
+
+    def nearest(
+        self, vectors: ArrayLike, among: str, k: int = 10, *, exact: bool = False
+    ) -> list[list[search.Neighbour]]:
+        """For each vector, the k nodes of a type with the highest cosine, best first.
+
+        A small type is always searched exactly. For a large one, the first call builds an index in the home,
+        unless `exact` asks for a scan instead.
+        """
+        kind, queries = self.kind(among), np.array(vectors, np.float32, order="C", ndmin=2)
+        if queries.shape[1:] != (DIMENSION,) or not np.isfinite(queries).all():
+            raise UsageError(f"expected finite vectors of {DIMENSION} numbers, found shape {queries.shape}")
+        if k < 1:
+            raise UsageError(f"k must be at least 1, found {k}")
+        queries = unit(queries)
+        if kind.nodes <= search.SMALL_TYPE:
+            if among not in self._small_types:
+                self._small_types[among] = list(self.scan(among))
+            return search.exact_nearest(self._small_types[among], kind, queries, k)
+        if exact:
+            return search.exact_nearest(self.scan(among), kind, queries, k)
+        return self._index(kind).nearest(queries, k, partial(self.vectors, among))
+
+    def fold_in(self, edges: Iterable[tuple[str, Id] | tuple[str, Id, float]]) -> F32:
+        """A vector for a node that is newer than the run: the weighted mean of its neighbours' vectors.
+
+        Each edge is the other end's type and id, and optionally a weight. Ends that are new too are ignored.
+
+        >>> run.fold_in([("product", 17), ("product", 42, 5.0), ("term", "boots")])
+        """
+        ends: dict[str, list[tuple[Id, float]]] = {}
+        for type, id, *weight in edges:
+            ends.setdefault(type, []).append((id, float(weight[0]) if weight else 1.0))
+        total = np.zeros(DIMENSION)
+        for type, pairs in ends.items():
+            weights = np.array([weight for _, weight in pairs])
+            if not (np.isfinite(weights) & (weights >= 0)).all():
+                raise UsageError(f"the weights of edges to {type} must be finite and not negative")
+            found = self.find(type, [id for id, _ in pairs])
+            total += weights[found.known] @ found.vectors
+        if not total.any():
+            raise UnknownNodeError(f"no edge with any weight leads to a node that run {self.id} has")
+        return (total / np.linalg.norm(total)).astype(np.float32)
+
+    def _index(self, kind: NodeType) -> search.TypeIndex:
+        with self._indexing:
+            if kind.name not in self._indexes:
+                root = self._pin.home.path / "indexes"
+                folder = root / self._pin.record.space / f"type-{self.manifest.types.index(kind)}"
+                if not folder.exists():
+                    ledger = self._pin.ledger
+                    search.drop_indexes(root, {run.space for run in ledger.runs()} | ledger.held_spaces())
+                    search.build_index(folder, kind, self.scan(kind.name))
+                self._indexes[kind.name] = search.TypeIndex(folder, kind)
+            return self._indexes[kind.name]
 
     def kind(self, type: str) -> NodeType:
         if type not in self.types:

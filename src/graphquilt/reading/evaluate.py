@@ -1,0 +1,175 @@
+"""Score a run against a graph's truth. It looks up samples, so its memory does not grow with the graph."""
+
+import os
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Final
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from graphquilt.errors import BadInputError
+from graphquilt.numerics.kernel import F32, I32, I64, Mask
+from graphquilt.numerics.keys import Keys
+from graphquilt.reading import scores, shards
+from graphquilt.reading.run import Run
+from graphquilt.reading.truth import ENDS, Truth, encoded, integers
+from graphquilt.settings import Frozen
+
+NODE_SAMPLE: Final = 400_000
+EDGE_SAMPLE: Final = 100_000
+RING_SAMPLE: Final = 500
+RING_NEIGHBOURS: Final = 10
+DEGREE_BANDS: Final = 0, 1, 3, 6, 11, 31, 101
+
+MEANINGS: Final = {
+    "community": "nodes nearest to their own community's centroid",
+    "department": "nodes nearest to their own department's centroid",
+    "link": f"mean reciprocal rank of a held-out edge among {scores.RIVALS} rivals (chance 0.05)",
+    "fine_link": "held-out edges that beat a rival from the same community (chance 0.5)",
+    "seam_link": "link, where the two ends lie in different partitions",
+    "seam_label": "nodes nearer to kin than to a stranger, both in other partitions (chance 0.5)",
+}
+RING_MEANING: Final = "fellows of its fraud ring among a member's ten nearest"
+
+
+class DegreeBand(Frozen):
+    degree: str
+    share: float
+    """Of the labelled nodes."""
+    community: float | None
+    link: float | None
+    """Over held-out edges whose source has this degree."""
+
+
+class RingScore(Frozen):
+    type: str
+    members: int
+    """How many were tried."""
+    recall: float
+    """The share of a member's ten nearest of its type that are in its ring, out of as many as could be."""
+
+
+class Evaluation(Frozen):
+    run_id: str
+    scores: dict[str, float]
+    """Those of `MEANINGS` that the truth and the run allow."""
+    by_degree: list[DegreeBand]
+    rings: list[RingScore]
+
+
+@dataclass(frozen=True)
+class Sample:
+    """Labelled nodes and held-out edges, as places in one list of distinct nodes."""
+
+    keys: Keys
+    vectors: F32
+    partitions: I32
+    labelled: I32
+    labels: dict[str, I64]
+    sources: I32
+    targets: I32
+    kinds: I64
+    """Edges of one relation and one type of target are of one kind."""
+
+
+def evaluate(run: Run, graph: str | os.PathLike[str]) -> Evaluation:
+    truth = Truth(Path(graph), run.manifest.type_names)
+    sample = _draw(run, truth)
+    vectors = sample.vectors[sample.labelled]
+    classified = {level: scores.classified(vectors, labels) for level, labels in sample.labels.items()}
+    ranks = scores.reciprocal_ranks(sample.vectors, sample.sources, sample.targets, sample.kinds)
+    outcomes: dict[str, NDArray[Any]] = {level: right for level, (_, right) in classified.items()}
+    outcomes |= {
+        "link": ranks,
+        "fine_link": _fine_link(sample, truth.communities(sample.keys)),
+        "seam_link": ranks[sample.partitions[sample.sources] != sample.partitions[sample.targets]],
+        "seam_label": _seam_label(sample),
+    }
+    bands = []
+    if (degrees := truth.degrees(sample.keys)) is not None:
+        trials, right = classified["community"]
+        bands = _by_degree(degrees[sample.labelled[trials]], right, degrees[sample.sources], ranks)
+    return Evaluation(
+        run_id=run.id,
+        scores={name: mean for name, each in outcomes.items() if (mean := _mean(each)) is not None},
+        by_degree=bands,
+        rings=[] if (rings := truth.rings()) is None else _rings(run, rings),
+    )
+
+
+def _draw(run: Run, truth: Truth) -> Sample:
+    labelled, held = truth.labelled(NODE_SAMPLE), truth.held_out(EDGE_SAMPLE)
+    mentions = Keys.joined([truth.keys(labelled), *(truth.keys(held, *end) for end in ENDS)])
+    firsts, nodes = mentions.distinct()
+    keys = mentions.take(firsts)
+    places = shards.find(run.blobs, run.manifest, keys)
+    if missing := np.count_nonzero(places.rows < 0):
+        raise BadInputError(
+            f"run {run.id} lacks {missing:,} of {len(keys):,} nodes in the truth: is it of this graph?"
+        )
+    sources, targets = np.split(nodes[len(labelled) :], 2)
+    levels = [level for level in ("community", "department") if level in labelled.column_names]
+    return Sample(
+        keys=keys,
+        vectors=shards.gather(run.blobs, run.manifest, places.shards, places.rows),
+        partitions=places.partitions,
+        labelled=nodes[: len(labelled)],
+        labels={level: integers(labelled[level]) for level in levels},
+        sources=sources,
+        targets=targets,
+        kinds=encoded(held["relation"])[1].astype(np.int64) * len(run.types) + keys.types[targets],
+    )
+
+
+def _fine_link(sample: Sample, communities: I64) -> Mask:
+    community = communities[sample.targets]
+    rivals = sample.targets[scores.next_in_group(sample.kinds << 32 | community + 1)]
+    fair = (community >= 0) & (rivals != sample.targets)
+    return scores.nearer(sample.vectors, sample.sources[fair], sample.targets[fair], rivals[fair])
+
+
+def _seam_label(sample: Sample) -> Mask:
+    """By the coarsest labels that are known, since finer ones seldom span partitions."""
+    departments = sample.labels.get("department", np.empty(0, np.int64))
+    labels = departments if (departments >= 0).any() else sample.labels["community"]
+    nodes, labels = sample.labelled[labels >= 0], labels[labels >= 0]
+    kin, strangers, owner = nodes[scores.next_in_group(labels)], nodes[::-1], sample.partitions
+    fair = (labels != labels[::-1]) & (owner[kin] != owner[nodes]) & (owner[strangers] != owner[nodes])
+    return scores.nearer(sample.vectors, nodes[fair], kin[fair], strangers[fair])
+
+
+def _by_degree(node_degrees: I64, right: Mask, source_degrees: I64, ranks: NDArray[Any]) -> list[DegreeBand]:
+    bands = []
+    for least, beyond in zip(DEGREE_BANDS, [*DEGREE_BANDS[1:], np.inf], strict=True):
+        nodes, edges = ((least <= degrees) & (degrees < beyond) for degrees in (node_degrees, source_degrees))
+        name = f"{least}+" if beyond == np.inf else f"{least}-{beyond - 1}" if least else "0"
+        if nodes.any() or edges.any():
+            community, link = _mean(right[nodes]), _mean(ranks[edges])
+            bands.append(DegreeBand(degree=name, share=_mean(nodes) or 0, community=community, link=link))
+    return bands
+
+
+def _rings(run: Run, rings: pa.Table) -> list[RingScore]:
+    found = []
+    for name in sorted(encoded(rings["type"])[0]):
+        members = rings.filter(pc.equal(rings["type"].cast(pa.string()), name))
+        ids, ring = members["id"].to_pylist(), integers(members["ring"])
+        ring_of = dict(zip(ids, ring.tolist(), strict=True))
+        _, place, sizes = np.unique(ring, return_inverse=True, return_counts=True)
+        fellows = (sizes[place] - 1).clip(max=RING_NEIGHBOURS)
+        tried = np.random.default_rng(0).permutation(np.flatnonzero(fellows))[:RING_SAMPLE]
+        if not len(tried):
+            continue
+        vectors, recalls = run.vectors(name, [ids[at] for at in tried]), []
+        for at, near in zip(tried, run.nearest(vectors, name, RING_NEIGHBOURS + 1, exact=True), strict=True):
+            others = [other.id for other in near if other.id != ids[at]][:RING_NEIGHBOURS]
+            recalls.append(sum(ring_of.get(other) == ring[at] for other in others) / fellows[at])
+        found.append(RingScore(type=name, members=len(tried), recall=round(float(np.mean(recalls)), 4)))
+    return found
+
+
+def _mean(outcomes: NDArray[Any]) -> float | None:
+    return round(float(outcomes.mean()), 4) if len(outcomes) else None

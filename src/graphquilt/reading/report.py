@@ -1,0 +1,90 @@
+"""One self-contained page about a run, whether it was published, refused or failed, or is still going."""
+
+import os
+from collections.abc import Sequence
+from datetime import UTC, datetime
+from importlib import resources
+
+import jinja2
+import matplotlib as mpl
+
+from graphquilt.home import Home
+from graphquilt.pipeline.published import read_preview
+from graphquilt.reading import charts
+from graphquilt.reading.evaluate import MEANINGS, RING_MEANING, evaluate
+from graphquilt.reading.pin import connected
+from graphquilt.reading.run import Run
+from graphquilt.runs.records import Incident
+from graphquilt.runs.status import RunStatus, status
+
+_MOST_INCIDENTS = 200
+
+
+def report(home: str | os.PathLike[str], run_id: str | None = None, truth: str | None = None) -> str:
+    """`truth` is a graph to score the run against, if it was published."""
+    with connected(Home(home)) as (ledger, _):
+        state = status(ledger, run_id)
+        history = ledger.history(ledger.run(state.run_id))
+    retries = _retries(history)
+    takeovers = [incident for incident in history if incident.kind == "coordinator"][1:]
+    troubles = [incident for incident in history if incident.kind in ("failed", "raced", "worker lost")]
+    manifest = preview = evaluation = None
+    with mpl.rc_context(charts.STYLE):
+        images = _charts(state, history, retries)
+        if state.state == "published":
+            with Run(home, state.run_id) as run:
+                manifest, preview = run.manifest, _preview(run)
+                evaluation = evaluate(run, truth) if truth else None
+    return _template().render(
+        run=state,
+        images=images,
+        preview=preview,
+        types=manifest.types if manifest else (),
+        evaluation=evaluation,
+        meanings=MEANINGS,
+        ring_meaning=RING_MEANING,
+        retries=len(retries),
+        lost=sum(incident.kind == "worker lost" for incident in history),
+        incidents=sorted(troubles + takeovers, key=lambda incident: incident.time),
+        most_incidents=_MOST_INCIDENTS,
+    )
+
+
+def _retries(history: Sequence[Incident]) -> list[Incident]:
+    """Every start of a task after its first."""
+    starts = [incident for incident in history if incident.kind in ("started", "raced")]
+    first = {incident.task: incident for incident in reversed(starts)}
+    return [incident for incident in starts if incident is not first[incident.task]]
+
+
+def _charts(state: RunStatus, history: Sequence[Incident], retries: Sequence[Incident]) -> dict[str, str]:
+    images = {"timeline": charts.timeline(state, history, retries)}
+    if any(partition.nodes for partition in state.partitions):
+        images["sizes"] = charts.sizes(state.partitions)
+    if any(partition.errors for partition in state.partitions):
+        images["errors"] = charts.alignment_errors(state.partitions, state.settings.max_alignment_error)
+    return images
+
+
+def _preview(run: Run) -> str | None:
+    partitions, before, after = read_preview(run.blobs, run.manifest)
+    return charts.before_and_after(partitions, before, after) if len(partitions) > 2 else None
+
+
+def _template() -> jinja2.Template:
+    pages = jinja2.Environment(
+        autoescape=True, undefined=jinja2.StrictUndefined, trim_blocks=True, lstrip_blocks=True
+    )
+    pages.filters |= {
+        "count": lambda number: "-" if number is None else f"{number:,}",
+        "score": lambda number: "-" if number is None else f"{number:.3f}",
+        "duration": _duration,
+        "moment": lambda time: f"{datetime.fromtimestamp(time, UTC):%Y-%m-%d %H:%M} UTC",
+    }
+    return pages.from_string(resources.files(__package__).joinpath("report.html").read_text("utf-8"))
+
+
+def _duration(seconds: float) -> str:
+    if seconds < 120:
+        return f"{seconds:.1f} s"
+    return f"{seconds / 60:.1f} min" if seconds < 7200 else f"{seconds / 3600:.1f} h"

@@ -1,0 +1,58 @@
+"""The measures of quality: arrays in, one outcome for each trial out. Rows are taken to be shuffled."""
+
+from typing import Final
+
+import numpy as np
+
+from graphquilt.numerics.kernel import F32, F64, I32, I64, Mask
+from graphquilt.numerics.linalg import row_dots, unit
+
+RIVALS: Final = 100
+_FEWEST_EXAMPLES: Final = 5
+_BLOCK: Final = 64
+_TIE: Final = 1e-6
+"""A tie counts as a loss, so vectors that have collapsed to one point earn nothing."""
+
+
+def classified(vectors: F32, labels: I64) -> tuple[I64, Mask]:
+    """Half the rows make each class's centroid. Returns the others, and whether theirs is the nearest."""
+    rows = np.flatnonzero(labels >= 0)
+    examples, trials = rows[: len(rows) // 2], rows[len(rows) // 2 :]
+    classes, class_of, sizes = np.unique(labels[examples], return_inverse=True, return_counts=True)
+    sums = np.zeros((len(classes), vectors.shape[1]), np.float32)
+    np.add.at(sums, class_of, vectors[examples])
+    classes, centroids = classes[sizes >= _FEWEST_EXAMPLES], unit(sums[sizes >= _FEWEST_EXAMPLES])
+    trials = trials[np.isin(labels[trials], classes)]
+    right = np.zeros(len(trials), bool)
+    for start in range(0, len(trials), 2048):
+        some = trials[start : start + 2048]
+        right[start : start + 2048] = classes[(vectors[some] @ centroids.T).argmax(1)] == labels[some]
+    return trials, right
+
+
+def reciprocal_ranks(vectors: F32, sources: I32, targets: I32, kinds: I64) -> F64:
+    """Of each edge's target among other targets of its kind of edge, so that popularity earns nothing."""
+    rng, ranks = np.random.default_rng(0), np.ones(len(sources))
+    true = row_dots(vectors[sources], vectors[targets])
+    for kind in np.unique(kinds):
+        edges = np.flatnonzero(kinds == kind)
+        for start in range(0, len(edges), _BLOCK):
+            some, rivals = edges[start : start + _BLOCK], targets[rng.choice(edges, RIVALS)]
+            ahead = vectors[sources[some]] @ vectors[rivals].T + _TIE >= true[some, None]
+            ranks[some] += np.count_nonzero(ahead & (rivals != targets[some, None]), axis=1)
+    return 1 / ranks
+
+
+def nearer(vectors: F32, nodes: I32, right: I32, wrong: I32) -> Mask:
+    return row_dots(vectors[nodes], vectors[right]) > row_dots(vectors[nodes], vectors[wrong]) + _TIE
+
+
+def next_in_group(groups: I64) -> I64:
+    """For each row, the following one of its group, going round. A row that is alone gets itself."""
+    order = np.argsort(groups, kind="stable")
+    _, starts, sizes = np.unique(groups[order], return_index=True, return_counts=True)
+    following = np.arange(1, len(order) + 1)
+    following[starts + sizes - 1] = starts
+    partners = np.empty_like(order)
+    partners[order] = order[following]
+    return partners
