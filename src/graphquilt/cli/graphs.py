@@ -9,14 +9,13 @@ from typing import TYPE_CHECKING, Annotated
 from pydantic import ValidationError
 from typer import Argument, Option
 
+from graphquilt.cli.options import HomeOption
 from graphquilt.errors import BadInputError, UsageError
 from graphquilt.home import Home
 from graphquilt.home.config import describe_mistakes
 
 if TYPE_CHECKING:
     from graphquilt.inputs.stored import StoredGraphs
-
-StoreHome = Annotated[Path, Option("--home", help="The installation that stores the graph.")]
 
 
 def synth(
@@ -64,7 +63,7 @@ def synth(
 def upload(
     graph: Annotated[str, Argument(help="A folder, a file of edges, or an s3:// URL.")],
     url: Annotated[str, Argument(help="store://NAME")],
-    home: StoreHome,
+    home: HomeOption,
 ) -> None:
     """Copy a graph into storage, so that runs of store://NAME start at once."""
     with _stored_graphs(home) as stored:
@@ -73,7 +72,7 @@ def upload(
 
 
 def graphs(
-    home: StoreHome,
+    home: HomeOption,
     remove: Annotated[str | None, Option(metavar="store://NAME", help="First remove this one.")] = None,
 ) -> None:
     """List the stored graphs, or remove one."""
