@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from graphquilt.cli import input_options
 from graphquilt.cli.reading import HomeOption, RunOption
 from graphquilt.errors import GraphquiltError, UsageError
 
@@ -28,6 +29,11 @@ def run(
     max_alignment_error: Annotated[float | None, typer.Option(help="The gate's threshold.")] = None,
     fresh: Annotated[bool, typer.Option("--fresh", help="Ignore the previous run.")] = False,
     workers: Annotated[int | None, typer.Option(min=1, help="Embedded only; by default one a core.")] = None,
+    column: input_options.Columns = None,
+    default: input_options.Defaults = None,
+    csv_ids: input_options.CsvIds = None,
+    csv_header: input_options.CsvHeader = None,
+    csv_delimiter: input_options.CsvDelimiter = None,
 ) -> None:
     """Give every node of a graph a vector, and publish them."""
     from graphquilt import logs
@@ -35,6 +41,8 @@ def run(
     from graphquilt.home import Home
 
     place = Home(home)
+    csv = {"csv_ids": csv_ids, "csv_header": csv_header, "csv_delimiter": csv_delimiter}
+    reading = input_options.input_settings(place.config.input, column, default, **csv)
     with ExitStack() as stack:
         catalog, children = stack.enter_context(closing(place.catalog())), None
         if place.cluster is None:
@@ -50,7 +58,7 @@ def run(
         given = {name: value for name, value in flags.items() if value is not None}
         request = Request(graph, new_run_id() if run_id is None else run_id, given, fresh)
         ledger, blobs = Ledger(catalog), stack.enter_context(closing(place.blobs()))
-        submitter = Submitter(ledger, blobs, place.config, say)
+        submitter = Submitter(ledger, blobs, place.config.model_copy(update={"input": reading}), say)
         record = stack.enter_context(submitter.submitted(request))
         with showing_progress(ledger, record):
             if children:

@@ -1,0 +1,42 @@
+"""The flags that say how to read a graph's files."""
+
+from collections.abc import Sequence
+from typing import Annotated, Any
+
+import typer
+from pydantic import ValidationError
+
+from graphquilt.errors import UsageError
+from graphquilt.home.config import describe_mistakes
+from graphquilt.settings import InputSettings
+
+
+def _flag(*names: str, metavar: str | None = None, says: str) -> Any:
+    return typer.Option(*names, metavar=metavar, help=says, rich_help_panel="Input")
+
+
+Columns = Annotated[list[str] | None, _flag(metavar="src=NAME", says="What the files call a column.")]
+Defaults = Annotated[list[str] | None, _flag(metavar="src_type=TYPE", says="For files that lack the column.")]
+CsvIds = Annotated[str | None, _flag(metavar="auto|int|string", says="What the ids in text files are.")]
+CsvHeader = Annotated[bool | None, _flag("--csv-header/--no-csv-header", says="Whether text has a header.")]
+CsvDelimiter = Annotated[str | None, _flag(says="The character between fields.")]
+
+
+def input_settings(
+    configured: InputSettings, columns: Sequence[str] | None, defaults: Sequence[str] | None, **csv: object
+) -> InputSettings:
+    """The home's settings, overridden by the flags that were given."""
+    chosen = configured.model_dump() | {name: value for name, value in csv.items() if value is not None}
+    chosen["columns"] |= dict(_assignment("--column", text) for text in columns or ())
+    chosen["defaults"] |= dict(_assignment("--default", text) for text in defaults or ())
+    try:
+        return InputSettings.model_validate(chosen)
+    except ValidationError as error:
+        raise UsageError(describe_mistakes(error)) from error
+
+
+def _assignment(flag: str, text: str) -> tuple[str, str]:
+    column, _, value = text.partition("=")
+    if not value:
+        raise UsageError(f"{flag} {text}: expected COLUMN=VALUE")
+    return column, value
