@@ -1,8 +1,7 @@
 """One request to one storage node, as a coroutine over a non-blocking TLS socket.
 
-This speaks only the narrow HTTP that our own node speaks. A general client costs several times the
-processor for each byte, and needs a thread or an event loop for each request that is in flight: see
-journal/storage-transport.md.
+This speaks only the narrow HTTP that our own node speaks. The usual clients either cost twice the processor
+for each byte, or block, and so need a thread for each request in flight: see journal/storage-transport.md.
 """
 
 import os

@@ -139,7 +139,7 @@ class _Handler(BaseHTTPRequestHandler):
                 pass
 
     def _show_metrics(self) -> None:
-        self._send_whole(HTTPStatus.OK, CONTENT_TYPE_LATEST, REGISTRY, generate_latest(self._metrics))
+        self._send_whole(HTTPStatus.OK, CONTENT_TYPE_LATEST, generate_latest(self._metrics))
 
     def _put(self) -> None:
         space, _, digest = self.path.removeprefix("/blobs/").partition("/")
