@@ -26,7 +26,8 @@ def input_settings(
     configured: InputSettings, columns: Sequence[str] | None, defaults: Sequence[str] | None, **csv: object
 ) -> InputSettings:
     """The home's settings, overridden by the flags that were given."""
-    chosen = configured.model_dump() | {name: value for name, value in csv.items() if value is not None}
+    chosen = configured.model_dump()
+    chosen.update({name: value for name, value in csv.items() if value is not None})
     chosen["columns"] |= dict(_assignment("--column", text) for text in columns or ())
     chosen["defaults"] |= dict(_assignment("--default", text) for text in defaults or ())
     try:
