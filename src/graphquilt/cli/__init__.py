@@ -7,7 +7,7 @@ import sys
 
 import typer
 
-from graphquilt.cli import cluster, graphs, reading, runs
+from graphquilt.cli import cluster, demo, graphs, reading, runs
 from graphquilt.errors import GraphquiltError
 
 app = typer.Typer(
@@ -18,6 +18,7 @@ app = typer.Typer(
 )
 
 
+app.command()(demo.demo)
 app.command()(runs.run)
 app.command()(runs.status)
 app.command()(runs.runs)
