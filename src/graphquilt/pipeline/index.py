@@ -74,7 +74,7 @@ def _relations_and_weights(rows: Rows, by_relation: dict[str, float]) -> tuple[I
     assert rows.relations is not None
     names, places = rows.relations.dictionary.to_pylist(), rows.relations.indices.to_numpy()
     codes = np.array([zlib.crc32(name.encode()) % (RELATIONS // 2) for name in names], np.int32)
-    weights = np.array([by_relation.get(name, 1) for name in names]).take(places)
+    weights = np.array([by_relation.get(name, 1.0) for name in names]).take(places)
     if rows.weights is not None:
         weights *= rows.weights
     return codes.take(places), weights.clip(max=np.finfo(np.float32).max).astype(np.float32)
