@@ -1,0 +1,84 @@
+"""Throughput and processor cost of the replicated blob store: three nodes and some clients, on loopback.
+
+python -m benchmarks.storage [CLIENTS]
+"""
+
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+import psutil
+
+from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.replicated import ReplicatedBlobs
+from tests.storage.services import Authority, Stores
+
+BLOBS = 256
+CONTENT = np.random.default_rng(0).integers(0, 256, (16_000, 256), np.uint8)
+SOME_ROWS = np.sort(np.random.default_rng(0).choice(16_000, 1500, replace=False)).astype(np.uint32)
+
+blobs: ReplicatedBlobs
+
+
+def put_sections(number: int) -> BlobRef:
+    CONTENT[0, 0] = number
+    return blobs.put_sections("bench", list(CONTENT.reshape(BLOBS, -1)))
+
+
+def put_table(number: int) -> BlobRef:
+    CONTENT[0, 0] = number
+    return blobs.put_table("bench", CONTENT)
+
+
+def read_sections(refs: list[BlobRef], number: int) -> int:
+    return sum(map(len, blobs.read_sections([(ref, number % BLOBS) for ref in refs])))
+
+
+def gather_rows(refs: list[BlobRef], _: int) -> int:
+    return blobs.gather_rows([(ref, SOME_ROWS) for ref in refs]).nbytes
+
+
+def processor_seconds(pids: list[int]) -> float:
+    families = [[parent, *parent.children()] for parent in map(psutil.Process, pids)]
+    return sum(sum(process.cpu_times()[:2]) for family in families for process in family)
+
+
+def measure(pool: ProcessPoolExecutor, stores: Stores, name: str, work: Callable, calls: int) -> list:
+    nodes = [node.process.pid for node in stores.nodes]
+
+    def clocks() -> np.ndarray:
+        clients = [child.pid for child in psutil.Process().children() if child.pid not in nodes]
+        return np.array([time.monotonic(), processor_seconds(clients), processor_seconds(nodes)])
+
+    before = clocks()
+    results = list(pool.map(work, range(calls)))
+    gigabytes = sum(getattr(result, "size", result) for result in results) / 1e9
+    wall, client, node = (clocks() - before) / gigabytes
+    print(f"{name:14} {1 / wall:5.2f} GB/s   CPU s/GB: clients {client:.2f}, nodes {node:.2f}")
+    return results
+
+
+def main(clients: int) -> None:
+    global blobs
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        closing(Stores(Path(folder), Authority(Path(folder)), 3)) as stores,
+        ProcessPoolExecutor(clients) as pool,
+    ):
+        with closing(stores.client()) as warm:
+            warm.put_table("warm", CONTENT)
+        blobs = stores.client()  # Not yet connected, so each forked client makes its own connections.
+        refs = measure(pool, stores, "put_sections", put_sections, BLOBS)
+        measure(pool, stores, "read_sections", partial(read_sections, refs), 3 * BLOBS)
+        refs = measure(pool, stores, "put_table", put_table, BLOBS)
+        measure(pool, stores, "gather_rows", partial(gather_rows, refs), 32)
+
+
+if __name__ == "__main__":
+    main(int(sys.argv[1]) if len(sys.argv) > 1 else 6)
