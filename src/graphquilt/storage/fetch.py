@@ -1,15 +1,15 @@
 """Reading many parts from whichever storage nodes turn out to have them."""
 
-import itertools
 import random
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
 
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.fleet import Call, Fleet, Race
 from graphquilt.storage.links import Request
-from graphquilt.storage.placement import LIKELY_HOLDERS, Ring
+from graphquilt.storage.placement import Ring
 
 _ITEMS_PER_REQUEST = 4096
 _WEIGHT_PER_REQUEST = 8 << 20
@@ -40,15 +40,14 @@ class Fetch:
     def run(self, fleet: Fleet, ring: Ring) -> None:
         if not self._refs:
             return
-        suspects, swap = fleet.suspects(), random.random() < 0.5
-        orders = [_preference(ring.order(ref.digest), suspects, swap) for ref in self._refs]
+        choose = partial(_choose, ring, fleet.suspects(), random.random() < 0.5)
         failure = None
         with Race(fleet, fleet.timing.patience) as race:
-            self._ask_next(race, orders, range(len(self._refs)))
+            self._ask_next(race, choose, range(len(self._refs)))
             for call in race:
                 self._anyone_answered |= call.succeeded
                 failure = f"{call.node}: {call.error}" if call.error else failure
-                self._ask_next(race, orders, self._unsettled.pop(call, ()))
+                self._ask_next(race, choose, self._unsettled.pop(call, ()))
                 # A prompt reply is read to its very end, so that its connection can be kept.
                 if not self._missing and not self._unsettled:
                     break
@@ -57,16 +56,15 @@ class Fetch:
         if self._missing:
             raise UnavailableError(f"waiting for any of {len(fleet.urls)} storage node(s); {failure}")
 
-    def _ask_next(self, race: Race, orders: list[Iterator[str]], items: Iterable[int]) -> None:
+    def _ask_next(
+        self, race: Race, choose: Callable[[str, int], Sequence[str]], items: Iterable[int]
+    ) -> None:
         by_node = defaultdict(list)
         for item in items:
             if item in self._missing:
-                self._asked[item] += 1
-                # Past the likely holders, all the rest are asked at once: a miss costs next to nothing.
-                for node in itertools.islice(
-                    orders[item], 1 if self._asked[item] <= LIKELY_HOLDERS else None
-                ):
+                for node in choose(self._refs[item].digest, self._asked[item]):
                     by_node[node].append(item)
+                self._asked[item] += 1
         for node, share in by_node.items():
             for batch in self._batches(share):
                 request = Request("POST", self._route, self._encode(batch), self._receiver(batch))
@@ -92,13 +90,14 @@ class Fetch:
         return receive
 
 
-def _preference(order: Iterator[str], suspects: set[str], swap: bool) -> Iterator[str]:
-    """Readers share the load between the two usual holders, and try suspects after the other likely ones."""
-    if not suspects:
-        pair = list(itertools.islice(order, 2))
-        yield from reversed(pair) if swap else pair
-    else:
-        likely = list(itertools.islice(order, LIKELY_HOLDERS))
-        likely[:2] = likely[1::-1] if swap else likely[:2]
-        yield from sorted(likely, key=suspects.__contains__)
-    yield from order
+def _choose(ring: Ring, suspects: set[str], swap: bool, digest: str, attempt: int) -> Sequence[str]:
+    """Whom to ask for a blob next. Readers share the load between its usual holders, and suspects wait."""
+    likely: Sequence[str] = ring.likely_holders(digest)
+    if attempt >= len(likely):
+        # All the rest at once, since a miss costs next to nothing.
+        return list(ring.order(digest))[attempt:] if attempt == len(likely) else ()
+    if swap:
+        likely = (*likely[1::-1], *likely[2:])
+    if suspects:
+        likely = sorted(likely, key=suspects.__contains__)
+    return likely[attempt : attempt + 1]

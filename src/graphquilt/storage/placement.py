@@ -11,6 +11,7 @@ COPIES = 2
 LIKELY_HOLDERS = 4
 """Both copies are on this many of a blob's favourite nodes, unless three of those were down at once."""
 _POINTS_PER_NODE = 256
+_REMEMBERED = 100_000
 
 
 class Ring:
@@ -25,9 +26,16 @@ class Ring:
         ranks = np.argsort(points, kind="stable")
         self._points = points[ranks].data
         self._owners = (ranks // _POINTS_PER_NODE).data
+        self._known: dict[str, tuple[str, ...]] = {}
 
-    def likely_holders(self, digest: str) -> list[str]:
-        return list(itertools.islice(self.order(digest), LIKELY_HOLDERS))
+    def likely_holders(self, digest: str) -> tuple[str, ...]:
+        """Remembered, because every task of a shuffle reads the same blobs."""
+        holders = self._known.get(digest)
+        if holders is None:
+            if len(self._known) >= _REMEMBERED:
+                self._known.clear()
+            holders = self._known[digest] = tuple(itertools.islice(self.order(digest), LIKELY_HOLDERS))
+        return holders
 
     def order(self, digest: str) -> Iterator[str]:
         """Every node once, the blob's favourite first. Only what is taken is worked out."""
