@@ -1,7 +1,10 @@
+import json
 import subprocess
 import sys
 
 import pytest
+
+from graphquilt.inputs import s3
 
 
 def graphquilt(*arguments, cwd):
@@ -29,3 +32,17 @@ def test_a_mistake_is_named(tmp_path, arguments, complaint):
     result = graphquilt("synth", *arguments, cwd=tmp_path)
     assert result.returncode == 2
     assert complaint in result.stderr
+
+
+def test_a_folder_s3_and_storage_give_the_same_vectors(tmp_path, s3_url):
+    graphquilt("synth", "market", "--edges=2e4", cwd=tmp_path)
+    graphquilt("synth", "store://market", "--edges=2e4", "--home=h", cwd=tmp_path)
+    store, prefix = s3.locate(s3_url)
+    for path in tmp_path.glob("market/*/*.parquet"):
+        store.put(f"{prefix}/{path.parent.name}/{path.name}", path.read_bytes())
+    digests = set()
+    for source in ("market", "store://market", s3_url):
+        result = graphquilt("run", source, "--home=h", "--fresh", "--workers=2", cwd=tmp_path)
+        assert result.returncode == 0, result.stderr
+        digests.add(json.loads(graphquilt("status", "--json", "--home=h", cwd=tmp_path).stdout)["digest"])
+    assert len(digests) == 1
