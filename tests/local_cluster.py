@@ -8,6 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from graphquilt.cluster import local, processes, reports
+from graphquilt.cluster.health import cluster_status
 from graphquilt.home import Home, Role
 
 
@@ -51,8 +52,6 @@ class LocalCluster:
         eventually(lambda: all((report := self.report(name)) and not report.waiting for name in names))
 
     def leader(self) -> str | None:
-        from graphquilt.cluster.health import cluster_status
-
         return next((node.name for node in cluster_status(self.home).nodes if node.leader), None)
 
     def pgid(self, name: str) -> int:

@@ -14,7 +14,7 @@ from graphquilt.home import Credentials, Home, Port
 from graphquilt.home.authority import create_credentials
 from graphquilt.home.setup import create_reader
 from graphquilt.storage.etcd import EtcdCatalog
-from tests.local_cluster import LocalCluster
+from tests.local_cluster import LocalCluster, eventually
 
 
 @pytest.fixture(scope="module")
@@ -137,6 +137,17 @@ def test_a_certificate_alone_opens_nothing_in_the_catalog(cluster: LocalCluster,
                 "permission denied" in http.post(route, json=request, headers={"Authorization": token}).text
             )
         assert http.put("/v2/keys/test", data={"value": "x"}).status_code == 404
+
+
+def test_a_false_alarm_does_not_stop_the_catalog_for_long(cluster: LocalCluster, reader: Home) -> None:
+    url = cluster.description.node("catalog-0").url(Port.CATALOG)
+    with httpx.Client(base_url=url, verify=reader.credentials.client_context(), trust_env=False) as http:
+        for kind in ("NOSPACE", "CORRUPT"):
+            alarm = {"action": "ACTIVATE", "alarm": kind, "memberID": 1}
+            assert kind in http.post("/v3/maintenance/alarm", json=alarm, timeout=60).text
+            eventually(lambda: "alarms" not in http.post("/v3/maintenance/alarm", json={}, timeout=60).json())
+    with closing(cluster.home.catalog()) as catalog:
+        assert catalog.commit(expect={}, put={"after-the-alarm": b""})
 
 
 def test_a_readers_home_holds_no_secret_of_the_nodes(cluster: LocalCluster, reader: Home) -> None:

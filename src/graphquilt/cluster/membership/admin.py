@@ -25,6 +25,7 @@ class Identity(NamedTuple):
 class Progress(NamedTuple):
     is_leader: bool
     is_learner: bool
+    has_alarm: bool
     committed: int
     applied: int
 
@@ -41,6 +42,7 @@ class Admin:
         return Progress(
             is_leader=status.get("leader") == status["header"]["member_id"],
             is_learner=status.get("isLearner", False),
+            has_alarm=any("alarm:" in error for error in status.get("errors", [])),
             committed=int(status.get("raftIndex", 0)),
             applied=int(status.get("raftAppliedIndex", 0)),
         )
@@ -74,6 +76,13 @@ class Admin:
 
     def remove(self, identity: Identity) -> None:
         self._call("cluster/member/remove", ID=identity.id)
+
+    def disarm(self) -> list[str]:
+        """Clear the alarms, which stop all writes, and return their kinds. A true one soon comes back."""
+        alarms = self._call("maintenance/alarm", action="GET").get("alarms", [])
+        for alarm in alarms:
+            self._call("maintenance/alarm", action="DEACTIVATE", **alarm)
+        return [alarm["alarm"] for alarm in alarms]
 
     def _create_users(self) -> None:
         root, reader = self._credentials.login(), self._credentials.reader.login()

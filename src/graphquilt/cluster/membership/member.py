@@ -26,6 +26,7 @@ _ELECTION_SECONDS = 3.0
 """Two healthy members elect a leader within this time, so only then do we take it that they cannot."""
 _TIMEOUT_SECONDS = 2.0
 _POLL_SECONDS = 0.05
+_WATCH_SECONDS = 1.0
 
 _OTHERS = "the other catalog members"
 _CATCHING_UP = "its copy to catch up"
@@ -143,19 +144,27 @@ class Member:
 
     def _watch(self, etcd: Process) -> None:
         self._waiting_for = "a quorum"
-        for _ in _while_running(etcd):
-            if self.disk.state() != "sound":
-                raise UnavailableError("its disk was changed under it")
-            if self._waiting_for is None:
-                time.sleep(0.5)
-                continue
+        for _ in self._while_sound(etcd, _POLL_SECONDS):
             me = self._admin(self._node)
             with suppress(UnavailableError):
                 if me.progress().is_learner and self._is_listed_as_learner():
                     return  # It crashed just short of its promotion, and was resumed.
                 me.secure()
-                self._waiting_for = None
-                log.info("the catalog member is ready")
+                break
+        self._waiting_for = None
+        log.info("the catalog member is ready")
+        for _ in self._while_sound(etcd, _WATCH_SECONDS):
+            me = self._admin(self._node)
+            # etcd lets any client raise an alarm, even a reader.
+            with suppress(UnavailableError):
+                if me.progress().has_alarm:
+                    log.error("cleared the catalog's alarms", extra={"alarms": me.disarm()})
+
+    def _while_sound(self, etcd: Process, pause: float) -> Iterator[None]:
+        for _ in _while_running(etcd, pause):
+            if self.disk.state() != "sound":
+                raise UnavailableError("its disk was changed under it")
+            yield
 
     def _is_listed_as_learner(self) -> bool:
         leader = self._leader()
@@ -204,8 +213,8 @@ def _peer_urls(node: Node) -> set[str]:
     return {node.url(port) for port in SLOTS.values()}
 
 
-def _while_running(etcd: Process) -> Iterator[None]:
+def _while_running(etcd: Process, pause: float = _POLL_SECONDS) -> Iterator[None]:
     while etcd.poll() is None:
         yield
-        time.sleep(_POLL_SECONDS)
+        time.sleep(pause)
     raise UnavailableError(f"etcd ended with exit code {etcd.returncode}")
