@@ -30,7 +30,7 @@ def members(idle_cluster: LocalCluster) -> LocalCluster:
 def connect(cluster: LocalCluster, *names: str, patience: float = 60) -> closing[EtcdCatalog]:
     credentials = cluster.home.credentials
     urls = [cluster.description.node(name).url(Port.CATALOG) for name in names]
-    return closing(EtcdCatalog(urls, credentials.client_context(), credentials.login(), patience=patience))
+    return closing(EtcdCatalog(urls, credentials.client_context(), patience=patience))
 
 
 def write(cluster: LocalCluster, key: str, through: str) -> None:
@@ -49,8 +49,8 @@ def keys(cluster: LocalCluster, through: str, patience: float = 60) -> set[str]:
 
 def identities(cluster: LocalCluster, through: str) -> list[Identity]:
     with httpx.Client(verify=cluster.home.credentials.client_context(), trust_env=False, timeout=60) as http:
-        admin = Admin(http, cluster.description.node(through), cluster.home.credentials)
-        admin.log_in()
+        admin = Admin(http, cluster.description.node(through))
+        admin.confirm()
         return admin.identities()
 
 
@@ -74,20 +74,15 @@ def test_a_member_returns_under_a_new_identity_whatever_became_of_its_disk(membe
     faults["old"] = members.restore
     members.back_up(A)
     written = set()
-    with connect(members, *MEMBERS) as client:
-        client.get("a token that must outlive the member which gave it")
-        token = client._token
-        for name, (label, fault) in zip(itertools.cycle(MEMBERS), faults.items()):
-            write(members, label, through=name)
-            written.add(label)
-            (before,) = (identity for identity in identities(members, name) if identity.node == name)
-            members.kill(name)
-            fault(name)
-            members.start(name)
-            assert_whole(members, written)
-            assert before.id not in {identity.id for identity in identities(members, name)}
-        assert len(client.scan("test/")) == len(written)
-        assert client._token == token
+    for name, (label, fault) in zip(itertools.cycle(MEMBERS), faults.items()):
+        write(members, label, through=name)
+        written.add(label)
+        (before,) = (identity for identity in identities(members, name) if identity.node == name)
+        members.kill(name)
+        fault(name)
+        members.start(name)
+        assert_whole(members, written)
+        assert before.id not in {identity.id for identity in identities(members, name)}
 
 
 @pytest.mark.parametrize("disk", ["old", "empty"])

@@ -13,8 +13,7 @@ from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Credentials, Home, Port
 from graphquilt.home.authority import create_credentials
 from graphquilt.home.setup import create_reader
-from graphquilt.storage.etcd import EtcdCatalog
-from tests.local_cluster import LocalCluster, eventually
+from tests.local_cluster import LocalCluster
 
 
 @pytest.fixture(scope="module")
@@ -68,7 +67,7 @@ def test_every_port_is_on_loopback_and_admits_only_those_it_should(
     stranger = Credentials(tmp_path / "another cluster's")
     create_credentials(stranger)
     addresses = listeners(cluster)
-    for_readers = ports(cluster, Port.SUPERVISOR, Port.STORE, Port.CATALOG)
+    for_readers = ports(cluster, Port.SUPERVISOR, Port.STORE)
 
     assert {port for _, port in addresses} & ports(cluster, Port.SCHEDULER)
     for address in addresses:
@@ -83,26 +82,34 @@ def test_every_port_is_on_loopback_and_admits_only_those_it_should(
 
 def test_a_reader_writes_nothing_to_the_catalog_but_its_holds(cluster: LocalCluster, reader: Home) -> None:
     with closing(cluster.home.catalog()) as ours, closing(reader.catalog()) as theirs:
-        lease = ours.grant(600)
-        ours.commit(expect={}, put={"test/key": b"ours"}, lease=lease)
-        assert theirs.get("test/key").value == b"ours"
-        held = theirs.grant(60)
-        assert theirs.commit(expect={"test/absent": 0}, put={"holds/test": b""}, lease=held)
+        lease, held = ours.grant(600), theirs.grant(600)
+        kept = {"test/key": b"ours", f"holds/test/{lease}": b"ours"}
+        revision = ours.commit(expect={}, put=kept, lease=lease)
+        assert theirs.get("test/key") == (b"ours", revision)
+        assert theirs.scan("test/") == ours.scan("test/")
+        assert theirs.commit(expect={"test/key": revision}, put={f"holds/test/{held}": b""}, lease=held)
+        assert theirs.commit(expect={"test/key": 0}, put={f"holds/test/{held}": b""}, lease=held) is None
         assert theirs.renew(held)
-        theirs.revoke(held)
 
-        # Over 128 operations are sent as nested transactions, which etcd must look inside.
-        many = {"put": {f"test/{n}": b"" for n in range(100)}, "delete": [f"test/-{n}" for n in range(100)]}
+        # Over 128 operations travel as nested transactions, which etcd's own permissions let through.
+        many = {"put": {f"test/{n}": b"" for n in range(65)}, "delete": [f"test/-{n}" for n in range(65)]}
         for attack in (
             lambda: theirs.commit(expect={}, put={"test/key": b"theirs"}),
+            lambda: theirs.commit(expect={}, put={f"test/{held}": b"theirs"}, lease=held),
+            lambda: theirs.commit(expect={}, put={f"holds/test/{lease}": b"theirs"}, lease=held),
+            lambda: theirs.commit(expect={}, put={"holds/for-ever/0": b""}),
             lambda: theirs.commit(expect={}, delete=["test/key"]),
             lambda: theirs.commit(expect={}, **many),
             lambda: theirs.delete_prefix("test/"),
+            lambda: theirs.renew(lease),
             lambda: theirs.revoke(lease),
         ):
             with pytest.raises(UsageError, match="permission denied"):
                 attack()
-        assert {key: entry.value for key, entry in ours.scan("test/").items()} == {"test/key": b"ours"}
+        theirs.revoke(held)
+        assert not theirs.renew(held)
+        found = ours.scan("test/") | ours.scan("holds/")
+        assert {key: entry.value for key, entry in found.items()} == kept
 
 
 def test_a_reader_reads_blobs_and_neither_writes_nor_deletes_them(
@@ -120,38 +127,27 @@ def test_a_reader_reads_blobs_and_neither_writes_nor_deletes_them(
         assert ours.audit([ref], deep=True) == [2]
 
 
-def test_a_certificate_alone_opens_nothing_in_the_catalog(cluster: LocalCluster, reader: Home) -> None:
-    url = cluster.description.node("catalog-0").url(Port.CATALOG)
-    tls = reader.credentials.client_context()
-    with closing(EtcdCatalog([url], tls)) as anonymous, pytest.raises(UsageError):
-        anonymous.commit(expect={}, put={"test/anonymous": b""})
-    with httpx.Client(base_url=url, verify=tls, trust_env=False, timeout=60) as http:
-        name, password = reader.credentials.login()
-        token = http.post("/v3/auth/authenticate", json={"name": name, "password": password}).json()["token"]
-        for route, request in {
-            "/v3/auth/disable": {},
-            "/v3/auth/user/grant": {"user": name, "role": "root"},
-            "/v3/cluster/member/add": {"peerURLs": ["https://127.0.0.1:1"], "isLearner": True},
-        }.items():
-            assert (
-                "permission denied" in http.post(route, json=request, headers={"Authorization": token}).text
-            )
-        assert http.put("/v2/keys/test", data={"value": "x"}).status_code == 404
-
-
-def test_a_false_alarm_does_not_stop_the_catalog_for_long(cluster: LocalCluster, reader: Home) -> None:
-    url = cluster.description.node("catalog-0").url(Port.CATALOG)
-    with httpx.Client(base_url=url, verify=reader.credentials.client_context(), trust_env=False) as http:
-        for kind in ("NOSPACE", "CORRUPT"):
-            alarm = {"action": "ACTIVATE", "alarm": kind, "memberID": 1}
-            assert kind in http.post("/v3/maintenance/alarm", json=alarm, timeout=60).text
-            eventually(lambda: "alarms" not in http.post("/v3/maintenance/alarm", json={}, timeout=60).json())
-    with closing(cluster.home.catalog()) as catalog:
-        assert catalog.commit(expect={}, put={"after-the-alarm": b""})
+def test_the_gateway_passes_on_nothing_that_it_does_not_understand(
+    cluster: LocalCluster, reader: Home
+) -> None:
+    url = cluster.description.node("catalog-0").url(Port.SUPERVISOR)
+    write = [{"request_put": {"key": "eA==", "value": "eA=="}}]
+    attacks = [
+        ("/v3/kv/put", write[0]["request_put"]),
+        ("/v3/kv/range/../put", write[0]["request_put"]),
+        ("/v3/kv/txn", {"compare": [], "success": [], "failure": write}),
+        ("/v3/kv/txn", {"compare": [], "success": [{"requestPut": write[0]["request_put"]}]}),
+        ("/v3/kv/compaction", {"revision": 1}),
+        ("/v3/maintenance/alarm", {"action": "ACTIVATE", "alarm": "NOSPACE"}),
+        ("/v3/cluster/member/add", {"peerURLs": ["https://127.0.0.1:1"]}),
+    ]
+    with httpx.Client(verify=reader.credentials.client_context(), trust_env=False, timeout=60) as http:
+        for route, request in attacks:
+            assert http.post(url + route, json=request).status_code == 403, route
 
 
 def test_a_readers_home_holds_no_secret_of_the_nodes(cluster: LocalCluster, reader: Home) -> None:
     node = cluster.home.credentials
-    secrets = {path.read_bytes() for path in (node.key, node.ca_key, node.login_file, node.token_key)}
+    secrets = {path.read_bytes() for path in (node.key, node.ca_key)}
     assert not secrets & {path.read_bytes() for path in reader.path.rglob("*") if path.is_file()}
     assert not any(path.stat().st_mode & 0o077 for path in node.folder.rglob("*"))

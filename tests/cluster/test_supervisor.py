@@ -78,7 +78,7 @@ def test_status_answers_without_a_quorum(cluster: LocalCluster) -> None:
 def test_a_role_is_restarted_and_dies_with_its_supervisor(idle_cluster: LocalCluster) -> None:
     idle_cluster.start("store-0")
     idle_cluster.wait_until_ready("store-0")
-    supervisor, first = family(idle_cluster.pgid("store-0"))
+    supervisor, first, *_ = family(idle_cluster.pgid("store-0"))
     first.kill()
     eventually(lambda: not first.is_running())
     idle_cluster.wait_until_ready("store-0")

@@ -2,10 +2,9 @@ from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
 
-import httpx
 import pytest
 
-from graphquilt.errors import OutcomeUnknownError, UnavailableError, UsageError
+from graphquilt.errors import OutcomeUnknownError, UnavailableError
 from graphquilt.storage.catalog import ABSENT
 from graphquilt.storage.etcd import EtcdCatalog
 from tests.storage.services import Authority, Etcd
@@ -64,31 +63,3 @@ def test_a_minority_does_not_answer(etcd: Etcd, catalog: EtcdCatalog, authority:
         pytest.raises(UnavailableError),
     ):
         alone.get("key")
-
-
-def test_a_login_is_renewed_when_its_token_dies_and_a_readers_cannot_write(
-    tmp_path: Path, authority: Authority
-) -> None:
-    everything = {"permType": "READ", "key": "AA==", "range_end": "AA=="}
-    with (
-        closing(Etcd(tmp_path, authority, 1)) as etcd,
-        closing(EtcdCatalog(etcd.urls, authority.client(), ("root", "secret"), patience=60)) as root,
-        closing(EtcdCatalog(etcd.urls, authority.client(), ("reader", "secret"), patience=60)) as reader,
-        httpx.Client(
-            base_url=f"{etcd.urls[0]}/v3/auth/", verify=authority.client(), trust_env=False
-        ) as admin,
-    ):
-        assert root.get("before authentication is on") is None
-        for name in ("root", "reader"):
-            admin.post("user/add", json={"name": name, "password": "secret"}).raise_for_status()
-            admin.post("role/add", json={"name": name}).raise_for_status()
-            admin.post("user/grant", json={"user": name, "role": name}).raise_for_status()
-        admin.post("role/grant", json={"name": "reader", "perm": everything}).raise_for_status()
-        admin.post("enable", json={}).raise_for_status()
-
-        assert root.commit(expect={}, put={"key": b"x"})
-        assert reader.get("key")
-        with pytest.raises(UsageError):
-            reader.commit(expect={}, put={"key": b"y"})
-        root._token = "expired.1"
-        assert root.commit(expect={}, delete=["key"])

@@ -8,7 +8,6 @@ from graphquilt.cluster import election, processes, reports
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port, Role
 from graphquilt.settings import Frozen
-from graphquilt.storage.etcd import EtcdCatalog
 
 _LEADER_SECONDS = 2.0
 
@@ -73,9 +72,7 @@ def _leader(home: Home, members: Sequence[Node]) -> str | None:
     found: list[str | None] = []
 
     def read() -> None:
-        endpoints = [member.url(Port.CATALOG) for member in members]
-        catalog = EtcdCatalog(endpoints, home.credentials.client_context(), home.credentials.login())
-        with closing(catalog), suppress(UnavailableError):
+        with closing(home.catalog_through(members)) as catalog, suppress(UnavailableError):
             leader = election.leader(catalog)
             found.append(leader.name if leader else None)
 

@@ -11,6 +11,7 @@ indexes/            what readers built to search large types; safe to delete
 """
 
 import os
+from collections.abc import Sequence
 from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Final
@@ -72,10 +73,14 @@ class Home:
 
             self.path.mkdir(parents=True, exist_ok=True)
             return SqliteCatalog(self.embedded_catalog_file)
+        return self.catalog_through(self.cluster.having("catalog"))
+
+    def catalog_through(self, members: Sequence[Node]) -> Catalog:
         from graphquilt.storage.etcd import EtcdCatalog
 
-        endpoints = [node.url(Port.CATALOG) for node in self.cluster.having("catalog")]
-        return EtcdCatalog(endpoints, self.credentials.client_context(), login=self.credentials.login())
+        # etcd admits only nodes. Readers go through the gateway in each member's supervisor.
+        port = Port.CATALOG if self.credentials.is_node else Port.SUPERVISOR
+        return EtcdCatalog([member.url(port) for member in members], self.credentials.client_context())
 
     def blobs(self) -> "Blobs":
         """A new client."""

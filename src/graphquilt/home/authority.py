@@ -1,7 +1,6 @@
 """Makes a cluster's credentials."""
 
 import os
-import secrets
 from datetime import UTC, datetime, timedelta
 from ipaddress import ip_address
 from pathlib import Path
@@ -45,13 +44,10 @@ def create_credentials(credentials: Credentials) -> None:
     node_ca.write(credentials.ca, credentials.ca_key)
     _issue(NODE, node_ca, _CLIENT_AND_SERVER).write(credentials.cert, credentials.key)
     write_private(credentials.ca_with_readers, node_ca.pem + reader_ca.pem)
-    write_private(credentials.login_file, f"root:{secrets.token_hex(32)}\n".encode())
-    write_private(credentials.token_key, secrets.token_hex(32).encode())
 
     # The key of the readers' CA is dropped here, so nobody can make it vouch for a node's name.
     _issue(READER, reader_ca, _CLIENT).write(reader.cert, reader.key)
     write_private(reader.ca, node_ca.pem)
-    write_private(reader.login_file, f"reader:{secrets.token_hex(32)}\n".encode())
 
 
 def issue_for_host(credentials: Credentials, host: str, certificate: Path, key: Path) -> None:

@@ -17,7 +17,7 @@ class Credentials:
 
     @property
     def ca(self) -> Path:
-        """Vouches for nodes alone. Dask and etcd's peer port trust nothing else."""
+        """Vouches for nodes alone. Dask and etcd trust nothing else."""
         return self.folder / "ca.pem"
 
     @property
@@ -38,22 +38,12 @@ class Credentials:
         return self.folder / "key.pem"
 
     @property
-    def login_file(self) -> Path:
-        return self.folder / "catalog-login"
-
-    @property
-    def token_key(self) -> Path:
-        """Signs etcd's tokens, so that each member accepts those of the others."""
-        return self.folder / "catalog-token.key"
+    def is_node(self) -> bool:
+        return self.ca_key.exists()
 
     @property
     def reader(self) -> "Credentials":
         return Credentials(self.folder / "reader")
-
-    def login(self) -> tuple[str, str]:
-        """The user and password for the catalog."""
-        user, _, password = self.login_file.read_text().strip().partition(":")
-        return user, password
 
     def client_context(self) -> ssl.SSLContext:
         context = self._context(ssl.PROTOCOL_TLS_CLIENT, self.ca)

@@ -29,7 +29,7 @@ def create_cluster(home: Home, nodes: Iterable[Mapping[str, object]]) -> None:
 def create_reader(home: Home, reader: Home) -> None:
     """The description, and credentials that cannot write."""
     home.require_cluster()
-    if not home.credentials.reader.folder.is_dir():
+    if not home.credentials.is_node:
         raise UsageError(f"{home.path} is itself a reader's home: copy it")
     _require_unused(reader)
     shutil.copytree(home.credentials.reader.folder, reader.credentials.folder)

@@ -20,12 +20,10 @@ _NESTED_OPERATIONS = 25
 _FIRST_TIMEOUT = 2.0
 _COMMIT_TIMEOUT = 5.0
 # A member that is cut off then says so at once, and before it has proposed anything.
-_NEEDS_LEADER = {"Grpc-Metadata-hasleader": "true"}
+NEEDS_LEADER = {"Grpc-Metadata-hasleader": "true"}
 
 # The gateway's status codes lump together errors that mean different things, so we go by the message.
 _NOT_PROPOSED = ("no leader", "too many requests", "not supported for learner")
-_BAD_TOKEN = ("invalid auth token", "revision of auth store is old", "user name is empty")
-_FORBIDDEN = ("permission denied", "authentication failed", "CommonName of client")
 _TOO_LARGE = ("request is too large", "larger than max", "too many operations")
 
 
@@ -44,24 +42,20 @@ class _LeaseEndedError(Exception):
 class EtcdCatalog:
     """Implements `Catalog`. It stays with one member until that fails, then tries the next.
 
-    `login` is a user and a password, for when etcd's authentication is on: the gateway does not take
-    the user from the certificate. A call gives up after about `patience` seconds.
+    A call gives up after about `patience` seconds.
     """
 
     def __init__(
         self,
         endpoints: Sequence[str],
         tls: ssl.SSLContext,
-        login: tuple[str, str] | None = None,
         *,
         patience: float = 10,
     ) -> None:
         self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
-        self._login = login
         self._patience = patience
-        self._http = httpx.Client(verify=tls, trust_env=False, headers=_NEEDS_LEADER)
+        self._http = httpx.Client(verify=tls, trust_env=False, headers=NEEDS_LEADER)
         self._member = 0
-        self._token: str | None = None
 
     def get(self, key: str) -> Entry | None:
         return _entries(self._call("kv/range", {"key": _text(key.encode())})).get(key)
@@ -126,7 +120,7 @@ class EtcdCatalog:
             # Quick to leave a paused member, and more patient once all of them have seemed slow.
             timeout = _FIRST_TIMEOUT * (1 + (attempt - 1) // members) if repeatable else _COMMIT_TIMEOUT
             try:
-                return self._ask(self._endpoints[member], route, request, timeout)
+                return self._post(f"{self._endpoints[member]}/v3/{route}", request, timeout)
             except (_NotAppliedError, _NoAnswerError) as error:
                 failure = error
             self._member = (member + 1) % members
@@ -138,29 +132,11 @@ class EtcdCatalog:
                 time.sleep(0.2)
         raise UnavailableError(f"waiting for a majority of the catalog's {members} member(s): {failure}")
 
-    def _ask(self, endpoint: str, route: str, request: Json, timeout: float) -> Json:
-        token = self._token
-        if token is None and self._login:
-            token = self._token = self._authenticate(endpoint, *self._login)
-        return self._post(f"{endpoint}/v3/{route}", request, timeout, token)
-
-    def _authenticate(self, endpoint: str, name: str, password: str) -> str | None:
-        request = {"name": name, "password": password}
-        try:
-            return str(
-                self._post(f"{endpoint}/v3/auth/authenticate", request, _COMMIT_TIMEOUT, None)["token"]
-            )
-        except _NoAnswerError as error:
-            if "authentication is not enabled" in str(error):
-                return None
-            raise _NotAppliedError(error) from error
-
-    def _post(self, url: str, request: Json, timeout: float, token: str | None) -> Json:
+    def _post(self, url: str, request: Json, timeout: float) -> Json:
         try:
             response = self._http.post(
                 url,
                 json=request,
-                headers={"Authorization": token} if token else None,
                 timeout=httpx.Timeout(timeout, connect=min(timeout, _FIRST_TIMEOUT * 2)),
             )
             reply: Json = response.json() if response.is_success else {"error": response.text}
@@ -178,10 +154,7 @@ class EtcdCatalog:
 
         if "lease not found" in message:
             return _LeaseEndedError()
-        if says(_BAD_TOKEN) and self._login:
-            self._token = None
-            return _NotAppliedError(message)
-        if says(_FORBIDDEN + _BAD_TOKEN):
+        if "permission denied" in message:
             return UsageError(f"the catalog does not allow this with these credentials: {message}")
         if says(_TOO_LARGE):
             return UsageError(f"a commit is too large for the catalog: {message}")

@@ -19,7 +19,6 @@ _TUNING = {
     "snapshot-count": 20_000,  # Bounds the log that is held in memory.
     "max-txn-ops": 1024,
     "max-request-bytes": 8 << 20,
-    "bcrypt-cost": 4,  # The passwords are 256 random bits: a slow hash would protect nothing.
     # The check refuses any new member while one is down, and ours is down whenever it rejoins.
     "strict-reconfig-check": "false",
     # Behind NAT, or with several interfaces, a peer does not call from the address that it is known by.
@@ -51,17 +50,14 @@ def etcd_command(
         "initial-cluster": ",".join(f"{name}={url}" for name, url in members.items()),
         "initial-cluster-state": "new" if found else "existing",
         "initial-cluster-token": secrets.token_hex(8),
-        # A trusted CA makes etcd demand a certificate. --client-cert-auth would only add that the common
-        # name is taken for the user, which the JSON gateway cannot do, and so it would refuse every call.
-        "trusted-ca-file": credentials.ca_with_readers,
+        "client-cert-auth": "true",
+        "trusted-ca-file": credentials.ca,
         "cert-file": certificate,
         "key-file": key,
         "peer-client-cert-auth": "true",
         "peer-trusted-ca-file": credentials.ca,
         "peer-cert-file": certificate,
         "peer-key-file": key,
-        # Signed tokens outlive a member's replacement. The default kind is forgotten with it.
-        "auth-token": f"jwt,sign-method=HS256,priv-key={credentials.token_key},ttl=24h",
         **_TUNING,
     }
     return [find_etcd(), *(f"--{flag}={value}" for flag, value in flags.items())]

@@ -68,7 +68,7 @@ class Member:
         began = time.monotonic()
         while True:
             if leader := self._leader():
-                if self._learner_place_is_free(leader):
+                if self._is_sealed(leader.node) and self._learner_place_is_free(leader):
                     return self._rejoin(leader)
             else:
                 start = start_without_quorum(self._node.name, self._disks())
@@ -79,7 +79,7 @@ class Member:
             time.sleep(2 * _POLL_SECONDS)
 
     def _found(self) -> None:
-        """Alone. The others join as they would after a wipe, once the users exist."""
+        """Alone. The others join as they would after a wipe, once its disk is sealed."""
         log.info("founding the catalog, since no member has any data")
         self.disk.wipe("a")
         with self._etcd("a", {}, found=True) as etcd:
@@ -149,16 +149,12 @@ class Member:
             with suppress(UnavailableError):
                 if me.progress().is_learner and self._is_listed_as_learner():
                     return  # It crashed just short of its promotion, and was resumed.
-                me.secure()
+                me.confirm()
                 break
         self._waiting_for = None
         log.info("the catalog member is ready")
         for _ in self._while_sound(etcd, _WATCH_SECONDS):
-            me = self._admin(self._node)
-            # etcd lets any client raise an alarm, even a reader.
-            with suppress(UnavailableError):
-                if me.progress().has_alarm:
-                    log.error("cleared the catalog's alarms", extra={"alarms": me.disarm()})
+            pass
 
     def _while_sound(self, etcd: Process, pause: float) -> Iterator[None]:
         for _ in _while_running(etcd, pause):
@@ -171,14 +167,18 @@ class Member:
         return leader is not None and any(i.is_learner and self._is_mine(i) for i in leader.identities())
 
     def _leader(self) -> Admin | None:
-        """Logged in to whichever of the others leads a quorum."""
+        """Whichever of the others leads a quorum."""
         for node in self._others:
             admin = self._admin(node)
             with suppress(UnavailableError):
                 if admin.progress().is_leader:
-                    admin.log_in()
+                    admin.confirm()
                     return admin
         return None
+
+    def _is_sealed(self, node: Node) -> bool:
+        """A founder that crashed before sealing would return as empty, and leave us without a quorum."""
+        return any(report.catalog_disk == "sound" for report in reports.ask([node], self._tls).values())
 
     def _learner_place_is_free(self, leader: Admin) -> bool:
         """etcd allows one learner at a time. Clear away one that nobody is going to promote."""
@@ -199,7 +199,7 @@ class Member:
         return identity.node == self._node.name or identity.peer_url in _peer_urls(self._node)
 
     def _admin(self, node: Node) -> Admin:
-        return Admin(self._http, node, self._credentials)
+        return Admin(self._http, node)
 
     def _etcd(
         self, slot: str, peers: Mapping[str, str], *, found: bool = False

@@ -38,7 +38,7 @@ class Service(Protocol):
 
 def supervise(home: Home, name: str, data_dir: Path) -> None:
     node = home.require_cluster().node(name)
-    if not home.credentials.ca_with_readers.exists():
+    if not home.credentials.is_node:
         raise UsageError(f"{home.credentials.folder} does not hold a node's credentials")
     processes.claim(home, name)
     if os.getpgrp() != os.getpid():
@@ -47,7 +47,7 @@ def supervise(home: Home, name: str, data_dir: Path) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
 
     supervisor = Supervisor(home, node, data_dir)
-    endpoint = Endpoint(node, home.credentials, supervisor.report, supervisor)
+    endpoint = Endpoint(node, home.credentials, supervisor)
     supervisor.start()
     endpoint.serve_forever(poll_interval=3600)
 
@@ -59,12 +59,14 @@ class Supervisor:
         self._services: dict[Role, Service] = {
             role: PythonRole(home, node, role, data_dir) for role in node.roles if role != "catalog"
         }
-        self._member = None
+        self._member, self.gateway = None, None
         if "catalog" in node.roles:
             # Imported here to spare the other nodes, which are nearly all, an HTTP client.
+            from graphquilt.cluster.gateway import Gateway
             from graphquilt.cluster.membership.member import Member
 
             self._services["catalog"] = self._member = Member(home, node, data_dir / "catalog")
+            self.gateway = Gateway(node, home.credentials)
 
     def start(self) -> None:
         for role in self._services:
