@@ -117,10 +117,12 @@ def before_and_after(partitions: I32, before: F32, after: F32) -> str:
     centre = after.mean(0)
     plane = np.linalg.eigh((after - centre).T @ (after - centre))[1][:, -2:]
     colours = mpl.colormaps["turbo"](0.06 + 0.88 * (partitions * 0.618034 % 1))
-    figure = Figure(figsize=(_WIDE, 3.4), layout="constrained")
+    size = np.clip(10_000 / len(after), 6, 24)
+    figure = Figure(figsize=(_WIDE, 3.0), layout="constrained")
     panels = figure.subplots(1, 2, sharex=True, sharey=True)
-    for axes, vectors, title in zip(panels, (before, after), ("as trained", "after rotation"), strict=True):
-        axes.scatter(*((vectors - centre) @ plane).T, s=7, c=colours, alpha=0.8, lw=0, rasterized=True)
+    titles = "as trained", f"after rotation (mean cosine with before: {(before * after).sum(1).mean():.2f})"
+    for axes, vectors, title in zip(panels, (before, after), titles, strict=True):
+        axes.scatter(*((vectors - centre) @ plane).T, s=size, c=colours, alpha=0.8, lw=0, rasterized=True)
         axes.set(xticks=[], yticks=[], facecolor="#f7f9fb")
         axes.spines[:].set_visible(False)
         axes.set_title(title, loc="left", fontsize=10)
