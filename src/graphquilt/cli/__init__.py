@@ -3,6 +3,7 @@
 Each command imports its heavy libraries when it is called, so that the others start quickly.
 """
 
+import os
 import sys
 
 import typer
@@ -36,6 +37,8 @@ app.add_typer(cluster.app, name="cluster")
 
 
 def main() -> None:
+    # Otherwise importing NumPy starts a thread for each core, and each spins for a tenth of a second.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     try:
         app(prog_name="graphquilt")
     except GraphquiltError as error:

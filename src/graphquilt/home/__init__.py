@@ -82,13 +82,14 @@ class Home:
         port = Port.CATALOG if self.credentials.is_node else Port.SUPERVISOR
         return EtcdCatalog([member.url(port) for member in members], self.credentials.client_context())
 
-    def blobs(self) -> "Blobs":
-        """A new client."""
+    def blobs(self, *, late: float | None = None) -> "Blobs":
+        """A new client. `late` is how many seconds a storage node may take before another is asked too."""
         if self.cluster is None:
             from graphquilt.storage.folder import FolderBlobs
 
             return FolderBlobs(self.path / "blobs")
+        from graphquilt.storage.fleet import Timing
         from graphquilt.storage.replicated import ReplicatedBlobs
 
         stores = {node.name: node.url(Port.STORE) for node in self.cluster.having("store")}
-        return ReplicatedBlobs(stores, self.credentials.client_context())
+        return ReplicatedBlobs(stores, self.credentials.client_context(), Timing(late) if late else None)

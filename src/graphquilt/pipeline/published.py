@@ -11,7 +11,7 @@ from typing import Self
 
 import numpy as np
 
-from graphquilt.numerics.codes import decode, encode
+from graphquilt.numerics.codes import WIDTH_8, decode, encode
 from graphquilt.numerics.grouping import bounds_of, group
 from graphquilt.numerics.kernel import F32, I32, I64, U8
 from graphquilt.numerics.keys import Keys
@@ -135,7 +135,5 @@ def published_vectors(codes: U8) -> F32:
 def read_preview(blobs: Blobs, manifest: Manifest) -> tuple[I32, F32, F32]:
     """For a few nodes of each partition: the partition, and the vector before and after its rotation."""
     partitions, before, after = blobs.read_sections([(manifest.preview, part) for part in range(3)])
-    codes = [
-        np.frombuffer(bytearray(part), np.uint8).reshape(len(partitions) // 4, -1) for part in (before, after)
-    ]
+    codes = [np.frombuffer(bytearray(part), np.uint8).reshape(-1, WIDTH_8) for part in (before, after)]
     return np.frombuffer(partitions, np.int32), published_vectors(codes[0]), published_vectors(codes[1])

@@ -120,7 +120,7 @@ def before_and_after(partitions: I32, before: F32, after: F32) -> str:
     size = np.clip(10_000 / len(after), 6, 24)
     figure = Figure(figsize=(_WIDE, 3.0), layout="constrained")
     panels = figure.subplots(1, 2, sharex=True, sharey=True)
-    titles = "as trained", f"after rotation (mean cosine with before: {(before * after).sum(1).mean():.2f})"
+    titles = "as trained", f"after rotation (mean cosine with before: {(before * after).sum(1).mean():z.2f})"
     for axes, vectors, title in zip(panels, (before, after), titles, strict=True):
         axes.scatter(*((vectors - centre) @ plane).T, s=size, c=colours, alpha=0.8, lw=0, rasterized=True)
         axes.set(xticks=[], yticks=[], facecolor="#f7f9fb")

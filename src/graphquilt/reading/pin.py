@@ -13,6 +13,8 @@ from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import Blobs
 
 _CHECK_SECONDS = 10
+_LATE_LOOKUP_SECONDS = 0.1
+"""Someone waits for a lookup, and asking twice costs little. Neither is true of a scan."""
 
 
 @contextmanager
@@ -32,6 +34,7 @@ class Pin:
         self.closed = threading.Event()
         with ExitStack() as stack:
             self.ledger, self.blobs = stack.enter_context(connected(self.home))
+            self.prompt_blobs = stack.enter_context(closing(self.home.blobs(late=_LATE_LOOKUP_SECONDS)))
             self.record, self._hold = _hold_published(self.ledger, run_id)
             self._connections = stack.pop_all()
         self._changing = threading.Lock()

@@ -63,10 +63,11 @@ class Run:
         if asked.null_count:
             asked = asked.drop_null()
         types = np.full(len(asked), self.manifest.type_names.index(type), np.int32)
-        places = shards.find(self.blobs, self.manifest, Keys.of(types, asked))
+        blobs = self._open_pin().prompt_blobs
+        places = shards.find(blobs, self.manifest, Keys.of(types, asked))
         there = places.rows >= 0
         known[known.copy()] = there
-        vectors = shards.gather(self.blobs, self.manifest, places.shards[there], places.rows[there])
+        vectors = shards.gather(blobs, self.manifest, places.shards[there], places.rows[there])
         return Found(known, vectors, places.partitions[there])
 
     def scan(self, type: str | None = None) -> Iterator[pa.RecordBatch]:
@@ -155,9 +156,12 @@ class Run:
 
     @property
     def blobs(self) -> Blobs:
+        return self._open_pin().blobs
+
+    def _open_pin(self) -> Pin:
         if self._pin.closed.is_set():
             raise UsageError(f"this reader of run {self._pin.record.id} has been closed")
-        return self._pin.blobs
+        return self._pin
 
     def close(self) -> None:
         """Let retention have the run. This also happens when the reader is collected, or its process ends."""

@@ -26,7 +26,8 @@ SMALL_TYPE: Final = 250_000
 
 _LINKS: Final = 16
 _BREADTH_TO_BUILD: Final = 128
-_BREADTH_TO_SEARCH: Final = 256
+_BREADTH_TO_SEARCH: Final = 2048
+"""Wide, because a query of another type lies off the indexed nodes: at 256, such recall was 0.89."""
 _SPARE_CANDIDATES: Final = 30
 
 

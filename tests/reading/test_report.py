@@ -1,0 +1,74 @@
+import base64
+import re
+from contextlib import closing
+
+import pytest
+
+from graphquilt.home import Home
+from graphquilt.pipeline.tasks import PartitionFacts, Result, RunFacts
+from graphquilt.reading.report import report
+from graphquilt.runs.ledger import INCIDENTS, history_prefix, progress_key, receipts_prefix
+from graphquilt.runs.records import Cost, Incident, Progress, Receipt, StepProgress, TaskId
+from tests.reading.published_runs import publish, random_nodes
+
+HOSTILE = '<script>alert("$^")</script>'
+UNPUBLISHED = {"manifest": None, "facts": None}
+
+
+def charts(page):
+    return "".join(base64.b64decode(image).decode() for image in re.findall(r'base64,([^"]+)"', page))
+
+
+def record_a_bad_night(home, run):
+    """Partition 1 loses its worker, and then fails the gate three times."""
+    task = TaskId("train", 1)
+    history = [
+        Incident(1e9 + 1, "coordinator", "first"),
+        Incident(1e9 + 2, "started", HOSTILE, task),
+        Incident(1e9 + 3, "worker lost", HOSTILE),
+        Incident(1e9 + 4, "coordinator", "second"),
+        Incident(1e9 + 5, "started", "worker-2", task),
+    ]
+    step = StepProgress(name="train", stage="train", tasks=4, done=2, started=1e9 + 2, ended=1e9 + 50)
+    put = {
+        history_prefix(run) + "0": INCIDENTS.dump_json(history),
+        progress_key(run): Progress(steps=(step,)).model_dump_json().encode(),
+    }
+    for number, (errors, refusal) in enumerate([((0.2,), None), ((0.99, 0.97, 0.95), "no fit")]):
+        facts = PartitionFacts(nodes=9, edges=9, halo=2, anchors=5, judges=1, work=90, errors=errors)
+        receipt = Receipt(
+            task=TaskId("train", number),
+            result=Result(facts=facts.model_dump(), refusal=refusal),
+            worker="worker-2",
+            cost=Cost(started=1e9 + 5, seconds=45, cpu_seconds=45),
+        )
+        put[f"{receipts_prefix(run)}{receipt.task}"] = receipt.model_dump_json().encode()
+    with closing(Home(home).catalog()) as catalog:
+        catalog.commit(expect={}, put=put)
+
+
+def test_a_refused_run_shows_its_reason_its_attempts_and_its_lost_machines(tmp_path):
+    run = publish(tmp_path, random_nodes(a=[1]), state="refused", reason="no fit " + HOSTILE, **UNPUBLISHED)
+    record_a_bad_night(tmp_path, run)
+    page = report(tmp_path, truth="ignored, since there are no vectors")
+    for text in ("no fit &lt;script", "1 of 4", "retried or raced: 1.", "Machines lost: 1.", "Incidents: 2"):
+        assert text in page
+    for label in ("retry", "machine lost", "new coordinator", "threshold", "earlier attempt", "failed"):
+        assert label in charts(page)
+    assert "<script" not in page
+
+
+@pytest.mark.parametrize("state", ["failed", "running"])
+def test_a_run_that_has_done_nothing_has_a_report(tmp_path, state):
+    publish(tmp_path, random_nodes(a=[1]), state=state, **UNPUBLISHED)
+    assert f"<span>{state}</span>" in report(tmp_path)
+
+
+def test_a_published_runs_page_is_escaped_and_needs_nothing_else(tmp_path):
+    facts = RunFacts(nodes=1, edges=0, partitions=4, digest="abc", drift=0.0421)
+    publish(tmp_path, random_nodes(**{HOSTILE: [1]}), facts=facts, continues=HOSTILE)
+    page = report(tmp_path)
+    assert "drift since last night</dt><dd>0.042" in page
+    assert page.count("&lt;script") == 2
+    assert "<script" not in page
+    assert set(re.findall(r'(?:src|href)="(\w+)', page)) == {"data"}
