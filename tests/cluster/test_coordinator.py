@@ -1,0 +1,133 @@
+"""Runs of the toy pipeline on a real cluster, while its nodes fail."""
+
+import signal
+import socket
+import ssl
+from contextlib import closing, suppress
+
+import psutil
+import pytest
+
+from graphquilt.home import Port
+from graphquilt.runs.copies import verify
+from graphquilt.runs.ledger import Ledger
+from tests.local_cluster import eventually
+from tests.runs.commands import Commands, toy_environment
+from tests.runs.simulation import Simulation
+
+DIGEST = Simulation(0, faults=0).run().manifest.facts["digest"]
+TRAIN_LEGS = 20
+
+
+@pytest.fixture
+def gate(tmp_path):
+    """The toy's stitching waits until this file exists."""
+    return tmp_path / "go"
+
+
+@pytest.fixture
+def cli(idle_cluster, tmp_path, gate, monkeypatch):
+    for name, value in {**toy_environment(), "TOY_STITCH_AFTER": str(gate)}.items():
+        monkeypatch.setenv(name, value)
+    return Commands(tmp_path, idle_cluster.home)
+
+
+def run_until_saved(cli):
+    client = cli.start_run("a")
+    eventually(lambda: len(cli.receipted("a", "train")) == TRAIN_LEGS)
+    return client, train_starts(cli)
+
+
+def train_starts(cli):
+    return {task: count for task, count in cli.starts("a").items() if task.step == "train"}
+
+
+def is_sound(cli):
+    with closing(cli.home.catalog()) as catalog, closing(cli.home.blobs()) as blobs:
+        ledger = Ledger(catalog)
+        return not verify(ledger, blobs, ledger.run("a")).problems
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_standby_finishes_the_run_without_the_client(cli, cluster, gate, fault):
+    client, starts = run_until_saved(cli)
+    client.kill()
+    cli.finish(client, -signal.SIGKILL)
+    first = cluster.leader()
+    getattr(cluster, fault)(first)
+    gate.touch()
+    eventually(lambda: cli.current() == "a")
+    cluster.resume(first) if fault == "pause" else cluster.up()
+    cluster.kill(cluster.leader())
+    cli.run("b", "--fresh")
+    assert cluster.leader() == first
+    assert cli.status("a")["digest"] == cli.status("b")["digest"] == DIGEST
+    assert train_starts(cli) == starts
+
+
+def test_a_paused_worker_and_a_lost_catalog_member_do_not_hold_up_the_run(cli, cluster, gate):
+    client, starts = run_until_saved(cli)
+    cluster.pause("worker-0")
+    cluster.kill("catalog-0")
+    gate.touch()
+    cli.finish(client)
+    cluster.resume("worker-0")
+    cluster.kill("worker-1")
+    cli.run("b", "--fresh")
+    assert cli.status("a")["digest"] == cli.status("b")["digest"] == DIGEST
+    assert train_starts(cli) == starts
+
+
+def test_lost_copies_are_repaired_and_too_few_stores_are_waited_for(cli, cluster, gate):
+    client, starts = run_until_saved(cli)
+    cluster.kill("store-0")
+    cluster.wipe("store-0")
+    eventually(lambda: is_sound(cli))
+    cluster.kill("store-1")
+    gate.touch()
+    eventually(lambda: "storage" in (cli.status("a")["reason"] or ""))
+    assert not cli.receipted("a", "stitch")
+    cluster.up()
+    cli.finish(client)
+    assert cli.status()["digest"] == DIGEST
+    assert train_starts(cli) == starts
+    cli.call("verify")
+
+
+def test_the_scrub_mends_rot(cli, cluster, gate):
+    gate.touch()
+    cli.run("a")
+    cluster.corrupt("store-0", "*-train/*")
+    assert not is_sound(cli)
+    eventually(lambda: is_sound(cli))
+
+
+@pytest.mark.parametrize("point", ["after-receipts", "before-publication", "after-publication"])
+def test_the_client_outlasts_a_coordinator_killed_at(point, cli, idle_cluster, gate, tmp_path, monkeypatch):
+    monkeypatch.setenv("GRAPHQUILT_CRASH_AT", point)
+    monkeypatch.setenv("GRAPHQUILT_CRASH_ONCE", str(tmp_path / "crashed"))
+    idle_cluster.up()
+    gate.touch()
+    cli.run("a")
+    assert (tmp_path / "crashed").exists()
+    assert cli.status()["digest"] == DIGEST
+
+
+def test_dask_listens_on_its_own_ports_alone_and_admits_only_nodes(cli, cluster):
+    def is_admitted(node, port, credentials):
+        tls = credentials.client_context()
+        with (
+            suppress(ssl.SSLError, ConnectionError),
+            socket.create_connection((node.host, node.port_of(port))) as plain,
+            tls.wrap_socket(plain) as line,
+        ):
+            return bool(line.recv(1))  # Dask speaks first.
+        return False
+
+    for name, port in ((cluster.leader(), Port.SCHEDULER), ("worker-0", Port.WORKER)):
+        node = cluster.description.node(name)
+        roles = psutil.Process(cluster.pgid(name)).children(recursive=True)
+        listening = [c.laddr for role in roles for c in role.net_connections() if c.status == "LISTEN"]
+        assert listening == [("127.0.0.1", node.port_of(port))]
+        assert is_admitted(node, port, cluster.home.credentials)
+        assert not is_admitted(node, port, cluster.home.credentials.reader)

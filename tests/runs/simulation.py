@@ -1,0 +1,211 @@
+"""A cluster without I/O, in which the schedule meets faults drawn from a seed.
+
+The real schedule runs the toy pipeline. Time, workers, storage and the catalog are simulated, and the
+promises are asserted as it goes. `Simulation(seed).run()` replays a failure exactly.
+"""
+
+import hashlib
+import heapq
+import itertools
+import random
+from collections import Counter
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from graphquilt.errors import BlobLostError
+from graphquilt.inputs.splits import Snapshot
+from graphquilt.pipeline.tasks import RunSpec, Task
+from graphquilt.runs import events
+from graphquilt.runs.orders import Done, Order, Outcome, Trouble, read_roster, write_roster
+from graphquilt.runs.records import Cost, Receipt, RunRecord, TaskId
+from graphquilt.runs.schedule import Schedule
+from graphquilt.settings import RunSettings
+from graphquilt.storage.blobs import BlobRef
+from tests.runs import toy
+
+COST = Cost(started=1, seconds=1, cpu_seconds=1)
+PATIENCE = 900
+TICK = 0.25
+
+
+class MemoryBlobs:
+    def __init__(self) -> None:
+        self.data: dict[BlobRef, bytes] = {}
+        self.away: set[BlobRef] = set()
+
+    def put_sections(self, space: str, sections: Sequence[bytes]) -> BlobRef:
+        [data] = sections
+        ref = BlobRef(space, hashlib.sha256(data).hexdigest(), len(data), 0, 1, 0)
+        self.data[ref] = data
+        return ref
+
+    def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[bytes]:
+        if lost := self.lost([ref for ref, _ in wanted]):
+            raise BlobLostError(ref.digest for ref in lost)
+        return [self.data[ref] for ref, _ in wanted]
+
+    def lost(self, refs: Sequence[BlobRef]) -> list[BlobRef]:
+        return [ref for ref in refs if ref not in self.data or ref in self.away]
+
+
+def toy_run(blobs: MemoryBlobs, partitions: int) -> RunRecord:
+    listing = blobs.put_sections("run-0", [b"listing"])
+    snapshot = Snapshot(source="toy", fingerprint="", edge_rows=1, node_rows=0, splits=1, listing=listing)
+    spec = RunSpec(snapshot=snapshot, settings=RunSettings(partitions=partitions))
+    return RunRecord(
+        id="toy",
+        order=1,
+        space="run-0",
+        spec=spec,
+        code_version="toy",
+        partitions=partitions,
+        snapshot_cost=COST,
+    )
+
+
+class Simulation:
+    def __init__(self, seed: int, *, faults: int, partitions: int = 10) -> None:
+        self.random = random.Random(seed)
+        self.now = 0.0
+        self.blobs = MemoryBlobs()
+        self.record = toy_run(self.blobs, partitions)
+        self.plan = {step.name: step for step in toy.plan(self.record.spec)}
+        self.catalog: dict[TaskId, Receipt] = {}
+        self.starts: Counter[TaskId] = Counter()
+        self.troubles = 0
+        self.end: events.End | None = None
+        self._agenda: list[tuple[float, int, Callable[[], None]]] = []
+        self._numbers = itertools.count()
+        self._slots = {f"w{n}": self.random.randint(1, 3) for n in range(self.random.randint(2, 6))}
+        self._running: dict[str, dict[int, int]] = {name: {} for name in self._slots}
+        self._paused_until = dict.fromkeys(self._slots, 0.0)
+        self._slowness = dict.fromkeys(self._slots, 1.0)
+        self._term = 0
+        self._elect()
+        self._tick()
+        kinds = [self._crash, self._pause, self._slow, self._lose_scratch, self._hide_blobs, self._elect]
+        for _ in range(faults):
+            self._after(self.random.uniform(0, 3 * faults), self.random.choice(kinds))
+
+    def run(self) -> events.End:
+        while self.end is None:
+            self.now, _, action = heapq.heappop(self._agenda)
+            assert self.now < PATIENCE, f"stuck: {self.schedule.waiting_for}"
+            action()
+        return self.end
+
+    def _after(self, seconds: float, action: Callable[[], None]) -> None:
+        heapq.heappush(self._agenda, (self.now + seconds, next(self._numbers), action))
+
+    def _tell(self, *news: events.Event) -> None:
+        for instruction in self.schedule.handle(news, self.now):
+            match instruction:
+                case events.Start():
+                    self._start(instruction)
+                case Receipt() | events.Free():
+                    self._unwritten.append(instruction)
+                case events.Evict(worker):
+                    self._after(0, partial(self._crash, worker))
+                case events.WriteRoster(step, results):
+                    self._reply(
+                        events.RosterWritten(step, write_roster(self.blobs, "run-0-rosters", results))
+                    )
+                case events.Audit(refs):
+                    self._reply(events.Audited(refs, self.blobs.lost(refs)))
+                case events.Secure(refs):
+                    self._reply(events.Secured(self.blobs.lost(refs), 0))
+                case events.End():
+                    self.end = instruction
+
+    def _reply(self, event: events.Event) -> None:
+        term = self._term
+        self._after(self.random.uniform(0, 0.5), lambda: self._tell(event) if term == self._term else None)
+
+    def _tick(self) -> None:
+        self._after(TICK, self._tick)
+        # A group commit may be cut short, and a deletion may land long after its coordinator is gone.
+        for _ in range(self.random.randint(0, len(self._unwritten))):
+            item = self._unwritten.pop(0)
+            if isinstance(item, Receipt):
+                assert item.task not in self.catalog, "a receipt was written twice"
+                self.catalog[item.task] = item
+            else:
+                self._after(self.random.uniform(0, 3), partial(self._delete, item.refs))
+        awake = [name for name in self._running if self._paused_until[name] <= self.now]
+        self._tell(events.Heard([at for name in awake for at in self._running[name]]), events.Ticked())
+
+    def _delete(self, refs: Sequence[BlobRef]) -> None:
+        for ref in refs:
+            self.blobs.data.pop(ref, None)
+
+    def _is_saved(self, task: TaskId) -> bool:
+        legs = (self.catalog.get(task._replace(leg=leg)) for leg in range(toy.LEGS))
+        return task.step == "train" and any(leg and not leg.result.unfinished for leg in legs)
+
+    def _start(self, start: events.Start) -> None:
+        attempt, worker, order = start
+        assert not self._is_saved(order.task), f"{order.task} was saved, and is started again"
+        self.starts[order.task] += 1
+        self._running[worker][attempt] = order.threads
+        assert sum(self._running[worker].values()) <= self._slots[worker], "a task is queued on a worker"
+        self._after(self.random.uniform(0.5, 0.9) * self._slowness[worker], partial(self._finish, start))
+
+    def _finish(self, start: events.Start) -> None:
+        attempt, worker, order = start
+        if self._paused_until[worker] > self.now:
+            self._after(self._paused_until[worker] - self.now + 0.01, partial(self._finish, start))
+            return
+        outcome = self._perform(order)  # Even for a worker that was given up: zombies write too.
+        if self._running.get(worker, {}).pop(attempt, None):
+            self.troubles += isinstance(outcome, Trouble)
+            self._tell(events.Reported(attempt, outcome))
+
+    def _perform(self, order: Order) -> Outcome:
+        try:
+            every = order.every | {name: read_roster(self.blobs, ref) for name, ref in order.rosters.items()}
+            task = Task(
+                order.spec, order.task.number, self.blobs, order.space, every, order.own, order.last_leg
+            )
+            return Done(result=self.plan[order.task.step].work(task), cost=COST)
+        except BlobLostError as error:
+            return Trouble(kind="lost", message=str(error), digests=error.digests)
+
+    # The faults.
+
+    def _elect(self) -> None:
+        self._term += 1
+        self._unwritten: list[Receipt | events.Free] = []
+        self._running = {name: {} for name in self._running}
+        self.schedule = Schedule(
+            self.record, [*self.plan.values()], self.catalog.values(), self.now, PATIENCE
+        )
+        self._tell(*(events.Joined(name, self._slots[name]) for name in self._running))
+
+    def _crash(self, worker: str | None = None) -> None:
+        worker = worker or self.random.choice([*self._slots])
+        if self._running.pop(worker, None) is not None:
+            self._tell(events.Left(worker))
+            self._after(self.random.uniform(0, 20), partial(self._rejoin, worker))
+
+    def _rejoin(self, worker: str) -> None:
+        self._running[worker] = {}
+        self._tell(events.Joined(worker, self._slots[worker]))
+
+    def _pause(self) -> None:
+        self._paused_until[self.random.choice([*self._slots])] = self.now + self.random.uniform(0, 40)
+
+    def _slow(self) -> None:
+        self._slowness[self.random.choice([*self._slots])] = self.random.choice([1, 4, 10])
+
+    def _lose_scratch(self) -> None:
+        lasting = ("run-0", "run-0-train", "run-0-stitch", "run-0-manifest")
+        scratch = [
+            ref for ref, data in self.blobs.data.items() if ref.space not in lasting and data != b"ids"
+        ]
+        self._delete(self.random.sample(scratch, min(len(scratch), self.random.randint(1, 8))))
+
+    def _hide_blobs(self) -> None:
+        """Both machines that hold them are away for a while."""
+        hidden = set(self.random.sample([*self.blobs.data], (len(self.blobs.data) + 2) // 3))
+        self.blobs.away |= hidden
+        self._after(self.random.uniform(0, 20), lambda: self.blobs.away.difference_update(hidden))

@@ -1,0 +1,224 @@
+"""Each race is written out as a list of events."""
+
+from graphquilt.pipeline.tasks import Result, Step
+from graphquilt.runs import schedule as limits
+from graphquilt.runs.events import (
+    Audit,
+    Audited,
+    End,
+    Evict,
+    Free,
+    Heard,
+    Joined,
+    Left,
+    Reported,
+    RosterWritten,
+    Secure,
+    Secured,
+    Start,
+    Ticked,
+    WriteRoster,
+)
+from graphquilt.runs.orders import Done, Trouble
+from graphquilt.runs.records import Receipt, TaskId
+from graphquilt.runs.schedule import Schedule
+from graphquilt.storage.blobs import BlobRef
+from tests.runs.simulation import COST, MemoryBlobs, toy_run
+
+PATIENCE = 60
+
+
+def step(name, tasks, **options):
+    return Step(name, "index", tasks, lambda task: Result(), **options)
+
+
+def ref(step, number=0):
+    return BlobRef(f"run-0-{step}", f"{step}{number}", 1, 0, 1, 0)
+
+
+class Bench:
+    def __init__(self, *plan, workers=(("a", 1), ("b", 1))):
+        self.now, self.out = 0.0, []
+        self.schedule = Schedule(toy_run(MemoryBlobs(), 1), plan, [], self.now, PATIENCE)
+        self.tell(*(Joined(*worker) for worker in workers))
+
+    def tell(self, *news):
+        self.out += self.schedule.handle(news, self.now)
+
+    def all(self, kind):
+        return [instruction for instruction in self.out if isinstance(instruction, kind)]
+
+    def latest(self, step, number=0):
+        return [start for start in self.all(Start) if start.order.task[:2] == (step, number)][-1]
+
+    def finish(self, start, **fields):
+        result = Result(blobs={"out": ref(*start.order.task[:2])}, **fields)
+        self.tell(Reported(start.attempt, Done(result=result, cost=COST)))
+
+    def trouble(self, start, kind, *refs):
+        digests = tuple(ref.digest for ref in refs)
+        self.tell(Reported(start.attempt, Trouble(kind=kind, message="oh dear", digests=digests)))
+
+    def wait(self, seconds, silent=()):
+        for _ in range(int(seconds * 2)):
+            self.now += 0.5
+            self.tell(Heard([s.attempt for s in self.all(Start) if s.worker not in silent]), Ticked())
+
+    def started(self):
+        return [str(start.order.task) for start in self.all(Start)]
+
+
+def test_a_task_that_reads_its_own_number_does_not_wait_for_the_whole_step():
+    bench = Bench(step("x", 2), step("y", 2, reads_own=("x.out",)))
+    bench.finish(bench.latest("x", 1))
+    assert bench.started()[-1] == "y/1/0"
+
+
+def test_a_single_task_goes_before_a_wide_step():
+    assert Bench(step("wide", 5), step("one", 1), workers=[("a", 1)]).started() == ["one/0/0"]
+
+
+def test_a_wide_step_is_read_through_its_roster():
+    bench = Bench(step("x", 50), step("y", 1, reads_all=("x.out",)), workers=[("a", 50)])
+    for start in bench.all(Start):
+        bench.finish(start)
+    [wanted] = bench.all(WriteRoster)
+    assert [result.blobs["out"] for result in wanted.results] == [ref("x", n) for n in range(50)]
+    bench.tell(RosterWritten("x", ref("rosters")))
+    order = bench.latest("y").order
+    assert (order.every, order.rosters) == ({}, {"x": ref("rosters")})
+
+
+def test_threaded_tasks_share_only_the_cores_that_would_be_idle():
+    def threads(tasks):
+        bench = Bench(step("x", tasks, threaded=True), workers=[("a", 8)])
+        return [start.order.threads for start in bench.all(Start)]
+
+    assert (threads(1), threads(3), threads(20)) == ([8], [2, 3, 3], [1] * 8)
+
+
+def test_scratch_is_freed_after_the_receipt_of_its_last_reader():
+    bench = Bench(step("x", 1), step("y", 2, reads_all=("x.out",), keeps=("out",)))
+    bench.finish(bench.latest("x"))
+    bench.finish(bench.latest("y", 0))
+    assert not bench.all(Free)
+    bench.finish(bench.latest("y", 1))
+    assert [type(item) for item in bench.out[-3:]] == [Receipt, Free, Secure]
+    assert bench.all(Free) == [Free([ref("x")])]
+
+
+def test_a_crash_loses_one_leg_at_most():
+    bench = Bench(step("x", 1))
+    bench.finish(bench.latest("x"), unfinished=True, facts={"at": 1})
+    bench.tell(Left(bench.latest("x").worker))
+    assert bench.started() == ["x/0/0", "x/0/1", "x/0/1"]
+    assert bench.latest("x").order.last_leg.facts == {"at": 1}
+
+
+def test_a_silent_worker_is_raced_then_evicted():
+    bench = Bench(step("x", 1))
+    bench.wait(3, silent=["a"])
+    assert [start.worker for start in bench.all(Start)] == ["a", "b"]
+    bench.wait(limits.EVICT_SECONDS, silent=["a"])
+    assert bench.all(Evict) == [Evict("a")]
+
+
+def test_a_coordinator_that_stood_still_blames_no_worker():
+    bench = Bench(step("x", 1))
+    bench.now += 100
+    bench.tell(Ticked())
+    assert len(bench.all(Start)) == 1
+    assert not bench.all(Evict)
+
+
+def test_a_straggler_is_raced_once_and_has_one_receipt():
+    bench = Bench(step("x", 2), workers=[("a", 1), ("b", 1), ("c", 1)])
+    slow = bench.latest("x", 1)
+    bench.finish(bench.latest("x", 0))
+    bench.wait(10)
+    assert bench.started().count("x/1/0") == 2
+    bench.finish(bench.latest("x", 1))
+    bench.finish(slow)
+    assert [receipt.task for receipt in bench.all(Receipt)] == [TaskId("x", 0), TaskId("x", 1)]
+
+
+def test_a_duplicate_with_another_result_fails_the_run():
+    bench = Bench(step("x", 1))
+    bench.wait(3, silent=["a"])
+    first, second = bench.all(Start)
+    bench.finish(first)
+    bench.finish(second, facts={"differs": True})
+    [end] = bench.all(End)
+    assert end.state == "failed"
+    assert "x/0/0" in end.reason
+
+
+def test_bad_input_is_not_retried():
+    bench = Bench(step("x", 1))
+    bench.trouble(bench.latest("x"), "usage")
+    assert (bench.all(End), len(bench.all(Start))) == ([End("failed", "oh dear", 2)], 1)
+
+
+def test_crashes_of_machines_are_not_held_against_a_task_as_its_own_are():
+    bench = Bench(step("x", 1))
+    for _ in range(3 * limits.MAX_CRASHES):
+        worker = bench.latest("x").worker
+        bench.tell(Left(worker), Joined(worker, 1))
+    for _ in range(limits.MAX_CRASHES):
+        assert not bench.all(End)
+        bench.trouble(bench.latest("x"), "crash")
+    assert [end.state for end in bench.all(End)] == ["failed"]
+
+
+def test_a_task_that_kills_whole_machines_does_not_loop():
+    bench = Bench(step("x", 1))
+    for _ in range(limits.MAX_WORKERS_LOST):
+        worker = bench.latest("x").worker
+        bench.tell(Left(worker), Joined(worker, 1))
+    assert [end.state for end in bench.all(End)] == ["failed"]
+
+
+def test_a_run_says_what_it_waits_for():
+    assert Bench(step("x", 1), workers=[]).schedule.waiting_for == "waiting for a worker"
+    bench = Bench(step("x", 1))
+    bench.trouble(bench.latest("x"), "unavailable")
+    assert "oh dear" in bench.schedule.waiting_for
+    bench.wait(1)
+    bench.finish(bench.latest("x"))
+    assert bench.schedule.waiting_for is None
+
+
+def test_lost_scratch_is_remade_back_through_freed_inputs():
+    bench = Bench(step("x", 1), step("y", 1, reads_all=("x.out",)), step("z", 1, reads_own=("y.out",)))
+    bench.finish(bench.latest("x"))
+    bench.finish(bench.latest("y"))
+    bench.trouble(bench.latest("z"), "lost", ref("y"))
+    assert bench.all(Audit) == [Audit([ref("y")])]
+    bench.tell(Audited([ref("y")], [ref("y")]))
+    for name in "xy":
+        bench.wait(1)
+        bench.finish(bench.latest(name))
+    assert bench.started()[3:] == ["x/0/0", "y/0/0", "z/0/0"]
+    assert len(bench.all(Receipt)) == 2
+
+
+def test_a_saved_partition_is_waited_for_until_patience_ends():
+    bench = Bench(step("train", 1, keeps=("out",)), step("z", 1, reads_all=("train.out",)))
+    bench.finish(bench.latest("train"))
+    while bench.started().count("train/0/0") == 1:
+        bench.trouble(bench.latest("z"), "lost", ref("train"))
+        bench.tell(Audited([ref("train")], [ref("train")]))
+        bench.wait(5)
+    assert bench.now > PATIENCE
+
+
+def test_nothing_is_published_while_a_kept_blob_lacks_a_copy():
+    bench = Bench(step("x", 1, keeps=("out",)))
+    bench.finish(bench.latest("x"))
+    bench.tell(Secured([], short_of_copies=1))
+    bench.wait(2)
+    assert not bench.all(End)
+    assert "storage" in bench.schedule.waiting_for
+    assert bench.all(Secure) == [Secure([ref("x")])] * 2
+    bench.tell(Secured([], short_of_copies=0))
+    assert [end.state for end in bench.all(End)] == ["published"]
