@@ -78,6 +78,25 @@ def test_a_paused_worker_and_a_lost_catalog_member_do_not_hold_up_the_run(cli, c
     assert train_starts(cli) == starts
 
 
+def test_a_worker_that_wakes_to_an_old_order_does_not_start_a_saved_partition(
+    cli, idle_cluster, gate, monkeypatch
+):
+    monkeypatch.setenv("TOY_FRAME_AFTER", str(gate))
+    idle_cluster.up()
+    client = cli.start_run("a")
+    eventually(lambda: len(cli.receipted("a", "pack")) == 10)
+    files = {name: cli.home.data_dir(name) / "task-starts.jsonl" for name in idle_cluster.names("worker")}
+    [busy] = [name for name, file in files.items() if '"frame"' in file.read_text()]
+    [idle] = files.keys() - {busy}
+    idle_cluster.pause(idle)
+    gate.touch()
+    cli.finish(client)
+    idle_cluster.resume(idle)
+    idle_cluster.kill(busy)
+    cli.run("b")
+    assert set(train_starts(cli).values()) == {1}
+
+
 def test_lost_copies_are_repaired_and_too_few_stores_are_waited_for(cli, cluster, gate):
     client, starts = run_until_saved(cli)
     cluster.kill("store-0")

@@ -50,6 +50,11 @@ def _mix(task: Task, label: str, inputs: Iterable[BlobRef]) -> BlobRef:
     return task.blobs.put_sections(task.space, [digest.digest()])
 
 
+def _wait_for_file(variable: str) -> None:
+    while (gate := os.environ.get(variable)) and not Path(gate).exists():
+        time.sleep(0.02)
+
+
 def _scatter(task: Task) -> Result:
     if os.environ.get("TOY_FAULT") == "bad input":
         raise BadInputError("edges/0.parquet, column src: has nulls")
@@ -64,6 +69,7 @@ def _gather(task: Task) -> Result:
 
 
 def _frame(task: Task) -> Result:
+    _wait_for_file("TOY_FRAME_AFTER")
     if os.environ.get("TOY_FAULT") == "out of memory":
         os.kill(os.getpid(), signal.SIGKILL)
     return Result(blobs={"out": _mix(task, "frame", task.all_of("gather.out"))})
@@ -89,13 +95,13 @@ def _train(task: Task) -> Result:
 
 
 def _stitch(task: Task) -> Result:
-    while (gate := os.environ.get("TOY_STITCH_AFTER")) and not Path(gate).exists():
-        time.sleep(0.02)
+    _wait_for_file("TOY_STITCH_AFTER")
     return Result(blobs={"out": _mix(task, "stitch", [task.own_of("pack.out"), *task.all_of("train.out")])})
 
 
 def _manifest(task: Task) -> Result:
     manifest = _mix(task, "manifest", task.all_of("stitch.out"))
     partitions = len(task.every["stitch"])
-    facts = RunFacts(nodes=5, edges=9, partitions=partitions, digest=manifest.digest, drift=None)
+    digest = task.blobs.read_sections([(manifest, 0)])[0].hex()
+    facts = RunFacts(nodes=5, edges=9, partitions=partitions, digest=digest, drift=None)
     return Result(blobs={"manifest": manifest}, facts=facts.model_dump())

@@ -1,6 +1,7 @@
 """Commands that make runs and look after them: run, status, runs, rollback, verify."""
 
 import json
+import os
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
@@ -10,14 +11,13 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from graphquilt.cli import input_options
-from graphquilt.cli.reading import HomeOption, RunOption
+from graphquilt.cli.options import HomeOption, JsonOption
+from graphquilt.cli.reading import RunOption
 from graphquilt.errors import GraphquiltError, UsageError
 
 if TYPE_CHECKING:
     from graphquilt.runs.ledger import Ledger
     from graphquilt.runs.records import RunRecord
-
-JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 
 def run(
@@ -36,6 +36,8 @@ def run(
     csv_delimiter: input_options.CsvDelimiter = None,
 ) -> None:
     """Give every node of a graph a vector, and publish them."""
+    # This process does no arithmetic, and on being loaded OpenBLAS spins a thread on every core.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from graphquilt import logs
     from graphquilt.cluster.children import Children
     from graphquilt.home import Home

@@ -21,6 +21,10 @@ _ENVIRONMENT: Final = {
     "OPENBLAS_NUM_THREADS": "1",
     "MKL_NUM_THREADS": "1",
     "ARROW_IO_THREADS": "1",
+    # Left alone, glibc gives large arrays back at once, and every task faults their pages in afresh.
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(512 << 20),
+    "ARROW_DEFAULT_MEMORY_POOL": "system",
 }
 
 

@@ -1,6 +1,7 @@
 """The coordinator role: stand for election; once elected, drive the queued runs and look after storage."""
 
 import asyncio
+import gc
 import logging
 import time
 from collections.abc import Callable
@@ -42,6 +43,7 @@ BLOBS_LOST = Gauge("graphquilt_blobs_lost", "Blobs of which the last repair foun
 
 def serve(home: Home, name: str) -> None:
     load_pipeline()
+    gc.freeze()  # The libraries' objects would make every full collection a pause in dispatch.
     with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
         asyncio.run(_serve(home, name, Ledger(catalog), blobs))
 

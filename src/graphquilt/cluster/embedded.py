@@ -1,6 +1,7 @@
 """The embedded default: coordinator, scheduler and worker in the calling process, with no port open."""
 
 import asyncio
+import gc
 import os
 import time
 from collections.abc import Callable
@@ -11,7 +12,7 @@ import psutil
 from graphquilt.cluster import election
 from graphquilt.cluster.children import Children
 from graphquilt.cluster.dask_worker import working_for
-from graphquilt.cluster.engine import dask_engine
+from graphquilt.cluster.engine import DaskEngine, dask_engine
 from graphquilt.home import Home
 from graphquilt.runs import retention
 from graphquilt.runs.driver import Driver
@@ -38,6 +39,7 @@ class Embedded:
 
     def carry_out(self, run: RunRecord, workers: int, say: Callable[[str], None]) -> None:
         """Returns once the run has ended, by this process's work or another's. Processes take turns."""
+        gc.freeze()  # The libraries' objects would make every full collection, and the exit, slow.
         told = False
         while self._ledger.run(run.id).state == "running":
             term = election.campaign(
@@ -55,33 +57,28 @@ class Embedded:
                 retention.fail_abandoned(self._ledger, term.fence)
                 retention.tidy(self._ledger, self._blobs, term.fence, self._home.config.keep_runs)
             except* DeposedError:
-                say("another process took over while this one stood still")
+                say("this process stood still and lost its turn; it will wait for another")
             finally:
                 term.lease.release()
 
     async def _drive(self, run: RunRecord, term: election.Term, workers: int) -> None:
+        name = self._children.name
+        folder = self._home.data_dir(name) / "dask"
         try:
-            async with dask_engine() as engine, asyncio.TaskGroup() as group:
-                helpers = [
-                    group.create_task(self._work(engine.address, workers)),
-                    group.create_task(_outlive(term)),
-                ]
+            async with (
+                dask_engine() as engine,
+                working_for(engine.address, self._children, name=name, slots=workers, folder=folder),
+                asyncio.TaskGroup() as group,
+            ):
+                watch = group.create_task(_watch(term, engine))
                 await Driver(run, self._ledger, self._blobs, engine, term).drive(load_pipeline())
-                for helper in helpers:
-                    helper.cancel()
+                watch.cancel()
         finally:
             self._children.dismiss()
 
-    async def _work(self, address: str, slots: int) -> None:
-        name = self._children.name
-        folder = self._home.data_dir(name) / "dask"
-        while True:
-            async with working_for(address, self._children, name=name, slots=slots, folder=folder) as worker:
-                await worker.finished()
 
-
-async def _outlive(term: election.Term) -> None:
-    while term.alive:
+async def _watch(term: election.Term, engine: DaskEngine) -> None:
+    while term.alive and engine.workers:
         await asyncio.sleep(1)
     raise DeposedError
 

@@ -17,7 +17,7 @@ from distributed import Client, Future, Scheduler, SchedulerPlugin
 from distributed.scheduler import heartbeat_interval
 
 from graphquilt.cluster import dask_setup
-from graphquilt.cluster.dask_worker import perform
+from graphquilt.cluster.dask_worker import perform, task_key
 from graphquilt.runs import events
 from graphquilt.runs.orders import OUTCOME
 
@@ -26,6 +26,8 @@ log = logging.getLogger(__name__)
 SILENT_HEARTBEATS: Final = 2
 GRACE_SECONDS: Final = 5.0
 CLOSE_SECONDS: Final = 3.0
+_BATCH_TASKS: Final = 128
+"""A wide step's first tasks leave while the scheduler is still taking in the rest."""
 _BATCH_SECONDS: Final = 0.001
 """Dask gathers messages for up to 10 ms, which a slot would spend idle between any two tasks."""
 
@@ -55,7 +57,7 @@ class DaskEngine(SchedulerPlugin):
         self._scheduler, self._client = scheduler, client
         self._listener: Callable[[events.Event], None] | None = None
         self._names: dict[str, str] = {}
-        self._futures: defaultdict[str, dict[int, Future[None]]] = defaultdict(dict)
+        self._futures: defaultdict[str, dict[int, Future[Any]]] = defaultdict(dict)
         self._unplaced: dict[Any, str] = {}
 
     @property
@@ -73,9 +75,11 @@ class DaskEngine(SchedulerPlugin):
             self._listener = None
 
     def submit(self, starts: Sequence[events.Start]) -> None:
-        if not starts:
-            return
-        keys = [("attempt", start.attempt) for start in starts]
+        for at in range(0, len(starts), _BATCH_TASKS):
+            self._submit_batch(starts[at : at + _BATCH_TASKS])
+
+    def _submit_batch(self, starts: Sequence[events.Start]) -> None:
+        keys = [task_key(start.attempt) for start in starts]
         orders = [(start.attempt, start.order.model_dump_json().encode()) for start in starts]
         futures = self._client.map(perform, *zip(*orders, strict=True), key=keys)
         for start, key, future in zip(starts, keys, futures, strict=True):
@@ -115,6 +119,8 @@ class DaskEngine(SchedulerPlugin):
     def update_graph(self, scheduler: Scheduler, *, tasks: list[Any], **_: Any) -> None:
         # A client can pin a batch of tasks only as a whole, and one batch is far cheaper than many.
         scheduler.set_restrictions({key: self._unplaced.pop(key) for key in tasks})
+        for key in tasks:
+            scheduler.tasks[key].annotations = {"sent": time.time()}
 
     def log_event(self, topic: str, msg: Any) -> None:
         if topic != dask_setup.TOPIC or msg["worker"] not in self._names:

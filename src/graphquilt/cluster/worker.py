@@ -84,7 +84,7 @@ class _Follower:
             ) as self._worker:
                 log.info("joined", extra={"leader": leader.name})
                 metrics.READY.set(1)
-                await self._worker.finished()
+                await self._worker.finished()  # type: ignore[no-untyped-call]
         except (OSError, RuntimeError) as error:
             log.warning("cannot work for the leader", extra={"leader": leader.name, "reason": repr(error)})
         finally:

@@ -10,7 +10,7 @@ from typing import Any, Final, Protocol, TypeVar
 from graphquilt import logs
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
-from graphquilt.pipeline.tasks import Step
+from graphquilt.pipeline.tasks import Stage, Step
 from graphquilt.runs import events
 from graphquilt.runs.events import End, Event, Instruction
 from graphquilt.runs.ledger import Ledger
@@ -62,6 +62,7 @@ class Driver:
         self._ledger, self._blobs, self._engine, self._term = ledger, blobs, engine, term
         self._scribe = Scribe(ledger, run, term.fence)
         self._schedule: Schedule | None = None
+        self._stages: dict[str, Stage] = {}
         self._news: list[Event] = []
         self._has_news = asyncio.Event()
         self._unwritten: list[Receipt | Incident | events.Free] = []
@@ -94,6 +95,7 @@ class Driver:
 
     async def _follow(self, plan: list[Step]) -> End:
         receipts = await self._persist(lambda: self._ledger.receipts(self.run))
+        self._stages = {step.name: step.stage for step in plan}
         tally = Tally(plan)
         tally.add(receipts)
         patience = PATIENCE_SECONDS if self._blobs.copies > 1 else 0
@@ -192,13 +194,18 @@ class Driver:
         receipts = [item for item in items if isinstance(item, Receipt)]
         incidents = [item for item in items if isinstance(item, Incident)]
         for incident in incidents:
-            if incident.kind != "started":
-                log.info(incident.kind, extra={"machine": incident.machine, "task": str(incident.task or "")})
+            self._log(incident)
         if receipts or incidents or progress:
             await self._persist(lambda: self._scribe.write(receipts, incidents, progress))
         self.progress = progress or self.progress
         if freed := [ref for item in items if isinstance(item, events.Free) for ref in item.refs]:
             self._spawn(self._persist(lambda: self._free(freed)))
+
+    def _log(self, incident: Incident) -> None:
+        about = {"machine": incident.machine}
+        if incident.task:
+            about |= {"stage": self._stages[incident.task.step], "task": str(incident.task)}
+        log.log(logging.DEBUG if incident.kind == "started" else logging.INFO, incident.kind, extra=about)
 
     def _free(self, refs: list[BlobRef]) -> None:
         crash_point("before-freeing")

@@ -118,7 +118,7 @@ class Ledger:
         return sorted((Receipt.model_validate_json(entry.value) for entry in entries), key=lambda r: r.task)
 
     def kept(self, run: RunRecord) -> list[BlobRef]:
-        return list({r.result.blobs[name]: None for r in self.receipts(run) for name in r.keeps})
+        return list(dict.fromkeys(ref for receipt in self.receipts(run) for ref in receipt.kept()))
 
     def history(self, run: RunRecord) -> list[Incident]:
         """Every start of a task, every failure, lost worker and new coordinator, in order of time."""

@@ -11,6 +11,9 @@ from graphquilt.runs.records import Cost, TaskId
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 
+ORDER_SECONDS: Final = 2.0
+"""A worker declines an order older than this: another may have been given it, and saved the partition."""
+
 _RESULTS: Final = TypeAdapter(list[Result])
 
 

@@ -41,6 +41,9 @@ class Receipt(Frozen):
     keeps: tuple[str, ...] = ()
     """Which of the result's blobs stay for as long as the run does."""
 
+    def kept(self) -> list[BlobRef]:
+        return [self.result.blobs[name] for name in self.keeps]
+
 
 class Incident(NamedTuple):
     """One line of a run's history, which is kept apart from its receipts."""

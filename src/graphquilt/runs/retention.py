@@ -76,7 +76,7 @@ def _is_wanted(record: RunRecord, held: set[str], runs: Sequence[Stored]) -> boo
 
 def _drop_scratch(ledger: Ledger, blobs: Blobs, record: RunRecord, spaces: set[str]) -> None:
     receipts = ledger.receipts(record)
-    kept = ledger.kept(record)
+    kept = [ref for receipt in receipts for ref in receipt.kept()]
     for space in sorted(spaces):
         blobs.sweep(space, [ref for ref in kept if ref.space == space])
         crash_point("while-sweeping")

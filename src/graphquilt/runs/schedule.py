@@ -15,13 +15,13 @@ from graphquilt.runs import events
 from graphquilt.runs.backlog import Backlog, StepState
 from graphquilt.runs.events import End, Event, Instruction
 from graphquilt.runs.fleet import Attempt, Fleet
-from graphquilt.runs.orders import Done, Order, Trouble
-from graphquilt.runs.records import Incident, Receipt, RunRecord, TaskId
+from graphquilt.runs.orders import ORDER_SECONDS, Done, Order, Trouble
+from graphquilt.runs.records import PARTITION_STEP, Incident, Receipt, RunRecord, TaskId
 from graphquilt.storage.blobs import BlobRef
 
 INLINE_TASKS: Final = 8
 """The results of a step this small travel inside orders, which saves writing a roster."""
-SILENT_SECONDS: Final = 2.5
+SILENT_SECONDS: Final = ORDER_SECONDS + 0.5
 """An attempt unheard for so long is started elsewhere."""
 EVICT_SECONDS: Final = 15.0
 REST_SECONDS: Final = 1.0
@@ -80,6 +80,7 @@ class Schedule:
         if now - self._now > SILENT_SECONDS / 2:
             # It was the coordinator that stood still, and the workers' messages may be yet to be read.
             for attempt in self.fleet.attempts.values():
+                attempt.started += now - self._now
                 attempt.heard = now
         self._now = now
         ticked = False
@@ -308,12 +309,13 @@ class Schedule:
 
     def _overdue_after(self, state: StepState) -> float:
         seconds = self._seconds[state.step.name]
-        if not seconds:
-            return RACE_BLIND_SECONDS
-        usual = RACE_MEDIANS * seconds[len(seconds) // 2]
-        return max(
-            usual, RACE_AT_LEAST_SECONDS if 2 * len(seconds) >= state.step.tasks else RACE_BLIND_SECONDS
-        )
+        if 2 * len(seconds) < state.step.tasks:
+            shortest = RACE_BLIND_SECONDS
+        elif state.step.name == PARTITION_STEP:
+            shortest = SILENT_SECONDS  # Or the first order could still be obeyed once the partition is saved.
+        else:
+            shortest = RACE_AT_LEAST_SECONDS
+        return max(shortest, RACE_MEDIANS * seconds[len(seconds) // 2] if seconds else 0)
 
     def _start(self, task: TaskId, worker: str, threads: int) -> None:
         state = self.backlog.steps[task.step]

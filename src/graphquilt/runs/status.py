@@ -72,11 +72,12 @@ def chosen_run(ledger: Ledger, run_id: str | None) -> RunRecord:
 def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
     run = chosen_run(ledger, run_id)
     progress = ledger.progress(run)
+    waiting_for = progress.waiting_for if progress.steps else "waiting for a coordinator to take it up"
     facts = run.facts
     return RunStatus(
         run_id=run.id,
         state=run.state,
-        reason=progress.waiting_for if run.state == "running" else run.reason,
+        reason=waiting_for if run.state == "running" else run.reason,
         nodes=facts.nodes if facts else None,
         edges=facts.edges if facts else None,
         digest=facts.digest if facts else None,
