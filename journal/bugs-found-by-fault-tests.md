@@ -5,3 +5,14 @@
 Flipping each byte of a blob in turn (`test_no_flipped_byte_goes_unnoticed_by_a_reader`) showed that when the
 last section's end pointed a little past the file, the read stopped at the file's end and passed its checksum.
 The bytes returned were right, but a damaged copy was served as sound. A short read now counts as missing.
+
+## A catalog member's leftover learner locked out the next rejoin
+
+`test_losing_another_disk_during_a_rejoin_falls_back_on_the_old_identity` hung. etcd allows one learner. A member
+that crashed while rejoining, and then resumed its old identity, left its learner registered, and the others spared
+it because its supervisor answered. They now spare it only while that supervisor says that it is catching up.
+
+## A reader could write any key of the catalog
+
+`test_a_reader_writes_nothing_to_the_catalog_but_its_holds` got a write through etcd's permissions inside a nested
+transaction. Readers no longer reach etcd: see [reader-credentials.md](reader-credentials.md).
