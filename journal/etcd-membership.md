@@ -25,7 +25,8 @@ could be lost.
 
 ## Measured
 
-Three members on loopback on a busy machine, from the supervisor's start until the member votes, one run each:
+Three members on loopback on a busy machine, from the supervisor's start until the member votes, one run each
+(while etcd still had users, see [reader-credentials.md](reader-credentials.md)):
 
 | | |
 |---|---|

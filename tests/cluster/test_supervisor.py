@@ -5,14 +5,16 @@ import os
 import signal
 import subprocess
 import sys
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import httpx
 import psutil
 from prometheus_client.parser import text_string_to_metric_families
 
-from graphquilt.cluster import local
+from graphquilt.cluster import local, processes
 from graphquilt.home import Home, Port
+from graphquilt.home.setup import create_cluster
 from tests.local_cluster import LocalCluster, eventually
 
 
@@ -32,8 +34,8 @@ def family(pgid: int) -> list[psutil.Process]:
     return [psutil.Process(pgid), *psutil.Process(pgid).children(recursive=True)]
 
 
-def are_gone(processes: list[psutil.Process]) -> bool:
-    return not any(p.is_running() and p.status() != psutil.STATUS_ZOMBIE for p in processes)
+def are_gone(family: list[psutil.Process]) -> bool:
+    return not any(p.is_running() and p.status() != psutil.STATUS_ZOMBIE for p in family)
 
 
 def test_up_restarts_only_what_is_down_and_down_leaves_nothing(tmp_path: Path) -> None:
@@ -89,12 +91,36 @@ def test_a_role_is_restarted_and_dies_with_its_supervisor(idle_cluster: LocalClu
 
 
 def test_every_node_serves_the_metrics_of_its_roles(cluster: LocalCluster) -> None:
-    with httpx.Client(verify=cluster.home.credentials.reader.client_context(), trust_env=False) as http:
+    tls = cluster.home.credentials.reader.client_context()
+    tls.check_hostname = True  # As Prometheus does.
+    with httpx.Client(verify=tls, trust_env=False) as http:
 
         def reports_on_its_role(name: str) -> bool:
             node = cluster.description.node(name)
-            families = text_string_to_metric_families(http.get(f"{node.url(Port.SUPERVISOR)}/metrics").text)
+            url = f"{node.url(Port.SUPERVISOR)}/metrics"
+            families = text_string_to_metric_families(
+                http.get(url, extensions={"sni_hostname": "graphquilt-node"}).text
+            )
             values = {s.name: s.value for f in families for s in f.samples if s.labels["role"] in node.roles}
             return values["graphquilt_ready"] == 1 and values.get("process_resident_memory_bytes", 0) > 0
 
         eventually(lambda: all(reports_on_its_role(node.name) for node in cluster.description.nodes))
+
+
+def test_machines_with_every_role_and_data_elsewhere_form_a_cluster(
+    idle_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    home, roles = Home(tmp_path / "home"), ["catalog", "coordinator", "store", "worker"]
+    common = {"roles": roles, "host": "localhost", "listen": "127.0.0.1", "slots": 2}
+    free_ports = [node.port for node in idle_cluster.description.nodes[:3]]
+    create_cluster(home, [{"name": f"m{n}", "port": port, **common} for n, port in enumerate(free_ports)])
+    with ExitStack() as stack:
+        stack.callback(local.down, home)
+        for name in ("m0", "m1", "m2"):
+            flags = ["--home", str(home.path), "--name", name, "--data-dir", str(tmp_path / name)]
+            stack.enter_context(processes.child([sys.executable, "-m", "graphquilt", "node", *flags]))
+        eventually(lambda: all(node["ready"] for node in status(home).values()))
+        with closing(home.blobs()) as blobs:
+            blobs.put_sections("test", [b"data"])
+        assert status(home)["m1"]["data_dir"] == str(tmp_path / "m1")
+        assert not (home.path / "nodes").exists()

@@ -8,7 +8,7 @@ import socket
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from itertools import islice
 from pathlib import Path
@@ -52,7 +52,15 @@ def up(home: Home) -> list[str]:
 
     Those are left as they are. The rest may need them, so then the wait is short, and its end no error.
     """
-    nodes, tls = home.require_cluster().nodes, home.credentials.client_context()
+    nodes = home.require_cluster().nodes
+    if not any(processes.supervisor_pid(home, node.name) for node in nodes):
+        # On a new installation the coordinators compile the kernels, which each worker would else repeat.
+        _bring_up(home, [node for node in nodes if node.roles != ("worker",)])
+    return _bring_up(home, nodes)
+
+
+def _bring_up(home: Home, nodes: Sequence[Node]) -> list[str]:
+    tls = home.credentials.client_context()
     started: dict[str, int] = {}
     ready: set[str] = set()
     began = time.monotonic()

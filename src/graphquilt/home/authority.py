@@ -42,7 +42,8 @@ def create_credentials(credentials: Credentials) -> None:
     node_ca, reader_ca = _issue(f"{NODE}-ca", None, authority), _issue(f"{READER}-ca", None, authority)
 
     node_ca.write(credentials.ca, credentials.ca_key)
-    _issue(NODE, node_ca, _CLIENT_AND_SERVER).write(credentials.cert, credentials.key)
+    name = x509.SubjectAlternativeName([x509.DNSName(NODE)])  # For clients that insist on checking one.
+    _issue(NODE, node_ca, _CLIENT_AND_SERVER, name).write(credentials.cert, credentials.key)
     write_private(credentials.ca_with_readers, node_ca.pem + reader_ca.pem)
 
     # The key of the readers' CA is dropped here, so nobody can make it vouch for a node's name.

@@ -40,6 +40,8 @@ def supervise(home: Home, name: str, data_dir: Path) -> None:
     node = home.require_cluster().node(name)
     if not home.credentials.is_node:
         raise UsageError(f"{home.credentials.folder} does not hold a node's credentials")
+    if "coordinator" in node.roles:
+        _ = home.config  # A mistake in it is named now, and not on the night that this node is elected.
     processes.claim(home, name)
     if os.getpgrp() != os.getpid():
         os.setpgrp()
