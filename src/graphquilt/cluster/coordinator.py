@@ -138,7 +138,10 @@ class _Office:
 
     def _scrub(self) -> None:
         """Between runs, which need the disks, and which check whatever they read."""
-        if self._driver is None and (lost := self._blobs.repair(self._wanted(), deep=True)):
+        if self._ledger.queue():
+            return
+        lost = set(self._blobs.repair(self._wanted(), deep=True))
+        if lost and (lost := lost.intersection(self._wanted())):
             log.error("the scrub found blobs with no sound copy", extra={"blobs": len(lost)})
 
     def _tidy(self) -> None:
