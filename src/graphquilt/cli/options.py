@@ -7,3 +7,4 @@ import typer
 
 HomeOption = Annotated[Path, typer.Option("--home", envvar="GRAPHQUILT_HOME", help="The installation.")]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+RunOption = Annotated[str | None, typer.Option("--run", help="By default, the current run.")]

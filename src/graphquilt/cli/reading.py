@@ -8,13 +8,11 @@ from typing import TYPE_CHECKING, Annotated, Literal
 import typer
 
 import graphquilt
-from graphquilt.cli.options import HomeOption, JsonOption
+from graphquilt.cli.options import HomeOption, JsonOption, RunOption
 from graphquilt.errors import UsageError
 
 if TYPE_CHECKING:
     from graphquilt.reading.evaluate import Evaluation
-
-RunOption = Annotated[str | None, typer.Option("--run", help="By default, the current run.")]
 
 
 def export(

@@ -11,8 +11,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from graphquilt.cli import input_options
-from graphquilt.cli.options import HomeOption, JsonOption
-from graphquilt.cli.reading import RunOption
+from graphquilt.cli.options import HomeOption, JsonOption, RunOption
 from graphquilt.errors import GraphquiltError, UsageError
 
 if TYPE_CHECKING:

@@ -24,6 +24,8 @@ if TYPE_CHECKING:
 SMALL_TYPE: Final = 250_000
 """Up to here a type's vectors take 128 MB, and comparing a query with them all takes milliseconds."""
 
+_STRIDE: Final = 4096
+"""Short, so that most queries soon find nothing better in a stride and are spared the selection."""
 _LINKS: Final = 16
 _BREADTH_TO_BUILD: Final = 128
 _BREADTH_TO_SEARCH: Final = 2048
@@ -44,7 +46,7 @@ def exact_nearest(
     k = min(k, kind.nodes)
     best = np.full((len(queries), k), -np.inf, np.float32)
     best_ids = np.empty(best.shape, object if kind.textual else np.int64)
-    for batch in batches:
+    for batch in (whole.slice(at, _STRIDE) for whole in batches for at in range(0, len(whole), _STRIDE)):
         cosines = queries @ vectors_of(batch).T
         improved = np.flatnonzero(cosines.max(1) > best.min(1))
         rivals = np.hstack([best[improved], cosines[improved]])

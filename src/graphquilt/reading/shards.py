@@ -12,7 +12,7 @@ from graphquilt.pipeline.published import Manifest, NodeType, published_vectors,
 from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import Blobs
 
-BATCH_ROWS = 8192
+BATCH_ROWS = 32_768
 _BUCKETS_AT_ONCE = 4096
 """About a million keys: however many nodes are asked for, no more than that are held."""
 

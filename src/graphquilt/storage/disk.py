@@ -2,6 +2,7 @@
 
 import enum
 import hashlib
+import itertools
 import mmap
 import os
 import re
@@ -85,6 +86,16 @@ class Disk:
             return NOTHING
         finally:
             os.close(fd)
+
+    def all_sections(self, space: str, digest: str, count: int, size: int) -> list[memoryview]:
+        """In one read. Threads that each make thousands of small ones spend their time passing the GIL."""
+        try:
+            with Path(self._path(space, digest)).open("rb", buffering=0) as file:
+                stored = _read(file.fileno(), 0, size)
+            offsets = np.frombuffer(stored, "<u8", count + 1, HEADER.size).tolist()
+        except (OSError, ValueError):
+            return [NOTHING] * count
+        return [stored[start:end] for start, end in itertools.pairwise(offsets)]
 
     def rows(self, space: str, digest: str, width: int, indices: NDArray[np.uint32]) -> memoryview:
         try:

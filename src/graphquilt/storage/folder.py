@@ -11,6 +11,7 @@ from graphquilt.storage import formats
 from graphquilt.storage.blobs import BlobRef, Bytes
 from graphquilt.storage.disk import Copy, Disk
 
+_MANY_SECTIONS = 16
 _ABANDONED_SECONDS = 600
 """Other processes write to the folder too, so only a draft this old is surely nobody's."""
 
@@ -33,8 +34,8 @@ class FolderBlobs:
     def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
         formats.check_sections(wanted)
         sections, lost = [], set()
-        for ref, index in wanted:
-            section = formats.open_section(ref, int(index), self._disk.section(ref.space, ref.digest, index))
+        for (ref, index), stored in zip(wanted, self._stored_sections(wanted), strict=True):
+            section = formats.open_section(ref, int(index), stored)
             if section is None:
                 lost.add(ref.digest)
             else:
@@ -76,6 +77,14 @@ class FolderBlobs:
 
     def close(self) -> None:
         """Nothing stays open between calls."""
+
+    def _stored_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
+        if len(wanted) >= _MANY_SECTIONS:
+            ref, _ = wanted[0]
+            if len(wanted) == ref.count and all(other == ref for other, _ in wanted):
+                every = self._disk.all_sections(ref.space, ref.digest, ref.count, ref.size)
+                return [every[index] for _, index in wanted]
+        return [self._disk.section(ref.space, ref.digest, index) for ref, index in wanted]
 
     def _inspect(self, ref: BlobRef, *, deep: bool) -> Copy:
         return self._disk.inspect(ref.space, ref.digest, ref.size, deep=deep)
