@@ -86,7 +86,7 @@ def linked(links: I64, rows: I32, known: I64) -> Arcs:
 def sketch(arcs: Arcs, start: F32) -> F32:
     """A rough frame by diffusion, which finds the coarse structure far sooner than training does."""
     vectors = start
-    for _ in range(int(T("sketch", 6))):
+    for _ in range(int(T("sketch", 16))):
         vectors = unit(surroundings(arcs, codes.encode(vectors)) + np.float32(T("skeep", 0.5)) * vectors)
         sample = vectors[:: len(vectors) // 16384 + 1].copy()
         vectors = whiten(vectors, whitening(moments(sample), len(sample)))

@@ -17,17 +17,12 @@ from graphquilt.settings import DIMENSION
 from graphquilt.tune import T
 
 NOWHERE = -1
+
 BIDS = 4
-_FULL_VOTE = 1023
-_SLACK = T("slack", 1.05)
-_LOYALTY = T("loyal", 0.1)
+"""A node bids for the three partitions with most votes, and one at random so that a crowd can always
+disperse. A bid is its votes * 2^16 + the partition."""
 
-
-class Bids(NamedTuple):
-    partitions: I32
-    """(nodes, 4): the three most voted for, and one at random, so that a crowd can always disperse."""
-    votes: I32
-    """(nodes, 4): their shares of the node's hyperedge, in 1023."""
+_ALL_VOTES = 1024
 
 
 @kernel("f4[::1](f4[:, ::1], i4[::1], i8)")
@@ -68,60 +63,46 @@ def bisect(vectors: F32, work: I64, partitions: int, seed: int) -> I32:
     return labels
 
 
-@kernel("UniTuple(i4[:, ::1], 2)(i8[::1], i4[::1], f4[::1], i4[::1], i4[::1], i8, i8, f8)")
-def _bid(
-    bounds: I64,
-    heads: I32,
-    weights: F32,
-    voters: I32,
-    current: I32,
-    partitions: int,
-    seed: int,
-    loyalty: float,
-) -> tuple[I32, I32]:
-    choices, votes = np.empty((len(current), BIDS), np.int32), np.empty((len(current), BIDS), np.int32)
+def firm_bids(labels: I32) -> I32:
+    return labels.repeat(BIDS).reshape(-1, BIDS)
+
+
+@kernel("i4[:, ::1](i8[::1], i4[::1], f4[::1], i4[::1], i8, i8, f8)")
+def _bid(bounds: I64, heads: I32, weights: F32, labels: I32, partitions: int, seed: int, loyalty: float) -> I32:
+    bids = np.empty((len(bounds) - 1, BIDS), np.int32)
     tally, named = np.zeros(partitions + 1, np.float32), np.empty(partitions + 2, np.int32)
-    for node in range(len(current)):
+    for node in range(len(bids)):
         count, whole, own = 0, 1e-20, mix(seed, node)
         for arc in range(bounds[node], bounds[node + 1]):
-            label = voters[heads[arc]] + 1  # NOWHERE is tallied too, which spares a branch
-            named[count] = label
-            count += tally[label] == 0
-            tally[label] += weights[arc]
+            place = labels[heads[arc]] + 1  # NOWHERE is tallied too, which spares a branch
+            named[count] = place
+            count += tally[place] == 0
+            tally[place] += weights[arc]
             whole += weights[arc]
-        for place in range(BIDS):  # the jitter lets a price move part of a crowd of like nodes
-            choices[node, place], votes[node, place] = (
-                below(mix(own, place), partitions),
-                mix(own, place) & 31,
-            )
-        for label in named[:count]:
-            share = tally[label] / whole + (loyalty if label - 1 == current[node] else 0)
-            vote, place, tally[label] = int(share * _FULL_VOTE) + 32 + (mix(own, -label) & 15), BIDS - 2, 0
-            if label and vote > votes[node, place]:
-                while place and vote > votes[node, place - 1]:
-                    choices[node, place], votes[node, place] = (
-                        choices[node, place - 1],
-                        votes[node, place - 1],
-                    )
-                    place -= 1
-                choices[node, place], votes[node, place] = label - 1, vote
-    return choices, votes
+        # The jitter in the votes lets a price move just a part of a crowd of like nodes.
+        first = second = third = spare = (own & 31) << 16 | below(own, partitions)
+        for place in named[:count]:
+            share = tally[place] / whole + (loyalty if place - 1 == labels[node] else 0)
+            offer = int(share * _ALL_VOTES) + 32 + (mix(own, place) & 15) << 16 | place - 1
+            third = max(third, min(second, offer))
+            second, first, tally[place] = max(second, min(first, offer)), max(first, offer), 0
+        bids[node] = first, second, third, spare
+    return bids
 
 
-def bid(arcs: Arcs, voters: I32, current: I32, partitions: int, seed: int) -> Bids:
-    """`voters` is the partition of each head and `current` that of each node; either may be NOWHERE."""
-    return Bids(*_bid(*arcs, voters, current, partitions, seed, _LOYALTY))
+def bid(arcs: Arcs, labels: I32, partitions: int, seed: int) -> I32:
+    """(nodes, BIDS). `labels` has the partition, or NOWHERE, of the nodes and then of the other heads."""
+    return _bid(*arcs, labels, partitions, seed, T("loyal", 0.1))
 
 
-@kernel("i4[::1](i4[:, ::1], i4[:, ::1], i4[::1])")
-def choose(partitions: I32, votes: I32, prices: I32) -> I32:
-    """Each node's best bid, after prices."""
-    labels = np.empty(len(partitions), np.int32)
-    for node in range(len(partitions)):
+@kernel("i4[::1](i4[:, ::1], i4[::1])")
+def choose(bids: I32, prices: I32) -> I32:
+    """The partition of each node's best bid, after prices."""
+    labels = np.empty(len(bids), np.int32)
+    for node in range(len(bids)):
         best = -(1 << 60)
         for place in range(BIDS):
-            label = partitions[node, place]
-            best = max(best, (votes[node, place] - prices[label]) << 16 | label)
+            best = max(best, bids[node, place] - (prices[bids[node, place] & 0xFFFF] << 16))
         labels[node] = best & 0xFFFF
     return labels
 
@@ -133,13 +114,13 @@ def sample_by_work(work: I64, count: int) -> I64:
     return np.searchsorted(running, marks, side="right")
 
 
-def clear_market(sample: Bids, prices: I32) -> I32:
+def clear_market(sample: I32, prices: I32) -> I32:
     """Starting from `prices`, find some at which no partition draws much more than its share of the bids."""
     partitions = len(prices)
-    capacity = _SLACK * len(sample.votes) / partitions
+    capacity = T("slack", 1.05) * len(sample) / partitions
     steps, trend = np.full(partitions, 16.0), np.zeros(partitions)
     for _ in range(int(T("market", 40))):
-        excess = np.bincount(choose(*sample, prices), minlength=partitions) / capacity - 1
+        excess = np.bincount(choose(sample, prices), minlength=partitions) / capacity - 1
         direction = np.where(excess > 0, 1, np.where((excess < -0.02) & (prices > 0), -1, 0))
         # Stride out while a price keeps going one way; shorten the step once it has overshot.
         steps = np.clip(steps * np.where(direction * trend > 0, 1.3, 0.5), 1, 128)
@@ -151,7 +132,7 @@ def refine(arcs: Arcs, labels: I32, work: I64, partitions: int, seed: int) -> I3
     """The same rounds, on a graph that fits in one process."""
     prices, sample = np.zeros(partitions, np.int32), sample_by_work(work, min(len(work), 200 * partitions))
     for turn in range(int(T("refine", 4))):
-        bids = bid(arcs, labels, labels, partitions, seed ^ turn)
-        prices = clear_market(Bids(bids.partitions[sample], bids.votes[sample]), prices)
-        labels = choose(*bids, prices)
+        bids = bid(arcs, labels, partitions, seed ^ turn)
+        prices = clear_market(bids[sample], prices)
+        labels = choose(bids, prices)
     return labels

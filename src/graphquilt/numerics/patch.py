@@ -53,9 +53,10 @@ def graph_of(patch: Patch) -> Arcs:
     one_way[: patch.owned] = own.counts() == 0
     back = np.flatnonzero(one_way[own.heads])
     links = linked(anchors.links, anchors.rows, patch.handles)
-    links = links.where(
-        np.ones(len(links.heads), np.bool_) if T("uselinks", 1) else np.zeros(len(links.heads), np.bool_)
-    )
+    if T("uselinks", 0) == 0:
+        judge = np.zeros(len(patch.handles), np.bool_)
+        judge[anchors.rows[anchors.judges]] = True
+        links = links.where(judge[links.heads] | judge[links.tails()])
     return Arcs.of(
         np.concatenate([tails, own.heads[back], links.tails()]),
         np.concatenate([own.heads, tails[back], links.heads]),
@@ -102,7 +103,7 @@ def frame_start(patch: Patch, graph: Arcs, last_night: F32 | None, seed: int) ->
     length = np.float32(T("norm", 0.8) * (np.median(lengths(anchors.frame)) if len(anchors.rows) else 1))
     vectors = aligned(given)
     vectors[movers] = (codes.decode(table[movers]) + np.float32(T("noise", 0.05)) * noise[movers]) * length
-    pace = np.tile(np.array([T("rate", 0.3), T("sq", 10)], np.float32), (len(vectors), 1))
+    pace = np.tile(np.array([T("rate", 0.6), T("sq", 10)], np.float32), (len(vectors), 1))
     pace[informed, 0] *= np.where(informed < patch.owned, T("own", 1), T("guest", 0.1))
     pace[judges, 0] = T("judge", 0.5)
     return Model(vectors, pace)

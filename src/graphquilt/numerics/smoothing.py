@@ -51,7 +51,7 @@ def surroundings(arcs: Arcs, table: U8) -> F32:
 def stitch(arcs: Arcs, table: U8) -> F32:
     """Blend each node with its surroundings. The nodes are the first rows of the table."""
     blend = surroundings(arcs, table)
-    blend += np.float32(T("keep", 0.67)) * unit(codes.decode(table[: arcs.nodes]))
+    blend += np.float32(T("keep", 0.4)) * unit(codes.decode(table[: arcs.nodes]))
     return unit(blend)
 
 
@@ -71,7 +71,7 @@ def whitening(sums: F64, count: int) -> F32:
         mean, mean
     )
     axes, variances, _ = svd(covariance.astype(np.float32))
-    stretch = (variances + np.float32(T("ridge", 0.01) / DIMENSION)) ** np.float32(-T("white", 0.25))
+    stretch = (variances + np.float32(T("ridge", 0.1) / DIMENSION)) ** np.float32(-T("white", 0.29))
     return np.vstack([cross_products(axes * stretch[:, None], axes), mean.astype(np.float32)])
 
 

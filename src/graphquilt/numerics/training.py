@@ -65,7 +65,7 @@ def lessons(arcs: Arcs, types: I32, strangers: I32) -> Lessons:
     """Every head of an arc must have arcs of its own."""
     nodes = np.flatnonzero(arcs.counts()).astype(np.int32)
     counts = arcs.counts()[nodes].astype(np.float32)
-    masses = counts ** np.float32(T("mass", 0.75))
+    masses = counts ** np.float32(T("mass", 1))
     by_type = np.bincount(types[nodes], masses, handles.TYPES).astype(np.float32)
     present = np.flatnonzero(by_type).astype(np.int32)
     targets = Arcs.of(

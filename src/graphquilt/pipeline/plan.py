@@ -30,15 +30,15 @@ def plan(spec: RunSpec) -> list[Step]:
         Step("sketch", "frame", 1, frame.sketch, ("link.landmarks", "number")),
         Step("frame", "frame", 1, frame.train_frame, ("link.landmarks", "sketch.vectors", "number"), threaded=True),
         Step("spread", "frame", shards, frame.spread, ("frame.vectors",), ("link.landmarks",)),
-        Step("seed", "cut", shards, cut.seed, ("sketch.seeds",)),
+        Step("vote-0", "cut", shards, cut.seed, ("sketch.seeds",)),
     ]
-    labels, prices = "seed.labels", ()
+    bids, prices = "vote-0.bids", ()
     for turn in range(1, cut.ROUNDS + 1):
         steps += [
-            Step(f"vote-{turn}", "cut", shards, partial(cut.vote, turn=turn), (labels, *prices, "number"), ("collect.graph",)),
+            Step(f"vote-{turn}", "cut", shards, partial(cut.vote, turn=turn), (bids, *prices, "number"), ("collect.graph",)),
             Step(f"price-{turn}", "cut", 1, partial(cut.price, turn=turn), (f"vote-{turn}.sample", *prices)),
         ]
-        labels, prices = f"vote-{turn}.labels", (f"price-{turn}.prices",)
+        bids, prices = f"vote-{turn}.bids", (f"price-{turn}.prices",)
     steps += [
         Step("deal", "cut", shards, cut.deal, prices, ("collect.graph", f"vote-{cut.ROUNDS}.bids", "number.history")),
         Step("pack", "pack", partitions, pack.pack, ("deal.nodes", "spread.vectors", "spread.handles", "link.links", "number", "sketch")),

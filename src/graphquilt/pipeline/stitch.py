@@ -35,7 +35,7 @@ def wire(task: Task) -> Result:
     )
     order, bounds = group(owners.copy(), layout(task.spec).partitions)
     rows = np.concatenate([np.arange(arcs.nodes, dtype=np.int32), arcs.nodes + inverse(order)])
-    weights = exchange.narrow(arcs.scaled(handles.damping(nodes) ** np.float32(T("sdamp", 1))).weights)
+    weights = exchange.narrow(arcs.scaled(((handles.degrees(nodes) + T("c", 0)) ** -T("a", 0.25) * (handles.degrees(nodes) / (handles.degrees(nodes) + T("r", 8))) / (1 + handles.degrees(nodes) / T("h", 1e12))).astype(np.float32)).weights)
     return Result(
         blobs={
             "wiring": exchange.save(

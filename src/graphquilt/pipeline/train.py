@@ -25,7 +25,7 @@ def train(task: Task) -> Result:
         * settings.effort
         * (1 if last_night is None else 0.25)
     )
-    run(model, patches.course_of(patch, graph), seed, pairs, task.threads, T("two", 0.5), T("bias", 0))
+    run(model, patches.course_of(patch, graph), seed, pairs, task.threads, T("two", 0.125), T("bias", 0))
     vectors, error = patches.align(patch, model.vectors)
     some = slice(-32, None)
     preview = exchange.save(
