@@ -73,7 +73,7 @@ def _read(words: I64, cursors: I64, column: Column) -> None:
 
 def pack(columns: Sequence[tuple[Column, I64]]) -> list[I64]:
     """Takes (column, the bounds of its pieces). Returns one buffer for each piece, with all its columns."""
-    columns = [(np.require(column, requirements="CW"), bounds) for column, bounds in columns]
+    columns = [(np.require(column, requirements=["C", "W"]), bounds) for column, bounds in columns]
     shapes = [_measure(column, bounds) for column, bounds in columns]
     starts = bounds_of(np.sum([shape[2] for shape in shapes], axis=0))
     words, cursors = np.empty(starts[-1], np.int64), starts[:-1].copy()

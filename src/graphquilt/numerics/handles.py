@@ -16,7 +16,8 @@ TYPES = 16
 DEGREES = np.sqrt((1 << np.arange(64, dtype=np.uint64)).astype(np.float32))
 """The least degree of each grade."""
 
-_DAMPING = 1 / np.sqrt(np.sqrt(DEGREES))
+_DAMPING: F32 = np.reciprocal(np.sqrt(np.sqrt(DEGREES)))
+_AUTHORITY: F32 = _DAMPING * DEGREES / (DEGREES + 8)
 
 
 def make(numbers: I64, types: I32, degrees: I64) -> I64:
@@ -39,3 +40,8 @@ def degrees(handles: I64) -> F32:
 def damping(handles: I64) -> F32:
     """degree^-1/4: sharing a popular neighbour says less than sharing a rare one."""
     return _DAMPING.take(handles & 63)
+
+
+def authority(handles: I64) -> F32:
+    """The damping, and less for a node with so few edges that its own vector is a guess."""
+    return _AUTHORITY.take(handles & 63)

@@ -55,10 +55,10 @@ class Keys:
         return cls(types, _hash_texts(text, bounds - bounds[0]), np.diff(bounds).astype(np.int32), text)
 
     @classmethod
-    def joined(cls, parts: Sequence[Self]) -> Self:
-        return cls(
-            *map(np.concatenate, zip(*((p.types, p.words, p.lengths, p.text) for p in parts), strict=True))
-        )
+    def joined(cls, parts: Sequence["Keys"]) -> Self:
+        parts = parts or [cls.of(np.empty(0, np.int32), pa.array([], pa.int64()))]
+        columns = zip(*((part.types, part.words, part.lengths, part.text) for part in parts), strict=True)
+        return cls(*map(np.concatenate, columns))
 
     def __len__(self) -> int:
         return len(self.words)

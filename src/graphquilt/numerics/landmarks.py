@@ -7,15 +7,24 @@ from graphquilt.numerics.arcs import Arcs
 from graphquilt.numerics.chance import below, derive, mix
 from graphquilt.numerics.grouping import distinct, group
 from graphquilt.numerics.kernel import F32, I32, I64, Mask, kernel
-from graphquilt.numerics.linalg import aligned, row_dots, unit
-from graphquilt.numerics.smoothing import moments, surroundings, whiten, whitening
-from graphquilt.numerics.training import Model, lessons, train
-from graphquilt.tune import T
+from graphquilt.numerics.linalg import multiply, row_dots, unit
+from graphquilt.numerics.procrustes import fit
+from graphquilt.numerics.smoothing import surroundings, whiten, whitening
+from graphquilt.numerics.training import PAIRS, Model, lessons, train
 
-LINKS = int(T("links", 32))
+LINKS = 32
 """The most links that a landmark keeps."""
+MOST_COMPANIONS = 1024
+"""How many meetings with other landmarks its links are chosen from."""
 
-_PARTNERS = int(T("partners", 3))
+_PARTNERS = 3
+_DIFFUSIONS = 16
+_PAIRS_PER_LANDMARK = 150
+
+
+def quota(nodes: int, shards: int) -> int:
+    """For a shard of so many nodes: one in 200, but up to 16,000 in all if that is no more than a quarter."""
+    return max(nodes // 200, min(16_000 // shards, nodes // 4 + 256 // shards))
 
 
 def choose(degrees: I64, types: I32, quota: int) -> Mask:
@@ -73,11 +82,11 @@ def strongest_links(ranks: I32, others: I64, landmarks: int) -> I64:
 
 def linked(links: I64, rows: I32, known: I64) -> Arcs:
     """The links of the given rows as arcs both ways, among the nodes whose handles are `known`."""
-    tails, places = np.nonzero(links)
-    links = links[tails, places]
+    owners, places = np.nonzero(links)
+    links = links[owners, places]
     heads = distinct(np.concatenate([known, links >> 8]))[1][len(known) :]
     inside = heads < len(known)
-    tails, heads, weights = rows[tails[inside]], heads[inside], (links[inside] & 255).astype(np.float32)
+    tails, heads, weights = rows[owners[inside]], heads[inside], (links[inside] & 255).astype(np.float32)
     return Arcs.of(
         np.concatenate([tails, heads]), np.concatenate([heads, tails]), np.tile(weights, 2), len(known)
     )
@@ -86,11 +95,11 @@ def linked(links: I64, rows: I32, known: I64) -> Arcs:
 def sketch(arcs: Arcs, start: F32) -> F32:
     """A rough frame by diffusion, which finds the coarse structure far sooner than training does."""
     vectors = start
-    for _ in range(int(T("sketch", 16))):
-        vectors = unit(surroundings(arcs, codes.encode(vectors)) + np.float32(T("skeep", 0.5)) * vectors)
+    for _ in range(_DIFFUSIONS):
+        vectors = unit(surroundings(arcs, codes.encode(vectors)) + np.float32(0.5) * vectors)
         sample = vectors[:: len(vectors) // 16384 + 1].copy()
-        vectors = whiten(vectors, whitening(moments(sample), len(sample)))
-    return vectors
+        vectors = whiten(vectors, whitening(sample))
+    return vectors * np.float32(2)  # about the length that training would give them
 
 
 def agreement(arcs: Arcs, vectors: F32) -> float:
@@ -101,9 +110,13 @@ def agreement(arcs: Arcs, vectors: F32) -> float:
     return float(gain.sum(dtype=np.float64) / max(len(gain), 1))
 
 
-def train_frame(arcs: Arcs, known: I64, start: F32, pairs: int, seed: int, threads: int) -> F32:
-    pace = np.tile(np.array([T("frate", 0.3), T("fsq", 10)], np.float32), (len(start), 1))
-    model = Model(aligned(start), pace)
-    course = lessons(arcs, handles.types(known), np.arange(len(start), dtype=np.int32))
-    train(model, course, derive(seed, "frame"), pairs, threads, T("ftwo", 0.5))
-    return model.vectors
+def train_frame(arcs: Arcs, known: I64, start: F32, seed: int, threads: int, *, continued: bool) -> F32:
+    """A continued frame is trained briefly, and turned back to where it was."""
+    model, count = Model.starting_at(start, rate=0.3), len(start)
+    course = lessons(arcs, handles.types(known), np.arange(count, dtype=np.int32), far_pairs=PAIRS // 2)
+    train(
+        model, course, derive(seed, "frame"), count * _PAIRS_PER_LANDMARK // (4 if continued else 1), threads
+    )
+    if not continued:
+        return model.vectors
+    return multiply(model.vectors, fit(model.vectors, start, np.ones(count, np.float32)).rotation)

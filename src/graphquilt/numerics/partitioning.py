@@ -5,8 +5,6 @@ Hash Partitioner keeps the balance by pairing moves through a master. Here a cro
 price instead, found from a small sample of the bids, so that only one number a partition is shared.
 """
 
-from typing import NamedTuple
-
 import numpy as np
 
 from graphquilt.numerics.arcs import Arcs
@@ -14,7 +12,6 @@ from graphquilt.numerics.chance import below, fraction, mix
 from graphquilt.numerics.kernel import F32, I32, I64, kernel
 from graphquilt.numerics.linalg import add_scaled, dot, inverse_length, set_scaled
 from graphquilt.settings import DIMENSION
-from graphquilt.tune import T
 
 NOWHERE = -1
 
@@ -23,6 +20,9 @@ BIDS = 4
 disperse. A bid is its votes * 2^16 + the partition."""
 
 _ALL_VOTES = 1024
+_LOYALTY = 0.12
+"""A node's vote for where it is. Without it, shoppers and products swap places in every round."""
+_SLACK = 1.05
 
 
 @kernel("f4[::1](f4[:, ::1], i4[::1], i8)")
@@ -67,8 +67,8 @@ def firm_bids(labels: I32) -> I32:
     return labels.repeat(BIDS).reshape(-1, BIDS)
 
 
-@kernel("i4[:, ::1](i8[::1], i4[::1], f4[::1], i4[::1], i8, i8, f8)")
-def _bid(bounds: I64, heads: I32, weights: F32, labels: I32, partitions: int, seed: int, loyalty: float) -> I32:
+@kernel("i4[:, ::1](i8[::1], i4[::1], f4[::1], i4[::1], i8, i8)")
+def _bid(bounds: I64, heads: I32, weights: F32, labels: I32, partitions: int, seed: int) -> I32:
     bids = np.empty((len(bounds) - 1, BIDS), np.int32)
     tally, named = np.zeros(partitions + 1, np.float32), np.empty(partitions + 2, np.int32)
     for node in range(len(bids)):
@@ -82,7 +82,7 @@ def _bid(bounds: I64, heads: I32, weights: F32, labels: I32, partitions: int, se
         # The jitter in the votes lets a price move just a part of a crowd of like nodes.
         first = second = third = spare = (own & 31) << 16 | below(own, partitions)
         for place in named[:count]:
-            share = tally[place] / whole + (loyalty if place - 1 == labels[node] else 0)
+            share = tally[place] / whole + (_LOYALTY if place - 1 == labels[node] else 0)
             offer = int(share * _ALL_VOTES) + 32 + (mix(own, place) & 15) << 16 | place - 1
             third = max(third, min(second, offer))
             second, first, tally[place] = max(second, min(first, offer)), max(first, offer), 0
@@ -92,7 +92,7 @@ def _bid(bounds: I64, heads: I32, weights: F32, labels: I32, partitions: int, se
 
 def bid(arcs: Arcs, labels: I32, partitions: int, seed: int) -> I32:
     """(nodes, BIDS). `labels` has the partition, or NOWHERE, of the nodes and then of the other heads."""
-    return _bid(*arcs, labels, partitions, seed, T("loyal", 0.1))
+    return _bid(*arcs, labels, partitions, seed)
 
 
 @kernel("i4[::1](i4[:, ::1], i4[::1])")
@@ -111,15 +111,15 @@ def sample_by_work(work: I64, count: int) -> I64:
     """`count` rows, each standing for an equal share of the work."""
     running = np.cumsum(work)
     marks = (2 * np.arange(count if len(work) else 0) + 1) * work.sum() // (2 * count)
-    return np.searchsorted(running, marks, side="right")
+    return np.asarray(np.searchsorted(running, marks, side="right"))
 
 
 def clear_market(sample: I32, prices: I32) -> I32:
     """Starting from `prices`, find some at which no partition draws much more than its share of the bids."""
     partitions = len(prices)
-    capacity = T("slack", 1.05) * len(sample) / partitions
+    capacity = _SLACK * len(sample) / partitions
     steps, trend = np.full(partitions, 16.0), np.zeros(partitions)
-    for _ in range(int(T("market", 40))):
+    for _ in range(40):
         excess = np.bincount(choose(sample, prices), minlength=partitions) / capacity - 1
         direction = np.where(excess > 0, 1, np.where((excess < -0.02) & (prices > 0), -1, 0))
         # Stride out while a price keeps going one way; shorten the step once it has overshot.
@@ -131,7 +131,7 @@ def clear_market(sample: I32, prices: I32) -> I32:
 def refine(arcs: Arcs, labels: I32, work: I64, partitions: int, seed: int) -> I32:
     """The same rounds, on a graph that fits in one process."""
     prices, sample = np.zeros(partitions, np.int32), sample_by_work(work, min(len(work), 200 * partitions))
-    for turn in range(int(T("refine", 4))):
+    for turn in range(4):
         bids = bid(arcs, labels, partitions, seed ^ turn)
         prices = clear_market(bids[sample], prices)
         labels = choose(bids, prices)

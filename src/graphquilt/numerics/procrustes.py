@@ -24,11 +24,6 @@ def _effective_rank(singular_values: F32) -> float:
     return float(np.square(np.sqrt(singular_values).sum(dtype=np.float64)) / whole) if whole else 0.0
 
 
-def rank_of(vectors: F32) -> float:
-    directions = unit(vectors)
-    return _effective_rank(svd(cross_products(directions, directions))[1])
-
-
 def fit(anchors: F32, frame: F32, weights: F32) -> Fit:
     """Orthogonal Procrustes: the rotation that brings the anchors' directions closest to the frame's."""
     covariance = cross_products(unit(anchors) * weights[:, None], unit(frame))
@@ -38,17 +33,19 @@ def fit(anchors: F32, frame: F32, weights: F32) -> Fit:
     return Fit(cross_products(left, right), _effective_rank(singular_values))
 
 
-def alignment_error(fitted: Fit, judges: F32, frame: F32, frame_rank: float) -> float:
-    """How far the judges land from their frame vectors, relative to how far they would if shuffled.
+def alignment_error(fitted: Fit, judges: F32, frame: F32, everywhere: F32) -> float:
+    """How far the judges land from their `frame` vectors, relative to how far if anchors were shuffled.
 
-    A fit that leaves most of the frame's directions open scores 1, however well the judges land: they
-    may all lie in the few directions that it does fix.
+    `everywhere` is a sample of the whole frame. A fit that leaves most of its directions open scores 1,
+    however well the judges land: they may all lie in the few directions that the fit does fix.
     """
-    if fitted.rank < _LEAST_COVERAGE * frame_rank:
+    everywhere = unit(everywhere)
+    if fitted.rank < _LEAST_COVERAGE * _effective_rank(svd(cross_products(everywhere, everywhere))[1]):
         return 1.0
-    if len(judges) < 2:
+    if not len(judges):  # the graph has hardly an edge, so no placement is wrong
         return 0.0
-    landed, wanted = unit(multiply(judges, fitted.rotation)), unit(frame)
-    matched = row_dots(landed, wanted).mean(dtype=np.float64)
-    shuffled = (landed.mean(axis=0, dtype=np.float64) * wanted.mean(axis=0, dtype=np.float64)).sum()
-    return float(max(1 - matched, 0) / max(1 - shuffled, 1e-6))
+    landed = unit(multiply(judges, fitted.rotation))
+    matched = row_dots(landed, unit(frame)).mean(dtype=np.float64)
+    shuffled = (landed.mean(axis=0, dtype=np.float64) * everywhere.mean(axis=0, dtype=np.float64)).sum()
+    error = float(max(1 - matched, 0) / max(1 - shuffled, 1e-6))
+    return error if np.isfinite(error) else 1.0

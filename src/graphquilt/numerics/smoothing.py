@@ -7,11 +7,13 @@ from numpy.typing import NDArray
 
 from graphquilt.numerics import codes
 from graphquilt.numerics.arcs import Arcs
-from graphquilt.numerics.kernel import F32, F64, I32, I64, U8, kernel
+from graphquilt.numerics.kernel import F32, I32, I64, U8, kernel
 from graphquilt.numerics.lanes import WIDTH, fma, load, load_integers, prefetch, splat, store, total
 from graphquilt.numerics.linalg import cross_products, empty_vectors, multiply, svd, unit
 from graphquilt.settings import DIMENSION
-from graphquilt.tune import T
+
+_OWN_WEIGHT = np.float32(0.4)
+"""Of a node in a stitch, against 1 for all its neighbours."""
 
 
 @kernel("f4[::1](i1[:, ::1])")
@@ -51,28 +53,24 @@ def surroundings(arcs: Arcs, table: U8) -> F32:
 def stitch(arcs: Arcs, table: U8) -> F32:
     """Blend each node with its surroundings. The nodes are the first rows of the table."""
     blend = surroundings(arcs, table)
-    blend += np.float32(T("keep", 0.4)) * unit(codes.decode(table[: arcs.nodes]))
+    blend += _OWN_WEIGHT * unit(codes.decode(table[: arcs.nodes]))
     return unit(blend)
 
 
-def moments(vectors: F32) -> F64:
-    """(129, 128): the sums of products, and last the sums. Those of several partitions add up."""
-    return np.vstack([cross_products(vectors, vectors), vectors.sum(axis=0, dtype=np.float64)])
-
-
-def whitening(sums: F64, count: int) -> F32:
-    """(129, 128): the covariance to the power -1/4, and last the mean.
+def whitening(sample: F32) -> F32:
+    """(129, 128): the covariance of some unit vectors to the power -9/32, and last their mean.
 
     The matrix is symmetric, so it stretches the space without turning it. A graph of few nodes is mostly
-    left alone, as if it came with 128 more that were already white.
+    left alone, as if it came with 128 more that were white already.
     """
-    mean = sums[-1] / (count + DIMENSION)
-    covariance = (sums[:-1] + np.eye(DIMENSION) / DIMENSION * DIMENSION) / (count + DIMENSION) - np.outer(
-        mean, mean
-    )
-    axes, variances, _ = svd(covariance.astype(np.float32))
-    stretch = (variances + np.float32(T("ridge", 0.1) / DIMENSION)) ** np.float32(-T("white", 0.29))
-    return np.vstack([cross_products(axes * stretch[:, None], axes), mean.astype(np.float32)])
+    count = np.float32(len(sample) + DIMENSION)
+    mean = sample.sum(axis=0, dtype=np.float64).astype(np.float32) / count
+    products = cross_products(sample, sample) + np.eye(DIMENSION, dtype=np.float32)
+    axes, variances, _ = svd(products / count - np.outer(mean, mean))
+    # Square roots are exactly rounded everywhere, and powers are not. The floor keeps noise from growing.
+    quarter = np.sqrt(np.sqrt(variances + np.float32(0.1 / DIMENSION)))
+    stretch = 1 / (quarter * np.sqrt(np.sqrt(np.sqrt(quarter))))
+    return np.vstack([cross_products(axes * stretch[:, None], axes), mean])
 
 
 def whiten(vectors: F32, transform: F32) -> F32:

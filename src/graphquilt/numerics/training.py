@@ -7,40 +7,31 @@ sixteen *strangers*, which stand for the rest of the world and are not moved.
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import numpy as np
 
-from graphquilt.numerics import handles
-from graphquilt.numerics.arcs import Arcs
+from graphquilt.numerics import handles, lanes
+from graphquilt.numerics.arcs import MOST_ARCS, Arcs
 from graphquilt.numerics.chance import below, mix
 from graphquilt.numerics.kernel import F32, I32, I64, inline, kernel
-from graphquilt.numerics.lanes import (
-    WIDTH,
-    exp,
-    larger,
-    largest,
-    load,
-    prefetch,
-    splat,
-    store,
-    total,
-    transpose_tile,
-)
-from graphquilt.numerics.linalg import add_scaled, dot, empty_vectors, multiply_into, set_scaled
+from graphquilt.numerics.lanes import WIDTH, load, prefetch, splat, store
+from graphquilt.numerics.linalg import add_scaled, aligned, dot, empty_vectors, multiply_into, set_scaled
 from graphquilt.numerics.sampling import choices, outcome, slot_of
 from graphquilt.settings import DIMENSION
-from graphquilt.tune import T
 
-PAIRS = int(T("pairs", 16))
-_MOVED = 2 * PAIRS
-_RIVALS = int(T("rivals", 32))
-_ROWS = PAIRS + _RIVALS
-_DRAWN_AT_ONCE = 64
+PAIRS = WIDTH
+_MOVED = _RIVALS = 2 * PAIRS
+_ROWS = 3 * PAIRS
+_DESK = _ROWS + _RIVALS + PAIRS * _RIVALS // DIMENSION
+_BATCHES_PER_DRAW = 64
+_BATCHES_PER_STRANGERS = 4
+
+_FIRST_SQUARES = 10
+"""As if each row had seen a few gradients already, so that a first one does not undo a good start."""
 
 _ROWS_FOR_STEPS = 500_000
-_BATCHES_PER_STEP = 1024
+_DRAWS_PER_STEP = 16
 
 
 class Lessons(NamedTuple):
@@ -52,20 +43,24 @@ class Lessons(NamedTuple):
     """One set of targets for each type; the last set chooses a type."""
     target_slots: I32
     strangers: I32
+    far_pairs: int
+    """How many pairs of a batch are two hops apart. They teach coarse structure, and blur the fine."""
 
 
-@dataclass(frozen=True)
-class Model:
+class Model(NamedTuple):
     vectors: F32
     pace: F32
     """(rows, 2): each row's learning rate, and the sum of its squared gradients so far."""
 
+    @classmethod
+    def starting_at(cls, vectors: F32, rate: float) -> Self:
+        return cls(aligned(vectors), np.tile(np.array([rate, _FIRST_SQUARES], np.float32), (len(vectors), 1)))
 
-def lessons(arcs: Arcs, types: I32, strangers: I32) -> Lessons:
-    """Every head of an arc must have arcs of its own."""
+
+def lessons(arcs: Arcs, types: I32, strangers: I32, far_pairs: int = 2) -> Lessons:
+    """Targets are drawn by their number of arcs. Every head of an arc must have arcs of its own."""
     nodes = np.flatnonzero(arcs.counts()).astype(np.int32)
-    counts = arcs.counts()[nodes].astype(np.float32)
-    masses = counts ** np.float32(T("mass", 1))
+    masses = np.minimum(arcs.counts()[nodes], 2 * MOST_ARCS).astype(np.float32)
     by_type = np.bincount(types[nodes], masses, handles.TYPES).astype(np.float32)
     present = np.flatnonzero(by_type).astype(np.int32)
     targets = Arcs.of(
@@ -74,7 +69,7 @@ def lessons(arcs: Arcs, types: I32, strangers: I32) -> Lessons:
         np.concatenate([masses, by_type[present]]),
         handles.TYPES + 1,
     )
-    return Lessons(*choices(arcs), *choices(targets), strangers)
+    return Lessons(*choices(arcs), *choices(targets), strangers, far_pairs)
 
 
 @inline
@@ -87,90 +82,110 @@ def _hop(bounds: I64, slots: I32, sources: I32, arrivals: I32, seed: int) -> Non
         arrivals[i] = outcome(slots, arrivals[i], mix(seed, i))
 
 
-@kernel("i4[:, ::1](i8[::1], i4[:, ::1], i8[::1], i4[:, ::1], i4[::1], i8, i8, f8)")
+@kernel("void(i4[:, ::1], i8, i8[::1], i4[:, ::1], i8[::1], i4[:, ::1], i4[::1], i8)")
 def _draw(
+    batches: I32,
+    seed: int,
     hop_bounds: I64,
     hop_slots: I32,
     target_bounds: I64,
     target_slots: I32,
     strangers: I32,
-    seed: int,
-    batches: int,
-    two: float,
-) -> I32:
-    """(batches, rows): the centres, the targets and the strangers of each batch."""
-    walks = np.empty((4, batches * PAIRS), np.int32)
-    kinds, targets, near, far = walks[0], walks[1], walks[2], walks[3]
-    for batch in range(batches):
-        bits = mix(mix(seed, 0), batch)
-        kinds[batch * PAIRS : (batch + 1) * PAIRS] = outcome(
-            target_slots, slot_of(target_bounds, handles.TYPES, bits), bits
-        )
+    far_pairs: int,
+) -> None:
+    """Fill each row of `batches` with its centres, its targets and its strangers."""
+    count = len(batches)
+    kinds, targets, centres = np.empty((3, count * PAIRS), np.int32)
+    kinds[:count] = handles.TYPES
+    _hop(target_bounds, target_slots, kinds[:count], centres, mix(seed, 0))
+    for pair in range(count * PAIRS):  # pair i of batch b is at i * count + b
+        kinds[pair] = centres[pair % count]
     _hop(target_bounds, target_slots, kinds, targets, mix(seed, 1))
-    _hop(hop_bounds, hop_slots, targets, near, mix(seed, 2))
-    _hop(hop_bounds, hop_slots, near, far, mix(seed, 3))
-    rows = np.empty((batches, _ROWS), np.int32)
-    for batch in range(batches):
+    _hop(hop_bounds, hop_slots, targets, centres, mix(seed, 2))
+    farther = kinds[: far_pairs * count]
+    _hop(hop_bounds, hop_slots, centres[: len(farther)], farther, mix(seed, 3))
+    for pair in range(len(farther)):
+        centres[pair] = centres[pair] if farther[pair] == targets[pair] else farther[pair]
+    for batch in range(count):
+        company = mix(seed, 4 + batch // _BATCHES_PER_STRANGERS)
         for i in range(PAIRS):
-            pair = batch * PAIRS + i
-            rows[batch, i] = far[pair] if i < two * PAIRS and far[pair] != targets[pair] else near[pair]
-            rows[batch, PAIRS + i] = targets[pair]
-        for i in range(_MOVED, _ROWS):
-            rows[batch, i] = strangers[below(mix(mix(seed, 4), batch * _ROWS + i), len(strangers))]
-    return rows
+            batches[batch, i] = centres[i * count + batch]
+            batches[batch, PAIRS + i] = targets[i * count + batch]
+            batches[batch, _MOVED + i] = strangers[below(mix(company, i), len(strangers))]
 
 
 @inline
-def _softmax_less_truth(logits: F32, bias: float) -> None:
+def _softmax_less_truth(logits: F32) -> None:
     for i in range(PAIRS):
-        for j in range(PAIRS, _RIVALS, WIDTH):
-            store(logits, i, j, load(logits, i, j) + splat(bias))
-        peak = load(logits, i, 0)
-        for j in range(WIDTH, _RIVALS, WIDTH):
-            peak = larger(peak, load(logits, i, j))
-        peak, whole = splat(largest(peak)), splat(0)
-        for j in range(0, _RIVALS, WIDTH):
-            store(logits, i, j, exp(load(logits, i, j) - peak))
-            whole = whole + load(logits, i, j)
-        scale = splat(np.float32(1) / total(whole))
-        for j in range(0, _RIVALS, WIDTH):
-            store(logits, i, j, load(logits, i, j) * scale)
+        near, far = load(logits, i, 0), load(logits, i, WIDTH)
+        peak = splat(lanes.largest(lanes.larger(near, far)))
+        near, far = lanes.exp(near - peak), lanes.exp(far - peak)
+        scale = splat(np.float32(1) / lanes.total(near + far))
+        store(logits, i, 0, near * scale)
+        store(logits, i, WIDTH, far * scale)
     for i in range(PAIRS):
         logits[i, i] -= 1
 
 
 @inline
+def _fetch(vectors: F32, pace: F32, row: int) -> None:
+    prefetch(pace, row, 0)
+    for k in range(0, DIMENSION, WIDTH):
+        prefetch(vectors, row, k)
+
+
+@inline
 def _descend(vectors: F32, pace: F32, row: int, gradients: F32, i: int) -> None:
-    if pace[row, 0] > 0:
-        pace[row, 1] += dot(gradients, i, gradients, i)
-        add_scaled(vectors, row, -pace[row, 0] / np.sqrt(pace[row, 1]), gradients, i)
+    pace[row, 1] += dot(gradients, i, gradients, i)
+    add_scaled(vectors, row, -pace[row, 0] / np.sqrt(pace[row, 1]), gradients, i)
 
 
-@kernel("void(f4[:, ::1], f4[:, ::1], i4[:, ::1], f4[:, ::1], f4[:, ::1], b1, f4)")
-def _learn(
-    vectors: F32, pace: F32, batches: I32, gradients: F32, desk: F32, at_once: bool, bias: float
+@inline
+def _find_gradients(
+    vectors: F32,
+    pace: F32,
+    rows: I32,
+    next_rows: I32,
+    desk: F32,
+    columns: F32,
+    logits: F32,
+    out: F32,
+    seats: int,
 ) -> None:
-    """Work out each batch's gradients, and either apply them at once or leave them all in `gradients`."""
+    """Of one batch, whose rows from `seats` on are on the desk already.
+
+    The next batch's rows are fetched a few at a time between the products, which hides the wait for them.
+    """
     centres, rivals = desk[:PAIRS], desk[PAIRS:_ROWS]
+    for i in range(seats):
+        set_scaled(desk, i, 1, vectors, rows[i])
+    for i in range(0, seats - PAIRS, WIDTH):
+        for k in range(0, DIMENSION, WIDTH):
+            lanes.transpose_tile(rivals, i, k, columns)
+    for i in range(0, PAIRS, 4):
+        for ahead in range(i, i + 4):
+            _fetch(vectors, pace, next_rows[ahead])
+        multiply_into(logits[i:], centres[i:], columns, 4, DIMENSION, _RIVALS)
+    _softmax_less_truth(logits)
+    for i in range(0, PAIRS, 4):
+        for ahead in range(PAIRS + i, PAIRS + i + 4):
+            _fetch(vectors, pace, next_rows[ahead])
+        multiply_into(out[i:], logits[i:], rivals, 4, _RIVALS, DIMENSION)
+    multiply_into(out[PAIRS:], logits.T, centres, PAIRS, PAIRS, DIMENSION)
+
+
+@kernel("void(f4[:, ::1], f4[:, ::1], i4[:, ::1], f4[:, ::1], f4[:, ::1], b1)")
+def _learn(vectors: F32, pace: F32, batches: I32, gradients: F32, desk: F32, at_once: bool) -> None:
+    """Work out each batch's gradients, and either apply them at once or leave them all in `gradients`."""
     columns = desk[_ROWS : _ROWS + _RIVALS].reshape(DIMENSION, _RIVALS)
-    logits = desk[_ROWS + _RIVALS : _ROWS + _RIVALS + PAIRS * _RIVALS // DIMENSION].reshape(PAIRS, _RIVALS)
-    for batch in range(len(batches)):
-        ahead, first = min(batch + 1, len(batches) - 1), 0 if at_once else batch * _MOVED
-        for i in range(_ROWS):
-            set_scaled(desk, i, 1, vectors, batches[batch, i])
-        for i in range(0, _RIVALS, WIDTH):
-            for k in range(0, DIMENSION, WIDTH):
-                transpose_tile(rivals, i, k, columns)
-        multiply_into(logits, centres, columns, PAIRS, DIMENSION, _RIVALS)
-        _softmax_less_truth(logits, bias)
-        multiply_into(gradients[first:], logits, rivals, PAIRS, _RIVALS, DIMENSION)
-        multiply_into(gradients[first + PAIRS :], logits.T, centres, PAIRS, PAIRS, DIMENSION)
-        for i in range(_ROWS):
-            prefetch(pace, batches[ahead, i], 0)
-            for k in range(0, DIMENSION, WIDTH):
-                prefetch(vectors, batches[ahead, i], k)
-            if at_once and i < _MOVED:
-                _descend(vectors, pace, batches[batch, i], gradients, i)
+    logits = desk[_ROWS + _RIVALS :].reshape(PAIRS, _RIVALS)
+    for batch, rows in enumerate(batches):
+        next_rows = batches[min(batch + 1, len(batches) - 1)]
+        out = gradients[0 if at_once else batch * _MOVED :]
+        seats = _MOVED if batch % _BATCHES_PER_STRANGERS else _ROWS
+        _find_gradients(vectors, pace, rows, next_rows, desk, columns, logits, out, seats)
+        for i in range(_MOVED if at_once else 0):
+            _descend(vectors, pace, rows[i], out, i)
 
 
 @kernel("void(f4[:, ::1], f4[:, ::1], i4[:, ::1], f4[:, ::1], i8, i8)")
@@ -183,46 +198,41 @@ def _apply(vectors: F32, pace: F32, batches: I32, gradients: F32, thread: int, t
             count += below(mix(0, batches[batch, i] >> 3), threads) == thread
     for i in range(count):
         ahead = min(i + 4, count - 1)
-        prefetch(pace, mine[ahead, 0], 0)
+        _fetch(vectors, pace, mine[ahead, 0])
         for k in range(0, DIMENSION, WIDTH):
-            prefetch(vectors, mine[ahead, 0], k)
             prefetch(gradients, mine[ahead, 1], k)
         _descend(vectors, pace, mine[i, 0], gradients, mine[i, 1])
 
 
-def train(
-    model: Model, course: Lessons, seed: int, pairs: int, threads: int = 1, two: float = 0.5, bias: float = 0
-) -> None:
-    """The result does not depend on `threads`."""
-    if not len(course.hop_slots):
-        return
-    draws = -(-pairs // (PAIRS * _DRAWN_AT_ONCE))
+def train(model: Model, course: Lessons, seed: int, pairs: int, threads: int = 1) -> None:
+    """Train in place on at least so many pairs. The result does not depend on `threads`."""
+    draws = -(-pairs // (PAIRS * _BATCHES_PER_DRAW)) if len(course.hop_slots) else 0
     if len(model.vectors) >= _ROWS_FOR_STEPS:
-        _train_in_steps(model, course, seed, draws, threads)
+        train_in_steps(model, course, seed, draws, threads)
         return
-    gradients, desk = empty_vectors(_MOVED), empty_vectors(3 * _ROWS)
+    batches = np.empty((_BATCHES_PER_DRAW, _ROWS), np.int32)
+    gradients, desk = empty_vectors(_MOVED), empty_vectors(_DESK)
     for draw in range(draws):
-        batches = _draw(*course, seed ^ draw, _DRAWN_AT_ONCE, two)
-        _learn(model.vectors, model.pace, batches, gradients, desk, True, bias)
+        _draw(batches, seed ^ draw, *course)
+        _learn(*model, batches, gradients, desk, True)
 
 
-def _train_in_steps(model: Model, course: Lessons, seed: int, draws: int, threads: int) -> None:
+def train_in_steps(model: Model, course: Lessons, seed: int, draws: int, threads: int) -> None:
     """In a large table, batches seldom share a row, so a thousand of them can read the same vectors."""
-    draws_per_step = _BATCHES_PER_STEP // _DRAWN_AT_ONCE
-    threads = min(threads, draws_per_step)
-    batches = np.empty((_BATCHES_PER_STEP, _ROWS), np.int32)
-    gradients, barrier = empty_vectors(_BATCHES_PER_STEP * _MOVED), threading.Barrier(threads)
+    threads = min(threads, _DRAWS_PER_STEP)
+    batches = np.empty((_DRAWS_PER_STEP * _BATCHES_PER_DRAW, _ROWS), np.int32)
+    gradients, barrier = empty_vectors(len(batches) * _MOVED), threading.Barrier(threads)
 
     def work(thread: int) -> None:
-        desk = empty_vectors(3 * _ROWS)
-        for step in range(0, draws, draws_per_step):
-            for draw in range(thread, draws_per_step, threads):
-                first = draw * _DRAWN_AT_ONCE
-                mine = batches[first : first + _DRAWN_AT_ONCE]
-                mine[:] = _draw(*course, seed ^ step + draw, _DRAWN_AT_ONCE, 0.5)
-                _learn(model.vectors, model.pace, mine, gradients[first * _MOVED :], desk, False, 0)
+        desk = empty_vectors(_DESK)
+        for step in range(0, draws, _DRAWS_PER_STEP):
+            for draw in range(thread, _DRAWS_PER_STEP, threads):
+                first = draw * _BATCHES_PER_DRAW
+                mine = batches[first : first + _BATCHES_PER_DRAW]
+                _draw(mine, seed ^ step + draw, *course)
+                _learn(*model, mine, gradients[first * _MOVED :], desk, False)
             barrier.wait()
-            _apply(model.vectors, model.pace, batches, gradients, thread, threads)
+            _apply(*model, batches, gradients, thread, threads)
             barrier.wait()
 
     with ThreadPoolExecutor(threads) as pool:

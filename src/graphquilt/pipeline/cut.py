@@ -14,15 +14,14 @@ from graphquilt.pipeline.history import History
 from graphquilt.pipeline.index import is_landmark
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.tasks import Result, Task
-from graphquilt.tune import T
 
-ROUNDS = int(T("rounds", 4))
-_WORK_OF_A_NODE = 4
+ROUNDS = 4
+WORK_OF_A_NODE = 4
 """In arcs."""
 
 
-def work_of(arcs: Arcs) -> I64:
-    return arcs.counts() + _WORK_OF_A_NODE
+def _work_of(arcs: Arcs) -> I64:
+    return arcs.counts() + WORK_OF_A_NODE
 
 
 def _prices(task: Task, turn: int) -> I32:
@@ -51,17 +50,19 @@ def vote(task: Task, turn: int) -> Result:
     seed = derive(task.spec.settings.seed, "vote", turn, task.index)
     bids = partitioning.bid(arcs, labels, partitions, seed)
     per_partition = 1000 if turn == ROUNDS else 250
-    sample = partitioning.sample_by_work(work_of(arcs), -(-per_partition * partitions // shards))
+    sample = partitioning.sample_by_work(_work_of(arcs), -(-per_partition * partitions // shards))
     return Result(blobs={"bids": exchange.put_rows(task, bids), "sample": exchange.save(task, bids[sample])})
 
 
 def price(task: Task, turn: int) -> Result:
     sample = exchange.load(task, *task.all_of(f"vote-{turn}.sample")).next().reshape(-1, BIDS)
-    return Result(blobs={"prices": exchange.save(task, partitioning.clear_market(sample, _prices(task, turn - 1)))})
+    return Result(
+        blobs={"prices": exchange.save(task, partitioning.clear_market(sample, _prices(task, turn - 1)))}
+    )
 
 
 def deal(task: Task) -> Result:
-    """For one shard: send each node, with its hyperedge, to the partition that it chose at the final prices."""
+    """For one shard: send each node, with its hyperedge, to its best bid at the final prices."""
     nodes, arcs = Neighbourhoods.load(task, "collect.graph")
     bids = exchange.read_rows(task.blobs, task.own_of(f"vote-{ROUNDS}.bids")).view(np.int32)
     owners = partitioning.choose(bids, _prices(task, ROUNDS))

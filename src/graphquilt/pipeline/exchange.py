@@ -1,14 +1,15 @@
 """The two ways in which tasks hand data on: shuffles of columns, and tables from which rows are gathered."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
 
+from graphquilt.numerics import codes
 from graphquilt.numerics.arcs import Arcs
 from graphquilt.numerics.bitpack import Column, Unpacker, pack
-from graphquilt.numerics.grouping import bounds_of, group, inverse
+from graphquilt.numerics.grouping import bounds_of, distinct, group, inverse
 from graphquilt.numerics.kernel import F32, I32, I64, U8
 from graphquilt.pipeline.tasks import Task
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -39,6 +40,10 @@ def save(task: Task, *columns: Column) -> BlobRef:
 
 def load(task: Task, *refs: BlobRef) -> Unpacker:
     return Unpacker(task.blobs.read_sections([(ref, 0) for ref in refs]))
+
+
+def next_codes(stored: Unpacker) -> U8:
+    return stored.next(np.uint8).reshape(-1, codes.WIDTH_8)
 
 
 def put_rows(task: Task, rows: NDArray[Any]) -> BlobRef:
@@ -91,6 +96,13 @@ class Neighbourhoods(NamedTuple):
     handles: I64
     """Of the nodes themselves, and after them of every other head."""
     arcs: Arcs
+
+    @classmethod
+    def of(cls, first: I64, heads: I64, arcs: Callable[[I32, int], Arcs]) -> Self:
+        """List `first` and then the other `heads`. `arcs` is given the heads' rows and the list's length."""
+        everyone = np.concatenate([first, heads])
+        firsts, rows = distinct(everyone)
+        return cls(everyone.take(firsts), arcs(rows[len(first) :], len(firsts)))
 
     def save(self, task: Task) -> BlobRef:
         return save(task, self.handles, self.arcs.counts(), self.arcs.heads, narrow(self.arcs.weights))

@@ -5,19 +5,18 @@ A quick *sketch* seeds the cut, so that the frame's training runs beside the cut
 
 import numpy as np
 
-from graphquilt.numerics import codes, handles, landmarks, partitioning, procrustes
+from graphquilt.numerics import codes, handles, landmarks, partitioning
 from graphquilt.numerics.arcs import Arcs
 from graphquilt.numerics.chance import derive, random_vectors
 from graphquilt.numerics.grouping import bounds_of
-from graphquilt.numerics.kernel import I64
-from graphquilt.numerics.linalg import lengths, multiply
+from graphquilt.numerics.kernel import F32, I64
+from graphquilt.numerics.linalg import lengths
 from graphquilt.numerics.smoothing import surroundings
 from graphquilt.pipeline import exchange, history
 from graphquilt.pipeline.history import History
 from graphquilt.pipeline.index import landmark_counts
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.tasks import Result, Task
-from graphquilt.tune import T
 
 _LEAST_AGREEMENT = 0.1
 
@@ -37,7 +36,7 @@ def link(task: Task) -> Result:
     )
 
 
-def _landmark_graph(task: Task) -> tuple[I64, Arcs, "np.ndarray"]:
+def _landmark_graph(task: Task) -> tuple[I64, Arcs, F32]:
     """Every landmark's handle, the links, and last night's vectors."""
     stored = exchange.load(task, *task.all_of("link.landmarks"))
     known = stored.next(np.int64)
@@ -45,7 +44,7 @@ def _landmark_graph(task: Task) -> tuple[I64, Arcs, "np.ndarray"]:
     arcs = landmarks.linked(links, np.arange(len(known), dtype=np.int32), known).scaled(
         handles.damping(known)
     )
-    return known, arcs, codes.decode(stored.next(np.uint8).reshape(len(known), -1))
+    return known, arcs, codes.decode(exchange.next_codes(stored))
 
 
 def sketch(task: Task) -> Result:
@@ -59,8 +58,8 @@ def sketch(task: Task) -> Result:
         new = lengths(vectors) == 0
         vectors[new] = (surroundings(arcs, codes.encode(vectors)) + np.float32(0.1) * noise)[new]
     else:
-        vectors = landmarks.sketch(arcs, noise) * np.float32(T("fnorm", 2))
-    work = (handles.degrees(known) ** np.float32(T("seedw", 0.5))).astype(np.int64)
+        vectors = landmarks.sketch(arcs, noise)
+    work = np.sqrt(handles.degrees(known)).astype(np.int64)
     seeds = partitioning.refine(
         arcs, partitioning.bisect(vectors, work, partitions, seed), work, partitions, seed
     )
@@ -77,23 +76,15 @@ def train_frame(task: Task) -> Result:
     known, arcs, _ = _landmark_graph(task)
     start = codes.decode(exchange.read_rows(task.blobs, *task.all_of("sketch.vectors")))
     continued = task.every["sketch"][0].facts["continued"]
-    pairs = int(len(known) * T("fpairs", 200)) // (4 if continued else 1)
-    vectors = landmarks.train_frame(arcs, known, start, pairs, task.spec.settings.seed, task.threads)
-    if continued:
-        vectors = multiply(vectors, procrustes.fit(vectors, start, np.ones(len(start), np.float32)).rotation)
-    table = codes.encode(vectors)
-    return Result(
-        blobs={
-            "vectors": exchange.send(
-                task, [(table.reshape(-1), bounds_of(landmark_counts(task)) * table.shape[1])]
-            )
-        }
-    )
+    seed = task.spec.settings.seed
+    table = codes.encode(landmarks.train_frame(arcs, known, start, seed, task.threads, continued=continued))
+    by_shard = bounds_of(landmark_counts(task)) * codes.WIDTH_8
+    return Result(blobs={"vectors": exchange.send(task, [(table.reshape(-1), by_shard)])})
 
 
 def spread(task: Task) -> Result:
-    """For one shard: its part of the frame, as a table. Every partition reads the frame, so it lies on many disks."""
-    table = exchange.receive(task, "frame.vectors").next(np.uint8).reshape(-1, codes.WIDTH_8)
+    """For one shard: its part of the frame. Every partition reads the frame, so it lies on many disks."""
+    table = exchange.next_codes(exchange.receive(task, "frame.vectors"))
     own = exchange.load(task, task.own_of("link.landmarks")).next(np.int64)
     return Result(
         blobs={"vectors": exchange.put_rows(task, table), "handles": exchange.put_rows(task, own[:, None])}

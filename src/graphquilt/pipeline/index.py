@@ -18,18 +18,14 @@ from graphquilt.numerics import handles, landmarks
 from graphquilt.numerics.arcs import RELATIONS, neighbourhoods, thin
 from graphquilt.numerics.bitpack import Column, Unpacker
 from graphquilt.numerics.chance import derive, hashes
-from graphquilt.numerics.grouping import bounds_of, distinct, group, inverse
-from graphquilt.numerics.kernel import F32, I32, I64
+from graphquilt.numerics.grouping import bounds_of, group, inverse
+from graphquilt.numerics.kernel import F32, I32, I64, Mask
 from graphquilt.numerics.keys import Keys
 from graphquilt.pipeline import exchange, history
 from graphquilt.pipeline.exchange import Neighbourhoods
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.tasks import Result, Task
 from graphquilt.storage.blobs import BlobRef
-from graphquilt.tune import T
-
-_LANDMARK_SHARE = T("share", 0.005)
-_FEWEST_LANDMARKS = int(T("fewest", 16_000))
 
 
 class TypeUse(NamedTuple):
@@ -45,7 +41,7 @@ def _places_in(names: list[str], column: pa.DictionaryArray) -> I32:
     places = np.array(
         [names.index(name) if name in names else 0 for name in column.dictionary.to_pylist()], np.int32
     )
-    return places.take(column.indices.to_numpy())
+    return places.take(np.asarray(column.indices))
 
 
 def _reconcile(uses: Sequence[TypeUse]) -> list[TypeUse]:
@@ -108,9 +104,7 @@ def parse(task: Task) -> Result:
     sources, targets = inverse(order).take(places[: 2 * len(weights)]).reshape(2, -1)
     # Self-loops and weightless edges say that their nodes exist, and nothing more.
     kept = np.flatnonzero((sources != targets) & (weights > 0))
-    sources, targets, relations, weights = (
-        column.take(kept) for column in (sources, targets, relations, weights)
-    )
+    sources, targets, relations = sources.take(kept), targets.take(kept), relations.take(kept)
     degrees = np.bincount(sources, minlength=len(firsts)) + np.bincount(targets, minlength=len(firsts))
     return Result(
         blobs={
@@ -118,7 +112,7 @@ def parse(task: Task) -> Result:
             "keys": exchange.send(
                 task, [*_key_columns(keys.take(firsts.take(order)), bounds), (degrees, bounds)]
             ),
-            "edges": exchange.save(task, sources, targets, relations, exchange.narrow(weights)),
+            "edges": exchange.save(task, sources, targets, relations, exchange.narrow(weights.take(kept))),
         }
     )
 
@@ -162,11 +156,7 @@ def number(task: Task) -> Result:
     degrees = np.bincount(places, split_degrees, len(keys)).astype(np.int64)
     # In an order that owes nothing to the input's, any run of ranks is a fair sample.
     order = np.argsort(hashes(derive("rank"), keys.words + keys.types), kind="stable")
-    quota = max(
-        int(_LANDMARK_SHARE * len(keys)),
-        min(_FEWEST_LANDMARKS // shards, int(len(keys) * T("small", 0.25)) + 256 // shards),
-    )
-    chosen = landmarks.choose(degrees[order], keys.types[order], quota)
+    chosen = landmarks.choose(degrees[order], keys.types[order], landmarks.quota(len(keys), shards))
     order = np.concatenate([order[chosen], order[~chosen]])
     keys = keys.take(order)
     own = handles.make(np.arange(len(keys)) * shards + task.index, keys.types, degrees[order])
@@ -183,7 +173,7 @@ def landmark_counts(task: Task) -> I64:
     return np.array([result.facts["landmarks"] for result in task.every["number"]])
 
 
-def is_landmark(task: Task, nodes: I64) -> "np.ndarray":
+def is_landmark(task: Task, nodes: I64) -> Mask:
     counts = landmark_counts(task)
     shards, ranks = exchange.locate(handles.numbers(nodes), len(counts))
     return ranks < counts.take(shards)
@@ -220,25 +210,19 @@ def collect(task: Task) -> Result:
     """For one shard: merge its nodes' arcs, and tell landmarks which others they share a hyperedge with."""
     own = exchange.load(task, task.own_of("number.handles")).next(np.int64)
     received = exchange.receive(task, "route.arcs")
-    ranks, heads = received.next(), np.concatenate([own, received.next(np.int64)])
-    firsts, places = distinct(heads)
-    relations, weights = received.next(), exchange.widen(received.next())
-    graph = Neighbourhoods(
-        heads.take(firsts),
-        neighbourhoods(ranks, places[len(own) :], weights, relations, len(own), len(firsts)),
+    ranks, heads, relations = received.next(), received.next(np.int64), received.next()
+    weights = exchange.widen(received.next())
+    graph = Neighbourhoods.of(
+        own, heads, lambda rows, count: neighbourhoods(ranks, rows, weights, relations, len(own), count)
     )
     return Result(blobs={"graph": graph.save(task), "companions": _send_companions(task, graph)})
 
 
 def _send_companions(task: Task, graph: Neighbourhoods) -> BlobRef:
-    counts = landmark_counts(task)
+    counts, seed = landmark_counts(task), derive(task.spec.settings.seed, "companions", task.index)
     arcs = graph.arcs.where(is_landmark(task, graph.handles).take(graph.arcs.heads))
-    most, seed = (
-        int(T("most", 1024)) // len(counts) + 1,
-        derive(task.spec.settings.seed, "companions", task.index),
-    )
-    pairs = graph.handles.take(
-        landmarks.companions(arcs.bounds, arcs.heads, len(graph.handles), counts[task.index], most, seed)
-    )
-    shards, ranks = exchange.locate(handles.numbers(pairs[0]), len(counts))
-    return exchange.scatter(task, shards, len(counts), ranks, pairs[1])
+    most = landmarks.MOST_COMPANIONS // len(counts) + 1
+    rows = landmarks.companions(arcs.bounds, arcs.heads, len(graph.handles), counts[task.index], most, seed)
+    senders, others = graph.handles.take(rows)
+    shards, ranks = exchange.locate(handles.numbers(senders), len(counts))
+    return exchange.scatter(task, shards, len(counts), ranks, others)

@@ -6,7 +6,7 @@ from graphquilt.pipeline.tasks import RunSpec
 
 _BYTES_PER_ROW = 400
 """The most memory that any task takes for each input row of its share, measured with slack."""
-_QUICK_ROWS = 640_000
+_QUICK_ROWS = 680_000
 _ENOUGH_TASKS = 512
 
 
@@ -24,6 +24,6 @@ def layout(spec: RunSpec) -> Layout:
     rows = spec.snapshot.edge_rows + spec.snapshot.node_rows
     largest = spec.settings.task_memory_gib * 2**30 / _BYTES_PER_ROW
     width = 1
-    while rows / width > largest or (rows / width > _QUICK_ROWS + 40_000 and width < _ENOUGH_TASKS):
+    while rows / width > largest or (rows / width > _QUICK_ROWS and width < _ENOUGH_TASKS):
         width *= 2
     return Layout(shards=width, partitions=spec.settings.partitions or width)

@@ -1,14 +1,15 @@
 """The whole run, step by step. It depends on the `RunSpec` alone, so resuming is just running."""
 
+from collections.abc import Callable
 from functools import partial
 
 from graphquilt.pipeline import cut, frame, index, pack, publish, stitch, train
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.tasks import RunSpec, Step
+from graphquilt.pipeline.tasks import Result, RunSpec, Stage, Step, Task
 
 __all__ = ["CODE_VERSION", "layout", "plan", "warm_up"]
 
-CODE_VERSION = "1"
+CODE_VERSION = "2"
 """Raise it whenever a task's bytes change: a run cannot be resumed across versions."""
 
 
@@ -18,42 +19,52 @@ def warm_up() -> None:
 
 # fmt: off
 def plan(spec: RunSpec) -> list[Step]:
-    """Each line is: name, stage, tasks, work, outputs read from all tasks, and from the task of the same index."""
     splits, (shards, partitions) = spec.snapshot.splits, layout(spec)
-    steps = [
-        Step("parse", "index", splits, index.parse),
-        Step("types", "index", 1, index.list_types, ("parse.types",)),
-        Step("number", "index", shards, index.number, ("parse.keys", "types.list")),
-        Step("route", "index", splits, index.route, ("number.replies",), ("parse.edges",)),
-        Step("collect", "index", shards, index.collect, ("route.arcs", "number"), ("number.handles",)),
-        Step("link", "frame", shards, frame.link, ("collect.companions", "number"), ("number.handles", "number.history")),
-        Step("sketch", "frame", 1, frame.sketch, ("link.landmarks", "number")),
-        Step("frame", "frame", 1, frame.train_frame, ("link.landmarks", "sketch.vectors", "number"), threaded=True),
-        Step("spread", "frame", shards, frame.spread, ("frame.vectors",), ("link.landmarks",)),
-        Step("vote-0", "cut", shards, cut.seed, ("sketch.seeds",)),
-    ]
-    bids, prices = "vote-0.bids", ()
+    steps: list[Step] = []
+
+    def add(stage: Stage, name: str, tasks: int, work: Callable[[Task], Result],
+            every: str = "", own: str = "", keeps: str = "", threaded: bool = False) -> None:
+        reads = tuple(every.split()), tuple(own.split())
+        steps.append(Step(name, stage, tasks, work, *reads, tuple(keeps.split()), threaded))
+
+    add("index", "parse", splits, index.parse)
+    add("index", "types", 1, index.list_types, "parse.types")
+    add("index", "number", shards, index.number, "parse.keys types.list")
+    add("index", "route", splits, index.route, "number.replies", own="parse.edges")
+    add("index", "collect", shards, index.collect, "route.arcs number", own="number.handles")
+
+    add("frame", "link", shards, frame.link, "collect.companions number", own="number.handles number.history")
+    add("frame", "sketch", 1, frame.sketch, "link.landmarks number")
+    add("frame", "frame", 1, frame.train_frame, "link.landmarks sketch.vectors number", threaded=True)
+    add("frame", "spread", shards, frame.spread, "frame.vectors", own="link.landmarks")
+
+    add("cut", "vote-0", shards, cut.seed, "sketch.seeds")
+    bids, prices = "vote-0.bids", ""
     for turn in range(1, cut.ROUNDS + 1):
-        steps += [
-            Step(f"vote-{turn}", "cut", shards, partial(cut.vote, turn=turn), (bids, *prices, "number"), ("collect.graph",)),
-            Step(f"price-{turn}", "cut", 1, partial(cut.price, turn=turn), (f"vote-{turn}.sample", *prices)),
-        ]
-        bids, prices = f"vote-{turn}.bids", (f"price-{turn}.prices",)
-    steps += [
-        Step("deal", "cut", shards, cut.deal, prices, ("collect.graph", f"vote-{cut.ROUNDS}.bids", "number.history")),
-        Step("pack", "pack", partitions, pack.pack, ("deal.nodes", "spread.vectors", "spread.handles", "link.links", "number", "sketch")),
-        Step("train", "train", partitions, train.train, (), ("pack.graph", "pack.anchors"), keeps=("vectors",), threaded=True),
-        Step("seat", "stitch", shards, stitch.seat, ("pack.seats",), ("deal.owners",)),
-        Step("wire", "stitch", partitions, stitch.wire, ("seat.addresses",), ("pack.graph",)),
-    ]
+        vote, price = partial(cut.vote, turn=turn), partial(cut.price, turn=turn)
+        add("cut", f"vote-{turn}", shards, vote, f"{bids} {prices} number", own="collect.graph")
+        add("cut", f"price-{turn}", 1, price, f"vote-{turn}.sample {prices}")
+        bids, prices = f"vote-{turn}.bids", f"price-{turn}.prices"
+    add("cut", "deal", shards, cut.deal, prices, own=f"{bids} collect.graph number.history")
+
+    add("pack", "pack", partitions, pack.pack,
+        "deal.nodes spread.vectors spread.handles link.links number sketch")
+    add("train", "train", partitions, train.train,
+        own="pack.graph pack.anchors", keeps="vectors", threaded=True)
+
+    add("stitch", "seat", shards, stitch.seat, "pack.seats", own="deal.owners")
+    add("stitch", "wire", partitions, stitch.wire, "seat.addresses", own="pack.graph")
     vectors = "train.vectors"
-    for turn in range(1, spec.settings.stitches + 1):
-        steps.append(Step(f"stitch-{turn}", "stitch", partitions, partial(stitch.stitch, source=vectors), (vectors,), ("wire.wiring",)))
-        vectors = f"stitch-{turn}.vectors"
-    return [
-        *steps,
-        Step("whiten", "stitch", 1, partial(stitch.fit_whitening, source=vectors), (vectors,)),
-        Step("publish", "publish", shards, partial(publish.publish, source=vectors), (vectors, "whiten.transform", "types.list"), ("number.keys", "number.history", "seat.addresses"), keeps=("keys", "vectors")),
-        Step("manifest", "publish", 1, publish.write_manifest, ("publish.census", "publish.keys", "publish.vectors", "train.vectors", "train.preview", "types.list", "number"), keeps=("manifest", "preview")),
-    ]
+    for name in (f"stitch-{turn + 1}" for turn in range(spec.settings.stitches)):
+        add("stitch", name, partitions, partial(stitch.stitch, source=vectors), vectors, own="wire.wiring")
+        vectors = f"{name}.vectors"
+    add("stitch", "whiten", 1, partial(stitch.fit_whitening, source=vectors), vectors)
+
+    add("publish", "publish", shards, partial(publish.publish, source=vectors),
+        f"{vectors} whiten.transform types.list",
+        own="number.keys number.history seat.addresses", keeps="keys vectors")
+    add("publish", "manifest", 1, publish.write_manifest,
+        "publish.census publish.keys publish.vectors train.vectors train.preview types.list number",
+        keeps="manifest preview")
+    return steps
 # fmt: on

@@ -9,15 +9,15 @@ import numpy as np
 from graphquilt.numerics import codes, handles, smoothing
 from graphquilt.numerics.arcs import Arcs
 from graphquilt.numerics.grouping import bounds_of, group, inverse
+from graphquilt.numerics.linalg import unit
 from graphquilt.pipeline import exchange
 from graphquilt.pipeline.exchange import Neighbourhoods
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.tasks import Result, Task
-from graphquilt.tune import T
 
 
 def seat(task: Task) -> Result:
-    """For one shard: each node's address, which is its partition and its *seat*, the row that it has there."""
+    """For one shard: each node's address, which is its partition and its row there, or *seat*."""
     owners = exchange.load(task, task.own_of("deal.owners")).next()
     first_seats = exchange.receive(task, "pack.seats").next()
     order, bounds = group(owners, len(first_seats))
@@ -35,7 +35,7 @@ def wire(task: Task) -> Result:
     )
     order, bounds = group(owners.copy(), layout(task.spec).partitions)
     rows = np.concatenate([np.arange(arcs.nodes, dtype=np.int32), arcs.nodes + inverse(order)])
-    weights = exchange.narrow(arcs.scaled(((handles.degrees(nodes) + T("c", 0)) ** -T("a", 0.25) * (handles.degrees(nodes) / (handles.degrees(nodes) + T("r", 8))) / (1 + handles.degrees(nodes) / T("h", 1e12))).astype(np.float32)).weights)
+    weights = exchange.narrow(arcs.scaled(handles.authority(nodes)).weights)
     return Result(
         blobs={
             "wiring": exchange.save(
@@ -60,12 +60,8 @@ def fit_whitening(task: Task, source: str) -> Result:
     tables = task.all_of(source)
     stride = sum(table.count for table in tables) // 100_000 + 1
     wanted = [
-        (table, np.arange(index % stride, table.count, stride, np.uint32))
+        (table, np.arange(index % stride, table.count, stride, dtype=np.uint32))
         for index, table in enumerate(tables)
     ]
-    sample = smoothing.unit(codes.decode(task.blobs.gather_rows(wanted)))
-    return Result(
-        blobs={
-            "transform": exchange.put_rows(task, smoothing.whitening(smoothing.moments(sample), len(sample)))
-        }
-    )
+    sample = unit(codes.decode(task.blobs.gather_rows(wanted)))
+    return Result(blobs={"transform": exchange.put_rows(task, smoothing.whitening(sample))})

@@ -8,6 +8,8 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, TypeAlias
 
+from pydantic import Field
+
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.settings import Frozen, RunSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -25,8 +27,8 @@ class RunSpec(Frozen):
 
 
 class Result(Frozen):
-    blobs: dict[str, BlobRef] = {}
-    facts: dict[str, Any] = {}
+    blobs: dict[str, BlobRef] = Field(default_factory=dict)
+    facts: dict[str, Any] = Field(default_factory=dict)
     """A few hundred bytes of JSON."""
     unfinished: bool = False
     """The task goes on in another *leg*, which is handed this result. A crash then loses one leg at most."""

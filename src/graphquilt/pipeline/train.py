@@ -1,45 +1,118 @@
-"""Train and align: one partition, alone, until it passes the gate or the run is refused."""
+"""Train and align: one partition, alone, until it passes the gate or the run is refused.
 
+Each attempt is one leg or, if it is long, several with a checkpoint between them.
+"""
 
-from graphquilt.numerics import codes
-from graphquilt.numerics import patch as patches
+from typing import NamedTuple
+
+import numpy as np
+
+from graphquilt.numerics import codes, patch, training
 from graphquilt.numerics.chance import derive
-from graphquilt.numerics.training import train as run
+from graphquilt.numerics.kernel import F32
+from graphquilt.numerics.linalg import aligned
+from graphquilt.numerics.patch import Patch
+from graphquilt.numerics.training import Model
 from graphquilt.pipeline import exchange
+from graphquilt.pipeline.cut import WORK_OF_A_NODE
 from graphquilt.pipeline.pack import unpack
 from graphquilt.pipeline.tasks import PartitionFacts, Result, Task
-from graphquilt.tune import T
+from graphquilt.settings import DIMENSION
+
+_PAIRS_PER_WORK = 3
+_FEWEST_PAIRS = 100_000
+_SHARE_WHEN_CONTINUED = 0.25
+_PREVIEWED_NODES = 32
+
+
+class Attempt(NamedTuple):
+    name: str
+    effort: int
+    recut: bool
+
+
+ATTEMPTS = Attempt("training", 1, False), Attempt("retraining", 4, False), Attempt("re-cutting", 4, True)
+
+
+def _checkpoint(task: Task, leg: int, models: list[Model]) -> Result:
+    columns = [part.view(np.int32) for model in models for part in (model.vectors, model.pace)]
+    return Result(blobs={"checkpoint": exchange.save(task, np.array([leg]), *columns)}, unfinished=True)
+
+
+def _restore(task: Task, pieces: int) -> tuple[int, list[Model]]:
+    """The number of this leg within its attempt, and the models so far."""
+    if task.last_leg is None or "checkpoint" not in task.last_leg.blobs:
+        return 0, []
+    stored = exchange.load(task, task.last_leg.blobs["checkpoint"])
+
+    def floats(width: int) -> F32:
+        return stored.next().view(np.float32).reshape(-1, width)
+
+    return stored.next()[0].item() + 1, [Model(aligned(floats(DIMENSION)), floats(2)) for _ in range(pieces)]
+
+
+def _refusal(task: Task, errors: tuple[float, ...]) -> str:
+    tried = ", ".join(f"{error} after {step.name}" for step, error in zip(ATTEMPTS, errors, strict=True))
+    return (
+        f"partition {task.index} does not align: its alignment error was {tried}, "
+        f"and the threshold is {task.spec.settings.max_alignment_error}"
+    )
+
+
+def _judge(task: Task, pieces: list[Patch], models: list[Model], facts: PartitionFacts) -> Result:
+    """The gate. A re-cut partition is as good as its worse half."""
+    before, after = np.empty((2, facts.nodes, DIMENSION), np.float32)
+    worst = 0.0
+    for piece, model in zip(pieces, models, strict=True):
+        before[piece.owned] = model.vectors[piece.owned]
+        after[piece.owned], error = patch.align(piece, model.vectors)
+        worst = max(worst, error)
+    errors = (*facts.errors, round(worst, 4))
+    report = facts.model_copy(update={"errors": errors}).model_dump(mode="json")
+    if errors[-1] > task.spec.settings.max_alignment_error:
+        if len(errors) < len(ATTEMPTS):
+            return Result(facts=report, unfinished=True)
+        return Result(facts=report, refusal=_refusal(task, errors))
+    table = codes.encode(after)
+    preview = exchange.save(task, codes.encode(before[-_PREVIEWED_NODES:]), table[-_PREVIEWED_NODES:])
+    return Result(blobs={"vectors": exchange.put_rows(task, table), "preview": preview}, facts=report)
+
+
+def _facts_so_far(task: Task, whole: Patch, *, continued: bool) -> PartitionFacts:
+    if task.last_leg is not None:
+        return PartitionFacts.model_validate(task.last_leg.facts)
+    packed, nodes = task.own["pack"].facts, len(whole.owned)
+    pairs = (packed["arcs"] + WORK_OF_A_NODE * nodes) * _PAIRS_PER_WORK
+    pairs = _FEWEST_PAIRS + pairs * (_SHARE_WHEN_CONTINUED if continued else 1)
+    return PartitionFacts(
+        nodes=nodes,
+        edges=packed["arcs"] // 2,
+        halo=packed["halo"],
+        anchors=len(whole.anchors.rows),
+        judges=int(whole.anchors.judges.sum()),
+        work=int(pairs * task.spec.settings.effort),
+        errors=(),
+    )
 
 
 def train(task: Task) -> Result:
-    patch, last_night = unpack(task)
-    settings, facts = task.spec.settings, task.own["pack"].facts
-    seed, graph = derive(settings.seed, "train", task.index), patches.graph_of(patch)
-    if settings.start == "frame":
-        model = patches.frame_start(patch, graph, last_night, seed)
-    else:
-        model = patches.random_start(patch, seed)
-    pairs = int(
-        (facts["arcs"] + 4 * patch.owned)
-        * T("epochs", 4)
-        * settings.effort
-        * (1 if last_night is None else 0.25)
-    )
-    run(model, patches.course_of(patch, graph), seed, pairs, task.threads, T("two", 0.125), T("bias", 0))
-    vectors, error = patches.align(patch, model.vectors)
-    some = slice(-32, None)
-    preview = exchange.save(
-        task, codes.encode(model.vectors[: patch.owned][some]), codes.encode(vectors[some])
-    )
-    return Result(
-        blobs={"vectors": exchange.put_rows(task, codes.encode(vectors)), "preview": preview},
-        facts=PartitionFacts(
-            nodes=patch.owned,
-            edges=facts["arcs"] // 2,
-            halo=facts["halo"],
-            anchors=len(patch.anchors.rows),
-            judges=int(patch.anchors.judges.sum()),
-            work=pairs,
-            errors=(round(error, 4),),
-        ).model_dump(mode="json"),
-    )
+    settings, (whole, last_night) = task.spec.settings, unpack(task)
+    facts = _facts_so_far(task, whole, continued=last_night is not None)
+    attempt = ATTEMPTS[len(facts.errors)]
+    seed = derive(settings.seed, attempt.name, task.index)
+    pieces = patch.recut(whole, seed) if attempt.recut else [whole]
+    graphs = [patch.graph_of(piece) for piece in pieces]
+    leg, models = _restore(task, len(pieces))
+    models = models or [
+        patch.frame_start(piece, graph, last_night, seed)
+        if settings.start == "frame"
+        else patch.random_start(piece, seed)
+        for piece, graph in zip(pieces, graphs, strict=True)
+    ]
+    pairs = facts.work * attempt.effort
+    legs = pairs * len(pieces) // settings.checkpoint_pairs + 1
+    for piece, graph, model in zip(pieces, graphs, models, strict=True):
+        training.train(model, patch.course_of(piece, graph), derive(seed, leg), pairs // legs, task.threads)
+    if leg + 1 < legs:
+        return _checkpoint(task, leg, models).model_copy(update={"facts": facts.model_dump(mode="json")})
+    return _judge(task, pieces, models, facts)
