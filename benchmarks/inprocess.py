@@ -1,0 +1,152 @@
+"""Run the pipeline's steps directly, with no catalog, engine or receipts: for experiments and tests.
+
+calm = run(*prepare("graph", "scratch", partitions=8))
+idle = calm.again("train", effort=0)                    # reuses every step before "train"
+other = calm.again("stitch-1", replace={"stitch-1": my_stitch})
+"""
+
+import multiprocessing
+import time
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from graphquilt.inputs.snapshot import take_snapshot
+from graphquilt.numerics.kernel import F32, I32
+from graphquilt.numerics.keys import Keys
+from graphquilt.pipeline.exchange import read_rows
+from graphquilt.pipeline.plan import plan
+from graphquilt.pipeline.published import Manifest, published_vectors, read_shard
+from graphquilt.pipeline.tasks import Result, RunSpec, Step, Task
+from graphquilt.settings import InputSettings, RunSettings
+from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.folder import FolderBlobs
+
+Work = Callable[[Task], Result]
+
+
+class Published(NamedTuple):
+    """Every node of a run. `keys.types` are places in `manifest.types`."""
+
+    manifest: Manifest
+    keys: Keys
+    partitions: I32
+    vectors: F32
+
+
+@dataclass
+class Run:
+    spec: RunSpec
+    blobs: Blobs
+    space: str = "run"
+    processes: int = 1
+    results: dict[str, list[Result]] = field(default_factory=dict)
+    seconds: dict[str, list[float]] = field(default_factory=dict)
+    """The CPU time of each task that was run, and not reused."""
+
+    def task(self, step: Step | str, index: int, last_leg: Result | None = None) -> Task:
+        """It sees only the outputs that its step declares, as on a cluster."""
+        if isinstance(step, str):
+            [step] = (other for other in plan(self.spec) if other.name == step)
+
+        def declared(reads: tuple[str, ...], name: str, result: Result) -> Result:
+            blobs = {blob: ref for blob, ref in result.blobs.items() if f"{name}.{blob}" in reads}
+            return Result.model_construct(blobs=blobs, facts=result.facts)
+
+        every, own = ({read.split(".")[0] for read in reads} for reads in (step.reads_all, step.reads_own))
+        return Task(
+            *(self.spec, index, self.blobs, self.space),
+            {name: [declared(step.reads_all, name, each) for each in self.results[name]] for name in every},
+            {name: declared(step.reads_own, name, self.results[name][index]) for name in own},
+            last_leg,
+        )
+
+    def finish(self, replace: Mapping[str, Work] | None = None, until: str | None = None) -> "Run":
+        """Run each step that has no results yet. Stops after the step `until`, or after a refusal."""
+        for step in plan(self.spec):
+            if step.name not in self.results:
+                perform = partial(self._perform, step, (replace or {}).get(step.name, step.work))
+                outcomes = _each(perform, step.tasks, self.processes)
+                self.results[step.name], self.seconds[step.name] = map(list, zip(*outcomes, strict=True))
+            if step.name == until or self.refusal:
+                break
+        return self
+
+    def again(
+        self, start: str, replace: Mapping[str, Work] | None = None, until: str | None = None, **settings: Any
+    ) -> "Run":
+        """Another run, with these settings changed, that reuses the results of the steps before `start`."""
+        changed = RunSettings(**self.spec.settings.model_dump() | settings)
+        names = [step.name for step in plan(self.spec)]
+        reused = {name: self.results[name] for name in names[: names.index(start)]}
+        spec = self.spec.model_copy(update={"settings": changed})
+        return Run(spec, self.blobs, self.space, self.processes, reused).finish(replace, until)
+
+    def facts(self, step: str, name: str) -> list[Any]:
+        return [result.facts[name] for result in self.results[step]]
+
+    @property
+    def refusal(self) -> str | None:
+        return next((each.refusal for step in self.results.values() for each in step if each.refusal), None)
+
+    @property
+    def manifest(self) -> BlobRef:
+        """What `RunSpec.previous` takes."""
+        assert self.refusal is None, self.refusal
+        return self.results["manifest"][0].blobs["manifest"]
+
+    def published(self) -> Published:
+        manifest = Manifest.read(self.blobs, self.manifest)
+        entries = [read_shard(self.blobs, shard) for shard in manifest.shards]
+        return Published(
+            manifest,
+            Keys.joined([each.keys for each in entries]),
+            np.concatenate([each.partitions for each in entries]),
+            published_vectors(read_rows(self.blobs, *(shard.vectors for shard in manifest.shards))),
+        )
+
+    def _perform(self, step: Step, work: Work, index: int) -> tuple[Result, float]:
+        started, result = time.process_time(), work(self.task(step, index))
+        while result.unfinished:
+            result = work(self.task(step, index, result))
+        return result, time.process_time() - started
+
+
+def prepare(
+    graph: Path | str, scratch: Path | str, previous: BlobRef | None = None, **settings: Any
+) -> tuple[RunSpec, Blobs]:
+    blobs = FolderBlobs(scratch)
+    snapshot = take_snapshot(str(graph), blobs, "input", InputSettings())
+    return RunSpec(snapshot=snapshot, settings=RunSettings(**settings), previous=previous), blobs
+
+
+def run(
+    spec: RunSpec,
+    blobs: Blobs,
+    processes: int = 1,
+    replace: Mapping[str, Work] | None = None,
+    until: str | None = None,
+    space: str = "run",
+) -> Run:
+    """`replace` gives other work for the steps that it names."""
+    return Run(spec, blobs, space, processes).finish(replace, until)
+
+
+_inherited: list[Callable[[int], Any]] = []
+"""Forked processes find their function here, so that it need not be one that can be pickled."""
+
+
+def _call_inherited(index: int) -> Any:
+    return _inherited[0](index)
+
+
+def _each(function: Callable[[int], Any], count: int, processes: int) -> list[Any]:
+    if min(count, processes) == 1:
+        return [function(index) for index in range(count)]
+    _inherited[:] = [function]
+    with multiprocessing.get_context("fork").Pool(min(count, processes)) as pool:
+        return pool.map(_call_inherited, range(count), chunksize=1)
