@@ -10,7 +10,7 @@ from distributed.security import Security
 from graphquilt.home import Credentials
 
 TOPIC: Final = "graphquilt"
-"""Of the events in which workers report."""
+"""Of the events in which workers say which attempts are still under way."""
 
 _CONFIG: Final[dict[str, object]] = {
     "scheduler.work-stealing": False,

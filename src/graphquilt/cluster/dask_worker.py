@@ -14,7 +14,7 @@ from graphquilt.cluster import dask_setup
 from graphquilt.cluster.children import ChildDiedError, Children
 from graphquilt.runs.orders import ORDER_SECONDS, Trouble
 
-PULSE_SECONDS: Final = 0.7
+PULSE_SECONDS: Final = 0.6
 JOIN_SECONDS: Final = 20.0
 CLOSE_SECONDS: Final = 3.0
 
@@ -25,6 +25,7 @@ class TaskWorker(Worker):
         self.children = children
         self._unanswered_since: float | None = None
         self._clock_offset: float | None = None
+        self._running_at_last_pulse: set[int] = set()
         self.periodic_callbacks["pulse"] = PeriodicCallback(self._pulse, PULSE_SECONDS * 1000)
 
     def start_http_server(self, *args: Any, **kwargs: Any) -> None:
@@ -55,8 +56,11 @@ class TaskWorker(Worker):
         self._clock_offset = self.scheduler_delay
 
     def _pulse(self) -> None:
-        if attempts := [cast(tuple[str, int], task.key)[1] for task in self.state.executing]:
-            self.log_event(dask_setup.TOPIC, {"attempts": attempts})
+        """Leaves out attempts younger than one pulse, most of which report before they are missed."""
+        running = {cast(tuple[str, int], task.key)[1] for task in self.state.executing}
+        if lasting := running & self._running_at_last_pulse:
+            self.log_event(dask_setup.TOPIC, list(lasting))
+        self._running_at_last_pulse = running
 
 
 def task_key(attempt: int) -> tuple[str, int]:
@@ -74,7 +78,7 @@ async def perform(attempt: int, order: bytes) -> None:
             outcome = await worker.children.ask(order)
         except ChildDiedError as error:
             outcome = Trouble(kind="crash", message=str(error)).model_dump_json().encode()
-    worker.log_event(dask_setup.TOPIC, {"attempt": attempt, "outcome": outcome})
+    worker.state.tasks[task_key(attempt)].metadata["outcome"] = outcome
 
 
 @asynccontextmanager

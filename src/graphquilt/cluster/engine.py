@@ -1,8 +1,8 @@
 """A Dask scheduler in the coordinator's own process. It is disposable: each term starts a new one.
 
 Every attempt is one Dask task, pinned to the worker that the schedule chose and given only when a slot
-there is free, so nothing ever queues behind a stuck worker. Outcomes come back as events on the worker's
-stream, which spares a connection to each worker and a round trip for each task.
+there is free, so nothing ever queues behind a stuck worker. An outcome comes back inside Dask's own
+notice that the task has finished, which spares a connection to each worker and a round trip for each task.
 """
 
 import asyncio
@@ -28,6 +28,8 @@ GRACE_SECONDS: Final = 5.0
 CLOSE_SECONDS: Final = 3.0
 _BATCH_TASKS: Final = 128
 """A wide step's first tasks leave while the scheduler is still taking in the rest."""
+_FORGET_TASKS: Final = 32
+"""A worker is told to forget its finished tasks so many at a time, since each message costs the same."""
 _BATCH_SECONDS: Final = 0.001
 """Dask gathers messages for up to 10 ms, which a slot would spend idle between any two tasks."""
 
@@ -58,6 +60,7 @@ class DaskEngine(SchedulerPlugin):
         self._listener: Callable[[events.Event], None] | None = None
         self._names: dict[str, str] = {}
         self._futures: defaultdict[str, dict[int, Future[Any]]] = defaultdict(dict)
+        self._finished: defaultdict[str, list[Future[Any] | None]] = defaultdict(list)
         self._unplaced: dict[Any, str] = {}
 
     @property
@@ -114,6 +117,7 @@ class DaskEngine(SchedulerPlugin):
     def remove_worker(self, scheduler: Scheduler, worker: str, **_: Any) -> None:
         if name := self._names.pop(worker, None):
             self._futures.pop(name, None)  # Or Dask would run them when the worker returns.
+            self._finished.pop(name, None)
             self._tell(events.Left(name))
 
     def update_graph(self, scheduler: Scheduler, *, tasks: list[Any], **_: Any) -> None:
@@ -122,14 +126,19 @@ class DaskEngine(SchedulerPlugin):
         for key in tasks:
             scheduler.tasks[key].annotations = {"sent": time.time()}
 
-    def log_event(self, topic: str, msg: Any) -> None:
-        if topic != dask_setup.TOPIC or msg["worker"] not in self._names:
+    def transition(self, key: Any, start: str, finish: str, *args: Any, **details: Any) -> None:
+        if finish != "memory":
             return
-        if "outcome" in msg:
-            self._futures[self._names[msg["worker"]]].pop(msg["attempt"], None)
-            self._tell(events.Reported(msg["attempt"], OUTCOME.validate_json(msg["outcome"])))
-        else:
-            self._tell(events.Heard(list(msg["attempts"])))
+        _, attempt = key
+        name = self._names[details["worker"]]
+        self._finished[name].append(self._futures[name].pop(attempt, None))
+        if len(self._finished[name]) >= _FORGET_TASKS:
+            del self._finished[name]
+        self._tell(events.Reported(attempt, OUTCOME.validate_json(details["metadata"]["outcome"])))
+
+    def log_event(self, topic: str, msg: Any) -> None:
+        if topic == dask_setup.TOPIC:
+            self._tell(events.Heard(list(msg)))
 
     def _tell(self, event: events.Event) -> None:
         if self._listener:
