@@ -16,3 +16,15 @@ it because its supervisor answered. They now spare it only while that supervisor
 
 `test_a_reader_writes_nothing_to_the_catalog_but_its_holds` got a write through etcd's permissions inside a nested
 transaction. Readers no longer reach etcd: see [reader-credentials.md](reader-credentials.md).
+
+## A worker that woke up trained a partition that was already saved
+
+An idle worker is paused, and is sent an order, which lies in its socket. The task is raced and the partition saved.
+The worker wakes and obeys. Workers were made to decline orders older than 2 s, and
+`test_a_worker_that_wakes_to_an_old_order_does_not_start_a_saved_partition` still failed: a straggler could be raced
+after 1 s, so the order was 1.4 s old. A partition is now never raced before its order has expired.
+
+## A coordinator that stood still raced every task
+
+`test_a_coordinator_that_stood_still_blames_no_worker`: its own pause was not counted as the workers' silence, but was
+counted in the age of their attempts.

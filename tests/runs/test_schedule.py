@@ -97,6 +97,14 @@ def test_threaded_tasks_share_only_the_cores_that_would_be_idle():
     assert (threads(1), threads(3), threads(20)) == ([8], [2, 3, 3], [1] * 8)
 
 
+def test_a_lone_task_with_threads_gets_a_machine_or_half_of_the_only_one():
+    def threads(workers):
+        bench = Bench(step("one", 1, threaded=True), step("wide", 100), workers=workers)
+        return bench.latest("one").order.threads
+
+    assert (threads([("a", 8), ("b", 8)]), threads([("a", 8)])) == (8, 4)
+
+
 def test_scratch_is_freed_after_the_receipt_of_its_last_reader():
     bench = Bench(step("x", 1), step("y", 2, reads_all=("x.out",), keeps=("out",)))
     bench.finish(bench.latest("x"))

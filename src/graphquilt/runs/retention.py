@@ -6,6 +6,7 @@ whoever got in first is seen. Every deletion is of something that can never be n
 all of this safe to interrupt, and safe in the hands of a deposed coordinator.
 """
 
+import time
 from collections.abc import Sequence
 
 from graphquilt.crashpoints import crash_point
@@ -50,7 +51,9 @@ def fail_abandoned(ledger: Ledger, fence: int) -> None:
     for stored in running:
         if stored.record.space not in held:
             reason = "interrupted: repeat the command with this run ID to resume it"
-            ledger.change(stored, expect={LEADER: fence}, state="failed", reason=reason, exit_code=1)
+            ledger.change(
+                stored, expect={LEADER: fence}, state="failed", reason=reason, exit_code=1, ended=time.time()
+            )
 
 
 def _retire(ledger: Ledger, fence: int, keep_runs: int) -> None:

@@ -270,6 +270,8 @@ class Schedule:
         """Tasks that want a slot now or very soon, counting the one that asks."""
         under_way = sum(attempt.task.step == state.step.name for attempt in self.fleet.attempts.values())
         others = sum(len(other.queue) for other in open_steps if other is not state)
+        if state.step.tasks == 1:
+            return 1 + bool(others)  # It cannot take up cores that fall idle later, and the others can.
         return max(1, len(state.due) - under_way) + others
 
     def _is_open(self, state: StepState) -> bool:
