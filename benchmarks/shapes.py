@@ -20,6 +20,15 @@ def stars(nodes: int) -> I64:
     return np.stack([leaves, leaves // 20 * 20])
 
 
+def few_stars(nodes: int) -> I64:
+    return np.stack([np.arange(6, nodes), np.arange(6, nodes) % 6])
+
+
+def hub_and_communities(nodes: int) -> I64:
+    """Three quarters of the nodes have no edge but the one to the hub."""
+    return np.hstack([star(nodes), communities(nodes // 4)])
+
+
 def pairs(nodes: int) -> I64:
     return np.arange(nodes // 2 * 2).reshape(-1, 2).T
 
@@ -76,7 +85,7 @@ def communities(nodes: int, size: int = 100, degree: int = 20, mixing: float = 0
 SHAPES: dict[str, Callable[[int], I64]] = {
     shape.__name__: shape
     for shape in (
-        *(star, stars, pairs, chain, tree, grid, clique, islands, biclique),
+        *(star, stars, few_stars, hub_and_communities, pairs, chain, tree, grid, clique, islands, biclique),
         *(sparse_noise, noise, dense_noise, communities),
     )
 }

@@ -30,7 +30,7 @@ def _measure(column: Column, bounds: I64) -> I64:
             least = most = values[0]
             for i in range(len(values)):
                 least, most = min(least, values[i]), max(most, values[i])
-            shapes[0, piece], span = least, np.uint64(np.int64(most) - np.int64(least))
+            shapes[0, piece], span = least, np.uint64(most) - np.uint64(least)
             while span:
                 width, span = width + 1, span >> np.uint64(1)
         shapes[1, piece], shapes[2, piece] = width, _HEADER + (len(values) * width + 63) // 64
@@ -45,7 +45,7 @@ def _write(column: Column, bounds: I64, shapes: I64, words: I64, cursors: I64) -
         words[at], words[at + 1] = len(values) << 8 | width, least
         at, word, used = at + _HEADER, np.uint64(0), 0
         for i in range(len(values) if width else 0):
-            value = np.uint64(values[i] - least)
+            value = np.uint64(values[i]) - np.uint64(least)
             word |= value << np.uint64(used)
             words[at], used = word, used + width
             full = used >= 64
@@ -61,13 +61,13 @@ def _read(words: I64, cursors: I64, column: Column) -> None:
     done = 0
     for piece in range(len(cursors)):
         at = cursors[piece]
-        count, width, least = words[at] >> 8, words[at] & 255, words[at + 1]
+        count, width, least = words[at] >> 8, words[at] & 255, np.uint64(words[at + 1])
         mask = ~np.uint64(0) >> np.uint64(64 - width) if width else np.uint64(0)
         values, start = column[done : done + count], np.uint64(at + _HEADER)
         for i in range(count):
             word, used = start + np.uint64(i * width >> 6), np.uint64(i * width & 63)
             low, high = np.uint64(words[word]), np.uint64(words[word + np.uint64(1)])
-            values[i] = least + np.int64((low >> used | high << np.uint64(1) << np.uint64(63) - used) & mask)
+            values[i] = least + ((low >> used | high << np.uint64(1) << np.uint64(63) - used) & mask)
         cursors[piece], done = at + _HEADER + (count * width + 63) // 64, done + count
 
 

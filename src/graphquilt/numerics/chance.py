@@ -10,7 +10,7 @@ from graphquilt.settings import DIMENSION
 
 def derive(*parts: object) -> int:
     """A seed for one purpose, such as derive(seed, "train", partition)."""
-    return int.from_bytes(hashlib.sha256(repr(parts).encode()).digest()[:8]) >> 1
+    return int.from_bytes(hashlib.sha256(ascii(parts).encode()).digest()[:8]) >> 1
 
 
 @inline

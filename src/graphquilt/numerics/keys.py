@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 
 from graphquilt.numerics.chance import below, derive, mix
-from graphquilt.numerics.grouping import bounds_of, distinct_keys, ranges
+from graphquilt.numerics.grouping import bounds_of, distinct_keys
 from graphquilt.numerics.kernel import I32, I64, U8, kernel
 
 
@@ -21,6 +21,17 @@ def _hash_texts(text: U8, bounds: I64) -> I64:
             word = mix(word, text[at] + 1)
         words[row] = word
     return words
+
+
+@kernel("u1[::1](u1[::1], i8[::1], i4[::1])")
+def _take_texts(text: U8, starts: I64, lengths: I32) -> U8:
+    """With no index for each byte: a shard's long ids can come to more than 2 GiB."""
+    taken, done = np.empty(lengths.sum(), np.uint8), 0
+    for row, length in enumerate(lengths):
+        for at in range(length):
+            taken[done + at] = text[starts[row] + at]
+        done += length
+    return taken
 
 
 @kernel("i4[::1](i8[::1], i4[::1], i8[::1], i8)")
@@ -75,7 +86,7 @@ class Keys:
                 self.types.take(rows), self.words.take(rows), np.zeros(len(rows), np.int32), self.text
             )
         lengths = self.lengths[rows]
-        text = self.text[ranges(bounds_of(self.lengths)[rows], lengths.astype(np.int64))]
+        text = _take_texts(self.text, bounds_of(self.lengths)[rows], lengths)
         return Keys(self.types[rows], self.words[rows], lengths, text)
 
     def distinct(self) -> tuple[I32, I32]:

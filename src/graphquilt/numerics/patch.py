@@ -6,11 +6,11 @@ from typing import NamedTuple
 import numpy as np
 
 from graphquilt.numerics import codes, handles, procrustes
-from graphquilt.numerics.arcs import Arcs
+from graphquilt.numerics.arcs import MOST_ARCS, Arcs
 from graphquilt.numerics.chance import random_vectors
 from graphquilt.numerics.kernel import F32, I32, I64, Mask
 from graphquilt.numerics.landmarks import linked
-from graphquilt.numerics.linalg import aligned, lengths, multiply
+from graphquilt.numerics.linalg import aligned, lengths, multiply, row_dots
 from graphquilt.numerics.partitioning import bisect
 from graphquilt.numerics.smoothing import surroundings
 from graphquilt.numerics.training import Lessons, Model, lessons
@@ -20,7 +20,10 @@ _RATE = 0.6
 _GUEST_ANCHOR_RATE = 0.06
 """Another partition's landmark shows only a slice of its neighbourhood here, so it should hardly move."""
 _LINK_WEIGHT = np.float32(0.5)
+_ARCS_PER_LINK_WEIGHT = 128
 _SPREADS = 3
+_PROBES = 4096
+_FEWEST_PROBES = 32
 
 
 class Anchors(NamedTuple):
@@ -57,10 +60,15 @@ def graph_of(patch: Patch) -> Arcs:
     own, tails = patch.arcs, patch.arcs.tails()
     back = np.flatnonzero(~patch.mask(np.flatnonzero(own.counts()).astype(np.int32)).take(own.heads))
     links = linked(patch.anchors.links, patch.anchors.linked_rows, patch.handles)
+    # A thousand arcs that say nothing, as in a clique, must not drown the links by which a judge is found.
+    say, judges = np.full(len(patch.handles), _LINK_WEIGHT), patch.anchors.rows[patch.anchors.judges]
+    say[judges] += (
+        np.bincount(own.heads, minlength=len(say))[judges].clip(max=MOST_ARCS) / _ARCS_PER_LINK_WEIGHT
+    )
     return Arcs.of(
         np.concatenate([tails, own.heads[back], links.tails()]),
         np.concatenate([own.heads, tails[back], links.heads]),
-        np.concatenate([own.weights, own.weights[back], np.sqrt(links.weights) * _LINK_WEIGHT]),
+        np.concatenate([own.weights, own.weights[back], np.sqrt(links.weights) * say[links.tails()]]),
         len(patch.handles),
     ).scaled(handles.damping(patch.handles))
 
@@ -100,6 +108,24 @@ def frame_start(patch: Patch, graph: Arcs, last_night: F32 | None, seed: int) ->
     return model
 
 
+def _estrangement(patch: Patch, vectors: F32) -> float:
+    """Twice the share of ordinary nodes that prefer a stranger to a neighbour: 1 if they are noise.
+
+    The judges vouch for the anchors alone. Not every arc is a fair probe: a node need not be near the end
+    of a light arc, of one among very many, or of one that it shares with a crowd.
+    """
+    arcs, anchors, crowd = patch.arcs, patch.anchors, len(vectors) / 8
+    probes = np.arange(0, len(arcs.heads), len(arcs.heads) // _PROBES + 1)
+    tails, heads = np.searchsorted(arcs.bounds, probes, side="right") - 1, arcs.heads[probes]
+    fair = (arcs.weights[probes] > 0.5) & (arcs.counts()[tails] < min(crowd, 128))
+    fair &= (handles.degrees(patch.handles[heads]) < crowd) & ~patch.mask(anchors.rows)[tails]
+    if fair.sum() < _FEWEST_PROBES:
+        return 0.0
+    nodes, neighbours = vectors[tails[fair]], vectors[heads[fair]]
+    strangers = vectors[np.resize(anchors.rows[anchors.strangers], len(nodes))]
+    return float(2 * np.mean(row_dots(nodes, neighbours) <= row_dots(nodes, strangers)))
+
+
 def align(patch: Patch, vectors: F32) -> tuple[F32, float]:
     """The owned nodes' vectors in the frame's space, and the alignment error."""
     rows, frame, judges = patch.anchors.rows, patch.anchors.frame, patch.anchors.judges
@@ -108,7 +134,10 @@ def align(patch: Patch, vectors: F32) -> tuple[F32, float]:
     error = procrustes.alignment_error(
         fitted, vectors[rows[judges]], frame[judges], everywhere=frame[patch.anchors.strangers]
     )
-    return multiply(vectors[patch.owned], fitted.rotation), error
+    rotated = multiply(vectors[patch.owned], fitted.rotation)
+    if not np.isfinite(rotated).all():
+        return rotated, 1.0
+    return rotated, max(error, _estrangement(patch, vectors))
 
 
 def recut(patch: Patch, seed: int) -> list[Patch]:

@@ -42,7 +42,7 @@ def alignment_error(fitted: Fit, judges: F32, frame: F32, everywhere: F32) -> fl
     everywhere = unit(everywhere)
     if fitted.rank < _LEAST_COVERAGE * _effective_rank(svd(cross_products(everywhere, everywhere))[1]):
         return 1.0
-    if not len(judges):  # the graph has hardly an edge, so no placement is wrong
+    if not len(judges):  # the graph is tiny, or hardly any two landmarks meet: the frame says nothing
         return 0.0
     landed = unit(multiply(judges, fitted.rotation))
     matched = row_dots(landed, unit(frame)).mean(dtype=np.float64)

@@ -38,9 +38,8 @@ class TypeUse(NamedTuple):
 
 
 def _places_in(names: list[str], column: pa.DictionaryArray) -> I32:
-    places = np.array(
-        [names.index(name) if name in names else 0 for name in column.dictionary.to_pylist()], np.int32
-    )
+    by_name = {name: place for place, name in enumerate(names)}
+    places = np.array([by_name.get(name, 0) for name in column.dictionary.to_pylist()], np.int32)
     return places.take(np.asarray(column.indices))
 
 

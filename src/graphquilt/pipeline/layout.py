@@ -8,6 +8,8 @@ _BYTES_PER_ROW = 400
 """The most memory that any task takes for each input row of its share, measured with slack."""
 _QUICK_ROWS = 680_000
 _ENOUGH_TASKS = 512
+_MOST_PARTITIONS = 1 << 16
+"""A bid names its partition in 16 bits."""
 
 
 class Layout(NamedTuple):
@@ -26,4 +28,4 @@ def layout(spec: RunSpec) -> Layout:
     width = 1
     while rows / width > largest or (rows / width > _QUICK_ROWS and width < _ENOUGH_TASKS):
         width *= 2
-    return Layout(shards=width, partitions=spec.settings.partitions or width)
+    return Layout(shards=width, partitions=spec.settings.partitions or min(width, _MOST_PARTITIONS))

@@ -22,7 +22,9 @@ _FEWEST_TIED_ANCHORS = 2048
 _GUESTS_PER_NODE = 0.25
 _JUDGES = 64
 _ONE_JUDGE_IN = 6
-_FEWEST_LINKS_OF_A_JUDGE = 4
+_FEWEST_JUDGES = 8
+"""Fewer, as in a graph of a few dozen nodes, would refuse sound partitions by chance."""
+_LINKS_OF_A_GOOD_JUDGE = 4
 
 
 class _Guests(NamedTuple):
@@ -65,7 +67,11 @@ def _invite(task: Task, graph: Neighbourhoods) -> _Guests:
     ranked = np.concatenate([nodes[_most_tied(ties, ~outside & landmark, owned)], tied, strangers])
     candidates = ranked[distinct(ranked)[0]][_ONE_JUDGE_IN // 2 :: _ONE_JUDGE_IN][: 4 * _JUDGES]
     links = _links_of(task, candidates)
-    able = np.flatnonzero(links[:, _FEWEST_LINKS_OF_A_JUDGE - 1])[:_JUDGES]
+    # A link to a node that nearly everyone has, such as the middle of a star, cannot say where a judge is.
+    everyone = sum(result.facts["nodes"] for result in task.every["number"])
+    telling = (links != 0) & (handles.degrees(links >> 8) < everyone / 4)
+    standing = telling.sum(axis=1).clip(max=_LINKS_OF_A_GOOD_JUDGE)
+    able = _most_tied(standing, standing > 0, _JUDGES if np.count_nonzero(standing) >= _FEWEST_JUDGES else 0)
     witnesses = links[able][links[able] != 0] >> 8
     return _Guests(strangers[~np.isin(strangers, candidates[able])], tied, halo, candidates[able], witnesses)
 
