@@ -1,0 +1,57 @@
+"""The command line, as a user has it."""
+
+import json
+import os
+import subprocess
+import sys
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from tests.faults.history import Json
+
+HANG_SECONDS = 300
+
+
+class CommandError(Exception):
+    pass
+
+
+@dataclass(frozen=True)
+class Commands:
+    home: Path
+    environment: Mapping[str, str] = field(default_factory=dict)
+
+    def start(self, *arguments: object) -> subprocess.Popen[str]:
+        return subprocess.Popen(
+            [sys.executable, "-m", "graphquilt", *map(str, arguments), "--home", str(self.home)],
+            env={**os.environ, **self.environment},
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+        )
+
+    def attempt(self, *arguments: object, seconds: float = HANG_SECONDS) -> tuple[int | None, str, str]:
+        """The exit code, or None if it had to be killed, then the output and the end of the errors."""
+        with self.start(*arguments) as process:
+            try:
+                output, errors = process.communicate(timeout=seconds)
+            except subprocess.TimeoutExpired:
+                process.kill()
+                return None, "", f"killed after {seconds:.1f} s"
+        return process.returncode, output, errors[-600:].strip()
+
+    def do(self, *arguments: object) -> str:
+        code, output, errors = self.attempt(*arguments)
+        if code != 0:
+            raise CommandError(f"`{' '.join(map(str, arguments))}` exited with {code}: {errors}")
+        return output
+
+    def ask(self, *arguments: object) -> Json:
+        return json.loads(self.do(*arguments, "--json"))
+
+    def nodes(self) -> list[Json]:
+        return self.ask("cluster", "status")["nodes"]
+
+    def leaders(self) -> list[str]:
+        return [node["name"] for node in self.nodes() if node["leader"] and node["up"] and not node["paused"]]

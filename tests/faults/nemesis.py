@@ -1,0 +1,190 @@
+"""Faults for a local cluster: one machine at a time, or all at once. A seed fixes their order and kind."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import time
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+
+from tests.faults.commands import Commands
+from tests.faults.history import TASK_STARTS, Json, Recording, task_starts
+from tests.faults.repair import await_repair
+
+PROCESS_FAULTS = ("kill", "pause", "slow")
+DISK_FAULTS = ("empty", "old", "corrupt")
+KINDS = {
+    "worker": (*PROCESS_FAULTS, "empty"),
+    "store": PROCESS_FAULTS + DISK_FAULTS,
+    "catalog": PROCESS_FAULTS + DISK_FAULTS,
+    "leader": PROCESS_FAULTS,
+    "everything": ("kill",),
+}
+STAGES = (None, None, "index", "frame", "train", "train", "stitch", "stitch", "publish")
+# Past the 30 seconds that a standby has, so that the old leader's return cannot hide a late one.
+LEADER_ABSENCE = 40
+
+
+@dataclass(frozen=True)
+class Fault:
+    role: str
+    kind: str
+    stage: str | None = None
+    """Strike when a task of this stage starts."""
+    seconds: float = 3
+
+
+def draw(seed: int) -> Iterator[Fault]:
+    """Every kind of fault, shuffled, again and again."""
+    chance = random.Random(f"faults {seed}")
+    deck = [(role, kind) for role, kinds in KINDS.items() for kind in kinds]
+    deck += [("leader", "pause"), ("everything", "kill")]
+    while True:
+        for role, kind in chance.sample(deck, len(deck)):
+            yield Fault(role, kind, chance.choice(STAGES), chance.choice([0.2, 1, 3, 8, 15]))
+
+
+class Nemesis:
+    def __init__(
+        self, commands: Commands, recording: Recording, scratch: Path, seed: int, repair_seconds: float
+    ) -> None:
+        self._commands, self._recording, self._scratch = commands, recording, scratch
+        self._repair_seconds = repair_seconds
+        self._chance = random.Random(f"nemesis {seed}")
+        self._stages = {step["name"]: step["stage"] for step in commands.ask("status")["steps"]}
+        self._data_dirs = [Path(node["data_dir"]) for node in commands.nodes() if "worker" in node["roles"]]
+
+    def inflict(self, faults: Iterable[Fault]) -> None:
+        for fault in faults:
+            victims = self._choose(fault.role)
+            if fault.kind == "old":
+                self._back_up(victims[0])
+            self._await_stage(fault.stage)
+            op = "outage" if fault.role == "everything" else "fault"
+            names = [node["name"] for node in victims]
+            with self._recording.call(op, role=fault.role, kind=fault.kind, nodes=names) as got:
+                self._strike(fault, victims)
+                self._commands.do("cluster", "up")
+                # Two copies outlast one loss, so the next waits for the repair.
+                harmed = fault.role == "store" and fault.kind in DISK_FAULTS
+                repaired = not harmed or await_repair(self._commands, self._recording, self._repair_seconds)
+            if "error" in got or not repaired:
+                return
+
+    def _choose(self, role: str) -> list[Json]:
+        if role == "leader":
+            _wait(self._commands.leaders, LEADER_ABSENCE)
+        nodes = self._commands.nodes()
+        if role == "everything":
+            return nodes
+        if role == "leader":
+            return [
+                max((node for node in nodes if "coordinator" in node["roles"]), key=lambda n: n["leader"])
+            ]
+        return [self._chance.choice([node for node in nodes if role in node["roles"]])]
+
+    def _await_stage(self, stage: str | None) -> None:
+        """A delay of up to half a second spreads the strikes over the stage's tasks and their receipts."""
+        since = time.time()
+        delay = self._chance.uniform(0, 0.5 if stage else 4)
+
+        def begun() -> bool:
+            starts = (start for folder in self._data_dirs for start in task_starts(folder))
+            return any(s.start > since and self._stages.get(s.sent["step"]) == stage for s in starts)
+
+        if stage:
+            _wait(begun, 30)
+        time.sleep(delay / 10 if stage == "publish" else delay)
+
+    def _strike(self, fault: Fault, victims: list[Json]) -> None:
+        if fault.kind == "slow":
+            deadline = time.time() + fault.seconds
+            while time.time() < deadline:
+                with _paused(victims):
+                    time.sleep(0.45)
+                time.sleep(0.05)
+        elif fault.kind == "pause":
+            with _paused(victims):
+                self._stay_away(fault, victims)
+        else:
+            _kill(victims)
+            if fault.kind in DISK_FAULTS:
+                self._spoil(victims[0], fault.kind)
+            self._stay_away(fault, victims)
+
+    def _stay_away(self, fault: Fault, victims: list[Json]) -> None:
+        if fault.role == "leader":
+            _wait(lambda: set(self._commands.leaders()) - {victims[0]["name"]}, LEADER_ABSENCE)
+        time.sleep(fault.seconds)
+
+    def _back_up(self, node: Json) -> None:
+        """Once for each node, so that a later rollback goes further back."""
+        if not (backup := self._scratch / f"backup-of-{node['name']}").exists():
+            with _paused([node]):
+                shutil.copytree(node["data_dir"], backup)
+            time.sleep(3)
+
+    def _spoil(self, node: Json, kind: str) -> None:
+        disk = Path(node["data_dir"])
+        if kind == "corrupt":
+            for path in sorted(filter(Path.is_file, disk.rglob("*"))):
+                if path.name != TASK_STARTS:
+                    _rot(path, random.Random(path.name))
+            return
+        self._recording.add(task_starts(disk))
+        shutil.rmtree(disk)
+        if kind == "old":
+            shutil.copytree(self._scratch / f"backup-of-{node['name']}", disk)
+
+
+def _rot(path: Path, chance: random.Random) -> None:
+    """Leave a file be, cut it short, or flip a bit in every few KiB of its first MiBs."""
+    size, harm = path.stat().st_size, chance.choice(["none", "cut", "flip", "flip"])
+    with path.open("r+b") as file:
+        if harm == "cut":
+            file.truncate(chance.randrange(min(size, 1 << 20) + 1))
+        elif harm == "flip" and size:
+            data = bytearray(file.read(4 << 20))
+            for _ in range(len(data) // 4096 + 1):
+                data[chance.randrange(len(data))] ^= 1 << chance.randrange(8)
+            file.seek(0)
+            file.write(data)
+
+
+@contextlib.contextmanager
+def _paused(nodes: list[Json]) -> Iterator[None]:
+    _signal(nodes, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        _signal(nodes, signal.SIGCONT)
+
+
+def _kill(nodes: list[Json]) -> None:
+    _signal(nodes, signal.SIGSTOP)  # So that none sees another die.
+    _signal(nodes, signal.SIGKILL)
+    groups = {node["pgid"] for node in nodes}
+    _wait(lambda: not any(_lives_in(process, groups) for process in psutil.process_iter()), 30)
+
+
+def _lives_in(process: psutil.Process, groups: set[int]) -> bool:
+    try:
+        return os.getpgid(process.pid) in groups and process.status() != psutil.STATUS_ZOMBIE
+    except (ProcessLookupError, psutil.NoSuchProcess):
+        return False
+
+
+def _signal(nodes: list[Json], number: signal.Signals) -> None:
+    for node in nodes:
+        os.killpg(node["pgid"], number)
+
+
+def _wait(condition: Callable[[], object], seconds: float) -> None:
+    deadline = time.time() + seconds
+    while not condition() and time.time() < deadline:
+        time.sleep(0.03)

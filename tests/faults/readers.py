@@ -1,0 +1,119 @@
+"""Readers and onlookers. They need nothing but a home, so the cluster may be anywhere."""
+
+import json
+import random
+import shutil
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import graphquilt
+from tests.faults.commands import HANG_SECONDS, Commands
+from tests.faults.history import Event, Json, Recording
+from tests.faults.references import Probe, answer, fingerprint, summarise_export
+
+PARTITION_FIELDS = ("id", "alignment_error", "attempts", "saved")
+
+
+def status(commands: Commands, recording: Recording, run: str | None) -> Json:
+    with recording.call("status", run=run) as got:
+        code, output, errors = commands.attempt("status", "--json", *(["--run", run] if run else []))
+        if code == 2 and "there is no run" in errors:
+            got.update(run=run, state="unknown", partitions=[])
+        elif code != 0:
+            got["error"] = errors
+        else:
+            reply = json.loads(output)
+            got.update(
+                {key: reply[key] for key in ("state", "reason", "digest", "nodes", "continues", "seconds")}
+            )
+            got.update(run=reply["run_id"], progress=fingerprint(json.dumps(reply["steps"]).encode()))
+            got["partitions"] = [{key: part[key] for key in PARTITION_FIELDS} for part in reply["partitions"]]
+    return got
+
+
+def verify(commands: Commands, recording: Recording, run: str | None) -> bool:
+    with recording.call("verify", run=run) as got:
+        code, output, errors = commands.attempt("verify", *(["--run", run] if run else []))
+        got.update(sound=code == 0, said=(output + errors)[-300:].strip())
+    return got.get("sound", False)
+
+
+class Readers:
+    def __init__(
+        self, commands: Commands, recording: Recording, probes: list[Probe], scratch: Path, runs: list[str]
+    ) -> None:
+        """`runs` grows as the clients submit more."""
+        self._commands, self._recording, self._probes = commands, recording, probes
+        self._scratch, self._runs = scratch, runs
+        self._stopping = threading.Event()
+
+    @contextmanager
+    def reading(self) -> Iterator[None]:
+        loops = {
+            "quick reader": (lambda chance: self._look_up(chance, seconds=0), 0.05),
+            "second quick reader": (lambda chance: self._look_up(chance, seconds=1), 0.05),
+            # Long enough for its run to be replaced and to fall due for retirement.
+            "slow reader": (lambda chance: self._look_up(chance, seconds=chance.uniform(20, 90)), 0),
+            "exporter": (self._export, 3),
+            "auditor": (self._audit, 1),
+            "onlooker": (self._see_who_leads, 1),
+        }
+        threads = [
+            threading.Thread(target=self._repeat, args=(name, *loop), name=name, daemon=True)
+            for name, loop in loops.items()
+        ]
+        for thread in threads:
+            thread.start()
+        try:
+            yield
+        finally:
+            self._stopping.set()
+            for thread in threads:
+                thread.join(HANG_SECONDS)
+                if thread.is_alive():
+                    now = time.time()
+                    self._recording.add([Event("open", now, now, got={"error": f"the {thread.name} hung"})])
+
+    def _repeat(self, name: str, action: Callable[[random.Random], None], rest: float) -> None:
+        chance = random.Random(name)
+        while not self._stopping.wait(rest):
+            action(chance)
+
+    def _look_up(self, chance: random.Random, seconds: float) -> None:
+        with self._recording.call("open") as got:
+            run = graphquilt.open(self._commands.home)
+            got.update(run=run.id, digest=run.digest)
+        if "error" in got:
+            self._stopping.wait(0.5)
+            return
+        with run:
+            deadline = time.time() + seconds
+            while True:
+                probe = chance.randrange(len(self._probes))
+                with self._recording.call("lookup", run=got["run"], probe=probe) as reply:
+                    found = run.find(*self._probes[probe])
+                    reply["answer"] = answer(found.known, found.vectors)
+                if time.time() > deadline or self._stopping.wait(0.1):
+                    return
+
+    def _export(self, _: random.Random) -> None:
+        export(self._commands, self._recording, self._scratch / "export", None)
+
+    def _audit(self, chance: random.Random) -> None:
+        status(self._commands, self._recording, chance.choice([None, *self._runs[-4:]]))
+        verify(self._commands, self._recording, None)
+
+    def _see_who_leads(self, _: random.Random) -> None:
+        with self._recording.call("leaders") as got:
+            got["names"] = self._commands.leaders()
+
+
+def export(commands: Commands, recording: Recording, folder: Path, run: str | None) -> None:
+    with recording.call("export", run=run) as got:
+        commands.do("export", folder, *(["--run", run] if run else []))
+        got["run"] = json.loads((folder / "_EXPORT").read_text())["run_id"]
+        got.update(summarise_export(folder), whole=(folder / "_SUCCESS").exists())
+    shutil.rmtree(folder, ignore_errors=True)

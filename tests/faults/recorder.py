@@ -1,0 +1,101 @@
+"""Put a cluster under load, with or without faults of our own, and write down what everyone saw."""
+
+import shutil
+import time
+from collections.abc import Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from tests.faults import readers, references
+from tests.faults.clients import EPISODES, Clients
+from tests.faults.commands import Commands
+from tests.faults.history import Recording, task_starts
+from tests.faults.nemesis import Fault, Nemesis
+from tests.faults.repair import await_repair
+
+HISTORY = "history.jsonl"
+
+
+@dataclass(frozen=True)
+class Load:
+    seed: int
+    edges: float = 1.5e6
+    partitions: int = 12
+    episodes: tuple[str, ...] = EPISODES
+    patience: float = 300
+    """A run that takes more seconds than this has hung."""
+    repair_seconds: float = 180
+
+
+@dataclass(frozen=True)
+class Havoc:
+    under_load: Iterable[Fault]
+    when_idle: Iterable[Fault] = ()
+    """Under load a damaged run is soon retired, which would hide a repair that never comes."""
+
+
+def record_local(folder: Path, load: Load, havoc: Havoc, environment: Mapping[str, str]) -> Path:
+    """Only the cluster and its clients get `environment`. The calm runs that they must match do not."""
+    commands = Commands(folder / "home", environment)
+    with _session(folder) as (recording, scratch), ThreadPoolExecutor(1) as pool:
+        try:
+            started = pool.submit(commands.do, "cluster", "up", "--workers", 4, "--stores", 3)
+            try:
+                menu = references.prepare(scratch, load.seed, load.edges, load.partitions, recording)
+            finally:
+                started.result()
+            with _loaded(commands, recording, menu, scratch, load) as clients:
+                nemesis = Nemesis(commands, recording, scratch, load.seed, load.repair_seconds)
+                faults = pool.submit(nemesis.inflict, _while_runs_end(havoc.under_load, clients))
+                clients.work_until(faults.done, load.episodes)
+                faults.result()
+                nemesis.inflict(havoc.when_idle)
+        finally:
+            commands.do("cluster", "down")
+            recording.add(task_starts(commands.home / "nodes"))
+            shutil.rmtree(commands.home / "nodes", ignore_errors=True)
+    return recording.path
+
+
+def record_remote(folder: Path, load: Load, home: Path, seconds: float) -> Path:
+    """Any faults are somebody else's. The workers' records of task starts stay on their machines."""
+    commands = Commands(home)
+    with _session(folder) as (recording, scratch):
+        menu = references.prepare(scratch, load.seed, load.edges, load.partitions, recording)
+        with _loaded(commands, recording, menu, scratch, load) as clients:
+            print(f"reading and running from {time.time():.0f} for {seconds:.0f} s", flush=True)
+            deadline = time.time() + seconds
+            clients.work_until(lambda: time.time() > deadline, load.episodes)
+    return recording.path
+
+
+def _while_runs_end(faults: Iterable[Fault], clients: Clients) -> Iterator[Fault]:
+    for fault in faults:
+        if clients.stuck:
+            return
+        yield fault
+
+
+@contextmanager
+def _session(folder: Path) -> Iterator[tuple[Recording, Path]]:
+    scratch = folder / "scratch"
+    scratch.mkdir(parents=True)
+    try:
+        yield Recording(folder / HISTORY), scratch
+    finally:
+        shutil.rmtree(scratch)
+
+
+@contextmanager
+def _loaded(
+    commands: Commands, recording: Recording, menu: references.Menu, scratch: Path, load: Load
+) -> Iterator[Clients]:
+    clients = Clients(commands, recording, menu, scratch, load.seed, load.patience)
+    clients.publish_once()
+    with readers.Readers(commands, recording, menu.probes, scratch, clients.runs).reading():
+        yield clients
+    await_repair(commands, recording, load.repair_seconds)
+    for run in [None, *clients.runs]:
+        readers.status(commands, recording, run)

@@ -1,0 +1,146 @@
+"""The right answers: each input's nodes, and what a calm, embedded run makes of it."""
+
+import hashlib
+import random
+import shutil
+import subprocess
+import sys
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from tests.faults.commands import Commands
+from tests.faults.history import Event, Json, Recording
+
+Node = tuple[str, int]
+Probe = tuple[str, list[int]]
+
+PROBES = 40
+THRESHOLD = 0.85
+IMPOSSIBLE_THRESHOLD = 0.01
+
+
+@dataclass(frozen=True)
+class Recipe:
+    name: str
+    graph: Path
+    seed: int
+    partitions: int
+    threshold: float = THRESHOLD
+    continues: str | None = None
+    """The recipe of the run that must be current when this one starts."""
+
+    def arguments(self, run: str) -> list[object]:
+        return [
+            *("run", self.graph, "--run-id", run, "--seed", self.seed, "--partitions", self.partitions),
+            *("--max-alignment-error", self.threshold, *([] if self.continues else ["--fresh"])),
+        ]
+
+
+@dataclass(frozen=True)
+class Menu:
+    """Any two recipes give different vectors, so that an answer shows which run it came from."""
+
+    first: Recipe
+    next_night: Recipe
+    other: Recipe
+    hopeless: Recipe
+    probes: list[Probe]
+
+
+def prepare(folder: Path, seed: int, edges: float, partitions: int, recording: Recording) -> Menu:
+    graphs = [
+        _synthesise(folder / "first", edges, seed, night=0),
+        _synthesise(folder / "next-night", edges, seed, night=1),
+        _synthesise(folder / "other", edges * 0.8, seed + 1, night=0),
+    ]
+    first = Recipe("first", graphs[0], seed, partitions)
+    next_night = Recipe("next-night", graphs[1], seed, partitions, continues=first.name)
+    other = Recipe("other", graphs[2], seed + 1, partitions * 3 // 2)
+    hopeless = replace(first, name="hopeless", threshold=IMPOSSIBLE_THRESHOLD)
+    nodes = {graph: _input_nodes(graph) for graph in graphs}
+    probes = _choose_probes(sorted(set().union(*nodes.values())), random.Random(seed))
+    calm = Commands(folder / "calm")
+    for recipe in first, next_night, other:
+        got = _calm_run(calm, recipe, probes) | {"input": _summarise_nodes(sorted(nodes[recipe.graph]))}
+        recording.add([Event("reference", 0, 0, {"recipe": recipe.name}, got)])
+    shutil.rmtree(calm.home)
+    return Menu(first, next_night, other, hopeless, probes)
+
+
+def summarise_export(folder: Path) -> Json:
+    return _summarise(*_read_export(folder))
+
+
+def answer(known: Sequence[bool], vectors: np.ndarray) -> str:
+    return fingerprint(np.asarray(known, bool).tobytes() + np.asarray(vectors, np.float32).tobytes())
+
+
+def _synthesise(graph: Path, edges: float, seed: int, night: int) -> Path:
+    arguments = ["synth", graph, "--edges", edges, "--seed", seed, "--night", night, "--threads", 2]
+    subprocess.run(
+        [sys.executable, "-m", "graphquilt", *map(str, arguments)], check=True, capture_output=True
+    )
+    return graph
+
+
+def _input_nodes(graph: Path) -> set[Node]:
+    nodes: set[Node] = set()
+    for part, columns in (
+        ("edges", ["src_type", "src"]),
+        ("edges", ["dst_type", "dst"]),
+        ("nodes", ["type", "id"]),
+    ):
+        for path in (graph / part).glob("*.parquet"):
+            table = pq.read_table(path, columns=columns).unify_dictionaries().group_by(columns).aggregate([])
+            nodes.update(zip(*(table[column].to_pylist() for column in columns), strict=True))
+    return nodes
+
+
+def _choose_probes(nodes: list[Node], chance: random.Random) -> list[Probe]:
+    """Each asks for nodes of all the graphs, so that any run knows some of them and not others."""
+    by_type: dict[str, list[int]] = {}
+    for kind, id_ in nodes:
+        by_type.setdefault(kind, []).append(id_)
+    kinds = chance.choices(sorted(by_type), k=PROBES)
+    return [(kind, chance.choices(by_type[kind], k=200)) for kind in kinds]
+
+
+def _calm_run(calm: Commands, recipe: Recipe, probes: list[Probe]) -> Json:
+    export = calm.home / "export"
+    calm.do(*recipe.arguments(recipe.name))
+    calm.do("export", export)
+    nodes, vectors = _read_export(export)
+    rows = {node: row for row, node in enumerate(nodes)}
+    answers = [
+        answer(
+            [(kind, id_) in rows for id_ in ids], vectors[[rows[kind, i] for i in ids if (kind, i) in rows]]
+        )
+        for kind, ids in probes
+    ]
+    return {"digest": calm.ask("status")["digest"], "export": _summarise(nodes, vectors), "answers": answers}
+
+
+def _read_export(folder: Path) -> tuple[list[Node], np.ndarray]:
+    table = pq.read_table(folder)
+    table = table.set_column(table.column_names.index("type"), "type", table["type"].cast(pa.string()))
+    table = table.sort_by([("type", "ascending"), ("id", "ascending")])
+    nodes = list(zip(table["type"].to_pylist(), table["id"].to_pylist(), strict=True))
+    return nodes, table["vector"].combine_chunks().flatten().to_numpy().reshape(-1, 128)
+
+
+def _summarise(nodes: list[Node], vectors: np.ndarray) -> Json:
+    unit = bool(np.all(np.abs(np.linalg.norm(vectors, axis=1) - 1) < 1e-3))
+    return _summarise_nodes(nodes) | {"vectors": fingerprint(vectors.tobytes()), "unit": unit}
+
+
+def _summarise_nodes(nodes: list[Node]) -> Json:
+    return {"rows": len(nodes), "nodes": fingerprint(repr(nodes).encode())}
+
+
+def fingerprint(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()[:16]

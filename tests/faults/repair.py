@@ -1,0 +1,25 @@
+"""Waiting, without helping, until every run that can be read or resumed has two sound copies again."""
+
+import time
+
+from tests.faults.commands import CommandError, Commands
+from tests.faults.history import Recording
+
+
+def await_repair(commands: Commands, recording: Recording, seconds: float) -> bool:
+    with recording.call("repair") as got:
+        deadline = time.time() + seconds
+        while (complaint := _complaint(commands)) and time.time() < deadline:
+            time.sleep(1)
+        got.update(sound=not complaint, said=complaint)
+    return got.get("sound", False)
+
+
+def _complaint(commands: Commands) -> str | None:
+    try:
+        for run in reversed(commands.ask("runs")["runs"]):
+            if run["state"] in ("published", "running"):
+                commands.do("verify", "--run", run["run_id"])
+    except CommandError as error:
+        return str(error)
+    return None

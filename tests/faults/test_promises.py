@@ -1,0 +1,29 @@
+"""The short form: real processes, under load and failing. `python -m tests.faults` is the long one."""
+
+from pathlib import Path
+
+from tests.faults import bugs, checker, history, recorder
+from tests.faults.nemesis import Fault
+
+FAULTS = (
+    Fault("leader", "pause", "train"),
+    Fault("store", "empty", "stitch"),
+    Fault("worker", "kill", "train", seconds=1),
+    Fault("catalog", "old", seconds=1),
+    Fault("everything", "kill", "stitch", seconds=1),
+)
+
+
+def test_every_promise_is_kept_while_machines_fail(tmp_path: Path) -> None:
+    load = recorder.Load(seed=0, edges=5e5, partitions=8)
+    events = history.load(recorder.record_local(tmp_path, load, recorder.Havoc(FAULTS), {}))
+
+    assert checker.check(events) == []
+    assert sum(event.op in ("fault", "outage") for event in events) == len(FAULTS)
+
+
+def test_planted_bugs_are_caught(tmp_path: Path) -> None:
+    """These four break a promise each, whatever the timing. The rest are left to the long form."""
+    names = ["one-copy", "two-steps", "unseeded", "no-gate"]
+
+    assert bugs.missed(bugs.trial(tmp_path, names, seed=0), names) == []
