@@ -28,3 +28,9 @@ after 1 s, so the order was 1.4 s old. A partition is now never raced before its
 
 `test_a_coordinator_that_stood_still_blames_no_worker`: its own pause was not counted as the workers' silence, but was
 counted in the age of their attempts.
+
+## A reader was turned away when one catalog member failed
+
+The [checker](the-checker.md)'s first two long runs each saw `graphquilt.open` raise `OutcomeUnknownError`: once as
+a member was paused, once as one was killed. Opening a run commits a hold, and a commit that gets no answer is
+never repeated. A hold can safely be written twice, so it now goes to the next member.

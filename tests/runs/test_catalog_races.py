@@ -150,3 +150,19 @@ def test_only_a_snapshot_whose_client_has_gone_is_swept(ledger, blobs, elect):
     tidy(ledger, blobs, elect(), keep_runs=1)
     hold.release()
     assert blobs.spaces() == {"run-uploading", "graph-stored"}
+
+
+@pytest.mark.parametrize("applied", [False, True])
+def test_a_reader_whose_hold_got_no_answer_is_not_turned_away(ledger, monkeypatch, applied):
+    run = add_run(ledger, 1, state="published")
+
+    def lose_the_answer(request):
+        if applied:
+            ledger.catalog.commit(**request)
+        raise OutcomeUnknownError
+
+    before_next_commit(monkeypatch, ledger, lose_the_answer)
+    hold = ledger.hold(run.id)
+    assert ledger.held_spaces() == {run.space}
+    hold.release()
+    assert ledger.held_spaces() == set()

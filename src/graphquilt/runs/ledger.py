@@ -12,11 +12,12 @@ holds/SPACE/LEASE              someone needs the run's blobs; the only keys that
 """
 
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import Any, Final, NamedTuple
 
 from pydantic import TypeAdapter
 
-from graphquilt.errors import UsageError
+from graphquilt.errors import OutcomeUnknownError, UsageError
 from graphquilt.runs.leases import Lease
 from graphquilt.runs.records import Incident, Progress, Receipt, RunRecord
 from graphquilt.storage.blobs import BlobRef
@@ -26,6 +27,7 @@ CURRENT: Final = "current"
 ORDER: Final = "order"
 LEADER: Final = "leader"
 HOLD_SECONDS: Final = 120
+HOLD_TRIES: Final = 3
 INCIDENTS: Final = TypeAdapter(list[Incident])
 
 
@@ -162,11 +164,19 @@ class Ledger:
         lease = Lease(self.catalog, HOLD_SECONDS)
         held = None
         try:
-            held = self.catalog.commit(expect=expect, put={f"holds/{space}/{lease.id}": b"1"}, lease=lease.id)
+            held = self._commit_hold(space, expect, lease)
         finally:
             if held is None:
                 lease.release()
         return None if held is None else lease
+
+    def _commit_hold(self, space: str, expect: Mapping[str, int], lease: Lease) -> int | None:
+        """Writing a hold twice does no harm, so a catalog member that fails meanwhile turns nobody away."""
+        put = {f"holds/{space}/{lease.id}": b"1"}
+        for _ in range(HOLD_TRIES - 1):
+            with suppress(OutcomeUnknownError):
+                return self.catalog.commit(expect=expect, put=put, lease=lease.id)
+        return self.catalog.commit(expect=expect, put=put, lease=lease.id)
 
     def held_spaces(self) -> set[str]:
         """Readers write these keys, so nothing is assumed of them."""
