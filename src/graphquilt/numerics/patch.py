@@ -81,10 +81,11 @@ def random_start(patch: Patch, seed: int) -> Model:
     return Model.starting_at(random_vectors(seed, patch.handles) * np.float32(0.1), _RATE)
 
 
-def frame_start(patch: Patch, graph: Arcs, last_night: F32 | None, seed: int) -> Model:
+def frame_start(patch: Patch, graph: Arcs, last_night: F32 | None, seed: int, *, held: bool = False) -> Model:
     """Anchors start at their frame vectors and the rest among their neighbours. Judges start at random.
 
     `last_night` has a row for each of the partition's nodes, which is zero if the node is new.
+    `held` anchors stay where they start: if the edges are mostly noise, training would else scatter them.
     """
     anchors = patch.anchors
     judges, informed = anchors.rows[anchors.judges], anchors.rows[~anchors.judges]
@@ -105,6 +106,8 @@ def frame_start(patch: Patch, graph: Arcs, last_night: F32 | None, seed: int) ->
     vectors[unplaced] = (codes.decode(table[unplaced]) + noise) * length
     model = Model.starting_at(vectors, _RATE)
     model.pace[informed[~patch.mask(patch.owned)[informed]], 0] = _GUEST_ANCHOR_RATE
+    if held:
+        model.pace[informed, 0] = 0
     return model
 
 

@@ -29,6 +29,7 @@ class Attempt(NamedTuple):
     name: str
     effort: int
     recut: bool
+    """The last resort: two halves, which start from the frame and whose anchors are held to it."""
 
 
 ATTEMPTS = Attempt("training", 1, False), Attempt("retraining", 4, False), Attempt("re-cutting", 4, True)
@@ -104,8 +105,8 @@ def train(task: Task) -> Result:
     graphs = [patch.graph_of(piece) for piece in pieces]
     leg, models = _restore(task, len(pieces))
     models = models or [
-        patch.frame_start(piece, graph, last_night, seed)
-        if settings.start == "frame"
+        patch.frame_start(piece, graph, last_night, seed, held=attempt.recut)
+        if settings.start == "frame" or attempt.recut
         else patch.random_start(piece, seed)
         for piece, graph in zip(pieces, graphs, strict=True)
     ]

@@ -1,0 +1,41 @@
+"""Embed a few tables in this process, and look at the vectors by (type, id)."""
+
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.inprocess import Run, prepare, run
+from benchmarks.shapes import write_graph
+from graphquilt.pipeline.layout import layout
+
+
+def embed(folder: Path, *tables, shards=1, until=None, **settings) -> Run:
+    spec, blobs = prepare(write_graph(folder / "graph", *tables), folder / "blobs", **settings)
+    while layout(spec).shards < shards:
+        less = spec.settings.model_copy(update={"task_memory_gib": spec.settings.task_memory_gib / 2})
+        spec = spec.model_copy(update={"settings": less})
+    return run(spec, blobs, until=until)
+
+
+def keys_of(published) -> list[tuple[str, int | str]]:
+    keys, types = published.keys, published.manifest.types
+    ids = keys.ids(textual=False).to_pylist(), keys.ids(textual=True).to_pylist()
+    return [(types[kind].name, ids[types[kind].textual][row]) for row, kind in enumerate(keys.types.tolist())]
+
+
+def by_id(done: Run, kind="node"):
+    """The vectors and the partitions of a type with integer ids, in the order of those."""
+    published = done.published()
+    rows = np.flatnonzero(published.keys.types == published.manifest.type_names.index(kind))
+    rows = rows[np.argsort(published.keys.words[rows])]
+    return published.vectors[rows], published.partitions[rows]
+
+
+def nearest(vectors, asking):
+    similarities = vectors[asking] @ vectors.T
+    similarities[np.arange(len(asking)), asking] = -1
+    return similarities.argmax(axis=1)
+
+
+def cosines(vectors, some, others):
+    return (vectors[some] * vectors[others]).sum(axis=1)

@@ -1,0 +1,54 @@
+"""Promise 4: a retry lands on another processor, and must give the same bits there."""
+
+import os
+import platform
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from numpy._core._multiarray_umath import __cpu_dispatch__, __cpu_features__
+
+from benchmarks.inprocess import prepare, run
+from benchmarks.shapes import communities, edge_table, star, write_graph
+
+pytestmark = pytest.mark.skipif(
+    platform.machine() != "x86_64" or not __cpu_features__["AVX2"], reason="imitates older x86 processors"
+)
+
+PROCESSORS = {
+    "SSE2": ("x86-64", "", "Nehalem", __cpu_dispatch__),
+    "AVX2": ("haswell", "+avx,+avx2,+fma", "Haswell", [f for f in __cpu_dispatch__ if f != "X86_V3"]),
+}
+
+
+def digest(graph, scratch):
+    [found] = run(*prepare(graph, scratch, partitions=2, effort=0.2)).facts("manifest", "digest")
+    return found
+
+
+@pytest.mark.parametrize("processor", PROCESSORS)
+def test_another_processor_gives_the_same_digest(tmp_path, processor):
+    graph = write_graph(
+        tmp_path / "graph", edge_table(*communities(400)), edge_table(*star(1600), weight=0.3)
+    )
+    name, features, blas, disabled = PROCESSORS[processor]
+    imitation = {
+        "NUMBA_CPU_NAME": name,
+        "NUMBA_CPU_FEATURES": features,
+        "NUMBA_CACHE_DIR": str(tmp_path / "kernels"),
+        "OPENBLAS_CORETYPE": blas,
+        "NPY_DISABLE_CPU_FEATURES": " ".join(disabled),
+        "PYTHONHASHSEED": "random",
+    }
+    there = subprocess.check_output(
+        [sys.executable, "-m", "tests.pipeline.test_any_processor", graph, tmp_path / "there"],
+        env=os.environ | imitation,
+        cwd=Path(__file__).parents[2],
+        text=True,
+    )
+    assert there.strip() == digest(graph, tmp_path / "here")
+
+
+if __name__ == "__main__":
+    print(digest(*sys.argv[1:]))

@@ -1,0 +1,119 @@
+"""Promise 5: a partition that does not align is retrained, then re-cut, and then the run is refused."""
+
+import re
+
+import numpy as np
+import pytest
+
+from benchmarks.gate import DAMAGES, after_training, first_error
+from benchmarks.inprocess import run
+from benchmarks.shapes import SHAPES, communities, dense_noise, edge_table, star
+from graphquilt.pipeline.tasks import Result
+from graphquilt.pipeline.train import train
+from graphquilt.settings import RunSettings
+from tests.pipeline.embedding import by_id, embed, nearest
+
+THRESHOLD = RunSettings().max_alignment_error
+EDGES = edge_table(*communities(3000, degree=10))
+
+
+@pytest.fixture(scope="module", params=["frame", "random"])
+def sound(request, tmp_path_factory):
+    return embed(tmp_path_factory.mktemp("sound"), EDGES, shards=2, partitions=2, start=request.param)
+
+
+def legs_of(done, partition, last_leg=None):
+    """Each leg is handed on as JSON, as a receipt is."""
+    legs = [train(done.task("train", partition, last_leg))]
+    while legs[-1].unfinished:
+        legs.append(
+            train(done.task("train", partition, Result.model_validate_json(legs[-1].model_dump_json())))
+        )
+    return legs
+
+
+def test_sound_partitions_pass_at_once_and_by_far(sound):
+    assert all(error < THRESHOLD / 2 for [error] in sound.facts("train", "errors"))
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+def test_a_broken_partition_fails_every_attempt_and_is_never_saved(sound, damage):
+    with DAMAGES[damage]():
+        last = legs_of(sound, 1)[-1]
+    assert last.refusal
+    assert not last.blobs
+    assert min(last.facts["errors"]) > 0.9
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+def test_a_broken_partition_fails_on_a_continued_night_too(sound, damage):
+    tonight = run(sound.spec.model_copy(update={"previous": sound.manifest}), sound.blobs, until="pack")
+    assert first_error(tonight, 0) < THRESHOLD
+    with DAMAGES[damage]():
+        assert first_error(tonight, 0) > THRESHOLD
+
+
+@pytest.mark.parametrize("shape", ["pairs", "chain", "islands", "stars"])
+def test_the_gate_is_not_blind_where_landmarks_seldom_meet(tmp_path, shape):
+    packed = embed(tmp_path, edge_table(*SHAPES[shape](5000)), partitions=4, until="pack")
+    for damage in DAMAGES.values():
+        with damage():
+            assert first_error(packed, 0) > THRESHOLD
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf])
+def test_one_number_that_is_not_finite_fails_a_partition(sound, value):
+    def spoil(piece, vectors):
+        vectors[np.setdiff1d(piece.owned, piece.anchors.rows)[-1], 5] = value
+
+    with after_training(spoil)():
+        assert first_error(sound, 0) > THRESHOLD
+
+
+def test_a_refusal_gives_the_partition_its_errors_the_threshold_and_what_was_tried(sound):
+    refused = sound.again("train", effort=0)
+    assert re.fullmatch(
+        r"partition 0 does not align: its alignment error was [\d.]+ after training, "
+        rf"[\d.]+ after retraining, [\d.]+ after re-cutting, and the threshold is {THRESHOLD}",
+        refused.refusal,
+    )
+    assert "manifest" not in refused.results
+
+
+def test_retraining_rescues_a_partition_that_was_trained_too_briefly(tmp_path):
+    done = embed(tmp_path, EDGES, partitions=1, start="random", effort=0.04)
+    while len(done.facts("train", "errors")[0]) == 1:
+        done = done.again("train", effort=done.spec.settings.effort * 0.7)
+    [(trained, retrained)] = done.facts("train", "errors")
+    assert trained > THRESHOLD > retrained
+    asking = np.arange(0, 3000, 11)
+    assert np.mean(nearest(by_id(done)[0], asking) // 100 == asking // 100) > 0.9
+
+
+def test_only_recutting_rescues_a_partition_whose_edges_are_noise_that_training_memorises(tmp_path):
+    done = embed(tmp_path, edge_table(*dense_noise(10_000)), partitions=1)
+    [(trained, retrained, recut)] = done.facts("train", "errors")
+    assert min(trained, retrained) > THRESHOLD > recut
+    assert len(np.unique(by_id(done)[0], axis=0)) == 1000
+
+
+def test_a_large_star_is_not_refused_though_nothing_tells_its_leaves_apart(tmp_path):
+    done = embed(tmp_path, edge_table(*star(150_000)), partitions=2, until="train", effort=0.3)
+    assert all(error < THRESHOLD for [error] in done.facts("train", "errors"))
+
+
+@pytest.mark.parametrize("threshold", [THRESHOLD, 0])
+def test_a_partition_resumed_from_any_checkpoint_ends_in_the_same_bytes(sound, threshold):
+    packed = sound.again(
+        "pack", until="pack", checkpoint_pairs=30_000, effort=0.5, max_alignment_error=threshold
+    )
+    legs = legs_of(packed, 0)
+    assert sum("checkpoint" in leg.blobs for leg in legs) >= 2
+    assert bool(legs[-1].refusal) == (threshold == 0)
+    for crash in range(len(legs) - 1):
+        assert train(packed.task("train", 0, legs[crash])) == legs[crash + 1]
+
+
+def test_no_training_is_lost_at_a_checkpoint(sound):
+    in_legs = sound.again("train", until="train", checkpoint_pairs=10_000)
+    assert np.allclose(in_legs.facts("train", "errors"), sound.facts("train", "errors"), atol=0.05)

@@ -1,0 +1,45 @@
+"""A hub swamps no task, and gets a good vector."""
+
+import numpy as np
+import pytest
+
+from benchmarks.shapes import communities, edge_table
+from graphquilt.numerics.bitpack import Unpacker
+from tests.pipeline.embedding import by_id, embed
+
+NODES, FANS = 30_000, 10_000
+"""The first FANS nodes have edges to the hub."""
+
+FOLLOWERS, HUB = np.resize(np.arange(FANS), 60_000), np.full(60_000, 10**9)
+HUBS = {
+    "a target": ("node", edge_table(FOLLOWERS, HUB)),
+    "a source of a type of its own": ("seller", edge_table(HUB, FOLLOWERS, src_type="seller")),
+    "with neighbours that have no other edge": (
+        "node",
+        edge_table(np.concatenate([np.arange(FANS), NODES + np.arange(50_000)]), HUB),
+    ),
+}
+
+
+@pytest.fixture(scope="module", params=HUBS)
+def with_hub(request, tmp_path_factory):
+    kind, edges = HUBS[request.param]
+    rest = edge_table(*communities(NODES, degree=12))
+    return kind, embed(tmp_path_factory.mktemp("hub"), rest, edges, shards=16, partitions=12)
+
+
+def test_a_hub_swamps_no_task_and_lies_among_its_neighbours(with_hub):
+    kind, done = with_hub
+    work = done.facts("train", "work")
+    assert max(work) <= 1.2 * np.median(work)
+    for output in ("parse.keys", "route.arcs", "collect.companions"):
+        step, blob = output.split(".")
+        refs = [result.blobs[blob] for result in done.results[step]]
+        pieces = [
+            done.blobs.read_sections([(ref, reader) for ref in refs]) for reader in range(refs[0].count)
+        ]
+        rows = [Unpacker(received).counts().sum() for received in pieces]
+        # Without the thinning, the hub's shard would get three times the arcs of the others.
+        assert max(rows) <= 1.5 * np.median(rows), output
+    closeness = by_id(done)[0][:NODES] @ by_id(done, kind)[0][-1]
+    assert np.mean(closeness[:FANS] > np.median(closeness[FANS:])) > 0.9

@@ -1,0 +1,67 @@
+"""The rotation does real work, and relations and weights mean what they should."""
+
+from unittest import mock
+
+import numpy as np
+import pytest
+
+from benchmarks.shapes import communities, edge_table
+from graphquilt.numerics import patch
+from tests.pipeline.embedding import by_id, cosines, embed
+
+
+def seam_score(done):
+    """The chance that a cut edge's ends are closer than its source and any node of its target's partition."""
+    vectors, partitions = by_id(done)
+    sources, targets = (edges := communities(6000, size=1000, mixing=0.02))[
+        :, np.ptp(partitions[edges], 0) > 0
+    ]
+    decoys = targets.copy()
+    for partition in np.unique(partitions):
+        wanted = partitions[targets] == partition
+        decoys[wanted] = np.random.default_rng(0).choice(
+            np.flatnonzero(partitions == partition), wanted.sum()
+        )
+    return np.mean(cosines(vectors, sources, targets) > cosines(vectors, sources, decoys))
+
+
+def test_from_a_random_start_the_seams_collapse_without_the_rotation(tmp_path):
+    edges = edge_table(*communities(6000, size=1000, mixing=0.02))
+    rotated = embed(tmp_path, edges, partitions=8, start="random", stitches=0)
+    with mock.patch.object(patch, "multiply", lambda vectors, _rotation: vectors):
+        unrotated = rotated.again("train")
+    assert seam_score(rotated) > 0.7
+    assert seam_score(unrotated) == pytest.approx(0.5, abs=0.06)
+
+
+TORN = np.arange(2000, 2200)
+"""Each of these has edges to two communities: its left one and its right one."""
+LEFT, RIGHT = TORN % 10, 10 + TORN // 10 % 10
+
+
+def pull(communities_of, count, **columns):
+    members = communities_of.repeat(count) * 100 + np.random.default_rng(0).integers(100, size=200 * count)
+    return edge_table(TORN.repeat(count), members, **columns)
+
+
+def leaning_left(folder, left, right, **settings):
+    vectors, _ = by_id(embed(folder, edge_table(*communities(2000)), left, right, partitions=3, **settings))
+    centres = vectors[:2000].reshape(20, 100, -1).mean(axis=1)
+    return (vectors[TORN] * (centres[LEFT] - centres[RIGHT])).sum(axis=1).mean()
+
+
+@pytest.mark.parametrize(("weight", "least", "most"), [(10.0, 0.3, 1), (1.0, -0.1, 0.1), (0.1, -1, -0.3)])
+def test_a_node_leans_towards_its_heavier_edges(tmp_path, weight, least, most):
+    assert least < leaning_left(tmp_path, pull(LEFT, 4, weight=weight), pull(RIGHT, 4)) < most
+
+
+@pytest.mark.parametrize(("heavy", "sign"), [("buys", 1), ("views", -1)])
+def test_a_node_leans_towards_the_relation_that_the_settings_favour(tmp_path, heavy, sign):
+    edges = pull(LEFT, 4, relation="buys"), pull(RIGHT, 4, relation="views")
+    assert sign * leaning_left(tmp_path, *edges, relation_weights={heavy: 10}) > 0.3
+
+
+def test_a_few_purchases_among_many_views_count_for_more_than_as_many_views_would(tmp_path):
+    views = pull(RIGHT, 12, relation="views")
+    told_apart = leaning_left(tmp_path / "two", pull(LEFT, 3, relation="buys"), views)
+    assert told_apart > leaning_left(tmp_path / "one", pull(LEFT, 3, relation="views"), views) + 0.05
