@@ -50,6 +50,8 @@ def _serve(line: socket.socket, home: Home, name: str, pipeline: Pipeline) -> No
     with suppress(OSError):
         # When memory runs out, the kernel should take the task, and not the machine's other roles.
         Path("/proc/self/oom_score_adj").write_text("1000")
+    # Other machines' tasks wait for this machine's store, and the coordinator for its heartbeats.
+    os.nice(19)
     with closing(home.blobs()) as blobs:
         performer = Performer(pipeline, blobs, home.data_dir(name) / "task-starts.jsonl")
         line.sendall(b"%d\n" % os.getpid())

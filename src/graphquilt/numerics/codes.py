@@ -7,11 +7,15 @@ from numpy.typing import NDArray
 
 from graphquilt.numerics.kernel import F32, U8, kernel
 from graphquilt.numerics.lanes import WIDTH, larger, largest, load, load_integers, splat, store
-from graphquilt.numerics.linalg import empty_vectors
+from graphquilt.numerics.linalg import empty_vectors, inverse_length
 from graphquilt.settings import DIMENSION
 
 WIDTH_8 = DIMENSION + 4
 """Bytes in an 8-bit code."""
+
+_HALF = DIMENSION // 2
+_LEVELS_PER_UNIT = 34
+"""Sixteen levels then span 2.7 standard deviations either way, which suits a normal distribution best."""
 
 
 @kernel("void(f4[:, ::1], i8, i1[:, ::1], f4[:])", "void(f4[:, ::1], i8, i2[:, ::1], f4[:])")
@@ -49,3 +53,36 @@ def decode(codes: U8) -> F32:
     vectors = empty_vectors(len(codes))
     _decode(*parts(codes), vectors)
     return vectors
+
+
+@kernel("u1[:, ::1](f4[:, ::1])")
+def coarsen(vectors: F32) -> U8:
+    """Only the directions, in four bits a number. They move by a tenth, which a sum of many hides."""
+    coarse, levels = np.empty((len(vectors), _HALF), np.uint8), np.empty(DIMENSION, np.int32)
+    for i in range(len(vectors)):
+        factor = np.float32(_LEVELS_PER_UNIT * inverse_length(vectors, i))
+        for k in range(DIMENSION):
+            levels[k] = min(max(np.int32(vectors[i, k] * factor + np.float32(8)), 0), 15)
+        for k in range(_HALF):
+            coarse[i, k] = levels[k] | levels[_HALF + k] << 4
+    return coarse
+
+
+@kernel("void(u1[:, ::1], i1[:, ::1])")
+def _spread_nibbles(coarse: U8, integers: NDArray[Any]) -> None:
+    for i in range(len(coarse)):
+        for k in range(_HALF):
+            integers[i, k] = 2 * (coarse[i, k] & 15) - 15
+        for k in range(_HALF):
+            integers[i, _HALF + k] = 2 * (coarse[i, k] >> 4) - 15
+
+
+def from_coarse(*blocks: U8) -> U8:
+    """The rows of some coarse tables, end to end, as 8-bit codes."""
+    table, done = np.empty((sum(map(len, blocks)), WIDTH_8), np.uint8), 0
+    integers, scales = parts(table)
+    for block in blocks:
+        _spread_nibbles(block, integers[done:])
+        done += len(block)
+    scales[:] = 1 / (2 * _LEVELS_PER_UNIT)
+    return table

@@ -7,7 +7,9 @@ from graphquilt.pipeline.tasks import RunSpec
 _BYTES_PER_ROW = 400
 """The most memory that any task takes for each input row of its share, measured with slack."""
 _QUICK_ROWS = 680_000
-_ENOUGH_TASKS = 512
+_ENOUGH_PARTITIONS = 512
+_ENOUGH_SHARDS = 256
+"""Fewer, because a shard's tasks are light and mostly exchange."""
 _MOST_PARTITIONS = 1 << 16
 """A bid names its partition in 16 bits."""
 
@@ -25,7 +27,12 @@ def layout(spec: RunSpec) -> Layout:
     """
     rows = spec.snapshot.edge_rows + spec.snapshot.node_rows
     largest = spec.settings.task_memory_gib * 2**30 / _BYTES_PER_ROW
-    width = 1
-    while rows / width > largest or (rows / width > _QUICK_ROWS and width < _ENOUGH_TASKS):
-        width *= 2
-    return Layout(shards=width, partitions=spec.settings.partitions or min(width, _MOST_PARTITIONS))
+
+    def pieces(enough: int) -> int:
+        count = 1
+        while rows / count > largest or (rows / count > _QUICK_ROWS and count < enough):
+            count *= 2
+        return count
+
+    partitions = spec.settings.partitions or min(pieces(_ENOUGH_PARTITIONS), _MOST_PARTITIONS)
+    return Layout(pieces(_ENOUGH_SHARDS), partitions)

@@ -54,10 +54,12 @@ def plan(spec: RunSpec) -> list[Step]:
 
     add("stitch", "seat", shards, stitch.seat, "pack.seats", own="deal.owners")
     add("stitch", "wire", partitions, stitch.wire, "seat.addresses", own="pack.graph")
-    vectors = "train.vectors"
-    for name in (f"stitch-{turn + 1}" for turn in range(spec.settings.stitches)):
-        add("stitch", name, partitions, partial(stitch.stitch, source=vectors), vectors, own="wire.wiring")
-        vectors = f"{name}.vectors"
+    source = "train"
+    for turn in range(1, spec.settings.stitches + 1):
+        work = partial(stitch.stitch, source=f"{source}.coarse", last=turn == spec.settings.stitches)
+        add("stitch", f"stitch-{turn}", partitions, work, f"{source}.coarse", own="wire.wiring")
+        source = f"stitch-{turn}"
+    vectors = f"{source}.vectors"
     add("stitch", "whiten", 1, partial(stitch.fit_whitening, source=vectors), vectors)
 
     add("publish", "publish", shards, partial(publish.publish, source=vectors),

@@ -45,14 +45,17 @@ def wire(task: Task) -> Result:
     )
 
 
-def stitch(task: Task, source: str) -> Result:
+def stitch(task: Task, source: str, *, last: bool) -> Result:
+    """For one partition. These gathers are most of a run's traffic, so they fetch coarse codes."""
     wiring, tables = exchange.load(task, task.own_of("wire.wiring")), task.all_of(source)
     others = exchange.gather_sorted(task.blobs, tables, wiring.next(np.int64), wiring.next())
     arcs = Arcs(bounds_of(wiring.next()), wiring.next(), exchange.widen(wiring.next()))
     vectors = smoothing.stitch(
-        arcs, np.concatenate([exchange.read_rows(task.blobs, tables[task.index]), others])
+        arcs, codes.from_coarse(exchange.read_rows(task.blobs, tables[task.index]), others)
     )
-    return Result(blobs={"vectors": exchange.put_rows(task, codes.encode(vectors))})
+    if last:
+        return Result(blobs={"vectors": exchange.put_rows(task, codes.encode(vectors))})
+    return Result(blobs={"coarse": exchange.put_rows(task, codes.coarsen(vectors))})
 
 
 def fit_whitening(task: Task, source: str) -> Result:

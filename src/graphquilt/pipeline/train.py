@@ -76,7 +76,8 @@ def _judge(task: Task, pieces: list[Patch], models: list[Model], facts: Partitio
         return Result(facts=report, refusal=_refusal(task, errors))
     table = codes.encode(after)
     preview = exchange.save(task, codes.encode(before[-_PREVIEWED_NODES:]), table[-_PREVIEWED_NODES:])
-    return Result(blobs={"vectors": exchange.put_rows(task, table), "preview": preview}, facts=report)
+    vectors, coarse = exchange.put_rows(task, table), exchange.put_rows(task, codes.coarsen(after))
+    return Result(blobs={"vectors": vectors, "coarse": coarse, "preview": preview}, facts=report)
 
 
 def _facts_so_far(task: Task, whole: Patch, *, continued: bool) -> PartitionFacts:
