@@ -1,0 +1,36 @@
+"""Marking a run that was made in this process by the referee's exam."""
+
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from inprocess import Published
+from referee import score
+
+from graphquilt.numerics.kernel import I32
+from graphquilt.numerics.keys import Keys
+
+
+def find(published: Published, types: pa.Array, ids: pa.Array) -> I32:
+    """The rows of nodes with integer ids, or -1."""
+    names = pa.array(published.manifest.type_names, pa.large_string())
+    places = pc.index_in(types.cast(pa.large_string()), names).to_numpy().astype(np.int32)
+    return published.keys.find(Keys.of(places, ids.cast(pa.int64())))
+
+
+class Exam(score.Exam):
+    def __init__(self, graph: Path) -> None:
+        super().__init__(graph)
+        parts = pc.split_pattern(self.wanted, "\x1f")
+        self._types, self._ids = pc.list_element(parts, 0), pc.list_element(parts, 1)
+
+    def rows(self, published: Published) -> I32:
+        """Of the nodes that the exam asks about."""
+        return find(published, self._types, self._ids)
+
+    def mark(self, published: Published, seams: Published | None = None) -> dict[str, float]:
+        """The referee's scores. `seams` is the run whose partitions count, if not this one."""
+        seams = seams or published
+        scores = self.score(published.vectors[self.rows(published)], seams.partitions[self.rows(seams)])
+        return {name: round(value, 3) for name, value in scores.items()}
