@@ -7,7 +7,7 @@ from graphquilt.numerics.arcs import Arcs
 from graphquilt.numerics.chance import below, derive, mix
 from graphquilt.numerics.grouping import distinct, group
 from graphquilt.numerics.kernel import F32, I32, I64, Mask, kernel
-from graphquilt.numerics.linalg import multiply, row_dots, unit
+from graphquilt.numerics.linalg import lengths, multiply, row_dots, unit
 from graphquilt.numerics.procrustes import fit
 from graphquilt.numerics.smoothing import surroundings, whiten, whitening
 from graphquilt.numerics.training import PAIRS, Model, lessons, train
@@ -18,7 +18,8 @@ MOST_COMPANIONS = 1024
 """How many meetings with other landmarks its links are chosen from."""
 
 _PARTNERS = 3
-_DIFFUSIONS = 16
+_DIFFUSIONS = 8
+_BLURS = 8
 _PAIRS_PER_LANDMARK = 150
 
 
@@ -102,12 +103,35 @@ def sketch(arcs: Arcs, start: F32) -> F32:
     return vectors * np.float32(2)  # about the length that training would give them
 
 
-def agreement(arcs: Arcs, vectors: F32) -> float:
-    """How much nearer linked vectors are than any two: about 0 if they were made for another graph."""
+def _without_types(vectors: F32, types: I32) -> F32:
+    """Each less its type's mean, so that what is left says where a node is and not what it is."""
+    some = slice(None, None, len(vectors) // 16384 + 1)
+    members = np.eye(handles.TYPES, dtype=np.float32)[types[some]].T
+    counts = members.sum(axis=1, keepdims=True)
+    return unit(vectors - (multiply(members, vectors[some]) / (counts + 1)).take(types, axis=0))
+
+
+def regions(arcs: Arcs, vectors: F32, types: I32) -> F32:
+    """The vectors blurred, until little is left but the coarse structure that a cut should follow.
+
+    Most links join landmarks of one type. Left in, that would part the shoppers from their products.
+    """
+    for _ in range(_BLURS):
+        blend = surroundings(arcs, codes.encode(vectors)) + np.float32(0.1) * unit(vectors)
+        vectors = _without_types(blend, types)
+    return vectors
+
+
+def agreement(arcs: Arcs, vectors: F32, types: I32) -> float:
+    """From 0 for vectors made for another graph, to 1 if a link always joins nearer ones than chance does."""
     some = slice(None, None, len(arcs.heads) // 100_000 + 1)
-    tails, heads = unit(vectors[arcs.tails()[some]]), unit(vectors[arcs.heads[some]])
-    gain = row_dots(tails, heads) - row_dots(tails, np.roll(heads, len(heads) // 2, axis=0))
-    return float(gain.sum(dtype=np.float64) / max(len(gain), 1))
+    places, known = _without_types(unit(vectors), types), lengths(vectors) > 0
+    tails, heads = arcs.tails()[some], arcs.heads[some]
+    others = np.roll(heads, len(heads) // 2)
+    nearer = np.sign(row_dots(places[tails], places[heads] - places[others]))
+    judged = nearer[known[tails] & known[heads] & known[others]]
+    # A few returning landmarks are no ground to build on, however well they agree.
+    return float(judged.sum(dtype=np.float64) / max(len(judged), len(nearer) / 4, 1))
 
 
 def train_frame(arcs: Arcs, known: I64, start: F32, seed: int, threads: int, *, continued: bool) -> F32:

@@ -20,8 +20,8 @@ BIDS = 4
 disperse. A bid is its votes * 2^16 + the partition."""
 
 _ALL_VOTES = 1024
-_LOYALTY = 0.12
-"""A node's vote for where it is. Without it, shoppers and products swap places in every round."""
+LOYALTY = 0.12
+"""A node's vote for where it is, against 1 for all its neighbours. It damps the swapping of places."""
 _SLACK = 1.05
 
 
@@ -67,12 +67,15 @@ def firm_bids(labels: I32) -> I32:
     return labels.repeat(BIDS).reshape(-1, BIDS)
 
 
-@kernel("i4[:, ::1](i8[::1], i4[::1], f4[::1], i4[::1], i8, i8)")
-def _bid(bounds: I64, heads: I32, weights: F32, labels: I32, partitions: int, seed: int) -> I32:
+@kernel("i4[:, ::1](i8[::1], i4[::1], f4[::1], i4[::1], f8, i8, i8)")
+def _bid(
+    bounds: I64, heads: I32, weights: F32, labels: I32, loyalty: float, partitions: int, seed: int
+) -> I32:
     bids = np.empty((len(bounds) - 1, BIDS), np.int32)
     tally, named = np.zeros(partitions + 1, np.float32), np.empty(partitions + 2, np.int32)
     for node in range(len(bids)):
-        count, whole, own = 0, 1e-20, mix(seed, node)
+        count, whole, own = 1, 1e-20, mix(seed, node)
+        named[0], tally[labels[node] + 1] = labels[node] + 1, 1e-30
         for arc in range(bounds[node], bounds[node + 1]):
             place = labels[heads[arc]] + 1  # NOWHERE is tallied too, which spares a branch
             named[count] = place
@@ -82,7 +85,7 @@ def _bid(bounds: I64, heads: I32, weights: F32, labels: I32, partitions: int, se
         # The jitter in the votes lets a price move just a part of a crowd of like nodes.
         first = second = third = spare = (own & 31) << 16 | below(own, partitions)
         for place in named[:count]:
-            share = tally[place] / whole + (_LOYALTY if place - 1 == labels[node] else 0)
+            share = tally[place] / whole + (loyalty if place - 1 == labels[node] else 0)
             offer = int(share * _ALL_VOTES) + 32 + (mix(own, place) & 15) << 16 | place - 1
             third = max(third, min(second, offer))
             second, first, tally[place] = max(second, min(first, offer)), max(first, offer), 0
@@ -90,9 +93,9 @@ def _bid(bounds: I64, heads: I32, weights: F32, labels: I32, partitions: int, se
     return bids
 
 
-def bid(arcs: Arcs, labels: I32, partitions: int, seed: int) -> I32:
+def bid(arcs: Arcs, labels: I32, partitions: int, seed: int, loyalty: float = LOYALTY) -> I32:
     """(nodes, BIDS). `labels` has the partition, or NOWHERE, of the nodes and then of the other heads."""
-    return _bid(*arcs, labels, partitions, seed)
+    return _bid(*arcs, labels, loyalty, partitions, seed)
 
 
 @kernel("i4[::1](i4[:, ::1], i4[::1])")

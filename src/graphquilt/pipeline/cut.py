@@ -10,12 +10,12 @@ from graphquilt.numerics.kernel import I32, I64
 from graphquilt.numerics.partitioning import BIDS, NOWHERE
 from graphquilt.pipeline import exchange
 from graphquilt.pipeline.exchange import Neighbourhoods
-from graphquilt.pipeline.history import History
+from graphquilt.pipeline.history import NEW, History
 from graphquilt.pipeline.index import is_landmark
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.tasks import Result, Task
 
-ROUNDS = 4
+ROUNDS = 3
 WORK_OF_A_NODE = 4
 """In arcs."""
 
@@ -36,8 +36,21 @@ def seed(task: Task) -> Result:
     return Result(blobs={"bids": exchange.put_rows(task, partitioning.firm_bids(labels))})
 
 
+def _stay(task: Task) -> Result:
+    """Bid for last night's partitions, which needs no look at the graph and no prices."""
+    past = History.load(task).partitions
+    anywhere = np.arange(len(past), dtype=np.int32) % layout(task.spec).partitions
+    bids = partitioning.firm_bids(np.where(past == NEW, anywhere, past))
+    return Result(blobs={"bids": exchange.put_rows(task, bids), "sample": exchange.save(task, bids[:0])})
+
+
 def vote(task: Task, turn: int) -> Result:
-    """For one shard: see where the neighbours went in the last round, and bid anew."""
+    """For one shard: see where the neighbours went in the last round, and bid anew.
+
+    A run that keeps last night's cut needs only the last round.
+    """
+    if turn < ROUNDS and task.every["sketch"][0].facts["same_cut"]:
+        return _stay(task)
     nodes, arcs = Neighbourhoods.load(task, "collect.graph")
     shards, partitions = layout(task.spec)
     # A hub's neighbours cannot all be with it, so its vote would only be noise.
@@ -48,7 +61,8 @@ def vote(task: Task, turn: int) -> Result:
     their_bids = exchange.look_up(task, f"vote-{turn - 1}.bids", handles.numbers(nodes.take(voters)))
     labels[voters] = partitioning.choose(their_bids.view(np.int32), _prices(task, turn - 1))
     seed = derive(task.spec.settings.seed, "vote", turn, task.index)
-    bids = partitioning.bid(arcs, labels, partitions, seed)
+    # The landmarks hold still while the rest gather round them, or the two sides would swap for ever.
+    bids = partitioning.bid(arcs, labels, partitions, seed, 1.0 if turn == 1 else partitioning.LOYALTY)
     per_partition = 1000 if turn == ROUNDS else 250
     sample = partitioning.sample_by_work(_work_of(arcs), -(-per_partition * partitions // shards))
     return Result(blobs={"bids": exchange.put_rows(task, bids), "sample": exchange.save(task, bids[sample])})
@@ -56,9 +70,10 @@ def vote(task: Task, turn: int) -> Result:
 
 def price(task: Task, turn: int) -> Result:
     sample = exchange.load(task, *task.all_of(f"vote-{turn}.sample")).next().reshape(-1, BIDS)
-    return Result(
-        blobs={"prices": exchange.save(task, partitioning.clear_market(sample, _prices(task, turn - 1)))}
-    )
+    prices = _prices(task, turn - 1)
+    if len(sample):
+        prices = partitioning.clear_market(sample, prices)
+    return Result(blobs={"prices": exchange.save(task, prices)})
 
 
 def deal(task: Task) -> Result:

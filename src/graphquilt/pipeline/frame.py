@@ -9,7 +9,7 @@ from graphquilt.numerics import codes, handles, landmarks, partitioning
 from graphquilt.numerics.arcs import Arcs
 from graphquilt.numerics.chance import derive, random_vectors
 from graphquilt.numerics.grouping import bounds_of
-from graphquilt.numerics.kernel import F32, I64
+from graphquilt.numerics.kernel import F32, I32, I64
 from graphquilt.numerics.linalg import lengths
 from graphquilt.numerics.smoothing import surroundings
 from graphquilt.pipeline import exchange, history
@@ -18,7 +18,8 @@ from graphquilt.pipeline.index import landmark_counts
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.tasks import Result, Task
 
-_LEAST_AGREEMENT = 0.1
+_LEAST_AGREEMENT = 0.3
+_MOST_NEW_FOR_SAME_CUT = 0.1
 
 
 def link(task: Task) -> Result:
@@ -32,7 +33,8 @@ def link(task: Task) -> Result:
         blobs={
             "links": exchange.put_rows(task, links),
             "landmarks": exchange.save(task, own[:count], links, last_night),
-        }
+        },
+        facts={"nodes": len(own), "new": int((past.seats == history.NEW).sum())},
     )
 
 
@@ -47,28 +49,39 @@ def _landmark_graph(task: Task) -> tuple[I64, Arcs, F32]:
     return known, arcs, codes.decode(exchange.next_codes(stored))
 
 
+def _last_cut_will_do(task: Task) -> bool:
+    new, nodes = (sum(result.facts[name] for result in task.every["link"]) for name in ("new", "nodes"))
+    same_count = len(history.previous(task).partitions) == layout(task.spec).partitions
+    return same_count and new <= _MOST_NEW_FOR_SAME_CUT * nodes
+
+
+def _seeds(task: Task, known: I64, arcs: Arcs, vectors: F32) -> I32:
+    seed, partitions = derive(task.spec.settings.seed, "seeds"), layout(task.spec).partitions
+    work = np.sqrt(handles.degrees(known)).astype(np.int64)
+    rough = partitioning.bisect(landmarks.regions(arcs, vectors, handles.types(known)), work, partitions, seed)
+    return partitioning.refine(arcs, rough, work, partitions, seed)
+
+
 def sketch(task: Task) -> Result:
     """Place the landmarks roughly, or where they were last night, and deal them to partitions."""
     known, arcs, vectors = _landmark_graph(task)
-    seed, partitions = derive(task.spec.settings.seed, "sketch"), layout(task.spec).partitions
-    noise = random_vectors(seed, handles.numbers(known))
+    noise = random_vectors(derive(task.spec.settings.seed, "sketch"), handles.numbers(known))
     # Ids alone do not show that this is the same graph: last night's vectors must suit tonight's links.
-    continued = landmarks.agreement(arcs, vectors) > _LEAST_AGREEMENT
+    agreement = landmarks.agreement(arcs, vectors, handles.types(known)) if task.spec.previous else 0.0
+    continued = agreement > _LEAST_AGREEMENT
     if continued:
         new = lengths(vectors) == 0
         vectors[new] = (surroundings(arcs, codes.encode(vectors)) + np.float32(0.1) * noise)[new]
     else:
         vectors = landmarks.sketch(arcs, noise)
-    work = np.sqrt(handles.degrees(known)).astype(np.int64)
-    seeds = partitioning.refine(
-        arcs, partitioning.bisect(vectors, work, partitions, seed), work, partitions, seed
-    )
+    same_cut = continued and _last_cut_will_do(task)
+    seeds = np.zeros(len(known), np.int32) if same_cut else _seeds(task, known, arcs, vectors)
     return Result(
         blobs={
             "vectors": exchange.put_rows(task, codes.encode(vectors)),
             "seeds": exchange.send(task, [(seeds, bounds_of(landmark_counts(task)))]),
         },
-        facts={"continued": continued},
+        facts={"agreement": round(agreement, 3), "continued": continued, "same_cut": same_cut},
     )
 
 

@@ -31,7 +31,7 @@ class History(NamedTuple):
         return cls(*(stored.next() for _ in cls._fields))
 
 
-def _previous(task: Task) -> Manifest:
+def previous(task: Task) -> Manifest:
     assert task.spec.previous is not None
     return Manifest.read(task.blobs, task.spec.previous)
 
@@ -40,7 +40,7 @@ def trace(task: Task, keys: Keys, types: dict[str, bool]) -> BlobRef:
     """Save the `History` of this shard's keys. Only the shards that cover the same hashes are read."""
     found = np.full((4, len(keys)), NEW, np.int32)
     if task.spec.previous is not None:
-        manifest, shards = _previous(task), layout(task.spec).shards
+        manifest, shards = previous(task), layout(task.spec).shards
         places = {(kind.name, kind.textual): place for place, kind in enumerate(manifest.types)}
         then = np.array([places.get(kind, len(places)) for kind in types.items()], np.int32)
         wanted = Keys(then[keys.types], keys.words, keys.lengths, keys.text)
@@ -59,7 +59,7 @@ def saved_codes(task: Task, partitions: I32, seats: I32) -> U8:
     table = codes.encode(np.zeros((1, DIMENSION), np.float32)).repeat(len(seats), axis=0)
     if len(known := np.flatnonzero(seats != NEW)):
         table[known] = exchange.gather(
-            task.blobs, _previous(task).partitions, partitions[known], seats[known]
+            task.blobs, previous(task).partitions, partitions[known], seats[known]
         )
     return table
 
@@ -71,7 +71,7 @@ def published_sample(task: Task, count: int) -> tuple[I32, F32]:
     known = known[:: len(known) // count + 1]
     if not len(known):
         return known, np.empty((0, DIMENSION), np.float32)
-    tables = [shard.vectors for shard in _previous(task).shards]
+    tables = [shard.vectors for shard in previous(task).shards]
     return known, published_vectors(
         exchange.gather(task.blobs, tables, history.shards[known], history.rows[known])
     )

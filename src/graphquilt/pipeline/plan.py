@@ -9,7 +9,7 @@ from graphquilt.pipeline.tasks import Result, RunSpec, Stage, Step, Task
 
 __all__ = ["CODE_VERSION", "layout", "plan", "warm_up"]
 
-CODE_VERSION = "2"
+CODE_VERSION = "3"
 """Raise it whenever a task's bytes change: a run cannot be resumed across versions."""
 
 
@@ -42,7 +42,8 @@ def plan(spec: RunSpec) -> list[Step]:
     bids, prices = "vote-0.bids", ""
     for turn in range(1, cut.ROUNDS + 1):
         vote, price = partial(cut.vote, turn=turn), partial(cut.price, turn=turn)
-        add("cut", f"vote-{turn}", shards, vote, f"{bids} {prices} number", own="collect.graph")
+        add("cut", f"vote-{turn}", shards, vote, f"{bids} {prices} number sketch",
+            own="collect.graph number.history")
         add("cut", f"price-{turn}", 1, price, f"vote-{turn}.sample {prices}")
         bids, prices = f"vote-{turn}.bids", f"price-{turn}.prices"
     add("cut", "deal", shards, cut.deal, prices, own=f"{bids} collect.graph number.history")

@@ -10,7 +10,7 @@ import numpy as np
 from graphquilt.numerics import codes, patch, training
 from graphquilt.numerics.chance import derive
 from graphquilt.numerics.kernel import F32
-from graphquilt.numerics.linalg import aligned
+from graphquilt.numerics.linalg import aligned, lengths
 from graphquilt.numerics.patch import Patch
 from graphquilt.numerics.training import Model
 from graphquilt.pipeline import exchange
@@ -21,7 +21,9 @@ from graphquilt.settings import DIMENSION
 
 _PAIRS_PER_WORK = 3
 _FEWEST_PAIRS = 100_000
-_SHARE_WHEN_CONTINUED = 0.25
+_SHARE_WHEN_CONTINUED = 0.1
+_SHARE_PER_NEW = 3
+"""Of a fresh run's training. A partition in which a third of the nodes are new gets all of it."""
 _PREVIEWED_NODES = 32
 
 
@@ -80,12 +82,18 @@ def _judge(task: Task, pieces: list[Patch], models: list[Model], facts: Partitio
     return Result(blobs={"vectors": vectors, "coarse": coarse, "preview": preview}, facts=report)
 
 
-def _facts_so_far(task: Task, whole: Patch, *, continued: bool) -> PartitionFacts:
+def _share_of_training(last_night: F32 | None) -> float:
+    if last_night is None:
+        return 1
+    return min(_SHARE_WHEN_CONTINUED + _SHARE_PER_NEW * float((lengths(last_night) == 0).mean()), 1)
+
+
+def _facts_so_far(task: Task, whole: Patch, last_night: F32 | None) -> PartitionFacts:
     if task.last_leg is not None:
         return PartitionFacts.model_validate(task.last_leg.facts)
     packed, nodes = task.own["pack"].facts, len(whole.owned)
     pairs = (packed["arcs"] + WORK_OF_A_NODE * nodes) * _PAIRS_PER_WORK
-    pairs = _FEWEST_PAIRS + pairs * (_SHARE_WHEN_CONTINUED if continued else 1)
+    pairs = _FEWEST_PAIRS + pairs * _share_of_training(last_night)
     return PartitionFacts(
         nodes=nodes,
         edges=packed["arcs"] // 2,
@@ -99,7 +107,7 @@ def _facts_so_far(task: Task, whole: Patch, *, continued: bool) -> PartitionFact
 
 def train(task: Task) -> Result:
     settings, (whole, last_night) = task.spec.settings, unpack(task)
-    facts = _facts_so_far(task, whole, continued=last_night is not None)
+    facts = _facts_so_far(task, whole, last_night)
     attempt = ATTEMPTS[len(facts.errors)]
     seed = derive(settings.seed, attempt.name, task.index)
     pieces = patch.recut(whole, seed) if attempt.recut else [whole]
