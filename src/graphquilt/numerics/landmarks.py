@@ -18,8 +18,9 @@ MOST_COMPANIONS = 1024
 """How many meetings with other landmarks its links are chosen from."""
 
 _PARTNERS = 3
-_DIFFUSIONS = 8
-_BLURS = 8
+_DIFFUSIONS = 12
+_BLURS = 3
+"""More would cut fewer edges still, but cost a little of the finest structure: see journal/the-cut.md."""
 _PAIRS_PER_LANDMARK = 150
 
 
