@@ -18,8 +18,10 @@ from itertools import pairwise
 from pathlib import Path
 from types import SimpleNamespace
 
+import uvloop
 from distributed.security import Security
 
+from graphquilt.cluster.coordinator import collect_rarely
 from graphquilt.cluster.dask_worker import working_for
 from graphquilt.cluster.election import campaign
 from graphquilt.cluster.engine import dask_engine
@@ -91,7 +93,7 @@ async def measure(home: Home, workers: int, tasks: int, seconds: float) -> None:
             multiprocessing.get_context("spawn").Process(target=host_workers, args=share, daemon=True).start()
         while engine.workers < workers:
             await asyncio.sleep(0.1)
-        gc.freeze()
+        collect_rarely()
         wall, cpu = time.monotonic(), time.process_time()
         driver = Driver(submit(ledger), ledger, home.blobs(), engine, term)
         await driver.drive(SimpleNamespace(CODE_VERSION="1", plan=lambda _: plan))
@@ -113,4 +115,4 @@ if __name__ == "__main__":
     options = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     with tempfile.TemporaryDirectory() as folder:
-        asyncio.run(measure(Home(folder), options.workers, options.tasks, options.seconds))
+        uvloop.run(measure(Home(folder), options.workers, options.tasks, options.seconds))

@@ -150,6 +150,15 @@ def test_a_straggler_is_raced_once_and_has_one_receipt():
     assert [receipt.task for receipt in bench.all(Receipt)] == [TaskId("x", 0), TaskId("x", 1)]
 
 
+def test_a_lone_task_is_raced_sooner_the_more_machines_wait_for_it():
+    def threads(machines):
+        bench = Bench(step("one", 1, threaded=True), workers=[(str(n), 2) for n in range(machines)])
+        bench.wait(3)
+        return [start.order.threads for start in bench.all(Start)]
+
+    assert (threads(3), threads(30)) == ([2], [2, 2])
+
+
 def test_a_duplicate_with_another_result_fails_the_run():
     bench = Bench(step("x", 1))
     bench.wait(3, silent=["a"])

@@ -3,11 +3,13 @@
 import asyncio
 import gc
 import logging
+import random
 import time
 from collections.abc import Callable
 from contextlib import closing, suppress
 from typing import Final
 
+import uvloop
 from prometheus_client import Counter, Gauge
 
 from graphquilt.cluster import dask_setup, election, metrics
@@ -16,7 +18,7 @@ from graphquilt.cluster.engine import DaskEngine, dask_engine
 from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Home, Port
 from graphquilt.runs import retention
-from graphquilt.runs.copies import Inventory
+from graphquilt.runs.copies import Inventory, short_of_copies
 from graphquilt.runs.driver import Driver
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipelines import load_pipeline
@@ -29,6 +31,9 @@ log = logging.getLogger(__name__)
 LEASE_SECONDS: Final = 5
 POLL_SECONDS: Final = 0.2
 REPAIR_SECONDS: Final = 3.0
+SPOT_CHECK_BLOBS: Final = 100
+FULL_CHECK_SHARE: Final = 0.01
+"""Of the leader's core, for checking every blob when no sample has given cause."""
 SCRUB_SECONDS: Final = 30.0
 TIDY_SECONDS: Final = 60.0
 
@@ -43,9 +48,15 @@ BLOBS_LOST = Gauge("graphquilt_blobs_lost", "Blobs of which the last repair foun
 
 def serve(home: Home, name: str) -> None:
     load_pipeline()
-    gc.freeze()  # The libraries' objects would make every full collection a pause in dispatch.
+    collect_rarely()
     with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
-        asyncio.run(_serve(home, name, Ledger(catalog), blobs))
+        uvloop.run(_serve(home, name, Ledger(catalog), blobs))
+
+
+def collect_rarely() -> None:
+    """Every garbage collection is a pause in dispatch, and the libraries' objects would make it long."""
+    gc.freeze()
+    gc.set_threshold(50_000)
 
 
 async def _serve(home: Home, name: str, ledger: Ledger, blobs: Blobs) -> None:
@@ -91,7 +102,10 @@ class _Office:
         self._keep_runs = keep_runs
         self._driver: Driver | None = None
         self._inventory = Inventory(ledger, blobs)
+        self._lasting: list[BlobRef] = []
+        self._full_check_due = 0.0
         self._run_ended = asyncio.Event()
+        self._untidy = True
 
     async def hold(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -110,7 +124,7 @@ class _Office:
             run = await self._next_run()
             self._driver = Driver(run, self._ledger, self._blobs, self._engine, self._term)
             RUNS_ENDED.labels(await self._driver.drive(load_pipeline())).inc()
-            self._driver = None
+            self._driver, self._untidy = None, True
             self._run_ended.set()
 
     async def _next_run(self) -> RunRecord:
@@ -128,11 +142,25 @@ class _Office:
         WAITING.set(bool(progress and progress.waiting_for))
 
     def _wanted(self) -> list[BlobRef]:
-        lasting, driver = self._inventory.refs(), self._driver
-        return list(dict.fromkeys(lasting + (driver.stored() if driver else [])))
+        self._lasting = self._inventory.refs()
+        return self._last_known()
+
+    def _last_known(self) -> list[BlobRef]:
+        driver = self._driver
+        return list(dict.fromkeys(self._lasting + (driver.stored() if driver else [])))
+
+    def _spot_check(self) -> bool:
+        """A lost storage node shows in a small sample, which is far cheaper to look for."""
+        refs = self._last_known()
+        sample = random.sample(refs, min(len(refs), SPOT_CHECK_BLOBS))
+        return set(short_of_copies(self._blobs, sample)).isdisjoint(self._last_known())
 
     def _repair(self) -> None:
+        if time.monotonic() < self._full_check_due and self._spot_check():
+            return
+        began = time.thread_time()
         lost = set(self._blobs.repair(self._wanted(), deep=False))
+        self._full_check_due = time.monotonic() + (time.thread_time() - began) / FULL_CHECK_SHARE
         # Most that seem lost were freed while we looked.
         BLOBS_LOST.set(len(lost.intersection(self._wanted())) if lost else 0)
 
@@ -145,7 +173,10 @@ class _Office:
             log.error("the scrub found blobs with no sound copy", extra={"blobs": len(lost)})
 
     def _tidy(self) -> None:
-        retention.tidy(self._ledger, self._blobs, self._term.fence, self._keep_runs)
+        """A run is disturbed only for what its predecessor left behind."""
+        if self._untidy or not self._driver:
+            self._untidy = False
+            retention.tidy(self._ledger, self._blobs, self._term.fence, self._keep_runs)
 
 
 async def _repeat(

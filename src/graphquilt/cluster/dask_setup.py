@@ -5,6 +5,8 @@ import warnings
 from typing import Final
 
 import dask
+from distributed.batched import BatchedSend
+from distributed.comm.core import Comm, CommClosedError
 from distributed.security import Security
 
 from graphquilt.home import Credentials
@@ -33,6 +35,25 @@ _CONFIG: Final[dict[str, object]] = {
     "admin.system-monitor.interval": "1h",
     "client.scheduler-info-interval": "1h",
 }
+
+
+class PromptSend(BatchedSend):
+    """Dask's stream gathers messages on a timer, which idles a slot and costs as much as the sending."""
+
+    comm: Comm
+
+    async def _background_send(self) -> None:  # type: ignore[override]
+        try:
+            while not self.please_stop:
+                await self.waker.wait()
+                self.waker.clear()
+                messages, self.buffer[:] = self.buffer[:], []
+                if messages:
+                    await self.comm.write(messages, on_error="raise")
+        except CommClosedError:
+            self.abort()  # type: ignore[no-untyped-call]
+        finally:
+            self.stopped.set()
 
 
 def configure() -> None:

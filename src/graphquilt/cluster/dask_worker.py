@@ -21,7 +21,7 @@ CLOSE_SECONDS: Final = 3.0
 
 class TaskWorker(Worker):
     def __init__(self, address: str, children: Children, **options: Any) -> None:
-        super().__init__(address, dashboard=False, memory_limit=0, **options)
+        super().__init__(address, dashboard=False, memory_limit=0, extensions={}, **options)
         self.children = children
         self._unanswered_since: float | None = None
         self._clock_offset: float | None = None

@@ -3,17 +3,20 @@
 Every attempt is one Dask task, pinned to the worker that the schedule chose and given only when a slot
 there is free, so nothing ever queues behind a stuck worker. An outcome comes back inside Dask's own
 notice that the task has finished, which spares a connection to each worker and a round trip for each task.
+Tasks go straight onto the scheduler: a Dask client would build, pickle and order a graph of them first.
 """
 
 import asyncio
 import logging
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager
 from typing import Any, Final
 
-from distributed import Client, Future, Scheduler, SchedulerPlugin
+from dask.task_spec import Task
+from dask.typing import Key
+from distributed import Scheduler, SchedulerPlugin
 from distributed.scheduler import heartbeat_interval
 
 from graphquilt.cluster import dask_setup
@@ -26,12 +29,10 @@ log = logging.getLogger(__name__)
 SILENT_HEARTBEATS: Final = 2
 GRACE_SECONDS: Final = 5.0
 CLOSE_SECONDS: Final = 3.0
-_BATCH_TASKS: Final = 128
-"""A wide step's first tasks leave while the scheduler is still taking in the rest."""
+_CLIENT: Final = "graphquilt"
+"""Dask runs only the tasks that some client wants."""
 _FORGET_TASKS: Final = 32
 """A worker is told to forget its finished tasks so many at a time, since each message costs the same."""
-_BATCH_SECONDS: Final = 0.001
-"""Dask gathers messages for up to 10 ms, which a slot would spend idle between any two tasks."""
 
 
 class _Scheduler(Scheduler):
@@ -43,6 +44,11 @@ class _Scheduler(Scheduler):
         await self.evict(details["name"])
         await super().add_worker(comm, **details)
 
+    def worker_send(self, worker: str, msg: dict[str, Any]) -> None:
+        # Our workers never talk to each other, so a thousand of them need not hear of each death.
+        if msg["op"] != "remove-worker":
+            super().worker_send(worker, msg)
+
     async def evict(self, name: str) -> None:
         if address := self.aliases.get(name):
             self.stream_comms[address].abort()
@@ -53,15 +59,13 @@ class _Scheduler(Scheduler):
 class DaskEngine(SchedulerPlugin):
     """Implements `Engine`."""
 
-    def __init__(self, scheduler: _Scheduler, client: Client) -> None:
-        self.address: str = scheduler.listeners[-1].contact_address
-        """Reaches the scheduler from inside this process."""
-        self._scheduler, self._client = scheduler, client
+    def __init__(self, scheduler: _Scheduler) -> None:
+        self.address: str = scheduler.address
+        self._scheduler = scheduler
         self._listener: Callable[[events.Event], None] | None = None
         self._names: dict[str, str] = {}
-        self._futures: defaultdict[str, dict[int, Future[Any]]] = defaultdict(dict)
-        self._finished: defaultdict[str, list[Future[Any] | None]] = defaultdict(list)
-        self._unplaced: dict[Any, str] = {}
+        self._running: defaultdict[str, set[Key]] = defaultdict(set)
+        self._finished: defaultdict[str, list[Key]] = defaultdict(list)
 
     @property
     def workers(self) -> int:
@@ -78,16 +82,23 @@ class DaskEngine(SchedulerPlugin):
             self._listener = None
 
     def submit(self, starts: Sequence[events.Start]) -> None:
-        for at in range(0, len(starts), _BATCH_TASKS):
-            self._submit_batch(starts[at : at + _BATCH_TASKS])
+        if keys := [self._add_task(start) for start in starts]:
+            self._scheduler.client_desires_keys(keys, _CLIENT)
+            self._scheduler.transitions(dict.fromkeys(reversed(keys), "waiting"), "submitted")
 
-    def _submit_batch(self, starts: Sequence[events.Start]) -> None:
-        keys = [task_key(start.attempt) for start in starts]
-        orders = [(start.attempt, start.order.model_dump_json().encode()) for start in starts]
-        futures = self._client.map(perform, *zip(*orders, strict=True), key=keys)
-        for start, key, future in zip(starts, keys, futures, strict=True):
-            self._unplaced[key] = self._scheduler.aliases[start.worker]
-            self._futures[start.worker][start.attempt] = future
+    def _add_task(self, start: events.Start) -> Key:
+        key = task_key(start.attempt)
+        work = Task(key, perform, start.attempt, start.order.model_dump_json().encode())
+        task = self._scheduler.new_task(key, work, "released")
+        task.priority = (start.attempt,)
+        task.worker_restrictions = {self._scheduler.aliases[start.worker]}
+        task.annotations = {"sent": time.time()}
+        self._running[start.worker].add(key)
+        return key
+
+    def _forget(self, keys: Collection[Key]) -> None:
+        if keys:
+            self._scheduler.client_releases_keys(keys, _CLIENT, "forgotten")
 
     async def evict(self, worker: str) -> None:
         log.warning("evicting a silent worker", extra={"machine": worker})
@@ -111,29 +122,25 @@ class DaskEngine(SchedulerPlugin):
     def add_worker(self, scheduler: Scheduler, worker: str) -> None:
         state = scheduler.workers[worker]
         self._names[worker] = str(state.name)
-        scheduler.stream_comms[worker].interval = _BATCH_SECONDS
+        scheduler.stream_comms[worker] = dask_setup.PromptSend(interval=0)
         self._tell(events.Joined(str(state.name), state.nthreads))
 
     def remove_worker(self, scheduler: Scheduler, worker: str, **_: Any) -> None:
         if name := self._names.pop(worker, None):
-            self._futures.pop(name, None)  # Or Dask would run them when the worker returns.
-            self._finished.pop(name, None)
+            # Or Dask would run them when the worker returns.
+            self._forget([*self._running.pop(name, ()), *self._finished.pop(name, ())])
             self._tell(events.Left(name))
-
-    def update_graph(self, scheduler: Scheduler, *, tasks: list[Any], **_: Any) -> None:
-        # A client can pin a batch of tasks only as a whole, and one batch is far cheaper than many.
-        scheduler.set_restrictions({key: self._unplaced.pop(key) for key in tasks})
-        for key in tasks:
-            scheduler.tasks[key].annotations = {"sent": time.time()}
 
     def transition(self, key: Any, start: str, finish: str, *args: Any, **details: Any) -> None:
         if finish != "memory":
             return
         _, attempt = key
         name = self._names[details["worker"]]
-        self._finished[name].append(self._futures[name].pop(attempt, None))
+        self._running[name].discard(key)
+        self._finished[name].append(key)
         if len(self._finished[name]) >= _FORGET_TASKS:
-            del self._finished[name]
+            # Not from inside a transition.
+            asyncio.get_running_loop().call_soon(self._forget, self._finished.pop(name))
         self._tell(events.Reported(attempt, OUTCOME.validate_json(details["metadata"]["outcome"])))
 
     def log_event(self, topic: str, msg: Any) -> None:
@@ -149,16 +156,11 @@ class DaskEngine(SchedulerPlugin):
 async def dask_engine(**listen: Any) -> AsyncIterator[DaskEngine]:
     """`listen` is where Dask's `Scheduler` takes workers. Without it, no port is opened at all."""
     dask_setup.configure()
-    scheduler = await _Scheduler(dashboard=False, **(listen or {"protocol": "inproc"}))
+    scheduler = await _Scheduler(dashboard=False, extensions={}, **(listen or {"protocol": "inproc"}))
     try:
-        if listen:
-            await scheduler.listen("inproc://")
-        address = scheduler.listeners[-1].contact_address
-        async with Client(address, asynchronous=True, set_as_default=False) as client:
-            client.scheduler_comm.interval = _BATCH_SECONDS
-            engine = DaskEngine(scheduler, client)
-            scheduler.add_plugin(engine)
-            yield engine
+        engine = DaskEngine(scheduler)
+        scheduler.add_plugin(engine)
+        yield engine
     finally:
         for stream in scheduler.stream_comms.values():
             stream.abort()  # A goodbye would wait for workers that cannot answer.

@@ -28,6 +28,12 @@ def verify(ledger: Ledger, blobs: Blobs, run: RunRecord) -> Verdict:
     return Verdict(refs, problems)
 
 
+def short_of_copies(blobs: Blobs, refs: list[BlobRef]) -> list[BlobRef]:
+    """Asks for them by name, and reads none."""
+    copies = blobs.audit(refs, deep=False)
+    return [ref for ref, found in zip(refs, copies, strict=True) if found < blobs.copies]
+
+
 class Inventory:
     """Lists the blobs that are kept in repair, and remembers the lists of runs that cannot change."""
 

@@ -5,6 +5,7 @@ import logging
 import time
 from collections.abc import Callable, Coroutine, Sequence
 from contextlib import AbstractContextManager
+from functools import partial
 from typing import Any, Final, Protocol, TypeVar
 
 from graphquilt import logs
@@ -12,6 +13,7 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.pipeline.tasks import Stage, Step
 from graphquilt.runs import events
+from graphquilt.runs.copies import short_of_copies
 from graphquilt.runs.events import End, Event, Instruction
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.orders import write_roster
@@ -25,7 +27,11 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 TICK_SECONDS: Final = 0.1
+COMMIT_SECONDS: Final = 0.25
 PROGRESS_SECONDS: Final = 0.5
+FREEING_SHARE: Final = 0.02
+"""Of a core. A round of freeing costs a request to each storage node, however few blobs it frees."""
+FREEING_AT_MOST_SECONDS: Final = 3.0
 RETRY_SECONDS: Final = 0.5
 PATIENCE_SECONDS: Final = 900.0
 """How long both machines that hold a saved partition may be away before it is trained again."""
@@ -66,6 +72,7 @@ class Driver:
         self._news: list[Event] = []
         self._has_news = asyncio.Event()
         self._unwritten: list[Receipt | Incident | events.Free] = []
+        self._unfreed: set[BlobRef] = set()
         self._held_up: dict[object, str] = {}
         self._group = asyncio.TaskGroup()
         self._chores: set[asyncio.Task[None]] = set()
@@ -106,6 +113,7 @@ class Driver:
             async with self._group:
                 writer = self._group.create_task(self._keep_writing(schedule, tally, ended))
                 self._spawn(self._tick())
+                self._spawn(self._keep_freeing())
                 end = await self._react(schedule)
                 ended.set()
                 await writer
@@ -163,17 +171,13 @@ class Driver:
 
     def _secure(self, refs: list[BlobRef]) -> events.Secured:
         lost: list[BlobRef] = []
-        if short := self._short_of_copies(refs):
+        if short := short_of_copies(self._blobs, refs):
             lost = self._blobs.repair(short, deep=False)
-            short = self._short_of_copies(short)
+            short = short_of_copies(self._blobs, short)
         return events.Secured(lost, len(short))
 
-    def _short_of_copies(self, refs: list[BlobRef]) -> list[BlobRef]:
-        copies = self._blobs.audit(refs, deep=False)
-        return [ref for ref, found in zip(refs, copies, strict=True) if found < self._blobs.copies]
-
     async def _keep_writing(self, schedule: Schedule, tally: Tally, ended: asyncio.Event) -> None:
-        """One group commit a tick, and a last one when the run has ended."""
+        """Group commits at a steady pace, and a last one when the run has ended."""
         progress_due = 0.0
         while True:
             last = ended.is_set()
@@ -187,7 +191,7 @@ class Driver:
             await self._write(items, None if progress == self.progress else progress)
             if last:
                 return
-            await asyncio.wait([waiter := asyncio.create_task(ended.wait())], timeout=TICK_SECONDS)
+            await asyncio.wait([waiter := asyncio.create_task(ended.wait())], timeout=COMMIT_SECONDS)
             waiter.cancel()
 
     async def _write(self, items: list[Receipt | Incident | events.Free], progress: Progress | None) -> None:
@@ -198,8 +202,17 @@ class Driver:
         if receipts or incidents or progress:
             await self._persist(lambda: self._scribe.write(receipts, incidents, progress))
         self.progress = progress or self.progress
-        if freed := [ref for item in items if isinstance(item, events.Free) for ref in item.refs]:
-            self._spawn(self._persist(lambda: self._free(freed)))
+        self._unfreed.update(ref for item in items if isinstance(item, events.Free) for ref in item.refs)
+
+    async def _keep_freeing(self) -> None:
+        """What is left when the run ends goes with the rest of its scratch."""
+        while True:
+            cpu_seconds = 0.0
+            if self._unfreed:
+                # While they waited, some may have been made again to restore what was lost.
+                refs, self._unfreed = list(self._unfreed.difference(self.stored())), set()
+                cpu_seconds = await self._persist(partial(self._free, refs))
+            await asyncio.sleep(min(TICK_SECONDS + cpu_seconds / FREEING_SHARE, FREEING_AT_MOST_SECONDS))
 
     def _log(self, incident: Incident) -> None:
         about = {"machine": incident.machine}
@@ -207,10 +220,13 @@ class Driver:
             about |= {"stage": self._stages[incident.task.step], "task": str(incident.task)}
         log.log(logging.DEBUG if incident.kind == "started" else logging.INFO, incident.kind, extra=about)
 
-    def _free(self, refs: list[BlobRef]) -> None:
+    def _free(self, refs: list[BlobRef]) -> float:
+        """Returns the CPU time that it took."""
         crash_point("before-freeing")
+        began = time.thread_time()
         self._blobs.delete(refs)
         crash_point("after-freeing")
+        return time.thread_time() - began
 
     async def _persist(self, job: Callable[[], T]) -> T:
         """Repeat a job until the machines that it needs answer."""

@@ -1,7 +1,7 @@
 """The workers as the schedule sees them: their slots, and the attempts that fill them."""
 
 import itertools
-from collections.abc import Collection
+from collections import Counter
 from dataclasses import dataclass, field
 
 from graphquilt.runs.records import TaskId
@@ -31,47 +31,50 @@ class Fleet:
         self._ids = itertools.count(first_attempt)
         self._by_task: dict[TaskId, list[Attempt]] = {}
         self._workers: dict[str, _Worker] = {}
-        self._idle: dict[str, _Worker] = {}
-        """Those with a free slot that are not resting, longest unused first."""
+        self._idle: dict[int, dict[str, None]] = {}
+        """Those that have free slots and are not resting: by how many, and then longest unused first."""
+        self.under_way: Counter[str] = Counter()
+        """Attempts at each step."""
         self._resting: dict[str, float] = {}
 
     def __len__(self) -> int:
         return len(self._workers)
 
     def join(self, name: str, slots: int) -> None:
-        self._workers[name] = _Worker(slots)
-        self._requeue(name)
+        self._workers.setdefault(name, _Worker(0))
+        self._set_free(name, slots)
 
     def leave(self, name: str) -> list[Attempt]:
         if name not in self._workers:
             return []
         dropped = [self.end(attempt) for attempt in sorted(self._workers[name].attempts)]
+        self._set_free(name, 0)
         del self._workers[name]
-        self._idle.pop(name, None)
         self._resting.pop(name, None)
         return dropped
 
     def rest(self, name: str, until: float) -> None:
         """Give it nothing new for a while."""
         self._resting[name] = until
-        self._idle.pop(name, None)
+        self._set_free(name, self._workers[name].free)
 
     def wake(self, now: float) -> None:
         for name in [name for name, until in self._resting.items() if until <= now]:
             del self._resting[name]
-            self._requeue(name)
+            self._set_free(name, self._workers[name].free)
 
-    def has_idle(self) -> bool:
-        return bool(self._idle)
+    def idle_workers(self) -> int:
+        return sum(map(len, self._idle.values()))
 
-    def pick(self, avoiding: Collection[str] = ()) -> str | None:
-        return next((name for name in self._idle if name not in avoiding), None)
+    def pick(self, avoiding: str | None = None) -> str | None:
+        """The worker with most free slots."""
+        names = (name for free in sorted(self._idle, reverse=True) for name in self._idle[free])
+        return next((name for name in names if name != avoiding), None)
 
-    def pick_roomiest(self, rivals: int) -> tuple[str, int]:
-        """The worker with most free slots, and one task's share of them if `rivals` tasks want slots."""
-        name = max(self._idle, key=lambda name: self._idle[name].free)
-        share = sum(worker.free for worker in self._idle.values()) // rivals
-        return name, max(1, min(share, self._idle[name].free))
+    def share(self, name: str, rivals: int) -> int:
+        """How many of this worker's slots one task may take, if `rivals` tasks want slots."""
+        in_all = sum(free * len(names) for free, names in self._idle.items())
+        return max(1, min(in_all // rivals, self._workers[name].free))
 
     def counted_on(self, task: TaskId) -> list[Attempt]:
         return [attempt for attempt in self._by_task.get(task, ()) if not attempt.silent]
@@ -81,8 +84,8 @@ class Fleet:
         self.attempts[attempt.id] = attempt
         self._by_task.setdefault(task, []).append(attempt)
         self._workers[name].attempts.add(attempt.id)
-        self._workers[name].free -= threads
-        self._requeue(name)
+        self._set_free(name, self._workers[name].free - threads)
+        self.under_way[task.step] += 1
         return attempt
 
     def end(self, attempt_id: int) -> Attempt:
@@ -91,11 +94,16 @@ class Fleet:
         if not self._by_task[attempt.task]:
             del self._by_task[attempt.task]
         self._workers[attempt.worker].attempts.remove(attempt_id)
-        self._workers[attempt.worker].free += attempt.threads
-        self._requeue(attempt.worker)
+        self._set_free(attempt.worker, self._workers[attempt.worker].free + attempt.threads)
+        self.under_way[attempt.task.step] -= 1
         return attempt
 
-    def _requeue(self, name: str) -> None:
-        self._idle.pop(name, None)
-        if self._workers[name].free and name not in self._resting:
-            self._idle[name] = self._workers[name]
+    def _set_free(self, name: str, free: int) -> None:
+        worker = self._workers[name]
+        if name in (peers := self._idle.get(worker.free, {})):
+            del peers[name]
+            if not peers:
+                del self._idle[worker.free]
+        worker.free = free
+        if free and name not in self._resting:
+            self._idle.setdefault(free, {})[name] = None

@@ -2,6 +2,7 @@
 
 import json
 import logging
+import os
 import resource
 import time
 from contextlib import suppress
@@ -76,7 +77,7 @@ class Performer:
                 every=order.every | {name: self._roster(ref) for name, ref in order.rosters.items()},
                 own=order.own,
                 last_leg=order.last_leg,
-                threads=order.threads,
+                threads=min(order.threads, len(os.sched_getaffinity(0))),  # Slots may outnumber cores.
             )
             return step.work(task)
 

@@ -260,19 +260,19 @@ class Schedule:
                 task = TaskId(state.step.name, number, state.due[number])
                 if task in self._retry_at or self.fleet.counted_on(task):
                     continue
-                threads = 1
-                if state.step.threaded:
-                    worker, threads = self.fleet.pick_roomiest(self._rivals(state, open_steps))
-                self._start(task, worker, threads)
+                self._start(task, worker, self._threads(state, worker, open_steps))
                 self._out.append(Incident(self._now, "started", worker, task))
 
-    def _rivals(self, state: StepState, open_steps: Sequence[StepState]) -> int:
-        """Tasks that want a slot now or very soon, counting the one that asks."""
-        under_way = sum(attempt.task.step == state.step.name for attempt in self.fleet.attempts.values())
+    def _threads(self, state: StepState, worker: str, open_steps: Sequence[StepState]) -> int:
+        """A fair share of the free slots, among the tasks that want one now or very soon."""
+        if not state.step.threaded:
+            return 1
         others = sum(len(other.queue) for other in open_steps if other is not state)
         if state.step.tasks == 1:
-            return 1 + bool(others)  # It cannot take up cores that fall idle later, and the others can.
-        return max(1, len(state.due) - under_way) + others
+            # It cannot take up cores that fall idle later, and the others can.
+            return self.fleet.share(worker, 1 + bool(others))
+        unstarted = len(state.due) - self.fleet.under_way[state.step.name]
+        return self.fleet.share(worker, max(1, unstarted) + others)
 
     def _is_open(self, state: StepState) -> bool:
         """Whether all that the whole step reads is there. Asks for the rosters that it lacks."""
@@ -293,7 +293,7 @@ class Schedule:
     def _race(self) -> None:
         """Give slots that nothing else wants to second attempts at stragglers, oldest first."""
         for attempt in list(self.fleet.attempts.values()):
-            if not self.fleet.has_idle():
+            if not self.fleet.idle_workers():
                 return
             task, state = attempt.task, self.backlog.steps[attempt.task.step]
             if (
@@ -304,19 +304,19 @@ class Schedule:
                 and not attempt.silent
                 and state.is_ready(task.number)
                 and self._is_open(state)
-                and (worker := self.fleet.pick(avoiding=[attempt.worker]))
+                and (worker := self.fleet.pick(avoiding=attempt.worker))
             ):
-                self._start(task, worker, threads=1)
+                self._start(task, worker, self._threads(state, worker, ()) if state.step.tasks == 1 else 1)
                 self._out.append(Incident(self._now, "raced", worker, task))
 
     def _overdue_after(self, state: StepState) -> float:
         seconds = self._seconds[state.step.name]
+        # A partition's first order must have expired, or it could be obeyed once the partition is saved.
+        shortest = SILENT_SECONDS if state.step.name == PARTITION_STEP else RACE_AT_LEAST_SECONDS
         if 2 * len(seconds) < state.step.tasks:
-            shortest = RACE_BLIND_SECONDS
-        elif state.step.name == PARTITION_STEP:
-            shortest = SILENT_SECONDS  # Or the first order could still be obeyed once the partition is saved.
-        else:
-            shortest = RACE_AT_LEAST_SECONDS
+            # The more machines stand waiting for a lone task, the less a wasted attempt matters.
+            waiting = self.fleet.idle_workers() if state.step.tasks == 1 else 1
+            shortest = max(shortest, RACE_BLIND_SECONDS / waiting)
         return max(shortest, RACE_MEDIANS * seconds[len(seconds) // 2] if seconds else 0)
 
     def _start(self, task: TaskId, worker: str, threads: int) -> None:

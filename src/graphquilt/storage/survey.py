@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 from graphquilt.errors import UnavailableError
@@ -10,7 +11,7 @@ from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.disk import Copy
 from graphquilt.storage.fleet import Fleet
 from graphquilt.storage.links import Request
-from graphquilt.storage.placement import COPIES, Ring
+from graphquilt.storage.placement import COPIES, LIKELY_HOLDERS, Ring
 
 
 class Findings(NamedTuple):
@@ -20,7 +21,7 @@ class Findings(NamedTuple):
 
 
 def survey(fleet: Fleet, ring: Ring, refs: Sequence[BlobRef], *, deep: bool) -> list[Findings]:
-    """Ask each blob's likely holders, and then everyone about those that are short of copies.
+    """Ask each blob's favourite nodes, and then ever more about those that are short of copies.
 
     Silent nodes are waited for only where a blob would otherwise be declared lost, since that may make the
     coordinator recompute it.
@@ -29,11 +30,16 @@ def survey(fleet: Fleet, ring: Ring, refs: Sequence[BlobRef], *, deep: bool) -> 
     everyone = set(fleet.urls)
     silent = set() if deep else fleet.silent()
 
-    plan = [(blob, set(ring.likely_holders(blob.ref.digest))) for blob in blobs]
-    silent |= fleet.broadcast(_requests(((blob, likely - silent) for blob, likely in plan), deep), deep=deep)
+    # Only a deep survey cares about spare copies, which may be rotten.
+    reaches = [LIKELY_HOLDERS] if deep else [COPIES, LIKELY_HOLDERS]
+    short = blobs
+    for asked, reach in pairwise([0, *reaches]):
+        plan = ((blob, set(ring.likely_holders(blob.ref.digest)[asked:reach]) - silent) for blob in short)
+        silent |= fleet.broadcast(_requests(plan, deep), deep=deep)
+        short = [blob for blob in short if len(blob.sound) < COPIES]
 
-    short = [(blob, everyone - likely - silent) for blob, likely in plan if len(blob.sound) < COPIES]
-    silent |= fleet.broadcast(_requests(short, deep), deep=deep)
+    plan = ((blob, everyone.difference(ring.likely_holders(blob.ref.digest), silent)) for blob in short)
+    silent |= fleet.broadcast(_requests(plan, deep), deep=deep)
 
     lost = [(blob, silent) for blob in blobs if not blob.sound]
     if lost and fleet.broadcast(_requests(lost, deep), patient=True, deep=deep) == everyone:
