@@ -122,7 +122,7 @@ class DaskEngine(SchedulerPlugin):
     def add_worker(self, scheduler: Scheduler, worker: str) -> None:
         state = scheduler.workers[worker]
         self._names[worker] = str(state.name)
-        scheduler.stream_comms[worker] = dask_setup.PromptSend(interval=0)
+        scheduler.stream_comms[worker] = dask_setup.PromptSend(interval=0)  # type: ignore[no-untyped-call]
         self._tell(events.Joined(str(state.name), state.nthreads))
 
     def remove_worker(self, scheduler: Scheduler, worker: str, **_: Any) -> None:
