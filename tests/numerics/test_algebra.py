@@ -79,6 +79,12 @@ def test_codes_move_a_vector_by_little(bits, tolerance, scale):
     assert (moved < tolerance * np.linalg.norm(vectors, axis=1)).all()
 
 
+def test_coarse_codes_keep_the_direction_and_the_order_of_rows():
+    vectors = normal(100)
+    restored = codes.decode(codes.from_coarse(codes.coarsen(vectors[:30]), codes.coarsen(vectors[30:])))
+    assert np.linalg.norm(plain_unit(restored) - plain_unit(vectors), axis=1).mean() < 0.12
+
+
 def test_a_zero_vector_stays_zero():
     zero = np.zeros((1, 128), np.float32)
     assert not unit(zero).any()
