@@ -69,8 +69,8 @@ def saving(place: Placer, task: Task) -> Result:
 
 
 def ablate(default: Run, exam: Exam) -> list[dict[str, object]]:
-    def placed(place: Placer, start: str = "train", **settings: object) -> Callable[[], Run]:
-        return partial(default.again, start, {"train": partial(saving, place)}, **settings)
+    def placed(place: Placer, step: str = "train", **settings: object) -> Callable[[], Run]:
+        return partial(default.again, step, {"train": partial(saving, place)}, **settings)
 
     variants = {
         "default": lambda: default,
@@ -133,7 +133,9 @@ def _pieces(done: Run) -> list[Piece]:
             hashes(0, own) % ONE_HELD_OUT_IN == 0,
             columns.next().view(np.float32).reshape(128, 128),
         )
-        for nodes, own, columns, owned in zip(numbers, handles, stored, done.facts("train", "owned"), strict=True)
+        for nodes, own, columns, owned in zip(
+            numbers, handles, stored, done.facts("train", "owned"), strict=True
+        )
     ]
 
 
@@ -215,7 +217,9 @@ def main() -> None:
         spec, blobs = prepare(graph, Path(scratch), partitions=options.partitions)
         done = run(spec, blobs, options.processes, until="link" if options.alignments else None)
         if options.alignments:
-            print_table([row for count in options.alignments for row in compare_alignments(done, exam, count)])
+            print_table(
+                [row for count in options.alignments for row in compare_alignments(done, exam, count)]
+            )
         else:
             print_table(ablate(done, exam))
 

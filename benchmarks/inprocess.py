@@ -77,7 +77,12 @@ class Run:
         return self
 
     def again(
-        self, start: str, replace: Mapping[str, Work] | None = None, until: str | None = None, **settings: Any
+        self,
+        start: str,
+        /,
+        replace: Mapping[str, Work] | None = None,
+        until: str | None = None,
+        **settings: Any,
     ) -> "Run":
         """Another run, with these settings changed, that reuses the results of the steps before `start`."""
         changed = RunSettings(**self.spec.settings.model_dump() | settings)

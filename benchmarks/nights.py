@@ -92,7 +92,9 @@ def main() -> None:
     parser.add_argument("--graph", type=Path, help="a graph with its truth, in place of the market")
     parser.add_argument("--partitions", type=int)
     parser.add_argument("--nights", type=int, default=10)
-    parser.add_argument("--every", type=int, default=3, help="report the first night, and then one in so many")
+    parser.add_argument(
+        "--every", type=int, default=3, help="report the first night, and then one in so many"
+    )
     parser.add_argument("--processes", type=int, default=8)
     options = parser.parse_args()
 

@@ -8,9 +8,8 @@ from graphquilt.numerics.chance import below, derive, mix
 from graphquilt.numerics.grouping import distinct, group
 from graphquilt.numerics.kernel import F32, I32, I64, Mask, kernel
 from graphquilt.numerics.linalg import lengths, multiply, row_dots, unit
-from graphquilt.numerics.procrustes import fit
 from graphquilt.numerics.smoothing import surroundings, whiten, whitening
-from graphquilt.numerics.training import PAIRS, Model, lessons, train
+from graphquilt.numerics.training import PAIRS, Model, lessons, share_of_training, train
 
 LINKS = 32
 """The most links that a landmark keeps."""
@@ -135,13 +134,14 @@ def agreement(arcs: Arcs, vectors: F32, types: I32) -> float:
     return float(judged.sum(dtype=np.float64) / max(len(judged), len(nearer) / 4, 1))
 
 
-def train_frame(arcs: Arcs, known: I64, start: F32, seed: int, threads: int, *, continued: bool) -> F32:
-    """A continued frame is trained briefly, and turned back to where it was."""
-    model, count = Model.starting_at(start, rate=0.3), len(start)
-    course = lessons(arcs, handles.types(known), np.arange(count, dtype=np.int32), far_pairs=PAIRS // 2)
-    train(
-        model, course, derive(seed, "frame"), count * _PAIRS_PER_LANDMARK // (4 if continued else 1), threads
-    )
-    if not continued:
-        return model.vectors
-    return multiply(model.vectors, fit(model.vectors, start, np.ones(count, np.float32)).rotation)
+def train_frame(arcs: Arcs, known: I64, start: F32, new: Mask, seed: int, threads: int) -> F32:
+    """Only the `new` landmarks move. The rest were trained on their real edges last night.
+
+    Links would make those worse, a little more each night.
+    """
+    model, count, share = Model.starting_at(start, rate=0.3), len(start), share_of_training(new)
+    model.pace[~new, 0] = 0
+    emphasis = np.where(new, np.float32(1 / share), np.float32(1))
+    course = lessons(arcs, handles.types(known), np.arange(count, dtype=np.int32), PAIRS // 2, emphasis)
+    train(model, course, derive(seed, "frame"), int(count * _PAIRS_PER_LANDMARK * share), threads)
+    return model.vectors

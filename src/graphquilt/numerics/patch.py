@@ -13,10 +13,12 @@ from graphquilt.numerics.landmarks import linked
 from graphquilt.numerics.linalg import aligned, lengths, multiply, row_dots
 from graphquilt.numerics.partitioning import bisect
 from graphquilt.numerics.smoothing import surroundings
-from graphquilt.numerics.training import Lessons, Model, lessons
+from graphquilt.numerics.training import Lessons, Model, lessons, share_of_training
 from graphquilt.settings import DIMENSION
 
 _RATE = 0.6
+_RETURNING_RATE = 0.3
+"""At the full rate, night after night, partitions wear their shared structure away."""
 _GUEST_ANCHOR_RATE = 0.06
 """Another partition's landmark shows only a slice of its neighbourhood here, so it should hardly move."""
 _LINK_WEIGHT = np.float32(0.5)
@@ -73,8 +75,16 @@ def graph_of(patch: Patch) -> Arcs:
     ).scaled(handles.damping(patch.handles))
 
 
-def course_of(patch: Patch, graph: Arcs) -> Lessons:
-    return lessons(graph, handles.types(patch.handles), patch.anchors.rows[patch.anchors.strangers])
+def course_of(patch: Patch, graph: Arcs, last_night: F32 | None = None) -> Lessons:
+    """In a continued run's short training, new nodes and judges are drawn as often as in a fresh run's."""
+    emphasis = np.ones(len(patch.handles), np.float32)
+    if last_night is not None:
+        new = lengths(last_night) == 0
+        emphasis[np.flatnonzero(new)] = emphasis[patch.anchors.rows[patch.anchors.judges]] = (
+            1 / share_of_training(new)
+        )
+    strangers = patch.anchors.rows[patch.anchors.strangers]
+    return lessons(graph, handles.types(patch.handles), strangers, emphasis=emphasis)
 
 
 def random_start(patch: Patch, seed: int) -> Model:
@@ -105,6 +115,8 @@ def frame_start(patch: Patch, graph: Arcs, last_night: F32 | None, seed: int, *,
     length = np.float32(0.8 * np.median(lengths(anchors.frame)))
     vectors[unplaced] = (codes.decode(table[unplaced]) + noise) * length
     model = Model.starting_at(vectors, _RATE)
+    if last_night is not None:
+        model.pace[np.setdiff1d(returning, judges, assume_unique=True), 0] = _RETURNING_RATE
     model.pace[informed[~patch.mask(patch.owned)[informed]], 0] = _GUEST_ANCHOR_RATE
     if held:
         model.pace[informed, 0] = 0

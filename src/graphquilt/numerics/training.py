@@ -14,7 +14,7 @@ import numpy as np
 from graphquilt.numerics import handles, lanes
 from graphquilt.numerics.arcs import MOST_ARCS, Arcs
 from graphquilt.numerics.chance import below, mix
-from graphquilt.numerics.kernel import F32, I32, I64, inline, kernel
+from graphquilt.numerics.kernel import F32, I32, I64, Mask, inline, kernel
 from graphquilt.numerics.lanes import WIDTH, load, prefetch, splat, store
 from graphquilt.numerics.linalg import add_scaled, aligned, dot, empty_vectors, multiply_into, set_scaled
 from graphquilt.numerics.sampling import choices, outcome, slot_of
@@ -29,6 +29,8 @@ _BATCHES_PER_STRANGERS = 4
 
 _FIRST_SQUARES = 10
 """As if each row had seen a few gradients already, so that a first one does not undo a good start."""
+
+_SHARE_WHEN_CONTINUED = 0.1
 
 _ROWS_FOR_STEPS = 500_000
 _DRAWS_PER_STEP = 16
@@ -57,10 +59,19 @@ class Model(NamedTuple):
         return cls(aligned(vectors), np.tile(np.array([rate, _FIRST_SQUARES], np.float32), (len(vectors), 1)))
 
 
-def lessons(arcs: Arcs, types: I32, strangers: I32, far_pairs: int = 2) -> Lessons:
-    """Targets are drawn by their number of arcs. Every head of an arc must have arcs of its own."""
+def share_of_training(new: Mask) -> float:
+    """Of a fresh run's, when only these nodes are new. If a third of them are, it is all of it."""
+    return min(_SHARE_WHEN_CONTINUED + 3 * int(new.sum()) / max(len(new), 1), 1)
+
+
+def lessons(
+    arcs: Arcs, types: I32, strangers: I32, far_pairs: int = 2, emphasis: F32 | None = None
+) -> Lessons:
+    """Targets are drawn by their number of arcs, times any emphasis. Every head must have arcs of its own."""
     nodes = np.flatnonzero(arcs.counts()).astype(np.int32)
     masses = np.minimum(arcs.counts()[nodes], 2 * MOST_ARCS).astype(np.float32)
+    if emphasis is not None:
+        masses *= emphasis[nodes]
     by_type = np.bincount(types[nodes], masses, handles.TYPES).astype(np.float32)
     present = np.flatnonzero(by_type).astype(np.int32)
     targets = Arcs.of(

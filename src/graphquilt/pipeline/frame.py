@@ -58,7 +58,9 @@ def _last_cut_will_do(task: Task) -> bool:
 def _seeds(task: Task, known: I64, arcs: Arcs, vectors: F32) -> I32:
     seed, partitions = derive(task.spec.settings.seed, "seeds"), layout(task.spec).partitions
     work = np.sqrt(handles.degrees(known)).astype(np.int64)
-    rough = partitioning.bisect(landmarks.regions(arcs, vectors, handles.types(known)), work, partitions, seed)
+    rough = partitioning.bisect(
+        landmarks.regions(arcs, vectors, handles.types(known)), work, partitions, seed
+    )
     return partitioning.refine(arcs, rough, work, partitions, seed)
 
 
@@ -86,11 +88,11 @@ def sketch(task: Task) -> Result:
 
 
 def train_frame(task: Task) -> Result:
-    known, arcs, _ = _landmark_graph(task)
+    known, arcs, last_night = _landmark_graph(task)
     start = codes.decode(exchange.read_rows(task.blobs, *task.all_of("sketch.vectors")))
-    continued = task.every["sketch"][0].facts["continued"]
+    new = (lengths(last_night) == 0) | (not task.every["sketch"][0].facts["continued"])
     seed = task.spec.settings.seed
-    table = codes.encode(landmarks.train_frame(arcs, known, start, seed, task.threads, continued=continued))
+    table = codes.encode(landmarks.train_frame(arcs, known, start, new, seed, task.threads))
     by_shard = bounds_of(landmark_counts(task)) * codes.WIDTH_8
     return Result(blobs={"vectors": exchange.send(task, [(table.reshape(-1), by_shard)])})
 

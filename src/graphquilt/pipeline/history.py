@@ -58,9 +58,7 @@ def saved_codes(task: Task, partitions: I32, seats: I32) -> U8:
     """Last night's vectors as they were before the stitch; zero for new nodes."""
     table = codes.encode(np.zeros((1, DIMENSION), np.float32)).repeat(len(seats), axis=0)
     if len(known := np.flatnonzero(seats != NEW)):
-        table[known] = exchange.gather(
-            task.blobs, previous(task).partitions, partitions[known], seats[known]
-        )
+        table[known] = exchange.gather(task.blobs, previous(task).partitions, partitions[known], seats[known])
     return table
 
 

@@ -21,9 +21,6 @@ from graphquilt.settings import DIMENSION
 
 _PAIRS_PER_WORK = 3
 _FEWEST_PAIRS = 100_000
-_SHARE_WHEN_CONTINUED = 0.1
-_SHARE_PER_NEW = 3
-"""Of a fresh run's training. A partition in which a third of the nodes are new gets all of it."""
 _PREVIEWED_NODES = 32
 
 
@@ -82,32 +79,26 @@ def _judge(task: Task, pieces: list[Patch], models: list[Model], facts: Partitio
     return Result(blobs={"vectors": vectors, "coarse": coarse, "preview": preview}, facts=report)
 
 
-def _share_of_training(last_night: F32 | None) -> float:
-    if last_night is None:
-        return 1
-    return min(_SHARE_WHEN_CONTINUED + _SHARE_PER_NEW * float((lengths(last_night) == 0).mean()), 1)
-
-
-def _facts_so_far(task: Task, whole: Patch, last_night: F32 | None) -> PartitionFacts:
+def facts_so_far(task: Task, whole: Patch, last_night: F32 | None) -> PartitionFacts:
     if task.last_leg is not None:
         return PartitionFacts.model_validate(task.last_leg.facts)
     packed, nodes = task.own["pack"].facts, len(whole.owned)
     pairs = (packed["arcs"] + WORK_OF_A_NODE * nodes) * _PAIRS_PER_WORK
-    pairs = _FEWEST_PAIRS + pairs * _share_of_training(last_night)
+    share = 1 if last_night is None else training.share_of_training(lengths(last_night) == 0)
     return PartitionFacts(
         nodes=nodes,
         edges=packed["arcs"] // 2,
         halo=packed["halo"],
         anchors=len(whole.anchors.rows),
         judges=int(whole.anchors.judges.sum()),
-        work=int(pairs * task.spec.settings.effort),
+        work=int((_FEWEST_PAIRS + pairs) * share * task.spec.settings.effort),
         errors=(),
     )
 
 
 def train(task: Task) -> Result:
     settings, (whole, last_night) = task.spec.settings, unpack(task)
-    facts = _facts_so_far(task, whole, last_night)
+    facts = facts_so_far(task, whole, last_night)
     attempt = ATTEMPTS[len(facts.errors)]
     seed = derive(settings.seed, attempt.name, task.index)
     pieces = patch.recut(whole, seed) if attempt.recut else [whole]
@@ -122,7 +113,8 @@ def train(task: Task) -> Result:
     pairs = facts.work * attempt.effort
     legs = pairs * len(pieces) // settings.checkpoint_pairs + 1
     for piece, graph, model in zip(pieces, graphs, models, strict=True):
-        training.train(model, patch.course_of(piece, graph), derive(seed, leg), pairs // legs, task.threads)
+        course = patch.course_of(piece, graph, last_night)
+        training.train(model, course, derive(seed, leg), pairs // legs, task.threads)
     if leg + 1 < legs:
         return _checkpoint(task, leg, models).model_copy(update={"facts": facts.model_dump(mode="json")})
     return _judge(task, pieces, models, facts)

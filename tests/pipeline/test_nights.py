@@ -1,0 +1,96 @@
+"""A run continues the last one when the graph is the same, and starts afresh when it only looks so."""
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+from benchmarks.inprocess import prepare, run
+from graphquilt.numerics.keys import Keys
+from graphquilt.numerics.linalg import unit
+from graphquilt.pipeline.layout import layout
+from graphquilt.synth.recipe import Recipe
+from graphquilt.synth.writing import write_graph
+
+PARTITIONS = 4
+
+
+def embed(folder, last=None, *, night=0, graph_seed=0, edges=300_000, **settings):
+    graph = folder / f"graph-{graph_seed}-{night}-{edges}"
+    if not graph.exists():
+        write_graph(graph, Recipe(edges=edges, night=night, seed=graph_seed), threads=1)
+    settings = {"partitions": PARTITIONS, "task_memory_gib": 0.08} | settings
+    done = run(*prepare(graph, folder / "blobs", last and last.manifest, **settings))
+    return done, pq.read_table(graph / "truth/labels.parquet")
+
+
+def communities_of(published, labels):
+    """Of each published node. There must be as many as the truth has, and the same."""
+    types = np.array([published.manifest.type_names.index(name) for name in labels["type"].to_pylist()])
+    rows = Keys.of(types.astype(np.int32), labels["id"].combine_chunks()).find(published.keys)
+    assert sorted(rows) == list(range(len(labels)))
+    return labels["community"].to_numpy()[rows]
+
+
+def at_home(done, labels):
+    """For each node, whether the nearest community's centroid is its own."""
+    published = done.published()
+    communities = communities_of(published, labels)
+    centroids = np.array([published.vectors[communities == c].sum(0) for c in range(communities.max() + 1)])
+    return (published.vectors @ unit(centroids).T).argmax(axis=1) == communities
+
+
+def cosine_of_stayers(before, after):
+    before, after = before.published(), after.published()
+    rows = before.keys.find(after.keys)
+    return (before.vectors[rows[rows >= 0]] * after.vectors[rows >= 0]).sum(axis=1).mean()
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    return tmp_path_factory.mktemp("nights")
+
+
+@pytest.fixture(scope="module")
+def first(folder):
+    return embed(folder)[0]
+
+
+def test_ten_nights_keep_the_space_and_the_quality_for_a_fraction_of_the_training(folder, first):
+    last, fresh_work = first, sum(first.facts("train", "work"))
+    for night in range(1, 11):
+        tonight, labels = embed(folder, last, night=night)
+        assert cosine_of_stayers(last, tonight) >= 0.9
+        assert sum(tonight.facts("train", "work")) < fresh_work / 4
+        assert all(len(errors) == 1 for errors in tonight.facts("train", "errors"))
+        arcs = tonight.facts("pack", "arcs")
+        assert max(arcs) <= 1.2 * np.median(arcs)
+        last = tonight
+    fresh = embed(folder, night=10)[0]
+    assert cosine_of_stayers(first, fresh) < 0.5
+    new = first.published().keys.find(last.published().keys) < 0
+    continued, afresh = at_home(last, labels), at_home(fresh, labels)
+    assert new.sum() > 500
+    assert continued.mean() >= afresh.mean() - 0.01
+    assert continued[new].mean() >= afresh[new].mean() - 0.02
+
+
+def test_most_nodes_stay_in_their_partition(folder, first):
+    before, after = first.published(), embed(folder, first, night=1)[0].published()
+    rows = before.keys.find(after.keys)
+    assert (before.partitions[rows[rows >= 0]] == after.partitions[rows >= 0]).mean() > 0.9
+
+
+@pytest.mark.parametrize(
+    "change", [{"partitions": 1}, {"partitions": 7}, {"task_memory_gib": 0.02}, {"task_memory_gib": 2}]
+)
+def test_a_run_continues_one_that_was_divided_otherwise(folder, first, change):
+    tonight, labels = embed(folder, first, night=1, **change)
+    assert layout(tonight.spec) != layout(first.spec)
+    assert cosine_of_stayers(first, tonight) >= 0.9
+    assert at_home(tonight, labels).mean() >= at_home(*embed(folder, night=1, **change)).mean() - 0.01
+
+
+def test_an_unrelated_graph_with_the_same_ids_is_embedded_as_if_it_came_first(folder, first):
+    after, fresh = embed(folder, first, graph_seed=1)[0], embed(folder, graph_seed=1)[0]
+    assert (first.published().keys.find(after.published().keys) >= 0).mean() > 0.9
+    assert after.facts("manifest", "digest") == fresh.facts("manifest", "digest")
