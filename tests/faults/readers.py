@@ -7,6 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 
 import graphquilt
@@ -42,11 +43,15 @@ def verify(commands: Commands, recording: Recording, run: str | None) -> bool:
 
 
 class Readers:
+    """They have a reader's credentials, and so reach the catalog by another way than the clients."""
+
     def __init__(
         self, commands: Commands, recording: Recording, probes: list[Probe], scratch: Path, runs: list[str]
     ) -> None:
         """`runs` grows as the clients submit more."""
-        self._commands, self._recording, self._probes = commands, recording, probes
+        commands.do("cluster", "reader", scratch / "reader")
+        self._operator, self._commands = commands, replace(commands, home=scratch / "reader")
+        self._recording, self._probes = recording, probes
         self._scratch, self._runs = scratch, runs
         self._stopping = threading.Event()
 
@@ -108,7 +113,7 @@ class Readers:
 
     def _see_who_leads(self, _: random.Random) -> None:
         with self._recording.call("leaders") as got:
-            got["names"] = self._commands.leaders()
+            got["names"] = self._operator.leaders()
 
 
 def export(commands: Commands, recording: Recording, folder: Path, run: str | None) -> None:
