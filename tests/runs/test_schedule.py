@@ -78,6 +78,13 @@ def test_a_single_task_goes_before_a_wide_step():
     assert Bench(step("wide", 5), step("one", 1), workers=[("a", 1)]).started() == ["one/0/0"]
 
 
+def test_a_fleet_wider_than_the_steps_keeps_to_the_same_workers_quickest_first():
+    bench = Bench(step("x", 2), step("y", 2, reads_all=("x.out",)), workers=[(name, 1) for name in "abcd"])
+    bench.finish(bench.latest("x", 1))
+    bench.finish(bench.latest("x", 0))
+    assert [start.worker for start in bench.all(Start)] == list("abba")
+
+
 def test_a_wide_step_is_read_through_its_roster():
     bench = Bench(step("x", 50), step("y", 1, reads_all=("x.out",)), workers=[("a", 50)])
     for start in bench.all(Start):

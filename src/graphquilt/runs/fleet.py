@@ -22,6 +22,8 @@ class Attempt:
 @dataclass
 class _Worker:
     free: int
+    warm: bool = False
+    """It has had a task, so it has connections to the storage nodes, and has read rosters."""
     attempts: set[int] = field(default_factory=set)
 
 
@@ -31,8 +33,8 @@ class Fleet:
         self._ids = itertools.count(first_attempt)
         self._by_task: dict[TaskId, list[Attempt]] = {}
         self._workers: dict[str, _Worker] = {}
-        self._idle: dict[int, dict[str, None]] = {}
-        """Those that have free slots and are not resting: by how many, and then longest unused first."""
+        self._idle: dict[tuple[int, bool], dict[str, None]] = {}
+        """Those that have free slots and are not resting: by how many and by warmth, longest unused first."""
         self.under_way: Counter[str] = Counter()
         """Attempts at each step."""
         self._resting: dict[str, float] = {}
@@ -67,13 +69,13 @@ class Fleet:
         return sum(map(len, self._idle.values()))
 
     def pick(self, avoiding: str | None = None) -> str | None:
-        """The worker with most free slots."""
-        names = (name for free in sorted(self._idle, reverse=True) for name in self._idle[free])
+        """The worker with most free slots, and of those a warm one."""
+        names = (name for rank in sorted(self._idle, reverse=True) for name in self._idle[rank])
         return next((name for name in names if name != avoiding), None)
 
     def share(self, name: str, rivals: int) -> int:
         """How many of this worker's slots one task may take, if `rivals` tasks want slots."""
-        in_all = sum(free * len(names) for free, names in self._idle.items())
+        in_all = sum(free * len(names) for (free, _), names in self._idle.items())
         return max(1, min(in_all // rivals, self._workers[name].free))
 
     def counted_on(self, task: TaskId) -> list[Attempt]:
@@ -100,10 +102,12 @@ class Fleet:
 
     def _set_free(self, name: str, free: int) -> None:
         worker = self._workers[name]
-        if name in (peers := self._idle.get(worker.free, {})):
+        rank = (worker.free, worker.warm)
+        if name in (peers := self._idle.get(rank, {})):
             del peers[name]
             if not peers:
-                del self._idle[worker.free]
+                del self._idle[rank]
         worker.free = free
+        worker.warm |= bool(worker.attempts)
         if free and name not in self._resting:
-            self._idle.setdefault(free, {})[name] = None
+            self._idle.setdefault((free, worker.warm), {})[name] = None
