@@ -22,7 +22,7 @@ memory. A new coordinator finds the loss again when a task fails to read. Each r
 Blobs are named by content, and small graphs make many equal ones. In one space, freeing a step's scratch could delete
 the same bytes just as the next step put them. We saw this by reasoning, not in a test.
 
-## Dask, at about a millisecond a task
+## Dask, at first a millisecond a task
 
 Each attempt is a Dask task, pinned to a worker with a free slot. `benchmarks/dispatch.py`, ten steps, one task a
 worker in each:
@@ -36,6 +36,55 @@ worker in each:
 
 The profile is mostly Tornado reading and writing TLS sockets, so the number of messages is what counts. The schedule
 is 4% of it. Going round Dask's tasks, with handlers of our own on its streams, was not tried.
+
+## The leader as the wall
+
+On 36 one-core machines the leader's machine spent about 3 ms a task, three times what the benchmark said, and sent
+12 KB a task. At that rate 5,500 tasks on 1,000 machines would cost it 16 s of a run that should take 25. The benchmark
+has no storage nodes and no etcd, so we also ran a local cluster of 36 stores and 8 workers, with 12 steps of 256 tasks
+that sleep 20 ms and put two blobs each. That showed the same 3 ms.
+
+| Trial | Before | After |
+|---|---|---|
+| Local cluster: the coordinator's CPU a task | 2.8 ms | 1.2, 1.3 and 1.1 ms |
+| Local cluster: CPU a task of etcd's busiest member | 0.77 ms | 0.57 and 0.68 ms |
+| Benchmark, 512 workers: CPU a task | 1.06 and 0.97 ms | 0.57 and 0.61 ms |
+| The same: lost a step | 430 and 432 ms | 222 and 250 ms |
+| Benchmark, 1,000 workers, 512 tasks a step: CPU a task | 1.14 ms | 0.67 ms |
+| The same: lost a step | 363 ms | 251 ms |
+
+The changes were measured together, so the credit cannot be shared out.
+
+- **No Dask client.** Each attempt is still a Dask task, but is put straight on the scheduler. This leans on methods that
+  Dask does not promise to keep, all of them in `engine.py` and `dask_setup.py`.
+- **Less round each message.** The stream to a worker has no timer, the loop is uvloop, Dask's extensions are off, garbage
+  is collected rarely, and receipts are committed four times a second in place of ten.
+- **Nobody is told of a dead worker.** Dask tells every other one. With the timer gone, killing 512 at once kept the
+  scheduler from closing within 3 s.
+- **Freeing goes in rounds**, paced to 2% of a core and at most 3 s apart. It had been a round for each commit.
+- **Repair looks at a sample first.** It asked four nodes about every blob every 3 s, which by our arithmetic was most of
+  the bytes sent. It now asks two nodes about 100 blobs, and about all blobs if one is short, or as often as 1% of a core
+  allows. By calculation a sample misses a lost store 0.3% of the time among 36, and 67% among 500, so there repair begins
+  after about 9 s.
+- **Old runs are not swept again during a run.** Each sweep sends its list of kept blobs to every store.
+- **Idle workers are kept by free slots.** Placing a threaded task had scanned every worker and every attempt.
+- **Warm workers come first.** Rotating through 1,000 workers for steps of 512 would have all of them shake hands with
+  every store. This is reasoning, and was not measured.
+
+Tried and dropped: one key for all of a step's receipts in a commit. etcd went from 0.57 and 0.68 ms a task to 0.47, too
+little for a new format. Most of what etcd spends seems to be on polls and commits, whatever their size.
+
+Left alone: the worker's 2.3 ms a task, which is spread over the fleet; heartbeats, which Dask holds under 200 a second;
+and rosters, which two stores serve while the leader is still sending the step's orders. What remains of the
+coordinator's profile is flat, with Dask's transitions and its TLS writes at 13% each and the schedule at 8%.
+
+## A lone task
+
+The frame is one task, and everything waits for it. It takes all the slots of the emptiest worker, so nothing is placed
+beside it unless every worker is busy, or there is only one. But it ran a thread for each slot even on one core, a race
+gave it one slot of any worker, and with no median to go by it was raced after 30 s. Threads are now capped at the cores,
+a race gets a whole machine, and the wait is 30 s divided by the idle workers, and at least 1 s. So a large fleet always
+trains the frame twice, and a small one hardly ever.
 
 ## A nursery, and keeping freed memory
 
