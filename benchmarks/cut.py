@@ -1,6 +1,6 @@
 """The cut, beside a hash and Mt-KaHyPar, which holds the whole graph in one machine's memory.
 
-    pip install mtkahypar
+    pip install '.[benchmarks]'
     python benchmarks/cut.py --edges 2e6 --partitions 8
 
 A node's hyperedge is the node and its neighbours, as the index leaves them: a hub keeps a sample.

@@ -5,8 +5,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from benchmarks.inprocess import prepare, run
+from graphquilt.numerics import codes
 from graphquilt.numerics.keys import Keys
-from graphquilt.numerics.linalg import unit
+from graphquilt.numerics.linalg import lengths, unit
+from graphquilt.pipeline.exchange import read_rows
 from graphquilt.pipeline.layout import layout
 from graphquilt.synth.recipe import Recipe
 from graphquilt.synth.writing import write_graph
@@ -72,6 +74,21 @@ def test_ten_nights_keep_the_space_and_the_quality_for_a_fraction_of_the_trainin
     assert new.sum() > 500
     assert continued.mean() >= afresh.mean() - 0.01
     assert continued[new].mean() >= afresh[new].mean() - 0.02
+
+
+def test_vectors_do_not_grow_or_drift_one_way_as_the_nights_add_up(tmp_path):
+    def length_and_drift(done):
+        saved = codes.decode(
+            read_rows(done.blobs, *(each.blobs["vectors"] for each in done.results["train"]))
+        )
+        return np.median(lengths(saved)), np.linalg.norm(saved.mean(axis=0))
+
+    last = start = embed(tmp_path, edges=50_000)[0]
+    for night in range(1, 21):
+        last = embed(tmp_path, last, night=night, edges=50_000)[0]
+    length, drift = length_and_drift(last)
+    assert 0.6 < length / length_and_drift(start)[0] < 1.4
+    assert drift < 0.5 * length
 
 
 def test_most_nodes_stay_in_their_partition(folder, first):

@@ -24,6 +24,8 @@ _GUEST_ANCHOR_RATE = 0.06
 _LINK_WEIGHT = np.float32(0.5)
 _ARCS_PER_LINK_WEIGHT = 128
 _SPREADS = 3
+_DRIFT_UNDONE = 0.1
+_LENGTH_KEPT = 0.96
 _PROBES = 4096
 _FEWEST_PROBES = 32
 
@@ -85,6 +87,17 @@ def course_of(patch: Patch, graph: Arcs, last_night: F32 | None = None) -> Lesso
         )
     strangers = patch.anchors.rows[patch.anchors.strangers]
     return lessons(graph, handles.types(patch.handles), strangers, emphasis=emphasis)
+
+
+def faded(anchors: Anchors, last_night: F32) -> tuple[Anchors, F32]:
+    """Undo a little of last night's training, so that hundreds of nights do not add up.
+
+    Training lengthens the vectors, and pushes them all one way: away from the strangers, which stand still.
+    """
+    common = anchors.frame[anchors.strangers].sum(axis=0, dtype=np.float64) / max(anchors.strangers.sum(), 1)
+    drift, returning = (_DRIFT_UNDONE * common).astype(np.float32), lengths(last_night)[:, None] > 0
+    kept = np.float32(_LENGTH_KEPT)
+    return anchors._replace(frame=(anchors.frame - drift) * kept), (last_night - drift) * (returning * kept)
 
 
 def random_start(patch: Patch, seed: int) -> Model:

@@ -18,7 +18,7 @@ from graphquilt.pipeline.index import landmark_counts
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.tasks import Result, Task
 
-_LEAST_AGREEMENT = 0.3
+_LEAST_AGREEMENT = 0.2
 _MOST_NEW_FOR_SAME_CUT = 0.1
 
 

@@ -10,7 +10,7 @@ from graphquilt.numerics.chance import derive, hashes
 from graphquilt.numerics.grouping import bounds_of, distinct
 from graphquilt.numerics.kernel import F32, I64, Mask
 from graphquilt.numerics.landmarks import LINKS
-from graphquilt.numerics.patch import Anchors, Patch
+from graphquilt.numerics.patch import Anchors, Patch, faded
 from graphquilt.pipeline import exchange, history
 from graphquilt.pipeline.exchange import Neighbourhoods
 from graphquilt.pipeline.index import is_landmark, landmark_counts
@@ -127,5 +127,7 @@ def unpack(task: Task) -> tuple[Patch, F32 | None]:
         links=stored.next(np.int64).reshape(-1, LINKS),
     )
     last_night = codes.decode(exchange.next_codes(stored))
+    if len(last_night):
+        anchors, last_night = faded(anchors, last_night)
     patch = Patch(nodes[:size], arcs.where(arcs.heads < size), np.arange(arcs.nodes, dtype=np.int32), anchors)
     return patch, last_night if len(last_night) else None

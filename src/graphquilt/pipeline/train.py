@@ -59,7 +59,9 @@ def _refusal(task: Task, errors: tuple[float, ...]) -> str:
     )
 
 
-def _judge(task: Task, pieces: list[Patch], models: list[Model], facts: PartitionFacts) -> Result:
+def _judge(
+    task: Task, pieces: list[Patch], models: list[Model], last_night: F32 | None, facts: PartitionFacts
+) -> Result:
     """The gate. A re-cut partition is as good as its worse half."""
     before, after = np.empty((2, facts.nodes, DIMENSION), np.float32)
     worst = 0.0
@@ -73,6 +75,10 @@ def _judge(task: Task, pieces: list[Patch], models: list[Model], facts: Partitio
         if len(errors) < len(ATTEMPTS):
             return Result(facts=report, unfinished=True)
         return Result(facts=report, refusal=_refusal(task, errors))
+    if last_night is not None:  # a judge had to forget where it was, and has had little time to learn
+        anchors = pieces[0].anchors
+        judges = np.intersect1d(anchors.rows[anchors.judges], np.flatnonzero(lengths(last_night)))
+        after[judges] = last_night[judges]
     table = codes.encode(after)
     preview = exchange.save(task, codes.encode(before[-_PREVIEWED_NODES:]), table[-_PREVIEWED_NODES:])
     vectors, coarse = exchange.put_rows(task, table), exchange.put_rows(task, codes.coarsen(after))
@@ -117,4 +123,4 @@ def train(task: Task) -> Result:
         training.train(model, course, derive(seed, leg), pairs // legs, task.threads)
     if leg + 1 < legs:
         return _checkpoint(task, leg, models).model_copy(update={"facts": facts.model_dump(mode="json")})
-    return _judge(task, pieces, models, facts)
+    return _judge(task, pieces, models, last_night, facts)
