@@ -49,7 +49,11 @@ def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> R
         for shard in range(shards):
             rows = np.flatnonzero(places == shard).astype(np.int32)
             buckets = buckets_of(keys.take(rows), names, shards, bucket_count(len(rows)))
-            written.append(write_shard(blobs, space, keys.take(rows), buckets, rows % 4, rows, vectors[rows]))
+            written.append(
+                write_shard(
+                    blobs, space, len(written), keys.take(rows), buckets, rows % 4, rows, vectors[rows]
+                )
+            )
         nothing = blobs.put_sections(space, [b"", b"", b""])
         manifest = Manifest(types=types, shards=written, partitions=(), preview=nothing)
         snapshot = Snapshot(

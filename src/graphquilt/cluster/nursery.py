@@ -52,7 +52,7 @@ def _serve(line: socket.socket, home: Home, name: str, pipeline: Pipeline) -> No
         Path("/proc/self/oom_score_adj").write_text("1000")
     # Other machines' tasks wait for this machine's store, and the coordinator for its heartbeats.
     os.nice(19)
-    with closing(home.blobs()) as blobs:
+    with closing(home.blobs(here=name)) as blobs:
         performer = Performer(pipeline, blobs, home.data_dir(name) / "task-starts.jsonl")
         line.sendall(b"%d\n" % os.getpid())
         for order in line.makefile("rb"):

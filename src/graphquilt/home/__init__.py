@@ -82,7 +82,7 @@ class Home:
         port = Port.CATALOG if self.credentials.is_node else Port.SUPERVISOR
         return EtcdCatalog([member.url(port) for member in members], self.credentials.client_context())
 
-    def blobs(self, *, late: float | None = None) -> "Blobs":
+    def blobs(self, *, late: float | None = None, here: str | None = None) -> "Blobs":
         """A new client. `late` is how many seconds a storage node may take before another is asked too."""
         if self.cluster is None:
             from graphquilt.storage.folder import FolderBlobs
@@ -92,4 +92,6 @@ class Home:
         from graphquilt.storage.replicated import ReplicatedBlobs
 
         stores = {node.name: node.url(Port.STORE) for node in self.cluster.having("store")}
-        return ReplicatedBlobs(stores, self.credentials.client_context(), Timing(late) if late else None)
+        return ReplicatedBlobs(
+            stores, self.credentials.client_context(), Timing(late) if late else None, here
+        )

@@ -62,7 +62,7 @@ def coarsen(vectors: F32) -> U8:
     for i in range(len(vectors)):
         factor = np.float32(_LEVELS_PER_UNIT * inverse_length(vectors, i))
         for k in range(DIMENSION):
-            levels[k] = min(max(np.int32(vectors[i, k] * factor + np.float32(8)), 0), 15)
+            levels[k] = min(max(vectors[i, k] * factor + np.float32(8), np.float32(0)), np.float32(15))
         for k in range(_HALF):
             coarse[i, k] = levels[k] | levels[_HALF + k] << 4
     return coarse

@@ -19,7 +19,7 @@ _DROPPED_BITS = 18
 
 def send(task: Task, columns: Sequence[tuple[Column, I64]]) -> BlobRef:
     """One section for each reader. Takes (column, the bounds of the readers' pieces)."""
-    return task.blobs.put_sections(task.space, pack(columns))
+    return task.blobs.put_sections(task.space, pack(columns), task.index)
 
 
 def scatter(task: Task, readers: I32, count: int, *columns: Column) -> BlobRef:
@@ -48,7 +48,7 @@ def next_codes(stored: Unpacker) -> U8:
 
 def put_rows(task: Task, rows: NDArray[Any]) -> BlobRef:
     """`rows` is (count, columns)."""
-    return task.blobs.put_table(task.space, np.ascontiguousarray(rows).view(np.uint8))
+    return task.blobs.put_table(task.space, np.ascontiguousarray(rows).view(np.uint8), task.index)
 
 
 def read_rows(blobs: Blobs, *tables: BlobRef) -> U8:

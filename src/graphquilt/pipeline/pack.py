@@ -6,7 +6,7 @@ import numpy as np
 
 from graphquilt.numerics import codes, handles
 from graphquilt.numerics.arcs import Arcs
-from graphquilt.numerics.chance import derive, hashes
+from graphquilt.numerics.chance import derive
 from graphquilt.numerics.grouping import bounds_of, distinct
 from graphquilt.numerics.kernel import F32, I64, Mask
 from graphquilt.numerics.landmarks import LINKS
@@ -48,9 +48,10 @@ def _links_of(task: Task, landmarks: I64) -> I64:
 
 
 def _strangers(task: Task) -> I64:
+    """Landmarks are in the order of a hash, so a run of them is a fair sample, and lies in few shards."""
     counts, seed = landmark_counts(task), derive(task.spec.settings.seed, "strangers", task.index)
     bounds = bounds_of(counts)
-    picks = np.unique(hashes(seed, np.arange(_STRANGERS)) % bounds[-1])
+    picks = (seed % bounds[-1] + np.arange(min(_STRANGERS, bounds[-1]))) % bounds[-1]
     shards = np.searchsorted(bounds, picks, side="right") - 1
     numbers = (picks - bounds[shards]) * len(counts) + shards
     return exchange.look_up(task, "spread.handles", numbers).view(np.int64)[:, 0]

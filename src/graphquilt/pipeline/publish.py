@@ -29,7 +29,7 @@ def publish(task: Task, source: str) -> Result:
     if sound != len(keys):
         raise BrokenPromiseError(f"shard {task.index} has {sound} sound vectors for {len(keys)} nodes")
     buckets = buckets_of(keys, names, layout(task.spec).shards, bucket_count(len(keys)))
-    shard = write_shard(task.blobs, task.space, keys, buckets, owners, seats, vectors)
+    shard = write_shard(task.blobs, task.space, task.index, keys, buckets, owners, seats, vectors)
     returning, before = history.published_sample(task, _DRIFT_SAMPLE)
     return Result(
         blobs={

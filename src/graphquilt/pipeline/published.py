@@ -82,24 +82,20 @@ class Entries:
 
 
 def write_shard(
-    blobs: Blobs, space: str, keys: Keys, buckets: I32, partitions: I32, seats: I32, vectors: F32
+    blobs: Blobs, space: str, place: int, keys: Keys, buckets: I32, partitions: I32, seats: I32, vectors: F32
 ) -> Shard:
     """`buckets` come from `buckets_of`."""
     order, bounds = group(buckets, bucket_count(len(keys)))
     keys, entries = keys.take(order), np.empty(len(keys), _ENTRY)
     entries["word"], entries["type"], entries["length"] = keys.words, keys.types, keys.lengths
-    entries["partition"], entries["seat"], entries["row"] = (
-        partitions[order],
-        seats[order],
-        np.arange(len(keys)),
-    )
+    entries["partition"], entries["seat"] = partitions[order], seats[order]
+    entries["row"] = np.arange(len(keys))
     texts = np.split(keys.text, bounds_of(keys.lengths)[bounds[1:-1]])
     buckets_bytes = np.split(entries.view(np.uint8), bounds[1:-1] * _ENTRY.itemsize)
+    sections = [part for pair in zip(buckets_bytes, texts, strict=True) for part in pair]
     return Shard(
-        keys=blobs.put_sections(
-            space, [part for pair in zip(buckets_bytes, texts, strict=True) for part in pair]
-        ),
-        vectors=blobs.put_table(space, encode(vectors, bits=16)[order]),
+        keys=blobs.put_sections(space, sections, place),
+        vectors=blobs.put_table(space, encode(vectors, bits=16)[order], place),
     )
 
 

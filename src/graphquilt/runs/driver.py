@@ -106,7 +106,9 @@ class Driver:
         tally = Tally(plan)
         tally.add(receipts)
         patience = PATIENCE_SECONDS if self._blobs.copies > 1 else 0
-        schedule = self._schedule = Schedule(self.run, plan, receipts, time.time(), patience)
+        schedule = self._schedule = Schedule(
+            self.run, plan, receipts, time.time(), patience, self._blobs.nodes
+        )
         self._unwritten.append(Incident(time.time(), "coordinator", self._term.name))
         ended = asyncio.Event()
         with self._engine.listening(self._hear):

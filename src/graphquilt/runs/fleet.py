@@ -68,6 +68,9 @@ class Fleet:
     def idle_workers(self) -> int:
         return sum(map(len, self._idle.values()))
 
+    def idle(self) -> list[str]:
+        return [name for names in self._idle.values() for name in names]
+
     def pick(self, avoiding: str | None = None) -> str | None:
         """The worker with most free slots, and of those a warm one."""
         names = (name for rank in sorted(self._idle, reverse=True) for name in self._idle[rank])

@@ -6,7 +6,7 @@ the same ones, so its readers start at once and its receipt follows in the next 
 
 import bisect
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Final
 
 from graphquilt.errors import BrokenPromiseError, GraphquiltError, RefusedError, UsageError
@@ -40,11 +40,21 @@ class Schedule:
     """Only `handle` changes it."""
 
     def __init__(
-        self, run: RunRecord, plan: Sequence[Step], receipts: Iterable[Receipt], now: float, patience: float
+        self,
+        run: RunRecord,
+        plan: Sequence[Step],
+        receipts: Iterable[Receipt],
+        now: float,
+        patience: float,
+        stores: Sequence[str] = (),
     ) -> None:
-        """`patience` is how many seconds to wait for a lost blob that is precious, or cannot be remade."""
+        """`patience` is how many seconds to wait for a lost blob that is precious, or cannot be remade.
+
+        `stores` are the storage nodes, in the order in which the places of blobs are dealt to them.
+        """
         self._run = run
         self._patience = patience
+        self._first_places = {name: place for place, name in enumerate(stores)}
         self._now = now
         self.backlog = Backlog(run, plan)
         # Attempts outlive their run, so their IDs must not start again from zero.
@@ -252,8 +262,7 @@ class Schedule:
     def _dispatch(self) -> None:
         open_steps = [state for state in self._by_priority if state.queue and self._is_open(state)]
         for state in open_steps:
-            while state.queue and (worker := self.fleet.pick()):
-                number = next(iter(state.queue))
+            for worker, number in self._pairings(state):
                 del state.queue[number]
                 if not state.is_ready(number):
                     continue
@@ -262,6 +271,21 @@ class Schedule:
                     continue
                 self._start(task, worker, self._threads(state, worker, open_steps))
                 self._out.append(Incident(self._now, "started", worker, task))
+
+    def _pairings(self, state: StepState) -> Iterator[tuple[str, int]]:
+        """Workers and queued tasks. A machine first takes those whose blobs are on its own disk."""
+        for worker in self.fleet.idle() if state.step.tasks > 1 else ():
+            if (number := self._local_task(state, worker)) is not None:
+                yield worker, number
+        while state.queue and (anyone := self.fleet.pick()):
+            number = self._local_task(state, anyone)
+            yield anyone, next(iter(state.queue)) if number is None else number
+
+    def _local_task(self, state: StepState, worker: str) -> int | None:
+        if (first := self._first_places.get(worker)) is None:
+            return None
+        places = range(first, state.step.tasks, len(self._first_places))
+        return next((number for number in places if number in state.queue), None)
 
     def _threads(self, state: StepState, worker: str, open_steps: Sequence[StepState]) -> int:
         """A fair share of the free slots, among the tasks that want one now or very soon."""

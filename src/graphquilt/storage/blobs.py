@@ -19,7 +19,7 @@ Bytes: TypeAlias = bytes | bytearray | memoryview | NDArray[Any]
 
 
 class BlobRef(NamedTuple):
-    """Names a blob. It says nothing of where the copies are, so it outlives any repair."""
+    """Names a blob. It does not list where the copies are, so it outlives any repair."""
 
     space: str
     """Whose blob it is, such as a run's. Spaces share nothing, so each can be freed alone."""
@@ -31,6 +31,8 @@ class BlobRef(NamedTuple):
     """How many sections or rows it has."""
     width: int
     """Bytes in a table's row; 0 for sections."""
+    place: int | None = None
+    """Its number among blobs that are read together, which are dealt evenly round the storage nodes."""
 
 
 class Blobs(Protocol):
@@ -41,9 +43,9 @@ class Blobs(Protocol):
     thousands of small parts cost one request for each storage node.
     """
 
-    def put_sections(self, space: str, sections: Sequence[Bytes]) -> BlobRef: ...
+    def put_sections(self, space: str, sections: Sequence[Bytes], place: int | None = None) -> BlobRef: ...
 
-    def put_table(self, space: str, rows: NDArray[np.uint8]) -> BlobRef:
+    def put_table(self, space: str, rows: NDArray[np.uint8], place: int | None = None) -> BlobRef:
         """`rows` is (count, width), with a width that is a multiple of 4."""
 
     def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]: ...
@@ -67,6 +69,10 @@ class Blobs(Protocol):
 
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
         """Bring each blob back to `copies` sound copies where possible. Returns those with none."""
+
+    @property
+    def nodes(self) -> Sequence[str]:
+        """The machines that hold blobs. Place p goes to number p, modulo how many there are, if it can."""
 
     @property
     def copies(self) -> int:

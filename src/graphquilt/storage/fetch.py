@@ -9,7 +9,7 @@ from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.fleet import Call, Fleet, Race
 from graphquilt.storage.links import Request
-from graphquilt.storage.placement import Ring
+from graphquilt.storage.placement import COPIES, Ring
 
 _ITEMS_PER_REQUEST = 4096
 _WEIGHT_PER_REQUEST = 8 << 20
@@ -37,10 +37,10 @@ class Fetch:
         self._unsettled: dict[Call, list[int]] = {}
         self._anyone_answered = False
 
-    def run(self, fleet: Fleet, ring: Ring) -> None:
+    def run(self, fleet: Fleet, ring: Ring, here: str | None) -> None:
         if not self._refs:
             return
-        choose = partial(_choose, ring, fleet.suspects(), random.random() < 0.5)
+        choose = partial(_choose, ring, fleet.suspects(), here, random.random() < 0.5)
         failure = None
         with Race(fleet, fleet.timing.patience) as race:
             self._ask_next(race, choose, range(len(self._refs)))
@@ -57,12 +57,12 @@ class Fetch:
             raise UnavailableError(f"waiting for any of {len(fleet.urls)} storage node(s); {failure}")
 
     def _ask_next(
-        self, race: Race, choose: Callable[[str, int], Sequence[str]], items: Iterable[int]
+        self, race: Race, choose: Callable[[BlobRef, int], Sequence[str]], items: Iterable[int]
     ) -> None:
         by_node = defaultdict(list)
         for item in items:
             if item in self._missing:
-                for node in choose(self._refs[item].digest, self._asked[item]):
+                for node in choose(self._refs[item], self._asked[item]):
                     by_node[node].append(item)
                 self._asked[item] += 1
         for node, share in by_node.items():
@@ -90,13 +90,15 @@ class Fetch:
         return receive
 
 
-def _choose(ring: Ring, suspects: set[str], swap: bool, digest: str, attempt: int) -> Sequence[str]:
+def _choose(
+    ring: Ring, suspects: set[str], here: str | None, swap: bool, ref: BlobRef, attempt: int
+) -> Sequence[str]:
     """Whom to ask for a blob next. Readers share the load between its usual holders, and suspects wait."""
-    likely: Sequence[str] = ring.likely_holders(digest)
+    likely: Sequence[str] = ring.likely_holders(ref)
     if attempt >= len(likely):
         # All the rest at once, since a miss costs next to nothing.
-        return list(ring.order(digest))[attempt:] if attempt == len(likely) else ()
-    if swap:
+        return list(ring.order(ref))[attempt:] if attempt == len(likely) else ()
+    if likely[0] != here and (swap or here in likely[:COPIES]):
         likely = (*likely[1::-1], *likely[2:])
     if suspects:
         likely = sorted(likely, key=suspects.__contains__)

@@ -20,16 +20,17 @@ class FolderBlobs:
     """Implements `Blobs`. Many processes may share the folder."""
 
     copies = 1
+    nodes = ()
 
     def __init__(self, path: Path | str) -> None:
         self._path = Path(path)
         self._disk = Disk(self._path)
 
-    def put_sections(self, space: str, sections: Sequence[Bytes]) -> BlobRef:
-        return self._put(formats.seal_sections(space, sections))
+    def put_sections(self, space: str, sections: Sequence[Bytes], place: int | None = None) -> BlobRef:
+        return self._put(formats.seal_sections(space, sections, place))
 
-    def put_table(self, space: str, rows: NDArray[np.uint8]) -> BlobRef:
-        return self._put(formats.seal_table(space, rows))
+    def put_table(self, space: str, rows: NDArray[np.uint8], place: int | None = None) -> BlobRef:
+        return self._put(formats.seal_table(space, rows, place))
 
     def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
         formats.check_sections(wanted)

@@ -38,32 +38,32 @@ class RowRun(NamedTuple):
     out: NDArray[np.uint32]
 
 
-def seal_sections(space: str, sections: Sequence[Bytes]) -> Sealed:
+def seal_sections(space: str, sections: Sequence[Bytes], place: int | None = None) -> Sealed:
     views = [_flat(section) for section in sections]
     hashes = [xxh3_64_intdigest(view) for view in views]
-    salt = _salt(np.array(hashes, "<u8").data)
+    salt = _salt(np.array(hashes, "<u8").data, place)
     first = HEADER.size + OFFSET.size * (len(views) + 1)
     offsets = np.cumsum([first, *(len(view) + SECTION_CHECKSUM.size for view in views)], dtype="<u8")
     pieces: list[bytes | memoryview] = [HEADER.pack(MAGIC, 0, len(views), salt), offsets.tobytes()]
     for index, view in enumerate(views):
         pieces += view, SECTION_CHECKSUM.pack(_bind(hashes[index], salt, index))
-    return _name(space, memoryview(b"".join(pieces)))
+    return _name(space, memoryview(b"".join(pieces)), place)
 
 
-def seal_table(space: str, rows: NDArray[np.uint8]) -> Sealed:
+def seal_table(space: str, rows: NDArray[np.uint8], place: int | None = None) -> Sealed:
     from graphquilt.storage import row_checksums  # Numba is slow to load, and storage nodes never need it.
 
     if rows.dtype != np.uint8 or rows.ndim != 2 or rows.shape[1] == 0 or rows.shape[1] % 4:
         raise UsageError(f"a table's rows must be a multiple of 4 bytes, not {rows.dtype} {rows.shape}")
     count, width = rows.shape
     words = np.require(np.ascontiguousarray(rows).view(np.uint32), requirements=["C", "A"])
-    salt = _salt(_flat(words))
+    salt = _salt(_flat(words), place)
     data = np.empty(HEADER.size + count * (width + ROW_CHECKSUM_BYTES), np.uint8)
     HEADER.pack_into(data.data, 0, MAGIC, width, count, salt)
     row_checksums.seal(
         words, np.uint64(salt), data[HEADER.size :].view(np.uint32).reshape(count, width // 4 + 1)
     )
-    return _name(space, data.data)
+    return _name(space, data.data, place)
 
 
 def open_section(ref: BlobRef, index: int, stored: memoryview) -> memoryview | None:
@@ -120,15 +120,18 @@ def _flat(section: Bytes) -> memoryview:
     return view.cast("B") if view.c_contiguous and view.nbytes else memoryview(view.tobytes())
 
 
-def _salt(content: memoryview) -> int:
+def _salt(content: memoryview, place: int | None) -> int:
+    # Like content in two places must be two blobs, or freeing one could take a copy of the other.
     # 53 bits pass unharmed through any JSON reader and any signed column.
-    return xxh3_64_intdigest(content) >> 11
+    return xxh3_64_intdigest(content, seed=0 if place is None else place + 1) >> 11
 
 
 def _bind(content_hash: int, salt: int, index: int) -> int:
     return content_hash ^ ((salt + (index + 1) * _GOLDEN) & 0xFFFF_FFFF_FFFF_FFFF)
 
 
-def _name(space: str, data: memoryview) -> Sealed:
+def _name(space: str, data: memoryview, place: int | None) -> Sealed:
     _, width, count, salt = HEADER.unpack_from(data)
-    return Sealed(BlobRef(space, hashlib.sha256(data).hexdigest(), len(data), salt, count, width), data)
+    return Sealed(
+        BlobRef(space, hashlib.sha256(data).hexdigest(), len(data), salt, count, width, place), data
+    )

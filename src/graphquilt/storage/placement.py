@@ -2,10 +2,13 @@
 
 import hashlib
 import itertools
+import zlib
 from bisect import bisect
 from collections.abc import Iterable, Iterator
 
 import numpy as np
+
+from graphquilt.storage.blobs import BlobRef
 
 COPIES = 2
 LIKELY_HOLDERS = 4
@@ -15,35 +18,47 @@ _REMEMBERED = 100_000
 
 
 class Ring:
-    """Consistent hashing: adding or removing a node leaves the others in the same order for every blob."""
+    """Consistent hashing: adding or removing a node leaves the others in the same order for every blob.
+
+    A blob with a *place* first prefers two nodes that are dealt to it in turn. Hashing alone would give some
+    node three times its share of a step's few hundred blobs, and every reader would wait for that node.
+    """
 
     def __init__(self, names: Iterable[str]) -> None:
-        self._names = sorted(names)
+        self.names = sorted(names)
         stream = b"".join(
-            hashlib.shake_128(name.encode()).digest(8 * _POINTS_PER_NODE) for name in self._names
+            hashlib.shake_128(name.encode()).digest(8 * _POINTS_PER_NODE) for name in self.names
         )
         points = np.frombuffer(stream, "<u8").astype(np.uint64)
         ranks = np.argsort(points, kind="stable")
         self._points = points[ranks].data
         self._owners = (ranks // _POINTS_PER_NODE).data
-        self._known: dict[str, tuple[str, ...]] = {}
+        self._known: dict[BlobRef, tuple[str, ...]] = {}
 
-    def likely_holders(self, digest: str) -> tuple[str, ...]:
+    def likely_holders(self, ref: BlobRef) -> tuple[str, ...]:
         """Remembered, because every task of a shuffle reads the same blobs."""
-        holders = self._known.get(digest)
+        holders = self._known.get(ref)
         if holders is None:
             if len(self._known) >= _REMEMBERED:
                 self._known.clear()
-            holders = self._known[digest] = tuple(itertools.islice(self.order(digest), LIKELY_HOLDERS))
+            holders = self._known[ref] = tuple(itertools.islice(self.order(ref), LIKELY_HOLDERS))
         return holders
 
-    def order(self, digest: str) -> Iterator[str]:
+    def order(self, ref: BlobRef) -> Iterator[str]:
         """Every node once, the blob's favourite first. Only what is taken is worked out."""
-        start = bisect(self._points, int(digest[:16], 16))
+        start = bisect(self._points, int(ref.digest[:16], 16))
         seen = set()
-        for owner in itertools.chain(self._owners[start:], self._owners[:start]):
+        for owner in itertools.chain(self._dealt(ref), self._owners[start:], self._owners[:start]):
             if owner not in seen:
                 seen.add(owner)
-                yield self._names[owner]
-                if len(seen) == len(self._names):
+                yield self.names[owner]
+                if len(seen) == len(self.names):
                     return
+
+    def _dealt(self, ref: BlobRef) -> tuple[int, ...]:
+        count = len(self.names)
+        if ref.place is None or count < COPIES:
+            return ()
+        # Each lap pairs the nodes differently, so that a lost node's load falls on many others.
+        lap, first = divmod(ref.place, count)
+        return first, (first + 1 + zlib.crc32(f"{ref.space}/{lap}".encode()) % (count - 1)) % count

@@ -35,15 +35,24 @@ class ReplicatedBlobs:
 
     copies = COPIES
 
-    def __init__(self, stores: Mapping[str, str], tls: ssl.SSLContext, timing: Timing | None = None) -> None:
+    def __init__(
+        self,
+        stores: Mapping[str, str],
+        tls: ssl.SSLContext,
+        timing: Timing | None = None,
+        here: str | None = None,
+    ) -> None:
+        """`here` names this machine, whose own copies are read first."""
         self._fleet = Fleet(stores, tls, timing or Timing())
         self._ring = Ring(stores)
+        self._here = here
+        self.nodes = self._ring.names
 
-    def put_sections(self, space: str, sections: Sequence[Bytes]) -> BlobRef:
-        return self._put(formats.seal_sections(space, sections))
+    def put_sections(self, space: str, sections: Sequence[Bytes], place: int | None = None) -> BlobRef:
+        return self._put(formats.seal_sections(space, sections, place))
 
-    def put_table(self, space: str, rows: NDArray[np.uint8]) -> BlobRef:
-        return self._put(formats.seal_table(space, rows))
+    def put_table(self, space: str, rows: NDArray[np.uint8], place: int | None = None) -> BlobRef:
+        return self._put(formats.seal_table(space, rows, place))
 
     def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
         formats.check_sections(wanted)
@@ -59,7 +68,7 @@ class ReplicatedBlobs:
                 sections[item] = section
             return section is not None
 
-        Fetch("/sections", refs, encode, accept).run(self._fleet, self._ring)
+        Fetch("/sections", refs, encode, accept).run(self._fleet, self._ring, self._here)
         return sections
 
     def gather_rows(self, wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]]) -> NDArray[np.uint8]:
@@ -74,13 +83,15 @@ class ReplicatedBlobs:
             return formats.open_rows(runs[item], stored)
 
         weights = [run.indices.nbytes for run in runs]
-        Fetch("/rows", [run.ref for run in runs], encode, accept, weights).run(self._fleet, self._ring)
+        Fetch("/rows", [run.ref for run in runs], encode, accept, weights).run(
+            self._fleet, self._ring, self._here
+        )
         return rows
 
     def delete(self, refs: Sequence[BlobRef]) -> None:
         shares = defaultdict(list)
         for ref in refs:
-            for node in self._ring.likely_holders(ref.digest):
+            for node in self._ring.likely_holders(ref):
                 shares[node].append((ref.space, ref.digest))
         self._tell(
             (node, Request("POST", "/delete", wire.request_body(share[at : at + wire.NAMES_PER_REQUEST])))
@@ -127,8 +138,8 @@ class ReplicatedBlobs:
 
     def _writable(self, ref: BlobRef) -> Iterator[str]:
         suspects = self._fleet.suspects()
-        yield from (node for node in self._ring.order(ref.digest) if node not in suspects)
-        yield from (node for node in self._ring.order(ref.digest) if node in suspects)
+        yield from (node for node in self._ring.order(ref) if node not in suspects)
+        yield from (node for node in self._ring.order(ref) if node in suspects)
 
     def _store(self, blob: formats.Sealed, nodes: Iterator[str], copies: int) -> None:
         """Write to the first nodes, and to one more for each that fails or is late."""
@@ -190,5 +201,5 @@ class ReplicatedBlobs:
             return bool(found)
 
         body = wire.request_body([(ref.space, ref.digest)])
-        Fetch("/blobs", [ref], lambda _: body, accept).run(self._fleet, self._ring)
+        Fetch("/blobs", [ref], lambda _: body, accept).run(self._fleet, self._ring, self._here)
         return formats.Sealed(ref, found[0])

@@ -34,11 +34,11 @@ def survey(fleet: Fleet, ring: Ring, refs: Sequence[BlobRef], *, deep: bool) -> 
     reaches = [LIKELY_HOLDERS] if deep else [COPIES, LIKELY_HOLDERS]
     short = blobs
     for asked, reach in pairwise([0, *reaches]):
-        plan = ((blob, set(ring.likely_holders(blob.ref.digest)[asked:reach]) - silent) for blob in short)
+        plan = ((blob, set(ring.likely_holders(blob.ref)[asked:reach]) - silent) for blob in short)
         silent |= fleet.broadcast(_requests(plan, deep), deep=deep)
         short = [blob for blob in short if len(blob.sound) < COPIES]
 
-    plan = ((blob, everyone.difference(ring.likely_holders(blob.ref.digest), silent)) for blob in short)
+    plan = ((blob, everyone.difference(ring.likely_holders(blob.ref), silent)) for blob in short)
     silent |= fleet.broadcast(_requests(plan, deep), deep=deep)
 
     lost = [(blob, silent) for blob in blobs if not blob.sound]
