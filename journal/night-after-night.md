@@ -15,9 +15,9 @@ threshold is 0.2. An unrelated graph gets the very digest of a fresh run.
 | | |
 |---|---|
 | the frame trained in full each night | .341 |
-| ... a quarter as long (the first version) | .388 |
-| ... and a new cut each night | .396 |
-| ... and a fifth of a fresh start mixed in | .366 |
+| a quarter as long (the first version) | .388 |
+| a quarter, and a new cut each night | .396 |
+| a quarter, and a fifth of a fresh start mixed in | .366 |
 | the frame held | .407 |
 | **... and returning nodes at half the rate, for fewer pairs** | .429 |
 
@@ -35,11 +35,11 @@ judged, but saves last night's vector. Blogcatalog's cosine at night 30 rose fro
 ## Cost
 
 - Training is a tenth of a fresh run's, plus three times the share of new nodes. New nodes are drawn as often as in a fresh run.
-  On the market their `link` is still about .01 below a fresh run's; on the real graphs it is mostly above.
+  On the market their `link` is still .01 to .02 below a fresh run's; on the real graphs it is mostly above.
 - The cut starts from last night's and votes once. The plan stays the same: in the earlier rounds a shard just bids for where its
   nodes were. The sketch decides this, so an unrelated graph, another number of partitions, or over 10% of new nodes gets all the rounds.
 
-On 20 M edges a continued night took 0.54 to 0.58 of a fresh run's CPU time, so the aim of a half is narrowly missed. Three
+On 20 M edges a continued night took 0.53 to 0.58 of a fresh run's CPU time, so the aim of a half is narrowly missed. Three
 quarters of what is left is indexing, packing, stitching and publishing, which read the whole snapshot on any night.
 
 **Not handled.** The share of training follows new *nodes*. A night that rewires many edges among old nodes, but not so many as
