@@ -6,6 +6,8 @@ Nothing is bounds-checked, and rows must be contiguous.
 """
 
 import operator
+from functools import partial
+from itertools import product
 from typing import Any
 
 from llvmlite import ir
@@ -14,6 +16,7 @@ from numba.core import cgutils
 from numba.extending import intrinsic, lower_builtin, models, register_model, type_callable
 
 WIDTH = 16
+TILE = (8, 2 * WIDTH)
 
 _FLOATS = ir.VectorType(ir.FloatType(), WIDTH)
 _INT = ir.IntType(32)
@@ -79,7 +82,7 @@ def _fold(builder: Any, value: Any, combine: Any) -> Any:
 @intrinsic
 def load(_: Any, matrix: Any, row: Any, column: Any) -> Any:
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
-        address = builder.bitcast(_address(context, builder, signature, args), _FLOATS.as_pointer())
+        address = _as_lanes(builder, _address(context, builder, signature, args))
         return builder.load(address, align=4)
 
     return _lanes(matrix, row, column), emit
@@ -88,7 +91,7 @@ def load(_: Any, matrix: Any, row: Any, column: Any) -> Any:
 @intrinsic
 def store(_: Any, matrix: Any, row: Any, column: Any, value: Any) -> Any:
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
-        address = builder.bitcast(_address(context, builder, signature, args), _FLOATS.as_pointer())
+        address = _as_lanes(builder, _address(context, builder, signature, args))
         builder.store(args[3], address, align=4)
 
     return types.void(matrix, row, column, value), emit
@@ -115,16 +118,6 @@ def prefetch(_: Any, matrix: Any, row: Any, column: Any) -> Any:
         builder.call(function, [address, _INT(0), _INT(2), _INT(1)])
 
     return types.void(matrix, row, column), emit
-
-
-@intrinsic
-def broadcast(_: Any, matrix: Any, row: Any, column: Any) -> Any:
-    """matrix[row, column] in every lane. This matrix may have any strides."""
-
-    def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
-        return _spread(builder, builder.load(_address(context, builder, signature, args)))
-
-    return _lanes(matrix, row, column), emit
 
 
 def _spread(builder: Any, scalar: Any) -> Any:
@@ -174,22 +167,57 @@ def exp(_: Any, value: Any) -> Any:
     return _lanes(value), emit
 
 
+def _beside(context: Any, builder: Any, kind: Any, matrix: Any, *at: tuple[Any, int]) -> Any:
+    """The address of matrix[row, column], each given as a value and a constant to add to it."""
+    index = [builder.add(value, value.type(step)) for value, step in at]
+    return _address(context, builder, types.void(kind, types.intp, types.intp), [matrix, *index])
+
+
+def _as_lanes(builder: Any, address: Any) -> Any:
+    return builder.bitcast(address, _FLOATS.as_pointer())
+
+
+@intrinsic
+def multiply_tile(_: Any, out: Any, a: Any, b: Any, row: Any, column: Any, inner: Any) -> Any:
+    """The 8 x 32 tile at [row, column] of out = a[:, :inner] @ b[:inner]. `a` may have any strides.
+
+    As many sums run at once as the processor has registers for. Each adds in the same order regardless.
+    """
+
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
+        out, a, b = (partial(_beside, context, builder, signature.args[i], args[i]) for i in range(3))
+        row, column, inner = args[3:]
+        rows, columns = TILE if "+avx512f" in context.codegen().magic_tuple()[2] else (4, WIDTH)
+        for top, left in product(range(0, TILE[0], rows), range(0, TILE[1], columns)):
+            downs, acrosses = range(top, top + rows), range(left, left + columns, WIDTH)
+            sums = {at: cgutils.alloca_once_value(builder, _constant(0)) for at in product(downs, acrosses)}
+            with cgutils.for_range(builder, inner) as loop:
+                k = loop.index, 0
+                lines = {j: builder.load(_as_lanes(builder, b(k, (column, j))), align=4) for j in acrosses}
+                for (i, j), cell in sums.items():
+                    factor = _spread(builder, builder.load(a((row, i), k)))
+                    builder.store(_fma(builder, factor, lines[j], builder.load(cell)), cell)
+            for (i, j), cell in sums.items():
+                builder.store(builder.load(cell), _as_lanes(builder, out((row, i), (column, j))), align=4)
+
+    return types.void(out, a, b, types.intp, types.intp, types.intp), emit
+
+
 @intrinsic
 def transpose_tile(_: Any, source: Any, row: Any, column: Any, target: Any) -> Any:
     """Copy the 16 x 16 tile at source[row, column], transposed, to target[column, row]."""
 
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
-        def line(matrix: int, down: int, across: int, step: int) -> Any:
-            kinds = types.void(signature.args[matrix], types.intp, types.intp)
-            at = [args[matrix], builder.add(args[down], args[down].type(step)), args[across]]
-            return builder.bitcast(_address(context, builder, kinds, at), _FLOATS.as_pointer())
-
-        lines = [builder.load(line(0, 1, 2, step), align=4) for step in range(WIDTH)]
+        source, target = (partial(_beside, context, builder, signature.args[i], args[i]) for i in (0, 3))
+        row, column = args[1:3]
+        lines = [
+            builder.load(_as_lanes(builder, source((row, i), (column, 0))), align=4) for i in range(WIDTH)
+        ]
         low = [i // 2 + WIDTH * (i % 2) for i in range(WIDTH)]
         halves = low, [i + WIDTH // 2 for i in low]
         for _ in range(4):  # four perfect shuffles of sixteen lines are a transposition
             lines = [_shuffle(builder, lines[i], lines[i + 8], half) for i in range(8) for half in halves]
-        for step, value in enumerate(lines):
-            builder.store(value, line(3, 2, 1, step), align=4)
+        for i, line in enumerate(lines):
+            builder.store(line, _as_lanes(builder, target((column, i), (row, 0))), align=4)
 
     return types.void(source, types.intp, types.intp, target), emit

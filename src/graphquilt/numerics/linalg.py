@@ -3,7 +3,7 @@
 import numpy as np
 
 from graphquilt.numerics.kernel import F32, inline, kernel
-from graphquilt.numerics.lanes import WIDTH, broadcast, fma, load, splat, store, total
+from graphquilt.numerics.lanes import TILE, WIDTH, fma, load, multiply_tile, splat, store, total
 from graphquilt.settings import DIMENSION
 
 
@@ -40,25 +40,10 @@ def inverse_length(a: F32, i: int) -> float:
 
 @inline
 def multiply_into(out: F32, a: F32, b: F32, rows: int, inner: int, columns: int) -> None:
-    """out = a @ b, for rows in fours and columns in thirty-twos: eight sums keep both FMA units busy."""
-    for i in range(0, rows, 4):
-        for j in range(0, columns, 2 * WIDTH):
-            s0 = s1 = s2 = s3 = t0 = t1 = t2 = t3 = splat(0)
-            for k in range(inner):
-                left, right = load(b, k, j), load(b, k, j + WIDTH)
-                a0, a1 = broadcast(a, i, k), broadcast(a, i + 1, k)
-                a2, a3 = broadcast(a, i + 2, k), broadcast(a, i + 3, k)
-                s0, s1, s2, s3 = fma(a0, left, s0), fma(a1, left, s1), fma(a2, left, s2), fma(a3, left, s3)
-                t0, t1 = fma(a0, right, t0), fma(a1, right, t1)
-                t2, t3 = fma(a2, right, t2), fma(a3, right, t3)
-            store(out, i, j, s0)
-            store(out, i + 1, j, s1)
-            store(out, i + 2, j, s2)
-            store(out, i + 3, j, s3)
-            store(out, i, j + WIDTH, t0)
-            store(out, i + 1, j + WIDTH, t1)
-            store(out, i + 2, j + WIDTH, t2)
-            store(out, i + 3, j + WIDTH, t3)
+    """out = a @ b, in whole tiles."""
+    for i in range(0, rows, TILE[0]):
+        for j in range(0, columns, TILE[1]):
+            multiply_tile(out, a, b, i, j, inner)
 
 
 @kernel("void(f4[:, ::1], f4[:, :], f4[:, ::1])")
@@ -81,10 +66,10 @@ def aligned(vectors: F32) -> F32:
 
 def multiply(a: F32, b: F32) -> F32:
     """(n, k) @ (k, 128)"""
-    whole, b = len(a) // 4 * 4, aligned(b)
-    out = empty_vectors(whole + 4)
+    whole, b = len(a) - len(a) % TILE[0], aligned(b)
+    out = empty_vectors(whole + TILE[0])
     _multiply(out, a[:whole], b)
-    _multiply(out[whole:], np.pad(a[whole:], ((0, whole + 4 - len(a)), (0, 0))), b)
+    _multiply(out[whole:], np.pad(a[whole:], ((0, whole + TILE[0] - len(a)), (0, 0))), b)
     return out[: len(a)]
 
 

@@ -15,7 +15,7 @@ from graphquilt.numerics import handles, lanes
 from graphquilt.numerics.arcs import MOST_ARCS, Arcs
 from graphquilt.numerics.chance import below, mix
 from graphquilt.numerics.kernel import F32, I32, I64, Mask, inline, kernel
-from graphquilt.numerics.lanes import WIDTH, load, prefetch, splat, store
+from graphquilt.numerics.lanes import TILE, WIDTH, load, prefetch, splat, store
 from graphquilt.numerics.linalg import add_scaled, aligned, dot, empty_vectors, multiply_into, set_scaled
 from graphquilt.numerics.sampling import choices, outcome, slot_of
 from graphquilt.settings import DIMENSION
@@ -173,15 +173,18 @@ def _find_gradients(
     for i in range(0, seats - PAIRS, WIDTH):
         for k in range(0, DIMENSION, WIDTH):
             lanes.transpose_tile(rivals, i, k, columns)
-    for i in range(0, PAIRS, 4):
-        for ahead in range(i, i + 4):
+    for i in range(0, PAIRS, TILE[0]):
+        for ahead in range(i, i + TILE[0]):
             _fetch(vectors, pace, next_rows[ahead])
-        multiply_into(logits[i:], centres[i:], columns, 4, DIMENSION, _RIVALS)
+        lanes.multiply_tile(logits, centres, columns, i, 0, DIMENSION)
     _softmax_less_truth(logits)
-    for i in range(0, PAIRS, 4):
-        for ahead in range(PAIRS + i, PAIRS + i + 4):
+    ahead = PAIRS
+    for i in range(0, PAIRS, TILE[0]):
+        for k in range(0, DIMENSION, TILE[1]):
             _fetch(vectors, pace, next_rows[ahead])
-        multiply_into(out[i:], logits[i:], rivals, 4, _RIVALS, DIMENSION)
+            _fetch(vectors, pace, next_rows[ahead + 1])
+            ahead += 2
+            lanes.multiply_tile(out, logits, rivals, i, k, _RIVALS)
     multiply_into(out[PAIRS:], logits.T, centres, PAIRS, PAIRS, DIMENSION)
 
 
