@@ -8,9 +8,11 @@ other = calm.again("stitch-1", replace={"stitch-1": my_stitch})
 import multiprocessing
 import time
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
+from resource import RUSAGE_SELF, getrusage
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -47,6 +49,9 @@ class Run:
     results: dict[str, list[Result]] = field(default_factory=dict)
     seconds: dict[str, list[float]] = field(default_factory=dict)
     """The CPU time of each task that was run, and not reused."""
+    peaks: dict[str, list[int]] = field(default_factory=dict)
+    """The peak resident bytes of its process meanwhile."""
+    threads: int = 1
 
     def task(self, step: Step | str, index: int, last_leg: Result | None = None) -> Task:
         """It sees only the outputs that its step declares, as on a cluster."""
@@ -63,6 +68,7 @@ class Run:
             {name: [declared(step.reads_all, name, each) for each in self.results[name]] for name in every},
             {name: declared(step.reads_own, name, self.results[name][index]) for name in own},
             last_leg,
+            self.threads,
         )
 
     def finish(self, replace: Mapping[str, Work] | None = None, until: str | None = None) -> "Run":
@@ -71,7 +77,8 @@ class Run:
             if step.name not in self.results:
                 perform = partial(self._perform, step, (replace or {}).get(step.name, step.work))
                 outcomes = _each(perform, step.tasks, self.processes)
-                self.results[step.name], self.seconds[step.name] = map(list, zip(*outcomes, strict=True))
+                columns = map(list, zip(*outcomes, strict=True))
+                self.results[step.name], self.seconds[step.name], self.peaks[step.name] = columns
             if step.name == until or self.refusal:
                 break
         return self
@@ -114,11 +121,13 @@ class Run:
             published_vectors(read_rows(self.blobs, *(shard.vectors for shard in manifest.shards))),
         )
 
-    def _perform(self, step: Step, work: Work, index: int) -> tuple[Result, float]:
+    def _perform(self, step: Step, work: Work, index: int) -> tuple[Result, float, int]:
+        with suppress(OSError):
+            Path("/proc/self/clear_refs").write_text("5")  # Resets the peak.
         started, result = time.process_time(), work(self.task(step, index))
         while result.unfinished:
             result = work(self.task(step, index, result))
-        return result, time.process_time() - started
+        return result, time.process_time() - started, getrusage(RUSAGE_SELF).ru_maxrss * 1024
 
 
 def prepare(

@@ -20,8 +20,11 @@ class Run(NamedTuple):
 
 
 def split_rows(total_rows: int) -> int:
-    """Smaller graphs get smaller splits, so that they too keep many cores busy."""
-    return 500_000 if total_rows < 50_000_000 else 1_000_000
+    """Smaller graphs get smaller splits, so that they too keep many cores busy.
+
+    Huge ones get larger splits: every shard reads a part from each, and every worker a list of them all.
+    """
+    return 500_000 if total_rows < 50_000_000 else min(max(total_rows // 4096, 1_000_000), 4_000_000)
 
 
 def group(files: Sequence[Sequence[Block]], target: int) -> list[list[Run]]:

@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from graphquilt.numerics.kernel import F32, U8, kernel
+from graphquilt.numerics.kernel import F32, U8, Mask, kernel
 from graphquilt.numerics.lanes import WIDTH, larger, largest, load, load_integers, splat, store
 from graphquilt.numerics.linalg import empty_vectors, inverse_length
 from graphquilt.settings import DIMENSION
@@ -40,6 +40,10 @@ def _decode(integers: NDArray[Any], scales: F32, vectors: F32) -> None:
 def parts(codes: U8) -> tuple[NDArray[Any], F32]:
     """Views of the integers (with the scale's bytes trailing each row) and of the scales."""
     return codes.view(f"i{codes.shape[1] // DIMENSION}"), codes.view(np.float32)[:, -1]
+
+
+def are_zero(codes: U8) -> Mask:
+    return np.asarray(~parts(codes)[0][:, :DIMENSION].any(axis=1))
 
 
 def encode(vectors: F32, bits: int = 8) -> U8:

@@ -12,6 +12,7 @@ import numpy as np
 from graphquilt.numerics.kernel import F32, I32, I64
 
 TYPES = 16
+NUMBER_SHIFT = 10
 
 DEGREES = np.sqrt((1 << np.arange(64, dtype=np.uint64)).astype(np.float32))
 """The least degree of each grade."""
@@ -22,11 +23,11 @@ _AUTHORITY: F32 = _DAMPING * DEGREES / (DEGREES + 8)
 
 def make(numbers: I64, types: I32, degrees: I64) -> I64:
     grades = np.searchsorted(DEGREES, np.maximum(degrees, 1), side="right") - 1
-    return numbers << 10 | (types % TYPES) << 6 | grades
+    return numbers << NUMBER_SHIFT | (types % TYPES) << 6 | grades
 
 
 def numbers(handles: I64) -> I64:
-    return handles >> 10
+    return handles >> NUMBER_SHIFT
 
 
 def types(handles: I64) -> I32:

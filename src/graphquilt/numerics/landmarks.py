@@ -2,30 +2,27 @@
 
 import numpy as np
 
-from graphquilt.numerics import codes, handles
+from graphquilt.numerics import handles
 from graphquilt.numerics.arcs import Arcs
 from graphquilt.numerics.chance import below, derive, mix
 from graphquilt.numerics.grouping import distinct, group
 from graphquilt.numerics.kernel import F32, I32, I64, Mask, kernel
-from graphquilt.numerics.linalg import lengths, multiply, row_dots, unit
-from graphquilt.numerics.smoothing import surroundings, whiten, whitening
 from graphquilt.numerics.training import PAIRS, Model, lessons, share_of_training, train
 
+MOST = 1 << 22
+"""Landmarks, however large the graph: one machine must hold their links and their vectors."""
 LINKS = 32
 """The most links that a landmark keeps."""
 MOST_COMPANIONS = 1024
 """How many meetings with other landmarks its links are chosen from."""
 
 _PARTNERS = 3
-_DIFFUSIONS = 12
-_BLURS = 3
-"""More would cut fewer edges still, but cost a little of the finest structure: see journal/the-cut.md."""
 _PAIRS_PER_LANDMARK = 150
 
 
 def quota(nodes: int, shards: int) -> int:
     """For a shard of so many nodes: one in 200, but up to 16,000 in all if that is no more than a quarter."""
-    return max(nodes // 200, min(16_000 // shards, nodes // 4 + 256 // shards))
+    return min(max(nodes // 200, min(16_000 // shards, nodes // 4 + 256 // shards)), MOST // shards)
 
 
 def choose(degrees: I64, types: I32, quota: int) -> Mask:
@@ -93,45 +90,35 @@ def linked(links: I64, rows: I32, known: I64) -> Arcs:
     )
 
 
-def sketch(arcs: Arcs, start: F32) -> F32:
-    """A rough frame by diffusion, which finds the coarse structure far sooner than training does."""
-    vectors = start
-    for _ in range(_DIFFUSIONS):
-        vectors = unit(surroundings(arcs, codes.encode(vectors)) + np.float32(0.5) * vectors)
-        sample = vectors[:: len(vectors) // 16384 + 1].copy()
-        vectors = whiten(vectors, whitening(sample))
-    return vectors * np.float32(2)  # about the length that training would give them
+@kernel("void(i8[:, ::1], i8[::1], f4[::1], i8[::1], i4[::1], f4[::1])")
+def _weave(links: I64, firsts: I64, damping: F32, bounds: I64, heads: I32, weights: F32) -> None:
+    shards, bits = len(firsts) - 1, 0
+    while 1 << bits < shards:
+        bits += 1
+    for filling in (False, True):  # while it is filled, bounds[i + 1] is where the next arc of i goes
+        for tail in range(len(links)):
+            for link in links[tail]:
+                if link:
+                    number = link >> 8 + handles.NUMBER_SHIFT
+                    head = firsts[number & shards - 1] + (number >> bits)
+                    for one, other in ((tail, head), (head, tail)):
+                        if filling:
+                            heads[bounds[one + 1]] = other
+                            weights[bounds[one + 1]] = np.float32(link & 255) * damping[other]
+                        bounds[one + 2 - filling] += 1
+        for node in range(0 if filling else len(links)):
+            bounds[node + 2] += bounds[node + 1]
 
 
-def _without_types(vectors: F32, types: I32) -> F32:
-    """Each less its type's mean, so that what is left says where a node is and not what it is."""
-    some = slice(None, None, len(vectors) // 16384 + 1)
-    members = np.eye(handles.TYPES, dtype=np.float32)[types[some]].T
-    counts = members.sum(axis=1, keepdims=True)
-    return unit(vectors - (multiply(members, vectors[some]) / (counts + 1)).take(types, axis=0))
+def web(links: I64, known: I64, firsts: I64) -> Arcs:
+    """All the links as damped arcs both ways. Shard s has the landmarks firsts[s]:firsts[s + 1].
 
-
-def regions(arcs: Arcs, vectors: F32, types: I32) -> F32:
-    """The vectors blurred, until little is left but the coarse structure that a cut should follow.
-
-    Most links join landmarks of one type. Left in, that would part the shoppers from their products.
+    Unlike `linked`, it needs no table of handles and no copy of the arcs, which are gigabytes here.
     """
-    for _ in range(_BLURS):
-        blend = surroundings(arcs, codes.encode(vectors)) + np.float32(0.1) * unit(vectors)
-        vectors = _without_types(blend, types)
-    return vectors
-
-
-def agreement(arcs: Arcs, vectors: F32, types: I32) -> float:
-    """From 0 for vectors made for another graph, to 1 if a link always joins nearer ones than chance does."""
-    some = slice(None, None, len(arcs.heads) // 100_000 + 1)
-    places, known = _without_types(unit(vectors), types), lengths(vectors) > 0
-    tails, heads = arcs.tails()[some], arcs.heads[some]
-    others = np.roll(heads, len(heads) // 2)
-    nearer = np.sign(row_dots(places[tails], places[heads] - places[others]))
-    judged = nearer[known[tails] & known[heads] & known[others]]
-    # A few returning landmarks are no ground to build on, however well they agree.
-    return float(judged.sum(dtype=np.float64) / max(len(judged), len(nearer) / 4, 1))
+    count, bounds = 2 * np.count_nonzero(links), np.zeros(len(links) + 2, np.int64)
+    heads, weights = np.empty(count, np.int32), np.empty(count, np.float32)
+    _weave(links, firsts, handles.damping(known), bounds, heads, weights)
+    return Arcs(bounds[:-1], heads, weights)
 
 
 def train_frame(arcs: Arcs, known: I64, start: F32, new: Mask, seed: int, threads: int) -> F32:

@@ -19,33 +19,34 @@ class Choices(NamedTuple):
     """(arcs, 3): the chance of the first outcome in 2^24, the first outcome, and the other."""
 
 
-@kernel("i4[:, ::1](i8[::1], i4[::1], f4[::1])")
-def _fill_slots(bounds: I64, heads: I32, weights: F32) -> I32:
-    slots = np.empty((len(heads), 3), np.int32)
-    shares, stack = np.empty(len(heads)), np.empty(len(heads), np.int32)
+@kernel("void(i8[::1], i4[::1], f4[::1], i4[:, ::1], i8)")
+def _fill_slots(bounds: I64, heads: I32, weights: F32, slots: I32, longest: int) -> None:
+    shares, stack = np.empty(longest), np.empty(longest, np.int32)
     for node in range(len(bounds) - 1):
-        start, end, whole = bounds[node], bounds[node + 1], 0.0
-        for arc in range(start, end):
+        start, count, whole = bounds[node], bounds[node + 1] - bounds[node], 0.0
+        for arc in range(start, start + count):
             whole += weights[arc]
-        light, heavy = start, end  # two stacks grow towards each other
-        for arc in range(start, end):
-            slots[arc, 0], slots[arc, 1], slots[arc, 2] = _CERTAIN, heads[arc], heads[arc]
-            shares[arc] = weights[arc] * (end - start) / whole
-            if shares[arc] < 1:
-                stack[light], light = arc, light + 1
+        light, heavy = 0, count  # two stacks grow towards each other
+        for i in range(count):
+            slots[start + i, 0] = _CERTAIN
+            slots[start + i, 1] = slots[start + i, 2] = heads[start + i]
+            shares[i] = weights[start + i] * count / whole
+            if shares[i] < 1:
+                stack[light], light = i, light + 1
             else:
-                stack[heavy - 1], heavy = arc, heavy - 1
-        while light > start and heavy < end:
+                stack[heavy - 1], heavy = i, heavy - 1
+        while light > 0 and heavy < count:
             small, large, light = stack[light - 1], stack[heavy], light - 1
-            slots[small, 0], slots[small, 2] = shares[small] * _CERTAIN, heads[large]
+            slots[start + small, 0], slots[start + small, 2] = shares[small] * _CERTAIN, heads[start + large]
             shares[large] -= 1 - shares[small]
             if shares[large] < 1:
                 stack[light], light, heavy = large, light + 1, heavy + 1
-    return slots
 
 
 def choices(arcs: Arcs) -> Choices:
-    return Choices(arcs.bounds, _fill_slots(*arcs))
+    slots = np.empty((len(arcs.heads), 3), np.int32)  # NumPy asks for huge pages, and Numba does not
+    _fill_slots(*arcs, slots, arcs.counts().max(initial=0))
+    return Choices(arcs.bounds, slots)
 
 
 @inline

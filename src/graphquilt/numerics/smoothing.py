@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from graphquilt.numerics import codes
 from graphquilt.numerics.arcs import Arcs
 from graphquilt.numerics.kernel import F32, I32, I64, U8, kernel
-from graphquilt.numerics.lanes import WIDTH, fma, load, load_integers, prefetch, splat, store, total
+from graphquilt.numerics.lanes import WIDTH, fma, load_integers, prefetch, splat, store, total
 from graphquilt.numerics.linalg import cross_products, empty_vectors, multiply, svd, unit
 from graphquilt.settings import DIMENSION
 
@@ -27,17 +27,32 @@ def _inverse_lengths(integers: NDArray[Any]) -> F32:
     return result
 
 
-@kernel("void(i8[::1], i4[::1], f4[::1], i1[:, ::1], f4[:, ::1])")
-def _sum(bounds: I64, heads: I32, weights: F32, integers: NDArray[Any], sums: F32) -> None:
+@kernel("void(i8[::1], i4[::1], f4[::1], i1[:, ::1], f4[:], f4[:, ::1])")
+def _sum(bounds: I64, heads: I32, weights: F32, integers: NDArray[Any], scales: F32, sums: F32) -> None:
     for node in range(len(sums)):
-        for k in range(0, DIMENSION, WIDTH):
-            store(sums, node, k, splat(0))
+        s0 = s1 = s2 = s3 = s4 = s5 = s6 = s7 = splat(0)  # a whole vector, in registers
         for arc in range(bounds[node], bounds[node + 1]):
-            ahead, head, weight = heads[min(arc + 12, len(heads) - 1)], heads[arc], splat(weights[arc])
-            for k in (0, DIMENSION // 2, DIMENSION - 1):
+            ahead, head = heads[min(arc + 16, len(heads) - 1)], heads[arc]
+            for k in (0, DIMENSION // 2, DIMENSION):
                 prefetch(integers, ahead, k)
-            for k in range(0, DIMENSION, WIDTH):
-                store(sums, node, k, fma(weight, load_integers(integers, head, k), load(sums, node, k)))
+            weight = splat(weights[arc] * scales[head])
+            s0 = fma(weight, load_integers(integers, head, 0 * WIDTH), s0)
+            s1 = fma(weight, load_integers(integers, head, 1 * WIDTH), s1)
+            s2 = fma(weight, load_integers(integers, head, 2 * WIDTH), s2)
+            s3 = fma(weight, load_integers(integers, head, 3 * WIDTH), s3)
+            s4 = fma(weight, load_integers(integers, head, 4 * WIDTH), s4)
+            s5 = fma(weight, load_integers(integers, head, 5 * WIDTH), s5)
+            s6 = fma(weight, load_integers(integers, head, 6 * WIDTH), s6)
+            s7 = fma(weight, load_integers(integers, head, 7 * WIDTH), s7)
+        for k, part in enumerate((s0, s1, s2, s3, s4, s5, s6, s7)):
+            store(sums, node, k * WIDTH, part)
+
+
+def weighted_sums(arcs: Arcs, integers: NDArray[Any], scales: F32) -> F32:
+    """For each node, over its arcs: the weight times the head's scale times the head's integers."""
+    sums = empty_vectors(arcs.nodes)
+    _sum(*arcs, integers, scales, sums)
+    return sums
 
 
 def surroundings(arcs: Arcs, table: U8) -> F32:
@@ -45,9 +60,8 @@ def surroundings(arcs: Arcs, table: U8) -> F32:
 
     `table` holds 8-bit codes: four times as many fit in the cache, and noise averages out.
     """
-    integers, sums = codes.parts(table)[0], empty_vectors(arcs.nodes)
-    _sum(*arcs.scaled(_inverse_lengths(integers)), integers, sums)
-    return unit(sums)
+    integers = codes.parts(table)[0]
+    return unit(weighted_sums(arcs, integers, _inverse_lengths(integers)))
 
 
 def stitch(arcs: Arcs, table: U8) -> F32:

@@ -196,6 +196,9 @@ def _learn(vectors: F32, pace: F32, batches: I32, gradients: F32, desk: F32, at_
     for batch, rows in enumerate(batches):
         next_rows = batches[min(batch + 1, len(batches) - 1)]
         out = gradients[0 if at_once else batch * _MOVED :]
+        if batch % _BATCHES_PER_STRANGERS == _BATCHES_PER_STRANGERS - 1:
+            for i in range(_MOVED, _ROWS):
+                _fetch(vectors, pace, next_rows[i])
         seats = _MOVED if batch % _BATCHES_PER_STRANGERS else _ROWS
         _find_gradients(vectors, pace, rows, next_rows, desk, columns, logits, out, seats)
         for i in range(_MOVED if at_once else 0):

@@ -5,13 +5,11 @@ A quick *sketch* seeds the cut, so that the frame's training runs beside the cut
 
 import numpy as np
 
-from graphquilt.numerics import codes, handles, landmarks, partitioning
+from graphquilt.numerics import codes, handles, landmarks, partitioning, sketching
 from graphquilt.numerics.arcs import Arcs
-from graphquilt.numerics.chance import derive, random_vectors
+from graphquilt.numerics.chance import derive
 from graphquilt.numerics.grouping import bounds_of
-from graphquilt.numerics.kernel import F32, I32, I64
-from graphquilt.numerics.linalg import lengths
-from graphquilt.numerics.smoothing import surroundings
+from graphquilt.numerics.kernel import I32, I64, U8
 from graphquilt.pipeline import exchange, history
 from graphquilt.pipeline.history import History
 from graphquilt.pipeline.index import landmark_counts
@@ -28,7 +26,8 @@ def link(task: Task) -> Result:
     received = exchange.receive(task, "collect.companions")
     links = landmarks.strongest_links(received.next(), received.next(np.int64), count)
     own, past = exchange.load(task, task.own_of("number.handles")).next(np.int64), History.load(task)
-    last_night = history.saved_codes(task, past.partitions[:count], past.seats[:count])
+    returning = count if task.spec.previous else 0
+    last_night = history.saved_codes(task, past.partitions[:returning], past.seats[:returning])
     return Result(
         blobs={
             "links": exchange.put_rows(task, links),
@@ -38,15 +37,12 @@ def link(task: Task) -> Result:
     )
 
 
-def _landmark_graph(task: Task) -> tuple[I64, Arcs, F32]:
-    """Every landmark's handle, the links, and last night's vectors."""
+def _landmark_graph(task: Task) -> tuple[I64, Arcs, U8]:
+    """Every landmark's handle, the links, and last night's vectors if there was a last night."""
     stored = exchange.load(task, *task.all_of("link.landmarks"))
     known = stored.next(np.int64)
-    links = stored.next(np.int64).reshape(len(known), -1)
-    arcs = landmarks.linked(links, np.arange(len(known), dtype=np.int32), known).scaled(
-        handles.damping(known)
-    )
-    return known, arcs, codes.decode(exchange.next_codes(stored))
+    links = stored.next(np.int64).reshape(-1, landmarks.LINKS)
+    return known, landmarks.web(links, known, bounds_of(landmark_counts(task))), exchange.next_codes(stored)
 
 
 def _last_cut_will_do(task: Task) -> bool:
@@ -55,32 +51,30 @@ def _last_cut_will_do(task: Task) -> bool:
     return same_count and new <= _MOST_NEW_FOR_SAME_CUT * nodes
 
 
-def _seeds(task: Task, known: I64, arcs: Arcs, vectors: F32) -> I32:
+def _seeds(task: Task, known: I64, arcs: Arcs, vectors: U8) -> I32:
     seed, partitions = derive(task.spec.settings.seed, "seeds"), layout(task.spec).partitions
     work = np.sqrt(handles.degrees(known)).astype(np.int64)
-    rough = partitioning.bisect(
-        landmarks.regions(arcs, vectors, handles.types(known)), work, partitions, seed
-    )
+    regions = sketching.regions(arcs, vectors, handles.types(known), task.threads)
+    rough = partitioning.bisect(regions, work, partitions, seed)
     return partitioning.refine(arcs, rough, work, partitions, seed)
 
 
 def sketch(task: Task) -> Result:
     """Place the landmarks roughly, or where they were last night, and deal them to partitions."""
     known, arcs, vectors = _landmark_graph(task)
-    noise = random_vectors(derive(task.spec.settings.seed, "sketch"), handles.numbers(known))
+    names, seed = handles.numbers(known), derive(task.spec.settings.seed, "sketch")
     # Ids alone do not show that this is the same graph: last night's vectors must suit tonight's links.
-    agreement = landmarks.agreement(arcs, vectors, handles.types(known)) if task.spec.previous else 0.0
+    agreement = sketching.agreement(arcs, vectors, handles.types(known)) if task.spec.previous else 0.0
     continued = agreement > _LEAST_AGREEMENT
     if continued:
-        new = lengths(vectors) == 0
-        vectors[new] = (surroundings(arcs, codes.encode(vectors)) + np.float32(0.1) * noise)[new]
+        vectors = sketching.place_newcomers(arcs, vectors, names, seed)
     else:
-        vectors = landmarks.sketch(arcs, noise)
+        vectors = sketching.sketch(arcs, names, seed, task.threads)
     same_cut = continued and _last_cut_will_do(task)
     seeds = np.zeros(len(known), np.int32) if same_cut else _seeds(task, known, arcs, vectors)
     return Result(
         blobs={
-            "vectors": exchange.put_rows(task, codes.encode(vectors)),
+            "vectors": exchange.put_rows(task, vectors),
             "seeds": exchange.send(task, [(seeds, bounds_of(landmark_counts(task)))]),
         },
         facts={"agreement": round(agreement, 3), "continued": continued, "same_cut": same_cut},
@@ -90,7 +84,8 @@ def sketch(task: Task) -> Result:
 def train_frame(task: Task) -> Result:
     known, arcs, last_night = _landmark_graph(task)
     start = codes.decode(exchange.read_rows(task.blobs, *task.all_of("sketch.vectors")))
-    new = (lengths(last_night) == 0) | (not task.every["sketch"][0].facts["continued"])
+    continued = task.every["sketch"][0].facts["continued"]
+    new = codes.are_zero(last_night) if continued else np.ones(len(known), np.bool_)
     seed = task.spec.settings.seed
     table = codes.encode(landmarks.train_frame(arcs, known, start, new, seed, task.threads))
     by_shard = bounds_of(landmark_counts(task)) * codes.WIDTH_8

@@ -9,7 +9,7 @@ from graphquilt.pipeline.tasks import Result, RunSpec, Stage, Step, Task
 
 __all__ = ["CODE_VERSION", "layout", "plan", "warm_up"]
 
-CODE_VERSION = "6"
+CODE_VERSION = "7"
 """Raise it whenever a task's bytes change: a run cannot be resumed across versions."""
 
 
@@ -34,7 +34,7 @@ def plan(spec: RunSpec) -> list[Step]:
     add("index", "collect", shards, index.collect, "route.arcs number", own="number.handles")
 
     add("frame", "link", shards, frame.link, "collect.companions number", own="number.handles number.history")
-    add("frame", "sketch", 1, frame.sketch, "link.landmarks number")
+    add("frame", "sketch", 1, frame.sketch, "link.landmarks number", threaded=True)
     add("frame", "frame", 1, frame.train_frame, "link.landmarks sketch.vectors number", threaded=True)
     add("frame", "spread", shards, frame.spread, "frame.vectors", own="link.landmarks")
 
