@@ -10,7 +10,7 @@ from graphquilt.numerics.arcs import MOST_ARCS, Arcs
 from graphquilt.numerics.chance import random_vectors
 from graphquilt.numerics.kernel import F32, I32, I64, Mask
 from graphquilt.numerics.landmarks import linked
-from graphquilt.numerics.linalg import aligned, lengths, multiply, row_dots
+from graphquilt.numerics.linalg import aligned, lengths, multiply, row_dots, unit
 from graphquilt.numerics.partitioning import bisect
 from graphquilt.numerics.smoothing import surroundings
 from graphquilt.numerics.training import Lessons, Model, lessons, share_of_training
@@ -24,6 +24,8 @@ _GUEST_ANCHOR_RATE = 0.06
 _LINK_WEIGHT = np.float32(0.5)
 _ARCS_PER_LINK_WEIGHT = 128
 _SPREADS = 3
+_CIRCLE = 2500
+"""A partition has one circle of each type for so many nodes."""
 _DRIFT_UNDONE = 0.1
 _LENGTH_KEPT = 0.96
 _PROBES = 4096
@@ -77,7 +79,21 @@ def graph_of(patch: Patch) -> Arcs:
     ).scaled(handles.damping(patch.handles))
 
 
-def course_of(patch: Patch, graph: Arcs, last_night: F32 | None = None) -> Lessons:
+def _pools(patch: Patch, graph: Arcs, vectors: F32) -> I32:
+    """(2, rows): each row's type, and its *circle*: nodes of that type that lie near it.
+
+    Fine structure is learnt from rivals that are alike, and in a large partition few would be by chance.
+    """
+    types, work = handles.types(patch.handles), graph.counts() + 1
+    circles = types.copy()
+    for kind in np.unique(types):
+        members = np.flatnonzero(types == kind)
+        regions = bisect(unit(vectors[members]), work[members], patch.arcs.nodes // _CIRCLE + 1, seed=0)
+        circles[members] += handles.TYPES * (regions + 1)
+    return np.stack([types, circles])
+
+
+def course_of(patch: Patch, graph: Arcs, vectors: F32, last_night: F32 | None = None) -> Lessons:
     """In a continued run's short training, new nodes and judges are drawn as often as in a fresh run's."""
     emphasis = np.ones(len(patch.handles), np.float32)
     if last_night is not None:
@@ -86,7 +102,7 @@ def course_of(patch: Patch, graph: Arcs, last_night: F32 | None = None) -> Lesso
             1 / share_of_training(new)
         )
     strangers = patch.anchors.rows[patch.anchors.strangers]
-    return lessons(graph, handles.types(patch.handles), strangers, emphasis=emphasis)
+    return lessons(graph, _pools(patch, graph, vectors), strangers, emphasis=emphasis)
 
 
 def faded(anchors: Anchors, last_night: F32) -> tuple[Anchors, F32]:

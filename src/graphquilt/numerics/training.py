@@ -1,7 +1,7 @@
 """The trainer: softmax over shared negatives, with row-wise Adagrad.
 
 A batch is sixteen pairs. Each pairs a *target* with a *centre* one or two hops from it. Every centre must
-pick out its target among the batch's other targets, which are of the same type and from this graph, and
+pick out its target among the batch's other targets, which are from the same pool of like nodes, and
 sixteen *strangers*, which stand for the rest of the world and are not moved.
 """
 
@@ -11,7 +11,7 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
-from graphquilt.numerics import handles, lanes
+from graphquilt.numerics import lanes
 from graphquilt.numerics.arcs import MOST_ARCS, Arcs
 from graphquilt.numerics.chance import below, mix
 from graphquilt.numerics.kernel import F32, I32, I64, Mask, inline, kernel
@@ -42,7 +42,7 @@ class Lessons(NamedTuple):
     hop_bounds: I64
     hop_slots: I32
     target_bounds: I64
-    """One set of targets for each type; the last set chooses a type."""
+    """One set of targets for each pool; the last set chooses a pool."""
     target_slots: I32
     strangers: I32
     far_pairs: int
@@ -65,20 +65,26 @@ def share_of_training(new: Mask) -> float:
 
 
 def lessons(
-    arcs: Arcs, types: I32, strangers: I32, far_pairs: int = 2, emphasis: F32 | None = None
+    arcs: Arcs, pools: I32, strangers: I32, far_pairs: int = 2, emphasis: F32 | None = None
 ) -> Lessons:
-    """Targets are drawn by their number of arcs, times any emphasis. Every head must have arcs of its own."""
+    """Targets are drawn by their number of arcs, times any emphasis. Every head must have arcs of its own.
+
+    A batch's targets all come from one of the `pools`, so it is these that they learn to differ from.
+    `pools` gives each row's, or has several lines that each do.
+    """
     nodes = np.flatnonzero(arcs.counts()).astype(np.int32)
     masses = np.minimum(arcs.counts()[nodes], 2 * MOST_ARCS).astype(np.float32)
     if emphasis is not None:
         masses *= emphasis[nodes]
-    by_type = np.bincount(types[nodes], masses, handles.TYPES).astype(np.float32)
-    present = np.flatnonzero(by_type).astype(np.int32)
+    lines = np.atleast_2d(pools)[:, nodes]
+    nodes, masses = np.tile(nodes, len(lines)), np.tile(masses, len(lines))
+    by_pool = np.bincount(lines.ravel(), masses).astype(np.float32)
+    present = np.flatnonzero(by_pool).astype(np.int32)
     targets = Arcs.of(
-        np.concatenate([types[nodes], np.full(len(present), handles.TYPES, np.int32)]),
+        np.concatenate([lines.ravel(), np.full(len(present), len(by_pool), np.int32)]),
         np.concatenate([nodes, present]),
-        np.concatenate([masses, by_type[present]]),
-        handles.TYPES + 1,
+        np.concatenate([masses, by_pool[present]]),
+        len(by_pool) + 1,
     )
     return Lessons(*choices(arcs), *choices(targets), strangers, far_pairs)
 
@@ -106,14 +112,14 @@ def _draw(
 ) -> None:
     """Fill each row of `batches` with its centres, its targets and its strangers."""
     count = len(batches)
-    kinds, targets, centres = np.empty((3, count * PAIRS), np.int32)
-    kinds[:count] = handles.TYPES
-    _hop(target_bounds, target_slots, kinds[:count], centres, mix(seed, 0))
+    pools, targets, centres = np.empty((3, count * PAIRS), np.int32)
+    pools[:count] = len(target_bounds) - 2
+    _hop(target_bounds, target_slots, pools[:count], centres, mix(seed, 0))
     for pair in range(count * PAIRS):  # pair i of batch b is at i * count + b
-        kinds[pair] = centres[pair % count]
-    _hop(target_bounds, target_slots, kinds, targets, mix(seed, 1))
+        pools[pair] = centres[pair % count]
+    _hop(target_bounds, target_slots, pools, targets, mix(seed, 1))
     _hop(hop_bounds, hop_slots, targets, centres, mix(seed, 2))
-    farther = kinds[: far_pairs * count]
+    farther = pools[: far_pairs * count]
     _hop(hop_bounds, hop_slots, centres[: len(farther)], farther, mix(seed, 3))
     for pair in range(len(farther)):
         centres[pair] = centres[pair] if farther[pair] == targets[pair] else farther[pair]

@@ -19,7 +19,7 @@ from graphquilt.pipeline.tasks import Result, Task
 _STRANGERS = 2048
 """Sixteen for each dimension: they determine the rotation even if the partition touches no landmark."""
 _FEWEST_TIED_ANCHORS = 2048
-_GUESTS_PER_NODE = 0.15
+_GUESTS_PER_NODE = 0.25
 _JUDGES = 64
 _ONE_JUDGE_IN = 6
 _FEWEST_JUDGES = 8

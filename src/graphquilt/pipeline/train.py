@@ -19,8 +19,9 @@ from graphquilt.pipeline.pack import unpack
 from graphquilt.pipeline.tasks import PartitionFacts, Result, Task
 from graphquilt.settings import DIMENSION
 
-_PAIRS_PER_WORK = 3
-_FEWEST_PAIRS = 100_000
+_PAIRS_PER_WORK = {"frame": 1.5, "random": 3}
+_CHEAP_PAIRS = 500_000
+"""A small partition is trained for longer, up to so many pairs: a tenth of a second."""
 _PREVIEWED_NODES = 32
 
 
@@ -89,7 +90,8 @@ def facts_so_far(task: Task, whole: Patch, last_night: F32 | None) -> PartitionF
     if task.last_leg is not None:
         return PartitionFacts.model_validate(task.last_leg.facts)
     packed, nodes = task.own["pack"].facts, len(whole.owned)
-    pairs = (packed["arcs"] + WORK_OF_A_NODE * nodes) * _PAIRS_PER_WORK
+    work = packed["arcs"] + WORK_OF_A_NODE * nodes
+    pairs = max(work * _PAIRS_PER_WORK[task.spec.settings.start], min(100_000 + 4 * work, _CHEAP_PAIRS))
     share = 1 if last_night is None else training.share_of_training(lengths(last_night) == 0)
     return PartitionFacts(
         nodes=nodes,
@@ -97,7 +99,7 @@ def facts_so_far(task: Task, whole: Patch, last_night: F32 | None) -> PartitionF
         halo=packed["halo"],
         anchors=len(whole.anchors.rows),
         judges=int(whole.anchors.judges.sum()),
-        work=int((_FEWEST_PAIRS + pairs) * share * task.spec.settings.effort),
+        work=int(pairs * share * task.spec.settings.effort),
         errors=(),
     )
 
@@ -119,7 +121,7 @@ def train(task: Task) -> Result:
     pairs = facts.work * attempt.effort
     legs = pairs * len(pieces) // settings.checkpoint_pairs + 1
     for piece, graph, model in zip(pieces, graphs, models, strict=True):
-        course = patch.course_of(piece, graph, last_night)
+        course = patch.course_of(piece, graph, model.vectors, last_night)
         training.train(model, course, derive(seed, leg), pairs // legs, task.threads)
     if leg + 1 < legs:
         return _checkpoint(task, leg, models).model_copy(update={"facts": facts.model_dump(mode="json")})
