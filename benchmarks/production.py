@@ -122,7 +122,7 @@ def frame(options: argparse.Namespace, scratch: Path) -> Iterator[Row]:
     snapshot = Snapshot(source="", fingerprint="", listing=blobs.put_sections("input", [b""]), **sizes)
     done = Run(RunSpec(snapshot=snapshot, settings=RunSettings()), blobs, processes=CORES)
     shards = layout.layout(done.spec).shards
-    count = landmarks.quota(NODES // shards, shards)
+    count = layout.MOST_LANDMARKS // shards
     done.results = {step.name: [] for step in plan(done.spec) if step.stage == "index"}
     done.results["number"] = [Result(facts={"landmarks": count})] * shards
     done.results["link"] = [

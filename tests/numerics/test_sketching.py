@@ -39,7 +39,3 @@ def test_the_sketch_follows_the_links_and_is_the_same_on_any_number_of_threads()
     vectors, clique = unit(codes.decode(alone)), handles.numbers(known) // CLIQUE
     cosines, together = vectors @ vectors.T, clique[:, None] == clique
     assert cosines[together].mean() > 0.5 > 0.1 > cosines[~together].mean()
-
-
-def test_the_frame_stops_growing_with_the_graph():
-    assert landmarks.quota(10**10 // 8192, 8192) * 8192 == landmarks.MOST

@@ -8,7 +8,7 @@ import sys
 
 import typer
 
-from graphquilt.cli import cluster, demo, graphs, reading, runs
+from graphquilt.cli import cluster, demo, graphs, plan, reading, runs
 from graphquilt.errors import GraphquiltError
 
 app = typer.Typer(
@@ -20,6 +20,7 @@ app = typer.Typer(
 
 
 app.command()(demo.demo)
+app.command()(plan.plan)
 app.command()(runs.run)
 app.command()(runs.status)
 app.command()(runs.runs)

@@ -23,29 +23,18 @@ def take_snapshot(
     Whatever footers and headers can show to be wrong raises `BadInputError` before anything is copied.
     The values themselves are checked by `read_split`.
     """
-    if stored.is_stored(source):
-        kept = _stored_files(source, blobs, catalog)
-        files = [file for file, _ in kept]
-        found = [Found(file.name, file.holds, file.size, file.reader(blobs)) for file in files]
-        surveys = sources.in_threads(lambda at: kept[at][1] or _survey(found[at], settings), range(len(kept)))
-        bindings = _bind(source, found, surveys, settings)
-    else:
-        found = sources.find_files(source)
-        surveys = sources.in_threads(partial(_survey, settings=settings), found)
-        bindings = _bind(source, found, surveys, settings)
-        files = sources.fix_files(found, partial(blobs.put_sections, space))
-
+    found, surveys, files = _surveyed(source, settings, blobs, catalog)
+    bindings = _bind(source, found, surveys, settings)
+    files = files or sources.fix_files(found, partial(blobs.put_sections, space))
     splits = _splits(files, surveys, bindings, settings)
     copies = list(dict.fromkeys(extent.blob for file in files for extent in file.extents))
     sections = [split.model_dump_json().encode() for split in splits] + [json.dumps(copies).encode()]
-    rows = {"edges": 0, "nodes": 0}
-    for file, survey in zip(files, surveys, strict=True):
-        rows[file.holds] += survey.rows
+    edge_rows, node_rows = _rows(found, surveys)
     return Snapshot(
         source=source,
         fingerprint=_fingerprint(files, settings),
-        edge_rows=rows["edges"],
-        node_rows=rows["nodes"],
+        edge_rows=edge_rows,
+        node_rows=node_rows,
         splits=len(splits),
         listing=blobs.put_sections(space, sections),
     )
@@ -60,10 +49,39 @@ def fingerprint(
     return _fingerprint(sources.fix_files(sources.find_files(source), put=None), settings)
 
 
+def count_rows(
+    source: str, settings: InputSettings, blobs: Blobs | None = None, catalog: Catalog | None = None
+) -> tuple[int, int]:
+    """Of edges and of listed nodes, with nothing copied."""
+    found, surveys, _ = _surveyed(source, settings, blobs, catalog)
+    return _rows(found, surveys)
+
+
 def snapshot_blobs(blobs: Blobs, snapshot: Snapshot) -> list[BlobRef]:
     """Every blob that `read_split` may need. Those of a stored graph are in that graph's own space."""
     [section] = blobs.read_sections([(snapshot.listing, snapshot.splits)])
     return [snapshot.listing, *(BlobRef(*fields) for fields in json.loads(bytes(section)))]
+
+
+def _surveyed(
+    source: str, settings: InputSettings, blobs: Blobs | None, catalog: Catalog | None
+) -> tuple[list[Found], list[Survey], list[InputFile]]:
+    """The last is empty unless the graph is stored, and its files therefore fixed already."""
+    if not stored.is_stored(source):
+        found = sources.find_files(source)
+        return found, sources.in_threads(partial(_survey, settings=settings), found), []
+    kept = _stored_files(source, blobs, catalog)
+    assert blobs is not None
+    found = [Found(file.name, file.holds, file.size, file.reader(blobs)) for file, _ in kept]
+    surveys = sources.in_threads(lambda at: kept[at][1] or _survey(found[at], settings), range(len(kept)))
+    return found, surveys, [file for file, _ in kept]
+
+
+def _rows(files: Sequence[Found], surveys: Sequence[Survey]) -> tuple[int, int]:
+    rows = {"edges": 0, "nodes": 0}
+    for file, survey in zip(files, surveys, strict=True):
+        rows[file.holds] += survey.rows
+    return rows["edges"], rows["nodes"]
 
 
 def _stored_files(source: str, blobs: Blobs | None, catalog: Catalog | None) -> list[stored.StoredFile]:

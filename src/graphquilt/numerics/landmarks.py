@@ -9,8 +9,6 @@ from graphquilt.numerics.grouping import distinct, group
 from graphquilt.numerics.kernel import F32, I32, I64, Mask, kernel
 from graphquilt.numerics.training import PAIRS, Model, lessons, share_of_training, train
 
-MOST = 1 << 22
-"""Landmarks, however large the graph: one machine must hold their links and their vectors."""
 LINKS = 32
 """The most links that a landmark keeps."""
 MOST_COMPANIONS = 1024
@@ -22,7 +20,7 @@ _PAIRS_PER_LANDMARK = 150
 
 def quota(nodes: int, shards: int) -> int:
     """For a shard of so many nodes: one in 200, but up to 16,000 in all if that is no more than a quarter."""
-    return min(max(nodes // 200, min(16_000 // shards, nodes // 4 + 256 // shards)), MOST // shards)
+    return max(nodes // 200, min(16_000 // shards, nodes // 4 + 256 // shards))
 
 
 def choose(degrees: I64, types: I32, quota: int) -> Mask:

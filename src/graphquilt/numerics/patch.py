@@ -26,6 +26,7 @@ _ARCS_PER_LINK_WEIGHT = 128
 _SPREADS = 3
 _CIRCLE = 2500
 """A partition has one circle of each type for so many nodes."""
+_ROWS_AT_ONCE = 4096
 _DRIFT_UNDONE = 0.1
 _LENGTH_KEPT = 0.96
 _PROBES = 4096
@@ -140,9 +141,10 @@ def frame_start(patch: Patch, graph: Arcs, last_night: F32 | None, seed: int, *,
     for _ in range(_SPREADS):
         table[unplaced] = codes.encode(surroundings(arcs, table))
         table[judges] = silence
-    noise = np.float32(0.05) * random_vectors(seed, patch.handles[unplaced])
     length = np.float32(0.8 * np.median(lengths(anchors.frame)))
-    vectors[unplaced] = (codes.decode(table[unplaced]) + noise) * length
+    for rows in np.array_split(unplaced, len(unplaced) // _ROWS_AT_ONCE + 1):
+        noise = np.float32(0.05) * random_vectors(seed, patch.handles[rows])
+        vectors[rows] = (codes.decode(table[rows]) + noise) * length
     model = Model.starting_at(vectors, _RATE)
     if last_night is not None:
         model.pace[np.setdiff1d(returning, judges, assume_unique=True), 0] = _RETURNING_RATE

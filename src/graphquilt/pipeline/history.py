@@ -1,5 +1,6 @@
 """Finding last night's nodes again, so that tonight's run continues in the same space."""
 
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -12,7 +13,7 @@ from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.published import Manifest, published_vectors, read_shard
 from graphquilt.pipeline.tasks import Task
 from graphquilt.settings import DIMENSION
-from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.blobs import BlobRef, Blobs
 
 NEW = -1
 
@@ -31,9 +32,15 @@ class History(NamedTuple):
         return cls(*(stored.next() for _ in cls._fields))
 
 
+@lru_cache(1)
+def _read_manifest(blobs: Blobs, ref: BlobRef) -> Manifest:
+    """Once for each process: it grows to megabytes, and lies on two stores."""
+    return Manifest.read(blobs, ref)
+
+
 def previous(task: Task) -> Manifest:
     assert task.spec.previous is not None
-    return Manifest.read(task.blobs, task.spec.previous)
+    return _read_manifest(task.blobs, task.spec.previous)  # type: ignore[arg-type]  # hashed by identity
 
 
 def trace(task: Task, keys: Keys, types: dict[str, bool]) -> BlobRef:

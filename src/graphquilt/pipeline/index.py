@@ -23,7 +23,7 @@ from graphquilt.numerics.kernel import F32, I32, I64, Mask
 from graphquilt.numerics.keys import Keys
 from graphquilt.pipeline import exchange, history
 from graphquilt.pipeline.exchange import Neighbourhoods
-from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.layout import MOST_LANDMARKS, layout
 from graphquilt.pipeline.tasks import Result, Task
 from graphquilt.storage.blobs import BlobRef
 
@@ -155,7 +155,8 @@ def number(task: Task) -> Result:
     degrees = np.bincount(places, split_degrees, len(keys)).astype(np.int64)
     # In an order that owes nothing to the input's, any run of ranks is a fair sample.
     order = np.argsort(hashes(derive("rank"), keys.words + keys.types), kind="stable")
-    chosen = landmarks.choose(degrees[order], keys.types[order], landmarks.quota(len(keys), shards))
+    quota = min(landmarks.quota(len(keys), shards), MOST_LANDMARKS // shards)
+    chosen = landmarks.choose(degrees[order], keys.types[order], quota)
     order = np.concatenate([order[chosen], order[~chosen]])
     keys = keys.take(order)
     own = handles.make(np.arange(len(keys)) * shards + task.index, keys.types, degrees[order])

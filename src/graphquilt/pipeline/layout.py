@@ -3,9 +3,15 @@
 from typing import NamedTuple
 
 from graphquilt.pipeline.tasks import RunSpec
+from graphquilt.settings import RunSettings
+
+MOST_LANDMARKS = 1 << 22
+"""However large the graph: one machine must hold their links and their vectors."""
 
 _BYTES_PER_ROW = 400
 """The most memory that any task takes for each input row of its share, measured with slack."""
+_BYTES_PER_NODE = 4000
+"""And for each node, which decides in a sparse graph. Only listed nodes can be counted beforehand."""
 _QUICK_ROWS = 680_000
 _ENOUGH_PARTITIONS = 512
 _ENOUGH_SHARDS = 256
@@ -21,18 +27,22 @@ class Layout(NamedTuple):
 
 
 def layout(spec: RunSpec) -> Layout:
+    return layout_for(spec.snapshot.edge_rows, spec.snapshot.node_rows, spec.settings)
+
+
+def layout_for(edge_rows: int, node_rows: int, settings: RunSettings) -> Layout:
     """Tasks of a few seconds until there are enough for a large fleet; then as large as memory allows.
 
     An exchange has tasks x tasks parts, so more tasks than that would cost more than they gain.
     """
-    rows = spec.snapshot.edge_rows + spec.snapshot.node_rows
-    largest = spec.settings.task_memory_gib * 2**30 / _BYTES_PER_ROW
+    rows = edge_rows + node_rows
+    fewest = max(rows * _BYTES_PER_ROW, node_rows * _BYTES_PER_NODE) / (settings.task_memory_gib * 2**30)
 
     def pieces(enough: int) -> int:
         count = 1
-        while rows / count > largest or (rows / count > _QUICK_ROWS and count < enough):
+        while count < fewest or (rows / count > _QUICK_ROWS and count < enough):
             count *= 2
         return count
 
-    partitions = spec.settings.partitions or min(pieces(_ENOUGH_PARTITIONS), _MOST_PARTITIONS)
+    partitions = settings.partitions or min(pieces(_ENOUGH_PARTITIONS), _MOST_PARTITIONS)
     return Layout(pieces(_ENOUGH_SHARDS), partitions)

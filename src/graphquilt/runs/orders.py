@@ -6,6 +6,7 @@ from typing import Final, Literal, TypeAlias
 
 from pydantic import TypeAdapter
 
+from graphquilt.errors import BlobLostError
 from graphquilt.pipeline.tasks import Result, RunSpec
 from graphquilt.runs.records import Cost, TaskId
 from graphquilt.settings import Frozen
@@ -14,7 +15,7 @@ from graphquilt.storage.blobs import BlobRef, Blobs
 ORDER_SECONDS: Final = 2.0
 """A worker declines an order older than this: another may have been given it, and saved the partition."""
 
-_RESULTS: Final = TypeAdapter(list[Result])
+ROSTER_PAGE: Final = 512
 
 
 class Order(Frozen):
@@ -50,11 +51,32 @@ Outcome: TypeAlias = Done | Trouble
 OUTCOME: Final = TypeAdapter[Outcome](Outcome)
 
 
+class _Page(Frozen):
+    results: list[Result]
+    more: list[BlobRef]
+    """The first page of a roster names the others."""
+
+    @classmethod
+    def unpack(cls, section: memoryview) -> "_Page":
+        return cls.model_validate_json(zlib.decompress(section))
+
+
 def write_roster(blobs: Blobs, space: str, results: Sequence[Result]) -> BlobRef:
-    # Every worker fetches it from the same two storage nodes at the same moment, so it is worth shrinking.
-    return blobs.put_sections(space, [zlib.compress(_RESULTS.dump_json(list(results)), 1)])
+    """Every worker fetches it at the same moment. So it is shrunk and, if long, spread over many stores."""
+
+    def packed(at: int, more: list[BlobRef]) -> list[bytes]:
+        page = _Page(results=list(results[at : at + ROSTER_PAGE]), more=more)
+        return [zlib.compress(page.model_dump_json().encode(), 1)]
+
+    starts = range(ROSTER_PAGE, len(results), ROSTER_PAGE)
+    more = [blobs.put_sections(space, packed(at, []), place) for place, at in enumerate(starts)]
+    return blobs.put_sections(space, packed(0, more))
 
 
 def read_roster(blobs: Blobs, roster: BlobRef) -> list[Result]:
-    [section] = blobs.read_sections([(roster, 0)])
-    return _RESULTS.validate_json(zlib.decompress(section))
+    first = _Page.unpack(*blobs.read_sections([(roster, 0)]))
+    try:
+        rest = blobs.read_sections([(ref, 0) for ref in first.more])
+    except BlobLostError as error:  # The coordinator knows only the roster, and writes all of it again.
+        raise BlobLostError([roster.digest]) from error
+    return [result for page in (first, *map(_Page.unpack, rest)) for result in page.results]

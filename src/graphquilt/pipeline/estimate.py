@@ -1,0 +1,155 @@
+"""What a fresh run would cost on a fleet, scaled from the measurements in `rates`.
+
+A step takes as long as its scarcest resource needs, and then waits for its stragglers.
+"""
+
+import math
+from dataclasses import dataclass
+from typing import Final, NamedTuple
+
+from graphquilt.inputs.grouping import split_rows
+from graphquilt.pipeline import rates
+from graphquilt.pipeline.layout import MOST_LANDMARKS, layout_for
+from graphquilt.pipeline.rates import Rate
+from graphquilt.pipeline.tasks import Stage
+from graphquilt.settings import RunSettings
+from graphquilt.storage.placement import COPIES
+
+MOST_MACHINES: Final = 4096
+_FEWEST_LANDMARKS_FOR_THREADS: Final = 500_000
+
+
+class Fleet(NamedTuple):
+    """Like machines, each both a store and a worker."""
+
+    machines: int
+    cores: int
+    memory_gib: float
+    gbit: float
+    slowness: float = 1.0
+    """CPU time, against the reference machines'."""
+
+
+@dataclass(frozen=True)
+class Job:
+    nodes: int
+    edges: int
+    splits: int
+    shards: int
+    partitions: int
+
+    @classmethod
+    def of(cls, nodes: int, edges: int, settings: RunSettings, *, listed: bool = True) -> "Job":
+        """Nodes that are `listed` in files of their own are rows of the input too."""
+        rows = edges + nodes * listed
+        splits = math.ceil(rows / split_rows(rows))
+        return cls(nodes, edges, splits, *layout_for(edges, nodes * listed, settings))
+
+    @property
+    def landmarks(self) -> float:
+        return min(max(self.nodes / 200, min(16_000, self.nodes / 4)), MOST_LANDMARKS)
+
+    def width(self, over: str) -> int:
+        return {"splits": self.splits, "shards": self.shards, "partitions": self.partitions, "one": 1}[over]
+
+    def growth(self, of: str) -> float:
+        """Against the reference run."""
+        return {
+            "edges": self.edges / rates.EDGES,
+            "nodes": self.nodes / rates.NODES,
+            "landmarks": self.landmarks / rates.LANDMARKS,
+            "shards": self.shards / rates.SHARDS,
+        }[of]
+
+
+class StepCost(NamedTuple):
+    step: str
+    stage: Stage
+    tasks: int
+    seconds: float
+    bound_by: str
+    cpu_seconds: float
+    network_gb: float
+    """In the whole fleet."""
+    disk_gb: float
+    """On each machine, with every copy and the input, but no earlier run."""
+    memory_gib: float
+    """On each machine."""
+
+
+class Estimate(NamedTuple):
+    steps: list[StepCost]
+    seconds: float
+    fits_memory: bool
+
+
+def _largeness(rate: Rate, job: Job) -> tuple[float, float]:
+    """From 0 for the reference's tasks to 1 for large ones, and a task's size over a large one's."""
+    if rate.grows_with == "landmarks":
+        size, small, large = job.landmarks, rates.LANDMARKS, float(MOST_LANDMARKS)
+    else:
+        size = (job.edges + job.nodes) / job.width(rate.tasks)
+        small, large = rates.SMALL_TASK_ROWS, rates.LARGE_TASK_ROWS
+    return min(max(math.log(size / small, large / small), 0), 1), size / large
+
+
+def _threads(rate: Rate, job: Job, fleet: Fleet) -> float:
+    in_steps = job.landmarks >= _FEWEST_LANDMARKS_FOR_THREADS
+    threaded = rate.step == "sketch" or (rate.step == "frame" and in_steps)
+    return 1 + (fleet.cores - 1) * rates.THREADS_EFFICIENCY if threaded else 1
+
+
+def _cost(rate: Rate, job: Job, fleet: Fleet) -> StepCost:
+    tasks, growth = job.width(rate.tasks), job.growth(rate.grows_with)
+    largeness, size = _largeness(rate, job)
+    machines, processes = min(fleet.machines, tasks), min(fleet.machines * fleet.cores, tasks)
+    copies, link = min(COPIES, fleet.machines), fleet.gbit / 8
+    written = rate.written_gb * growth * copies
+    read = rate.read_gb * growth * (1 + largeness * (rate.more_read - 1))
+    moved = (written + read) * (1 - 1 / fleet.machines)
+    sources = [job.width(over) for over in rate.sources]
+    requests = sum(min(count, fleet.machines) for count in sources)
+    cpu = fleet.slowness * (
+        rate.cpu_seconds * growth * (1 + largeness * (rate.slowdown - 1))
+        + moved * rates.CPU_SECONDS_A_GB_MOVED
+        + tasks * (sum(sources) * rates.CPU_SECONDS_A_PART + requests * rates.CPU_SECONDS_A_REQUEST)
+    )
+    # Each process first fetches the lists of its sources' results. Each page lies on a few stores.
+    fetched = processes * rates.ROSTER_BYTES_A_TASK / 1e9 * (1 - 1 / fleet.machines)
+    rosters, pages = fetched * sum(sources), fetched * sum(min(n, rates.ROSTER_PAGE) for n in sources)
+    needs = {
+        "cpu": cpu / processes / _threads(rate, job, fleet),
+        "network": moved / machines / link,
+        "disk": written / min(fleet.machines, tasks * copies) / rates.DISK_GB_A_SECOND,
+        "coordinator": tasks * rates.COORDINATOR_SECONDS_A_TASK * fleet.slowness,
+    }
+    bound_by = max(needs, key=needs.__getitem__)
+    # Stragglers need rivals for the machine's time, or for its link. A lone task has neither.
+    lateness = rates.STRAGGLING * (1 - 1 / processes) * min(fleet.machines / 8, 1)
+    typical = max(cpu, moved / link) / tasks
+    waiting = rates.BARRIER_SECONDS + max(pages / copies, rosters / fleet.machines) / link
+    at_once = math.ceil(processes / fleet.machines)
+    return StepCost(
+        *(rate.step, rate.stage, tasks),
+        seconds=needs[bound_by] + lateness * typical + waiting,
+        bound_by=bound_by if needs[bound_by] > waiting else "barriers",
+        cpu_seconds=cpu,
+        network_gb=moved + rosters,
+        disk_gb=(rate.stored_gb + rates.INPUT_GB) * job.growth("edges") * copies / fleet.machines,
+        memory_gib=fleet.cores * rates.PROCESS_GIB + at_once * rate.large_task_gib * size,
+    )
+
+
+def estimate(job: Job, fleet: Fleet) -> Estimate:
+    steps = [_cost(rate, job, fleet) for rate in rates.RATES]
+    frame = sum(cost.seconds for cost in steps if cost.step in rates.BESIDE_THE_CUT)
+    cut = sum(cost.seconds for cost in steps if cost.stage == "cut")
+    overlap = min(frame, cut) * (1 - 1 / fleet.machines)
+    seconds = rates.START_SECONDS + sum(cost.seconds for cost in steps) - overlap
+    return Estimate(steps, seconds, max(cost.memory_gib for cost in steps) <= fleet.memory_gib)
+
+
+def fewest_machines(job: Job, fleet: Fleet, seconds: float) -> int | None:
+    """Of the fleet's kind, to be done in time. None if no number of them is."""
+    counts = range(1, MOST_MACHINES + 1)
+    return next((n for n in counts if estimate(job, fleet._replace(machines=n)).seconds <= seconds), None)
