@@ -40,7 +40,9 @@ def trained(task: Task, piece: Patch) -> F32:
     graph, seed = patch.graph_of(piece), derive(task.spec.settings.seed, "training", task.index)
     from_frame = task.spec.settings.start == "frame"
     model = patch.frame_start(piece, graph, None, seed) if from_frame else patch.random_start(piece, seed)
-    training.train(model, patch.course_of(piece, graph, model.vectors), seed, train.facts_so_far(task, piece, None).work)
+    training.train(
+        model, patch.course_of(piece, graph, model.vectors), seed, train.facts_so_far(task, piece, None).work
+    )
     return model.vectors
 
 
