@@ -45,12 +45,17 @@ class OutcomeUnknownError(UnavailableError):
 class BlobLostError(GraphquiltError):
     """No storage node that answered has a sound copy of these blobs."""
 
-    def __init__(self, digests: Iterable[str]) -> None:
-        self.digests = tuple(digests)
-        super().__init__(self.digests)
+    def __init__(self, digests: Iterable[str], unreached: Iterable[str] = ()) -> None:
+        """`unreached` names the storage nodes that gave no answer, and so may still have a copy."""
+        self.digests, self.unreached = tuple(digests), tuple(unreached)
+        super().__init__(self.digests, self.unreached)
 
     def __str__(self) -> str:
-        return f"no sound copy of {len(self.digests)} blob(s), among them {self.digests[0]}"
+        blobs = f"{len(self.digests)} blob(s), among them {self.digests[0]}"
+        if not self.unreached:
+            return f"no sound copy of {blobs}"
+        nodes = f"{len(self.unreached)} storage node(s), among them {self.unreached[0]}"
+        return f"cannot reach a sound copy of {blobs}: no answer came from {nodes}"
 
 
 class BrokenPromiseError(GraphquiltError):

@@ -70,6 +70,20 @@ def test_one_copy_is_never_acknowledged(stores: Stores) -> None:
         stores.client(timing=Timing(0.2, 1, 1)).put_sections("run", [b"x"])
 
 
+def test_a_reader_can_tell_copies_that_are_out_of_reach_from_copies_that_are_gone(stores: Stores) -> None:
+    (ref,) = put_some(stores.client(), count=1)
+    holders = stores.holders(ref)
+    for node in holders:
+        node.kill()
+    with pytest.raises(BlobLostError, match="no answer came from 2 storage node"):
+        read_back(stores.client(), [ref])
+    for node in holders:
+        node.restart()
+    stores.client().delete([ref])
+    with pytest.raises(BlobLostError, match="no sound copy"):
+        read_back(stores.client(), [ref])
+
+
 def test_a_blob_is_lost_only_if_someone_is_there_to_say_so(stores: Stores) -> None:
     blobs = stores.client()
     (ref,) = put_some(blobs, count=1)

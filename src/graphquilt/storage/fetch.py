@@ -41,19 +41,21 @@ class Fetch:
         if not self._refs:
             return
         choose = partial(_choose, ring, fleet.suspects(), here, random.random() < 0.5)
-        failure = None
+        failures: dict[str, str] = {}
         with Race(fleet, fleet.timing.patience) as race:
             self._ask_next(race, choose, range(len(self._refs)))
             for call in race:
                 self._anyone_answered |= call.succeeded
-                failure = f"{call.node}: {call.error}" if call.error else failure
+                if call.error:
+                    failures[call.node] = f"{call.node}: {call.error}"
                 self._ask_next(race, choose, self._unsettled.pop(call, ()))
                 # A prompt reply is read to its very end, so that its connection can be kept.
                 if not self._missing and not self._unsettled:
                     break
         if self._missing and self._anyone_answered:
-            raise BlobLostError(sorted({self._refs[item].digest for item in self._missing}))
+            raise BlobLostError(sorted({self._refs[item].digest for item in self._missing}), failures)
         if self._missing:
+            failure = next(reversed(failures.values()), None)
             raise UnavailableError(f"waiting for any of {len(fleet.urls)} storage node(s); {failure}")
 
     def _ask_next(
