@@ -34,6 +34,22 @@ The rows without a commit were throwaway patches that imitated the loss, and wer
 **Wrong guess:** that a popular node's far neighbours are noise, and could be sampled for nothing. Fewer bits for all
 beat all the bits for fewer, at every budget.
 
+**Which arcs, in which round.** A cut arc that reaches no guest is *unseen*: training never met it. Giving such arcs more
+say raises `link` and lowers `community`, and the second mostly through the first round.
+
+| Say of the unseen: first round, last | 300e6: community, link | 20e6: community, link |
+|---|---|---|
+| 1, 1 (0d6eee1) | .904, .811 | .893, .693 |
+| All cut arcs 1.5, 1.5 | .890, .829 | .869, .704 |
+| 0.6, 1.6 | .898, .825 | .883, .701 |
+| 0, 1.6 | .902, .821 | .889, .699 |
+| 0, 1.4 | | .892, .695 |
+
+We took 0 and 1.6. The second number was chosen with the market's targets in view, and yelp and blogcatalog do not
+move with it. So was the degree at which a neighbour gets half its say, now 12: at 20 the market's `community` gained
+.002 over 8, and yelp's lost .02, so we stopped short. The zero is the real find: the first round now gathers only guests, a few percent of the rows. We had
+rejected "first round within partitions only" above, which lacked the guests and the extra say.
+
 **The published run is not Parquet.** It is a table of 16-bit rows and buckets of keys, so that a lookup verifies just the
 bytes that it reads, and storage holds half as much. `export` writes the Parquet, and the benchmarks count its time.
 

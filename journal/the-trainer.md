@@ -57,8 +57,8 @@ test's, so the test was flattering us. Now each type is bisected, by its startin
 Circles alone lose `link`, since nothing then holds communities apart. The mixture matches the old scores with half the
 training. The size of a circle hardly matters between 1,000 and 8,000, and yelp and blogcatalog do not notice circles.
 
-## Not reached
+## What training could not do
 
-`link` on market 300e6 is .811, against an aim of .82. It stayed between .807 and .809 with a third stitch, weaker
+`link` on market 300e6 was .808, against an aim of .82. It stayed between .807 and .809 with a third stitch, weaker
 whitening, half the training, a tenfold change in the frame's training, frozen guest anchors, and more weight on
-strangers. Guests at 60% of a partition gave .812 for a fifth more training.
+strangers. Guests at 60% of a partition gave .812 for a fifth more training. The cure lay in [the stitch](exchanges.md).

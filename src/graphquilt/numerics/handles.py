@@ -18,7 +18,7 @@ DEGREES = np.sqrt((1 << np.arange(64, dtype=np.uint64)).astype(np.float32))
 """The least degree of each grade."""
 
 _DAMPING: F32 = np.reciprocal(np.sqrt(np.sqrt(DEGREES)))
-_AUTHORITY: F32 = _DAMPING * DEGREES / (DEGREES + 8)
+_AUTHORITY: F32 = _DAMPING * DEGREES / (DEGREES + 12)
 
 
 def make(numbers: I64, types: I32, degrees: I64) -> I64:

@@ -9,7 +9,7 @@ from graphquilt.pipeline.tasks import Result, RunSpec, Stage, Step, Task
 
 __all__ = ["CODE_VERSION", "layout", "plan", "warm_up"]
 
-CODE_VERSION = "8"
+CODE_VERSION = "9"
 """Raise it whenever a task's bytes change: a run cannot be resumed across versions."""
 
 

@@ -15,6 +15,9 @@ from graphquilt.pipeline.exchange import Neighbourhoods
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.tasks import Result, Task
 
+_SAY_OF_THE_UNSEEN = np.float32(1.6)
+"""Arcs that left the patch had no part in its training, and make up for it in the last round."""
+
 
 def seat(task: Task) -> Result:
     """For one shard: each node's address, which is its partition and its row there, or *seat*."""
@@ -28,31 +31,30 @@ def seat(task: Task) -> Result:
 
 
 def wire(task: Task) -> Result:
-    """For one partition: which rows to gather from which others, and its arcs into what is gathered."""
+    """For one partition: which rows to gather from which others, guests first, and its arcs into those."""
     nodes, arcs = Neighbourhoods.load(task, "pack.graph")
-    owners, seats = (
-        exchange.look_up(task, "seat.addresses", handles.numbers(nodes[arcs.nodes :])).view(np.int32).T
-    )
-    order, bounds = group(owners.copy(), layout(task.spec).partitions)
+    partitions, trained = layout(task.spec).partitions, task.own["pack"].facts["rows"]
+    addresses = exchange.look_up(task, "seat.addresses", handles.numbers(nodes[arcs.nodes :])).view(np.int32)
+    sources, say = addresses[:, 0].copy(), handles.authority(nodes)
+    sources[trained - arcs.nodes :] += partitions
+    say[trained:] *= _SAY_OF_THE_UNSEEN
+    order, bounds = group(sources, 2 * partitions)
     rows = np.concatenate([np.arange(arcs.nodes, dtype=np.int32), arcs.nodes + inverse(order)])
-    weights = exchange.narrow(arcs.scaled(handles.authority(nodes)).weights)
-    return Result(
-        blobs={
-            "wiring": exchange.save(
-                task, bounds, seats.take(order), arcs.counts(), rows.take(arcs.heads), weights
-            )
-        }
-    )
+    wired = arcs.counts(), rows.take(arcs.heads), exchange.narrow(arcs.scaled(say).weights)
+    return Result(blobs={"wiring": exchange.save(task, bounds, addresses[order, 1], *wired)})
 
 
 def stitch(task: Task, source: str, *, last: bool) -> Result:
-    """For one partition. These gathers are most of a run's traffic, so they fetch coarse codes."""
+    """For one partition. Early rounds settle it with its guests, and only the last reaches every neighbour.
+
+    These gathers are most of a run's traffic, so they fetch coarse codes.
+    """
     wiring, tables = exchange.load(task, task.own_of("wire.wiring")), task.all_of(source)
-    others = exchange.gather_sorted(task.blobs, tables, wiring.next(np.int64), wiring.next())
+    sources, bounds = tables * (2 if last else 1), wiring.next(np.int64)
+    others = exchange.gather_sorted(task.blobs, sources, bounds[: len(sources) + 1], wiring.next())
+    table = codes.from_coarse(exchange.read_rows(task.blobs, tables[task.index]), others)
     arcs = Arcs(bounds_of(wiring.next()), wiring.next(), exchange.widen(wiring.next()))
-    vectors = smoothing.stitch(
-        arcs, codes.from_coarse(exchange.read_rows(task.blobs, tables[task.index]), others)
-    )
+    vectors = smoothing.stitch(arcs if last else arcs.where(arcs.heads < len(table)), table)
     if last:
         return Result(blobs={"vectors": exchange.put_rows(task, codes.encode(vectors))})
     return Result(blobs={"coarse": exchange.put_rows(task, codes.coarsen(vectors))})
