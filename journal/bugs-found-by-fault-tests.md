@@ -34,3 +34,19 @@ counted in the age of their attempts.
 The [checker](the-checker.md)'s first two long runs each saw `graphquilt.open` raise `OutcomeUnknownError`: once as
 a member was paused, once as one was killed. Opening a run commits a hold, and a commit that gets no answer is
 never repeated. A hold can safely be written twice, so it now goes to the next member.
+
+## A reader was told that its data was gone while the stores were only starting
+
+After a power loss on every [real machine](faults-on-real-machines.md), four lookups said "no sound copy" of a blob
+that had two: other stores were up before its holders. The error now says how many stores gave no answer, and names one
+(`test_a_reader_can_tell_copies_that_are_out_of_reach_from_copies_that_are_gone`). Not run again on those machines.
+
+## Open: two catalog members that elected nobody
+
+On real machines the catalog twice had no leader for as long as one member was away, and readers were turned away. A
+dead link in the test network is the likely cause, and is not proven: see
+[faults-on-real-machines.md](faults-on-real-machines.md).
+
+## Open: `verify` says nothing for minutes when a store is silent
+
+It waits 60 s for a store that does not answer, in each of its two passes, and prints nothing meanwhile.
