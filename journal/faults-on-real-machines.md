@@ -52,7 +52,7 @@ opens, 15,688 lookups, 254 exports and 256 calls of `verify`. Faults came one at
 
 **11 of the 13 rules were kept, and two were broken:** `readers_are_served` and `two_copies`. Nobody got a wrong
 answer, and every run ended as it should. Both have one cause. Twice, with etcd's leader deaf and later paused, the
-other two members elected nobody until it was back, 25 and 20 s later. Eleven reads and one `verify` failed with
+other two members elected nobody until it was back, 25 and 20 s later. Twelve reads and one `verify` failed with
 "waiting for a majority of the catalog".
 
 **The cause is not proven.** We think that the link between the two survivors was dead as well, which is more than
