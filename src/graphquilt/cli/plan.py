@@ -57,8 +57,12 @@ def plan(
     print(f"{job.nodes:,} nodes, {job.edges:,} edges, {job.partitions:,} partitions\n")
     print_table(stages)
     print("\nDisk and memory are a machine's peak. The frame is trained beside the cut.")
-    print(f"About {timedelta(seconds=round(found.seconds))} on {machines:,} machine(s).", end=" ")
-    print(f"{fewest:,} would meet {hours:g} hours." if fewest else f"No fleet would meet {hours:g} hours.")
+    print(f"About {timedelta(seconds=round(found.seconds))} on {machines:,} machine(s).")
+    if fewest:
+        disk = max(cost.disk_gb for cost in estimate(job, fleet._replace(machines=fewest)).steps)
+        print(f"{fewest:,} would meet {hours:g} hours, barely, with {disk:,.0f} GB of disk each.")
+    else:
+        print(f"No number of them would meet {hours:g} hours.")
     if not found.fits_memory:
         print(f"It would not fit in {memory_gib:g} GiB: lower task_memory_gib, or give workers fewer slots.")
 

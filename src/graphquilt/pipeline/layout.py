@@ -5,7 +5,7 @@ from typing import NamedTuple
 from graphquilt.pipeline.tasks import RunSpec
 from graphquilt.settings import RunSettings
 
-MOST_LANDMARKS = 1 << 22
+MOST_LANDMARKS = 1 << 23
 """However large the graph: one machine must hold their links and their vectors."""
 
 _BYTES_PER_ROW = 400

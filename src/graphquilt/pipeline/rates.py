@@ -30,7 +30,8 @@ DISK_GB_A_SECOND: Final = 0.2
 """Assumed, and not measured: a modest cloud disk, writing."""
 INPUT_GB: Final = 3.3
 PROCESS_GIB: Final = 0.4
-THREADS_EFFICIENCY: Final = 0.7
+THREADS_EFFICIENCY: Final = 0.15
+"""What each further thread adds to the sketch and the frame: eight were twice as fast as one."""
 
 
 class Rate(NamedTuple):
@@ -68,8 +69,8 @@ RATES: Final = (
     Rate("route",    "index",   _IN,   "edges",       43,  1.1,  4.2,  1.8, 1.2, (_SH,),      8.0,  0.7),
     Rate("collect",  "index",   _SH,   "edges",       53,  1.3,  3.4,  4.2, 1.0, (_IN,),      7.8,  0.6),
     Rate("link",     "frame",   _SH,   "edges",       10,  1.0, 0.04,  0.3, 4.0, (_SH,),      3.6,  0.1),
-    Rate("sketch",   "frame",   "one", "landmarks",  1.1,  1.0, 0.01, 0.01, 1.3, (_SH,),      3.3,  1.0),
-    Rate("frame",    "frame",   "one", "landmarks",  2.9,  1.0, 0.01, 0.02, 1.2, (_SH,),      3.3,  1.0),
+    Rate("sketch",   "frame",   "one", "landmarks",  1.1,  1.9, 0.01, 0.01, 1.3, (_SH,),      3.3, 10.6),
+    Rate("frame",    "frame",   "one", "landmarks",  2.9,  1.9, 0.01, 0.02, 1.2, (_SH,),      3.3, 19.0),
     Rate("spread",   "frame",   _SH,   "shards",     0.5,  1.0, 0.00,  0.0, 1.0, (),          3.3,  0.0),
     Rate("vote-0",   "cut",     _SH,   "shards",     0.2,  1.0,  0.0,  0.0, 1.0, (),          3.3,  0.0),
     Rate("vote-1",   "cut",     _SH,   "edges",       17,  1.0,  0.3,  0.4, 4.0, (_SH,),      3.6,  0.1),
