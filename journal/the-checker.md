@@ -65,5 +65,5 @@ which plants nothing.
 - A window is seen only if a call falls inside it. Opens come about ten a second and statuses about two, so a
   publication in two steps a millisecond apart would pass unless a fault fell between them.
 - Whether there are two copies is `verify`'s word, until a disk is emptied.
-- The scrub looks every 30 s, and only if no run is queued at that moment. On a cluster that is never idle, rot in a
-  copy that no task reads would stay. A nightly run leaves it most of the day.
+- The scrub looks every 30 s if no run is queued at that moment, and on a cluster that is never idle only every four
+  hours or so. The checker does not wait that long; `test_a_cluster_that_is_never_idle_is_still_scrubbed` moves the clock.

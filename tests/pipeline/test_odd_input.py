@@ -29,6 +29,7 @@ INPUTS = {
     "one edge": [edge_table([1], [2])],
     "one node": [edge_table([1], [1])],
     "only listed nodes": [edge_table([1], [2])[:0], node_table(np.arange(500))],
+    "no file of edges": [node_table(np.arange(500)), node_table(TEXTS, "term")],
     "isolated nodes": [edge_table(*SOME), node_table(np.arange(300, 3000)), node_table([5, 5], "other")],
     "duplicates": [edge_table(*SOME), edge_table(*SOME[::-1]), edge_table([1] * 5000, [2] * 5000)],
     "self-loops": [edge_table(*SOME), edge_table(np.arange(800), np.arange(800))],

@@ -169,3 +169,29 @@ def test_verify_finds_one_wrong_bit(cli):
     blob.chmod(0o600)
     blob.write_bytes(bytes([blob.read_bytes()[0] ^ 1]) + blob.read_bytes()[1:])
     assert blob.name in cli.call("verify", expect=1)
+
+
+def test_the_id_of_a_run_that_bad_input_stopped_serves_for_the_mended_input(cli):
+    cli.run("a", expect=2, TOY_FAULT="bad input")
+    leftovers = set(cli.home.path.glob("blobs/run-*/*"))
+    cli.graph.write_text("src,dst\n1,2\n2,4\n")
+    cli.run("a")
+    assert cli.current() == "a"
+    assert leftovers
+    assert not any(blob.exists() for blob in leftovers)
+
+
+def test_status_says_where_the_time_of_alignment_is(cli):
+    cli.run("a")
+    [align] = [stage for stage in cli.status()["stages"] if stage["name"] == "align"]
+    assert "train" in align["note"]
+    assert align["note"] in cli.call("status")
+
+
+def test_a_folder_that_cannot_be_made_is_a_mistake_of_usage(cli):
+    assert str(cli.graph) in cli.call("synth", cli.graph / "graph", "--edges", 1000, expect=2)
+
+
+def test_status_shows_a_run_that_has_trained_nothing_yet(cli):
+    cli.run("a", expect=KILLED, GRAPHQUILT_CRASH_AT="after-submission")
+    assert "0 of 10 partition(s) saved" in cli.call("status")

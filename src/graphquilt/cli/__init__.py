@@ -5,11 +5,14 @@ Each command imports its heavy libraries when it is called, so that the others s
 
 import os
 import sys
+from typing import Annotated
 
 import typer
 
 from graphquilt.cli import cluster, demo, graphs, plan, reading, runs
-from graphquilt.errors import GraphquiltError
+from graphquilt.errors import GraphquiltError, UsageError
+
+_BAD_PATH = FileNotFoundError, FileExistsError, NotADirectoryError, IsADirectoryError, PermissionError
 
 app = typer.Typer(
     help="A 128-d vector for every node of a huge typed graph.",
@@ -17,6 +20,21 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
+
+
+def _print_version(asked: bool) -> None:
+    if asked:
+        from importlib.metadata import version
+
+        print(f"graphquilt {version('graphquilt')}")
+        raise typer.Exit
+
+
+@app.callback()
+def _options(
+    _: Annotated[bool, typer.Option("--version", callback=_print_version, help="Print the version.")] = False,
+) -> None:
+    """Typer takes the options that come before a command from here."""
 
 
 app.command()(demo.demo)
@@ -45,3 +63,9 @@ def main() -> None:
     except GraphquiltError as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(error.exit_code)
+    except OSError as error:
+        if error.filename is None:
+            raise
+        # A folder that cannot be made or a disk that is full is no bug of ours, and needs no traceback.
+        print(f"error: {error.filename}: {error.strerror}", file=sys.stderr)
+        sys.exit(UsageError.exit_code if isinstance(error, _BAD_PATH) else 1)

@@ -61,20 +61,18 @@ def print_status(status: RunStatus) -> None:
     print(f"run {status.run_id}: {status.state}" + (f" ({status.reason})" if status.reason else ""))
     if status.digest:
         print(f"{status.nodes:,} nodes, {status.edges:,} edges, digest {status.digest}")
-    worst = f"; worst alignment error {max(errors):.3f} of {status.settings.max_alignment_error} allowed"
-    print(f"{saved} of {len(status.partitions)} partition(s) saved{worst if errors else ''}\n")
-    print_table(
-        [
-            {
-                "stage": s.name,
-                "tasks": f"{s.done}/{s.tasks}",
-                "seconds": s.seconds,
-                "cpu_seconds": s.cpu_seconds,
-            }
-            for s in status.stages
-            if s.tasks
-        ]
-    )
+    allowed = status.settings.max_alignment_error
+    worst = f"; worst alignment error {max(errors):.3f} of {allowed} allowed" if errors else ""
+    print(f"{saved} of {len(status.partitions)} partition(s) saved{worst}\n")
+    rows = [
+        {"stage": s.name, "tasks": f"{s.done}/{s.tasks}", "seconds": s.seconds, "cpu_seconds": s.cpu_seconds}
+        for s in status.stages
+        if s.tasks
+    ]
+    print_table(rows)
+    for stage in status.stages:
+        if stage.note:
+            print(f"\n{stage.name}: {stage.note}")
 
 
 def print_table(rows: Sequence[Mapping[str, object]]) -> None:

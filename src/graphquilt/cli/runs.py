@@ -1,7 +1,6 @@
 """Commands that make runs and look after them: run, status, runs, rollback, verify."""
 
 import json
-import os
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
@@ -17,6 +16,8 @@ from graphquilt.errors import GraphquiltError, UsageError
 if TYPE_CHECKING:
     from graphquilt.runs.ledger import Ledger
     from graphquilt.runs.records import RunRecord
+
+PROBLEMS_LISTED = 20
 
 
 def run(
@@ -35,8 +36,6 @@ def run(
     csv_delimiter: input_options.CsvDelimiter = None,
 ) -> None:
     """Give every node of a graph a vector, and publish them."""
-    # This process does no arithmetic, and on being loaded OpenBLAS spins a thread on every core.
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from graphquilt import logs
     from graphquilt.cluster.children import Children
     from graphquilt.home import Home
@@ -116,8 +115,10 @@ def runs(home: HomeOption, as_json: JsonOption = False) -> None:
     ]
     if as_json:
         typer.echo(json.dumps({"runs": rows}, indent=2))
-    else:
+    elif rows:
         print_table(rows)
+    else:
+        typer.echo("there is no run yet")
 
 
 def rollback(
@@ -133,6 +134,7 @@ def rollback(
 
 def verify(home: HomeOption, run_id: RunOption = None) -> None:
     """Read every copy of a run's blobs. Exits 0 only if all are sound."""
+    from graphquilt.cli.progress import say
     from graphquilt.home import Home
     from graphquilt.runs import copies
     from graphquilt.runs.status import chosen_run
@@ -140,16 +142,17 @@ def verify(home: HomeOption, run_id: RunOption = None) -> None:
     with _ledger(home) as ledger, closing(Home(home).blobs()) as blobs, ExitStack() as stack:
         record = chosen_run(ledger, run_id)
         stack.callback(ledger.hold(record.id).release)
-        refs, problems = copies.verify(ledger, blobs, record)
+        absent = copies.absent_stores(blobs, say)
+        refs, problems = copies.verify(ledger, blobs, record, absent)
         each = "one copy" if blobs.copies == 1 else f"{blobs.copies} copies"
-    for problem in problems:
+    for problem in problems[:PROBLEMS_LISTED]:
         typer.echo(problem)
+    uncounted = f", not counting any on {', '.join(absent)}, which gave no answer" if absent else ""
     if problems:
-        raise GraphquiltError(f"run {record.id} is not sound: {len(problems)} problem(s)")
-    size = sum(ref.size for ref in refs) / 1e6
-    typer.echo(
-        f"run {record.id} ({record.state}) is sound: {len(refs):,} blobs, {size:,.1f} MB, {each} of each"
-    )
+        found = f"{len(problems):,} problem(s) with the copies of its {len(refs):,} blobs"
+        raise GraphquiltError(f"run {record.id} is not sound: {found}{uncounted}")
+    found = f"{len(refs):,} blobs, {sum(ref.size for ref in refs) / 1e6:,.1f} MB, {each} of each"
+    typer.echo(f"run {record.id} ({record.state}) is sound: {found}{uncounted}")
 
 
 @contextmanager

@@ -35,7 +35,10 @@ SPOT_CHECK_BLOBS: Final = 100
 FULL_CHECK_SHARE: Final = 0.01
 """Of the leader's core, for checking every blob when no sample has given cause."""
 SCRUB_SECONDS: Final = 30.0
+SCRUB_OVERDUE_SECONDS: Final = 4 * 3600.0
 TIDY_SECONDS: Final = 60.0
+LONGEST_REST_SECONDS: Final = 2 * 3600.0
+"""Of any chore, however long it took."""
 
 LEADING = Gauge("graphquilt_leading", "1 while this coordinator is the leader.")
 WORKERS = Gauge("graphquilt_workers", "Workers that have joined the leader.")
@@ -104,6 +107,7 @@ class _Office:
         self._inventory = Inventory(ledger, blobs)
         self._lasting: list[BlobRef] = []
         self._full_check_due = 0.0
+        self._scrubbed_at = time.monotonic()
         self._run_ended = asyncio.Event()
         self._untidy = True
 
@@ -165,10 +169,11 @@ class _Office:
         BLOBS_LOST.set(len(lost.intersection(self._wanted())) if lost else 0)
 
     def _scrub(self) -> None:
-        """Between runs, which need the disks, and which check whatever they read."""
-        if self._ledger.queue():
+        """Between runs, which need the disks; but rot must not pile up where runs never stop."""
+        if self._ledger.queue() and time.monotonic() < self._scrubbed_at + SCRUB_OVERDUE_SECONDS:
             return
         lost = set(self._blobs.repair(self._wanted(), deep=True))
+        self._scrubbed_at = time.monotonic()
         if lost and (lost := lost.intersection(self._wanted())):
             log.error("the scrub found blobs with no sound copy", extra={"blobs": len(lost)})
 
@@ -192,6 +197,7 @@ async def _repeat(
         except GraphquiltError as error:
             log.warning("chore put off", extra={"chore": chore.__name__, "reason": str(error)})
             began = time.monotonic()
+        rest = min(max(seconds, (time.monotonic() - began) / share), LONGEST_REST_SECONDS)
         with suppress(TimeoutError):
-            async with asyncio.timeout(max(seconds, (time.monotonic() - began) / share)):
+            async with asyncio.timeout(rest):
                 await sooner.wait()

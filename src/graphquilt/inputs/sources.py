@@ -52,8 +52,8 @@ def in_threads(work: Callable[[T], R], items: Sequence[T]) -> list[R]:
 def find_files(source: str) -> list[Found]:
     """Edge files and then node files, each by name."""
     found = sorted(_in_s3(source) if source.startswith("s3://") else _on_disk(source), key=lambda f: f.name)
-    if not any(file.holds == "edges" for file in found):
-        raise BadInputError(f"{source}: expected a file of edges, or a folder with such files under edges/")
+    if not found:
+        raise BadInputError(f"{source}: expected a file of edges, or a folder with files in edges/ or nodes/")
     for file in found:
         if file.size == 0:
             raise BadInputError(f"{file.name}: the file is empty (0 bytes)")

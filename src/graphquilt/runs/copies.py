@@ -1,7 +1,8 @@
 """Checking the copies of what must last."""
 
+from collections.abc import Callable, Collection
 from contextlib import suppress
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from graphquilt.errors import BlobLostError
 from graphquilt.inputs.snapshot import snapshot_blobs
@@ -10,21 +11,32 @@ from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord, State
 from graphquilt.storage.blobs import BlobRef, Blobs
 
+GLANCE_SECONDS: Final = 1.0
+ROLL_CALL_SECONDS: Final = 10.0
+
 
 class Verdict(NamedTuple):
     refs: list[BlobRef]
     problems: list[str]
 
 
-def verify(ledger: Ledger, blobs: Blobs, run: RunRecord) -> Verdict:
-    """Reads every copy of every blob that the run keeps."""
+def absent_stores(blobs: Blobs, say: Callable[[str], None]) -> list[str]:
+    """The storage nodes that do not answer. `say` is told before anyone is kept waiting."""
+    if not (slow := blobs.unreachable(GLANCE_SECONDS)):
+        return []
+    say(f"no answer yet from {', '.join(slow)}; waiting up to {ROLL_CALL_SECONDS:g} s")
+    return blobs.unreachable(ROLL_CALL_SECONDS)
+
+
+def verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str] = ()) -> Verdict:
+    """Reads every copy of every blob that the run keeps. Those on `absent` nodes do not count."""
     refs = ledger.kept(run)
     problems = [
         f"{ref.space}/{ref.digest} has {found} sound copies, and should have {blobs.copies}"
-        for ref, found in zip(refs, blobs.audit(refs, deep=True), strict=True)
+        for ref, found in zip(refs, blobs.audit(refs, deep=True, without=absent), strict=True)
         if found < blobs.copies
     ]
-    problems += [f"{ref.space}/{ref.digest} has a corrupt copy" for ref in blobs.rotten(refs)]
+    problems += [f"{ref.space}/{ref.digest} has a corrupt copy" for ref in blobs.rotten(refs, without=absent)]
     return Verdict(refs, problems)
 
 

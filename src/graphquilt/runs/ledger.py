@@ -142,6 +142,13 @@ class Ledger:
         expect = {run_key(record.id): stored.revision, **expect}
         return self.catalog.commit(expect=expect, put=put, delete=delete) is not None
 
+    def forget(self, stored: Stored) -> None:
+        """Free the ID of a run that saved nothing. Its blobs are then nobody's, and retention sweeps them."""
+        record, key = stored.record, run_key(stored.record.id)
+        if self.catalog.commit(expect={key: stored.revision}, delete=[key, progress_key(record)]):
+            self.catalog.delete_prefix(receipts_prefix(record))
+            self.catalog.delete_prefix(history_prefix(record))
+
     def roll_back(self, run_id: str) -> None:
         """Make a published run the current one."""
         while True:

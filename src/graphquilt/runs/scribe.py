@@ -14,6 +14,7 @@ from graphquilt.runs.ledger import (
     INCIDENTS,
     LEADER,
     Ledger,
+    Stored,
     history_prefix,
     progress_key,
     receipts_prefix,
@@ -87,7 +88,7 @@ class Scribe:
 
         It starts by reading, so calling it again settles a commit whose outcome was unknown.
         """
-        while (stored := self._ledger.find(self._run.id)).record.state == "running":
+        while stored := self._still_running():
             fields: dict[str, Any] = {"state": end.state, "reason": end.reason, "exit_code": end.exit_code}
             expect = {LEADER: self._fence}
             if end.manifest:
@@ -105,6 +106,12 @@ class Scribe:
             leader = self._ledger.catalog.get(LEADER)
             if leader is None or leader.revision != self._fence:
                 raise DeposedError
+
+    def _still_running(self) -> Stored | None:
+        """Once a run has failed on bad input, its ID may pass to another run, which has another space."""
+        stored = self._ledger.stored(self._run.id)
+        ours = stored and stored.record.space == self._run.space and stored.record.state == "running"
+        return stored if ours else None
 
     def _commit(self, put: Mapping[str, bytes]) -> None:
         if self._ledger.catalog.commit(expect={LEADER: self._fence}, put=put) is None:

@@ -12,6 +12,7 @@ from graphquilt.runs.records import PARTITION_STEP, Progress, Receipt, RunRecord
 from graphquilt.settings import Frozen, RunSettings
 
 STAGES: tuple[Stage, ...] = get_args(Stage)
+_NOTES: dict[Stage, str] = {"align": "done by the task that trains each partition, and timed under train"}
 
 
 class StageStatus(Frozen):
@@ -21,6 +22,7 @@ class StageStatus(Frozen):
     cpu_seconds: float
     tasks: int
     done: int
+    note: str | None = None
 
 
 class PartitionStatus(Frozen):
@@ -45,7 +47,8 @@ class RunStatus(Frozen):
     reason: str | None
     """Why it was refused or failed, or what it is waiting for."""
     nodes: int | None
-    edges: int | None
+    """Known once it is published, as is the digest."""
+    edges: int
     digest: str | None
     drift: float | None
     source: str
@@ -79,7 +82,7 @@ def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
         state=run.state,
         reason=waiting_for if run.state == "running" else run.reason,
         nodes=facts.nodes if facts else None,
-        edges=facts.edges if facts else None,
+        edges=run.spec.snapshot.edge_rows,
         digest=facts.digest if facts else None,
         drift=facts.drift if facts else None,
         source=run.spec.snapshot.source,
@@ -98,7 +101,6 @@ def elapsed(run: RunRecord) -> float:
 
 
 def stages(run: RunRecord, progress: Progress) -> list[StageStatus]:
-    """Alignment runs inside each partition's task, so its time is counted under "train"."""
     cost = run.snapshot_cost
     snapshot = StepProgress(
         name="snapshot",
@@ -130,6 +132,7 @@ def _stage(name: Stage, steps: Sequence[StepProgress]) -> StageStatus:
         cpu_seconds=sum(step.cpu_seconds for step in steps),
         tasks=sum(step.tasks for step in steps),
         done=sum(step.done for step in steps),
+        note=_NOTES.get(name),
     )
 
 

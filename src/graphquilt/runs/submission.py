@@ -19,7 +19,7 @@ from graphquilt.inputs.splits import Snapshot
 from graphquilt.pipeline.tasks import RunSpec
 from graphquilt.runs.ledger import ORDER, Ledger, queue_key, run_key
 from graphquilt.runs.pipelines import load_pipeline
-from graphquilt.runs.records import SPACE_PREFIX, Cost, RunRecord
+from graphquilt.runs.records import PARTITION_STEP, SPACE_PREFIX, Cost, RunRecord
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.catalog import ABSENT
@@ -65,6 +65,7 @@ class Submitter:
         settings = request.settings(self._config.run)
         with ExitStack() as holds:
             record = None
+            self._patiently(lambda: self._forget_false_start(request.run_id))
             if self._patiently(lambda: self._ledger.stored(request.run_id)) is None:
                 record = self._submit(request, settings, holds)
             if record is None:
@@ -86,6 +87,13 @@ class Submitter:
                 if said is None:
                     self._say(said := str(error))
                 time.sleep(RETRY_SECONDS)
+
+    def _forget_false_start(self, run_id: str) -> None:
+        """A run that bad input stopped has nothing worth resuming, so the mended input may have its ID."""
+        stored = self._ledger.stored(run_id)
+        stopped = stored and stored.record.exit_code == UsageError.exit_code
+        if stored and stopped and not self._ledger.receipts(stored.record, PARTITION_STEP):
+            self._ledger.forget(stored)
 
     def _submit(self, request: Request, settings: RunSettings, holds: ExitStack) -> RunRecord | None:
         """None if another client was first with this ID."""

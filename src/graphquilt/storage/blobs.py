@@ -9,7 +9,7 @@ Every section and every row carries a checksum that is bound to its blob and its
 by the reader, so a partial read is as safe as a whole one.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
 import numpy as np
@@ -61,10 +61,13 @@ class Blobs(Protocol):
 
     def spaces(self) -> set[str]: ...
 
-    def audit(self, refs: Sequence[BlobRef], *, deep: bool) -> list[int]:
-        """How many sound copies each blob has. Only a deep audit reads the bytes."""
+    def unreachable(self, seconds: float) -> list[str]:
+        """The nodes that do not answer within so long."""
 
-    def rotten(self, refs: Sequence[BlobRef]) -> list[BlobRef]:
+    def audit(self, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = ()) -> list[int]:
+        """How many sound copies each blob has, `without` asking those nodes. Only if `deep` are they read."""
+
+    def rotten(self, refs: Sequence[BlobRef], *, without: Collection[str] = ()) -> list[BlobRef]:
         """Those that have a corrupt copy, however many sound ones they also have. Reads the bytes."""
 
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:

@@ -104,6 +104,14 @@ class Fleet:
                 pass
         return {call.node for call in calls if not call.succeeded}
 
+    def roll_call(self, seconds: float) -> list[str]:
+        """The nodes that do not answer within so long."""
+        with Race(self, seconds) as race:
+            calls = [race.start(node, _PING) for node in self.urls]
+            for _ in race:
+                pass
+        return [call.node for call in calls if not call.succeeded]
+
     def borrow(self, node: str) -> Link:
         with self._lock:
             return self._idle[node].pop() if self._idle[node] else Link(self.urls[node], self._tls)

@@ -1,6 +1,6 @@
 """The embedded blob store: a folder, which keeps one copy."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -67,10 +67,13 @@ class FolderBlobs:
     def spaces(self) -> set[str]:
         return self._disk.spaces()
 
-    def audit(self, refs: Sequence[BlobRef], *, deep: bool) -> list[int]:
+    def unreachable(self, seconds: float) -> list[str]:
+        return []
+
+    def audit(self, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = ()) -> list[int]:
         return [int(self._inspect(ref, deep=deep) is Copy.SOUND) for ref in refs]
 
-    def rotten(self, refs: Sequence[BlobRef]) -> list[BlobRef]:
+    def rotten(self, refs: Sequence[BlobRef], *, without: Collection[str] = ()) -> list[BlobRef]:
         return [ref for ref in refs if self._inspect(ref, deep=True) is Copy.ROTTEN]
 
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:

@@ -6,7 +6,7 @@ import logging
 import ssl
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -83,9 +83,8 @@ class ReplicatedBlobs:
             return formats.open_rows(runs[item], stored)
 
         weights = [run.indices.nbytes for run in runs]
-        Fetch("/rows", [run.ref for run in runs], encode, accept, weights).run(
-            self._fleet, self._ring, self._here
-        )
+        fetch = Fetch("/rows", [run.ref for run in runs], encode, accept, weights)
+        fetch.run(self._fleet, self._ring, self._here)
         return rows
 
     def delete(self, refs: Sequence[BlobRef]) -> None:
@@ -112,13 +111,16 @@ class ReplicatedBlobs:
         self._tell((node, request) for node in self._fleet.urls)
         return found
 
-    def audit(self, refs: Sequence[BlobRef], *, deep: bool) -> list[int]:
-        return [len(findings.sound) for findings in survey(self._fleet, self._ring, refs, deep=deep)]
+    def unreachable(self, seconds: float) -> list[str]:
+        return self._fleet.roll_call(seconds)
 
-    def rotten(self, refs: Sequence[BlobRef]) -> list[BlobRef]:
-        return [
-            findings.ref for findings in survey(self._fleet, self._ring, refs, deep=True) if findings.rotten
-        ]
+    def audit(self, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = ()) -> list[int]:
+        surveyed = survey(self._fleet, self._ring, refs, deep=deep, without=without)
+        return [len(findings.sound) for findings in surveyed]
+
+    def rotten(self, refs: Sequence[BlobRef], *, without: Collection[str] = ()) -> list[BlobRef]:
+        surveyed = survey(self._fleet, self._ring, refs, deep=True, without=without)
+        return [findings.ref for findings in surveyed if findings.rotten]
 
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
         surveyed = survey(self._fleet, self._ring, list(dict.fromkeys(refs)), deep=deep)

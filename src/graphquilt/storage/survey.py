@@ -1,7 +1,7 @@
 """Finding out which storage nodes hold each of many blobs."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -20,15 +20,17 @@ class Findings(NamedTuple):
     rotten: set[str]
 
 
-def survey(fleet: Fleet, ring: Ring, refs: Sequence[BlobRef], *, deep: bool) -> list[Findings]:
+def survey(
+    fleet: Fleet, ring: Ring, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = ()
+) -> list[Findings]:
     """Ask each blob's favourite nodes, and then ever more about those that are short of copies.
 
     Silent nodes are waited for only where a blob would otherwise be declared lost, since that may make the
-    coordinator recompute it.
+    coordinator recompute it. Those that the caller would do `without` are never asked.
     """
     blobs = [Findings(ref, set(), set()) for ref in refs]
     everyone = set(fleet.urls)
-    silent = set() if deep else fleet.silent()
+    silent = set(without) if deep else fleet.silent().union(without)
 
     # Only a deep survey cares about spare copies, which may be rotten.
     reaches = [LIKELY_HOLDERS] if deep else [COPIES, LIKELY_HOLDERS]
@@ -41,7 +43,7 @@ def survey(fleet: Fleet, ring: Ring, refs: Sequence[BlobRef], *, deep: bool) -> 
     plan = ((blob, everyone.difference(ring.likely_holders(blob.ref), silent)) for blob in short)
     silent |= fleet.broadcast(_requests(plan, deep), deep=deep)
 
-    lost = [(blob, silent) for blob in blobs if not blob.sound]
+    lost = [(blob, silent.difference(without)) for blob in blobs if not blob.sound]
     if lost and fleet.broadcast(_requests(lost, deep), patient=True, deep=deep) == everyone:
         raise UnavailableError(f"waiting for any of {len(everyone)} storage node(s)")
     return blobs
