@@ -37,7 +37,8 @@ A dead machine usually sends no reset, so A ran once more with each victim cut o
 ratio of 1.07, the same digest, 516 starts and none of a saved partition. This was a milder test than intended. The
 eighth crash came just after the run's end, and the coordinator that crashed was no longer the leader. One store
 returned empty. `verify` was twice given up on, after 25 and 70 s, while the client could not reach one or two stores
-(it waits 60 s for a silent one, in each of two passes). A third call passed in 2 s.
+(it waited 60 s for a silent one, in each of two passes; it now names such a store after 1 s, and gives it 10).
+A third call passed in 2 s.
 
 ## The checker under load
 

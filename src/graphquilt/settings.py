@@ -27,7 +27,7 @@ class RunSettings(Frozen):
     start: Literal["frame", "random"] = Field("frame", description="Where a partition's vectors start.")
     effort: float = Field(1.0, ge=0, description="Scales the length of each partition's training.")
     checkpoint_pairs: int = Field(
-        400_000_000, ge=1000, description="The most training that a crash can undo: about three minutes."
+        400_000_000, ge=1000, description="The most training that a crash can undo: a few minutes."
     )
     stitches: int = Field(2, ge=0, le=16, description="Rounds of smoothing over all edges.")
     relation_weights: dict[str, NonNegativeFloat] = Field(

@@ -194,4 +194,6 @@ def test_a_folder_that_cannot_be_made_is_a_mistake_of_usage(cli):
 
 def test_status_shows_a_run_that_has_trained_nothing_yet(cli):
     cli.run("a", expect=KILLED, GRAPHQUILT_CRASH_AT="after-submission")
-    assert "0 of 10 partition(s) saved" in cli.call("status")
+    shown = cli.call("status")
+    assert "0 of 10 partition(s) saved" in shown
+    assert "repeat `graphquilt run`" in shown

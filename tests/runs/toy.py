@@ -19,10 +19,6 @@ CODE_VERSION = "toy"
 LEGS = 3
 
 
-def warm_up() -> None:
-    pass
-
-
 def layout(spec: RunSpec) -> SimpleNamespace:
     return SimpleNamespace(partitions=spec.settings.partitions or 10)
 

@@ -42,9 +42,8 @@ def init(
                 roles.setdefault(host, []).append(role)
         except ValueError as error:
             raise UsageError(str(error)) from error
-    create_cluster(
-        Home(home), ({"name": h, "roles": r, "port": port, "slots": slots} for h, r in roles.items())
-    )
+    machines = ({"name": host, "roles": held, "port": port, "slots": slots} for host, held in roles.items())
+    create_cluster(Home(home), machines)
     print(f"Described {len(roles)} machines. Copy {home} to each, and there run:")
     print(f"  graphquilt node --home {home} --name HOST")
 

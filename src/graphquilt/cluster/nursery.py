@@ -22,7 +22,6 @@ def main(home_path: str, name: str) -> None:
     home.data_dir(name).mkdir(parents=True, exist_ok=True)
     logs.configure(home.log_file, node=name, role="task")
     pipeline = load_pipeline()
-    pipeline.warm_up()
     gc.freeze()  # Or each child's collector would touch, and so copy, every page.
     worker = socket.socket(fileno=sys.stdin.fileno())
     children: set[int] = set()

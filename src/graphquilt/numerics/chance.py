@@ -42,14 +42,6 @@ def hashes(seed: int, counters: I64) -> I64:
     return result
 
 
-def fractions(seed: int, count: int) -> F32:
-    return (hashes(seed, np.arange(count)) & 0xFFFFFF).astype(np.float32) / np.float32(0x1000000)
-
-
-def shuffled(seed: int, count: int) -> I64:
-    return np.argsort(hashes(seed, np.arange(count)), kind="stable")
-
-
 @kernel("f4[:, ::1](i8, i8[::1])")
 def random_vectors(seed: int, names: I64) -> F32:
     """A vector of about unit length for each name."""

@@ -82,9 +82,8 @@ class Keys:
 
     def take(self, rows: I32 | I64) -> "Keys":
         if not len(self.text):
-            return Keys(
-                self.types.take(rows), self.words.take(rows), np.zeros(len(rows), np.int32), self.text
-            )
+            lengths = np.zeros(len(rows), np.int32)
+            return Keys(self.types.take(rows), self.words.take(rows), lengths, self.text)
         lengths = self.lengths[rows]
         text = _take_texts(self.text, bounds_of(self.lengths)[rows], lengths)
         return Keys(self.types[rows], self.words[rows], lengths, text)

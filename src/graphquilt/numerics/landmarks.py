@@ -15,6 +15,7 @@ MOST_COMPANIONS = 1024
 """How many meetings with other landmarks its links are chosen from."""
 
 _PARTNERS = 3
+"""How many others a landmark meets in one hyperedge. All pairs would grow with the square of its size."""
 _PAIRS_PER_LANDMARK = 150
 
 
@@ -76,16 +77,20 @@ def strongest_links(ranks: I32, others: I64, landmarks: int) -> I64:
     return links
 
 
+def others_of(links: I64) -> I64:
+    """The handle at the far end of each link."""
+    return links >> 8
+
+
 def linked(links: I64, rows: I32, known: I64) -> Arcs:
     """The links of the given rows as arcs both ways, among the nodes whose handles are `known`."""
     owners, places = np.nonzero(links)
     links = links[owners, places]
-    heads = distinct(np.concatenate([known, links >> 8]))[1][len(known) :]
+    heads = distinct(np.concatenate([known, others_of(links)]))[1][len(known) :]
     inside = heads < len(known)
     tails, heads, weights = rows[owners[inside]], heads[inside], (links[inside] & 255).astype(np.float32)
-    return Arcs.of(
-        np.concatenate([tails, heads]), np.concatenate([heads, tails]), np.tile(weights, 2), len(known)
-    )
+    tails, heads = np.concatenate([tails, heads]), np.concatenate([heads, tails])
+    return Arcs.of(tails, heads, np.tile(weights, 2), len(known))
 
 
 @kernel("void(i8[:, ::1], i8[::1], f4[::1], i8[::1], i4[::1], f4[::1])")

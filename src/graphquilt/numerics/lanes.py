@@ -38,10 +38,13 @@ class _LanesModel(models.PrimitiveModel):
 
 
 def _define(operation: Any, instruction: str) -> None:
+    """Let kernels use a Python operator on lanes."""
+
+    def emit(_: Any, builder: Any, __: Any, args: Any) -> Any:
+        return getattr(builder, instruction)(*args)
+
     type_callable(operation)(lambda _: lambda a, b: _lanes if a == b == _lanes else None)
-    lower_builtin(operation, _lanes, _lanes)(
-        lambda _, builder, __, args: getattr(builder, instruction)(*args)
-    )
+    lower_builtin(operation, _lanes, _lanes)(emit)
 
 
 _define(operator.add, "fadd")
@@ -54,6 +57,16 @@ def _address(context: Any, builder: Any, signature: Any, args: Any) -> Any:
     matrix = context.make_array(signature.args[0])(context, builder, args[0])
     index = [context.cast(builder, args[i], signature.args[i], types.intp) for i in (1, 2)]
     return cgutils.get_item_pointer(context, builder, signature.args[0], matrix, index)
+
+
+def _beside(context: Any, builder: Any, kind: Any, matrix: Any, *at: tuple[Any, int]) -> Any:
+    """The address of matrix[row, column], each given as a value and a constant to add to it."""
+    index = [builder.add(value, value.type(step)) for value, step in at]
+    return _address(context, builder, types.void(kind, types.intp, types.intp), [matrix, *index])
+
+
+def _as_lanes(builder: Any, address: Any) -> Any:
+    return builder.bitcast(address, _FLOATS.as_pointer())
 
 
 def _shuffle(builder: Any, a: Any, b: Any, order: list[int]) -> Any:
@@ -165,16 +178,6 @@ def exp(_: Any, value: Any) -> Any:
         return power
 
     return _lanes(value), emit
-
-
-def _beside(context: Any, builder: Any, kind: Any, matrix: Any, *at: tuple[Any, int]) -> Any:
-    """The address of matrix[row, column], each given as a value and a constant to add to it."""
-    index = [builder.add(value, value.type(step)) for value, step in at]
-    return _address(context, builder, types.void(kind, types.intp, types.intp), [matrix, *index])
-
-
-def _as_lanes(builder: Any, address: Any) -> Any:
-    return builder.bitcast(address, _FLOATS.as_pointer())
 
 
 @intrinsic

@@ -23,6 +23,7 @@ _ALL_VOTES = 1024
 LOYALTY = 0.12
 """A node's vote for where it is, against 1 for all its neighbours. It damps the swapping of places."""
 _SLACK = 1.05
+"""A partition's price rises only once it draws this much of an even share."""
 
 
 @kernel("f4[::1](f4[:, ::1], i4[::1], i8)")

@@ -24,9 +24,11 @@ _GUEST_ANCHOR_RATE = 0.06
 _LINK_WEIGHT = np.float32(0.5)
 _ARCS_PER_LINK_WEIGHT = 128
 _SPREADS = 3
+"""How many hops from a placed node the start reaches. A node farther off starts from noise."""
 _CIRCLE = 2500
 """A partition has one circle of each type for so many nodes."""
 _ROWS_AT_ONCE = 4096
+"""Temporaries for a whole partition would be several times the size of its vectors."""
 _DRIFT_UNDONE = 0.1
 _LENGTH_KEPT = 0.96
 _PROBES = 4096
@@ -44,6 +46,10 @@ class Anchors(NamedTuple):
     linked_rows: I32
     """Anchors that start with no frame vector bring their links: the context that they have everywhere."""
     links: I64
+
+    @property
+    def judge_rows(self) -> I32:
+        return self.rows[self.judges]
 
 
 @dataclass(frozen=True)
@@ -68,10 +74,9 @@ def graph_of(patch: Patch) -> Arcs:
     back = np.flatnonzero(~patch.mask(np.flatnonzero(own.counts()).astype(np.int32)).take(own.heads))
     links = linked(patch.anchors.links, patch.anchors.linked_rows, patch.handles)
     # A thousand arcs that say nothing, as in a clique, must not drown the links by which a judge is found.
-    say, judges = np.full(len(patch.handles), _LINK_WEIGHT), patch.anchors.rows[patch.anchors.judges]
-    say[judges] += (
-        np.bincount(own.heads, minlength=len(say))[judges].clip(max=MOST_ARCS) / _ARCS_PER_LINK_WEIGHT
-    )
+    say, judges = np.full(len(patch.handles), _LINK_WEIGHT), patch.anchors.judge_rows
+    ties = np.bincount(own.heads, minlength=len(say))[judges]
+    say[judges] += ties.clip(max=MOST_ARCS) / _ARCS_PER_LINK_WEIGHT
     return Arcs.of(
         np.concatenate([tails, own.heads[back], links.tails()]),
         np.concatenate([own.heads, tails[back], links.heads]),
@@ -99,9 +104,7 @@ def course_of(patch: Patch, graph: Arcs, vectors: F32, last_night: F32 | None = 
     emphasis = np.ones(len(patch.handles), np.float32)
     if last_night is not None:
         new = lengths(last_night) == 0
-        emphasis[np.flatnonzero(new)] = emphasis[patch.anchors.rows[patch.anchors.judges]] = (
-            1 / share_of_training(new)
-        )
+        emphasis[np.flatnonzero(new)] = emphasis[patch.anchors.judge_rows] = 1 / share_of_training(new)
     strangers = patch.anchors.rows[patch.anchors.strangers]
     return lessons(graph, _pools(patch, graph, vectors), strangers, emphasis=emphasis)
 
@@ -128,7 +131,7 @@ def frame_start(patch: Patch, graph: Arcs, last_night: F32 | None, seed: int, *,
     `held` anchors stay where they start: if the edges are mostly noise, training would else scatter them.
     """
     anchors = patch.anchors
-    judges, informed = anchors.rows[anchors.judges], anchors.rows[~anchors.judges]
+    judges, informed = anchors.judge_rows, anchors.rows[~anchors.judges]
     vectors = np.zeros((len(patch.handles), DIMENSION), np.float32)
     vectors[informed] = anchors.frame[~anchors.judges]
     if last_night is not None:

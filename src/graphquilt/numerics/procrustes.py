@@ -9,6 +9,7 @@ from graphquilt.numerics.linalg import cross_products, multiply, row_dots, svd, 
 from graphquilt.settings import DIMENSION
 
 _LEAST_COVERAGE = 0.25
+"""The share of the frame's directions that the anchors must pin down."""
 
 
 class Fit(NamedTuple):

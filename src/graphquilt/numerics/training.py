@@ -21,9 +21,14 @@ from graphquilt.numerics.sampling import choices, outcome, slot_of
 from graphquilt.settings import DIMENSION
 
 PAIRS = WIDTH
-_MOVED = _RIVALS = 2 * PAIRS
 _ROWS = 3 * PAIRS
+"""Of a batch: its centres, its targets and its strangers."""
+_MOVED = 2 * PAIRS
+"""The centres and the targets."""
+_RIVALS = 2 * PAIRS
+"""The targets and the strangers, among which a centre chooses."""
 _DESK = _ROWS + _RIVALS + PAIRS * _RIVALS // DIMENSION
+"""Rows of scratch that stay in the first cache: a batch's vectors, its rivals transposed, and its logits."""
 _BATCHES_PER_DRAW = 64
 _BATCHES_PER_STRANGERS = 4
 
@@ -33,6 +38,7 @@ _FIRST_SQUARES = 10
 _SHARE_WHEN_CONTINUED = 0.1
 
 _ROWS_FOR_STEPS = 500_000
+"""A table this large is trained in steps, which threads can share. The size decides, never the threads."""
 _DRAWS_PER_STEP = 16
 
 

@@ -63,12 +63,14 @@ def vote(task: Task, turn: int) -> Result:
     seed = derive(task.spec.settings.seed, "vote", turn, task.index)
     # The landmarks hold still while the rest gather round them, or the two sides would swap for ever.
     bids = partitioning.bid(arcs, labels, partitions, seed, 1.0 if turn == 1 else partitioning.LOYALTY)
+    # Only the last round's prices decide the balance, so only they need a large sample.
     per_partition = 1000 if turn == ROUNDS else 250
     sample = partitioning.sample_by_work(_work_of(arcs), -(-per_partition * partitions // shards))
     return Result(blobs={"bids": exchange.put_rows(task, bids), "sample": exchange.save(task, bids[sample])})
 
 
 def price(task: Task, turn: int) -> Result:
+    """Find the prices at which this round's bids would fill the partitions evenly."""
     sample = exchange.load(task, *task.all_of(f"vote-{turn}.sample")).next().reshape(-1, BIDS)
     prices = _prices(task, turn - 1)
     if len(sample):

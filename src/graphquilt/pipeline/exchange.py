@@ -1,5 +1,6 @@
 """The two ways in which tasks hand data on: shuffles of columns, and tables from which rows are gathered."""
 
+import json
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple, Self
 
@@ -15,6 +16,9 @@ from graphquilt.pipeline.tasks import Task
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 _DROPPED_BITS = 18
+"""Of a weight's 23 bits of mantissa."""
+_HEAVIEST = (255 << 23 - _DROPPED_BITS) - 1
+"""The last narrowed weight before infinity."""
 
 
 def send(task: Task, columns: Sequence[tuple[Column, I64]]) -> BlobRef:
@@ -40,6 +44,16 @@ def save(task: Task, *columns: Column) -> BlobRef:
 
 def load(task: Task, *refs: BlobRef) -> Unpacker:
     return Unpacker(task.blobs.read_sections([(ref, 0) for ref in refs]))
+
+
+def save_json(task: Task, *sections: object) -> BlobRef:
+    return task.blobs.put_sections(task.space, [json.dumps(section).encode() for section in sections])
+
+
+def load_json(task: Task, output: str, section: int = 0) -> list[Any]:
+    """One value for each task of the step."""
+    texts = task.blobs.read_sections([(ref, section) for ref in task.all_of(output)])
+    return [json.loads(bytes(text)) for text in texts]
 
 
 def next_codes(stored: Unpacker) -> U8:
@@ -80,10 +94,8 @@ def look_up(task: Task, output: str, numbers: I64) -> U8:
 
 def narrow(weights: F32) -> I32:
     """Weights to within 2%, as small integers. A positive weight stays positive and finite."""
-    rounded = (weights.view(np.int32) + (1 << _DROPPED_BITS - 1) >> _DROPPED_BITS).clip(
-        1, (255 << 23 - _DROPPED_BITS) - 1
-    )
-    return np.where(weights > 0, rounded, np.int32(0))
+    rounded = (weights.view(np.int32) + (1 << _DROPPED_BITS - 1)) >> _DROPPED_BITS
+    return np.where(weights > 0, rounded.clip(1, _HEAVIEST), np.int32(0))
 
 
 def widen(narrowed: I32) -> F32:

@@ -17,7 +17,9 @@ from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.tasks import Result, Task
 
 _LEAST_AGREEMENT = 0.2
+"""Between last night's vectors and tonight's links. With less, the run starts afresh."""
 _MOST_NEW_FOR_SAME_CUT = 0.1
+"""The share of the nodes that may be new, if last night's cut is to be kept."""
 
 
 def link(task: Task) -> Result:
@@ -46,9 +48,8 @@ def _landmark_graph(task: Task) -> tuple[I64, Arcs, U8]:
 
 
 def _last_cut_will_do(task: Task) -> bool:
-    new, nodes = (sum(result.facts[name] for result in task.every["link"]) for name in ("new", "nodes"))
     same_count = len(history.previous(task).partitions) == layout(task.spec).partitions
-    return same_count and new <= _MOST_NEW_FOR_SAME_CUT * nodes
+    return same_count and task.total("link", "new") <= _MOST_NEW_FOR_SAME_CUT * task.total("link", "nodes")
 
 
 def _seeds(task: Task, known: I64, arcs: Arcs, vectors: U8) -> I32:
@@ -82,6 +83,7 @@ def sketch(task: Task) -> Result:
 
 
 def train_frame(task: Task) -> Result:
+    """Train the landmarks on their links, starting from the sketch."""
     known, arcs, last_night = _landmark_graph(task)
     start = codes.decode(exchange.read_rows(task.blobs, *task.all_of("sketch.vectors")))
     continued = task.every["sketch"][0].facts["continued"]

@@ -77,6 +77,5 @@ def published_sample(task: Task, count: int) -> tuple[I32, F32]:
     if not len(known):
         return known, np.empty((0, DIMENSION), np.float32)
     tables = [shard.vectors for shard in previous(task).shards]
-    return known, published_vectors(
-        exchange.gather(task.blobs, tables, history.shards[known], history.rows[known])
-    )
+    table = exchange.gather(task.blobs, tables, history.shards[known], history.rows[known])
+    return known, published_vectors(table)

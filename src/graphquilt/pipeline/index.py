@@ -4,7 +4,6 @@ Only a split's distinct keys travel, never its edges by key, and a hub learns th
 is sent to it. So no shard is swamped by a hub.
 """
 
-import json
 import zlib
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -89,9 +88,9 @@ def parse(task: Task) -> Result:
     split = read_split(task.blobs, task.spec.snapshot, task.index)
     uses, edges = _types_in(split), [rows for rows in split if rows.relations is not None]
     names = [use.name for use in uses]
-    ends = [rows.ends[end] for end in (0, 1) for rows in edges] + [
-        r.ends[0] for r in split if r.relations is None
-    ]
+    # Every source, then every target, then the nodes that are only listed.
+    ends = [rows.ends[end] for end in (0, 1) for rows in edges]
+    ends += [rows.ends[0] for rows in split if rows.relations is None]
     keys = Keys.joined([Keys.of(_places_in(names, types), ids) for _, types, ids in ends])
     firsts, places = keys.distinct()
     shards = layout(task.spec).shards
@@ -105,12 +104,11 @@ def parse(task: Task) -> Result:
     kept = np.flatnonzero((sources != targets) & (weights > 0))
     sources, targets, relations = sources.take(kept), targets.take(kept), relations.take(kept)
     degrees = np.bincount(sources, minlength=len(firsts)) + np.bincount(targets, minlength=len(firsts))
+    key_columns = _key_columns(keys.take(firsts.take(order)), bounds)
     return Result(
         blobs={
-            "types": task.blobs.put_sections(task.space, [json.dumps(uses).encode()]),
-            "keys": exchange.send(
-                task, [*_key_columns(keys.take(firsts.take(order)), bounds), (degrees, bounds)]
-            ),
+            "types": exchange.save_json(task, uses),
+            "keys": exchange.send(task, [*key_columns, (degrees, bounds)]),
             "edges": exchange.save(task, sources, targets, relations, exchange.narrow(weights.take(kept))),
         }
     )
@@ -118,27 +116,22 @@ def parse(task: Task) -> Result:
 
 def list_types(task: Task) -> Result:
     """Agree on one list of the types, and say what each split's places are in it."""
-    sections = task.blobs.read_sections([(ref, 0) for ref in task.all_of("parse.types")])
-    by_split = [[TypeUse(*use) for use in json.loads(bytes(section))] for section in sections]
+    by_split = [[TypeUse(*use) for use in uses] for uses in exchange.load_json(task, "parse.types")]
     types = _reconcile([use for uses in by_split for use in uses])
     places = {use.name: place for place, use in enumerate(types)}
-    listing = (
-        [(use.name, use.textual) for use in types],
-        [[places[use.name] for use in uses] for uses in by_split],
-    )
-    return Result(
-        blobs={"list": task.blobs.put_sections(task.space, [json.dumps(part).encode() for part in listing])}
-    )
+    kinds = [(use.name, use.textual) for use in types]
+    places_by_split = [[places[use.name] for use in uses] for uses in by_split]
+    return Result(blobs={"list": exchange.save_json(task, kinds, places_by_split)})
 
 
 def read_types(task: Task) -> dict[str, bool]:
     """The types in order, and whether the ids of each are strings."""
-    return dict(json.loads(bytes(task.blobs.read_sections([(task.all_of("types.list")[0], 0)])[0])))
+    return dict(*exchange.load_json(task, "types.list"))
 
 
 def _received_keys(task: Task) -> tuple[Keys, I64, I64]:
     """The keys that the splits sent, their degrees there, and the bounds of each split's."""
-    by_split = json.loads(bytes(task.blobs.read_sections([(task.all_of("types.list")[0], 1)])[0]))
+    [by_split] = exchange.load_json(task, "types.list", section=1)
     received = exchange.receive(task, "parse.keys")
     counts = received.counts()
     keys = read_keys(received)
@@ -170,6 +163,7 @@ def number(task: Task) -> Result:
 
 
 def landmark_counts(task: Task) -> I64:
+    """Of each shard, whose first ranks they are."""
     return np.array([result.facts["landmarks"] for result in task.every["number"]])
 
 
@@ -183,18 +177,15 @@ def route(task: Task) -> Result:
     """For one split: send each edge to the shards of both its ends. Hubs get only a sample."""
     nodes = exchange.receive(task, "number.replies").next(np.int64)
     edges = exchange.load(task, task.own_of("parse.edges"))
-    sources, targets, relations, weights = (
-        edges.next(),
-        edges.next(),
-        edges.next(),
-        exchange.widen(edges.next()),
-    )
+    sources, targets, relations = edges.next(), edges.next(), edges.next()
+    weights = exchange.widen(edges.next())
     tails, heads = np.concatenate([sources, targets]), np.concatenate([targets, sources])
     relations = np.concatenate([2 * relations, 2 * relations + 1])
     seed = derive(task.spec.settings.seed, "route", task.index)
     weights = thin(tails, relations, np.tile(weights, 2), handles.degrees(nodes), seed)
     count = layout(task.spec).shards
     shards, ranks = exchange.locate(handles.numbers(nodes), count)
+    # Dropped arcs go to one group more than there are shards, which is then cut off.
     order, bounds = group(np.where(weights > 0, shards.take(tails), np.int32(count)), count + 1)
     order, bounds = order[: bounds[-2]], bounds[:-1]
     columns = (

@@ -9,7 +9,7 @@ from graphquilt.numerics.arcs import Arcs
 from graphquilt.numerics.chance import derive
 from graphquilt.numerics.grouping import bounds_of, distinct
 from graphquilt.numerics.kernel import F32, I64, Mask
-from graphquilt.numerics.landmarks import LINKS
+from graphquilt.numerics.landmarks import LINKS, others_of
 from graphquilt.numerics.patch import Anchors, Patch, faded
 from graphquilt.pipeline import exchange, history
 from graphquilt.pipeline.exchange import Neighbourhoods
@@ -20,6 +20,7 @@ _STRANGERS = 2048
 """Sixteen for each dimension: they determine the rotation even if the partition touches no landmark."""
 _FEWEST_TIED_ANCHORS = 2048
 _GUESTS_PER_NODE = 0.25
+"""For each owned node: so many tied anchors, and as many nodes of the halo."""
 _JUDGES = 64
 _ONE_JUDGE_IN = 6
 _FEWEST_JUDGES = 8
@@ -39,6 +40,7 @@ class _Guests(NamedTuple):
 
 
 def _most_tied(ties: I64, eligible: Mask, count: int) -> I64:
+    """Up to `count` eligible rows, by falling ties. In 16 bits, because NumPy then sorts in linear time."""
     rows = np.flatnonzero(eligible)
     return rows[np.argsort(-np.minimum(ties[rows], 32_000).astype(np.int16), kind="stable")[:count]]
 
@@ -69,15 +71,16 @@ def _invite(task: Task, graph: Neighbourhoods) -> _Guests:
     candidates = ranked[distinct(ranked)[0]][_ONE_JUDGE_IN // 2 :: _ONE_JUDGE_IN][: 4 * _JUDGES]
     links = _links_of(task, candidates)
     # A link to a node that nearly everyone has, such as the middle of a star, cannot say where a judge is.
-    everyone = sum(result.facts["nodes"] for result in task.every["number"])
-    telling = (links != 0) & (handles.degrees(links >> 8) < everyone / 4)
+    everyone = task.total("number", "nodes")
+    telling = (links != 0) & (handles.degrees(others_of(links)) < everyone / 4)
     standing = telling.sum(axis=1).clip(max=_LINKS_OF_A_GOOD_JUDGE)
     able = _most_tied(standing, standing > 0, _JUDGES if np.count_nonzero(standing) >= _FEWEST_JUDGES else 0)
-    witnesses = links[able][links[able] != 0] >> 8
+    witnesses = others_of(links[able][links[able] != 0])
     return _Guests(strangers[~np.isin(strangers, candidates[able])], tied, halo, candidates[able], witnesses)
 
 
 def pack(task: Task) -> Result:
+    """For one partition: its nodes' arcs, its guests, and the frame vectors of its anchors."""
     received = exchange.receive(task, "deal.nodes")
     first_seats = bounds_of(received.counts())[:-1]
     own, past_partitions, past_seats = received.next(np.int64), received.next(), received.next()

@@ -1,4 +1,7 @@
-"""The whole run, step by step. It depends on the `RunSpec` alone, so resuming is just running."""
+"""The whole run, step by step. It depends on the `RunSpec` alone, so resuming is just running.
+
+Importing this module compiles every kernel, or loads it from the cache.
+"""
 
 from collections.abc import Callable
 from functools import partial
@@ -7,18 +10,15 @@ from graphquilt.pipeline import cut, frame, index, pack, publish, stitch, train
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.tasks import Result, RunSpec, Stage, Step, Task
 
-__all__ = ["CODE_VERSION", "layout", "plan", "warm_up"]
+__all__ = ["CODE_VERSION", "layout", "plan"]
 
 CODE_VERSION = "9"
 """Raise it whenever a task's bytes change: a run cannot be resumed across versions."""
 
 
-def warm_up() -> None:
-    """Nothing more to do: importing this module has compiled or loaded every kernel."""
-
-
 # fmt: off
 def plan(spec: RunSpec) -> list[Step]:
+    """Each `add` is a step: its stage, name, count of tasks and work, and then the outputs that it reads."""
     splits, (shards, partitions) = spec.snapshot.splits, layout(spec)
     steps: list[Step] = []
 

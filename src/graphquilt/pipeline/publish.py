@@ -12,6 +12,7 @@ from graphquilt.pipeline.index import read_keys, read_types
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.published import Manifest, NodeType, Shard, bucket_count, buckets_of, write_shard
 from graphquilt.pipeline.tasks import Result, RunFacts, Task
+from graphquilt.storage.blobs import BlobRef
 
 _DRIFT_SAMPLE = 256
 _PREVIEWED_PARTITIONS = 128
@@ -22,9 +23,8 @@ def publish(task: Task, source: str) -> Result:
     keys, names = read_keys(exchange.load(task, task.own_of("number.keys"))), list(read_types(task))
     owners, seats = exchange.read_rows(task.blobs, task.own_of("seat.addresses")).view(np.int32).T.copy()
     transform = exchange.read_rows(task.blobs, *task.all_of("whiten.transform")).view(np.float32)
-    vectors = smoothing.whiten(
-        unit(codes.decode(exchange.gather(task.blobs, task.all_of(source), owners, seats))), transform
-    )
+    stitched = exchange.gather(task.blobs, task.all_of(source), owners, seats)
+    vectors = smoothing.whiten(unit(codes.decode(stitched)), transform)
     sound = int((np.abs(lengths(vectors) - 1) < 1e-3).sum())
     if sound != len(keys):
         raise BrokenPromiseError(f"shard {task.index} has {sound} sound vectors for {len(keys)} nodes")
@@ -44,47 +44,49 @@ def publish(task: Task, source: str) -> Result:
     )
 
 
-def write_manifest(task: Task) -> Result:
-    types, saved = read_types(task), task.all_of("train.vectors")
-    census = (
-        exchange.load(task, *task.all_of("publish.census")).next(np.int64).reshape(-1, len(types)).sum(axis=0)
-    )
-    shards = [
-        Shard(keys=result.blobs["keys"], vectors=result.blobs["vectors"]) for result in task.every["publish"]
-    ]
+def _census(task: Task, saved: list[BlobRef], shards: list[Shard]) -> list[NodeType]:
+    """The nodes of each type, once it is sure that no stage has lost or gained a node."""
+    types = read_types(task)
+    by_shard = exchange.load(task, *task.all_of("publish.census")).next(np.int64)
+    census = by_shard.reshape(-1, len(types)).sum(axis=0).tolist()
     counts = {
-        "numbered": sum(result.facts["nodes"] for result in task.every["number"]),
+        "numbered": task.total("number", "nodes"),
         "trained": sum(table.count for table in saved),
         "published": sum(shard.vectors.count for shard in shards),
     }
-    if set(counts.values()) != {census.sum()}:
-        raise BrokenPromiseError(f"there are {census.sum()} keys, but the counts of nodes are {counts}")
-    previews = exchange.load(task, *task.all_of("train.preview")[:: len(saved) // _PREVIEWED_PARTITIONS + 1])
-    shown = np.arange(len(saved), dtype=np.int32)[:: len(saved) // _PREVIEWED_PARTITIONS + 1]
-    preview = (
-        shown.repeat(previews.counts() // codes.WIDTH_8),
-        previews.next(np.uint8),
-        previews.next(np.uint8),
-    )
-    manifest = Manifest(
-        types=tuple(
-            NodeType(name=name, textual=types[name], nodes=count)
-            for name, count in zip(types, census.tolist(), strict=True)
-        ),
-        shards=tuple(shards),
-        partitions=tuple(saved),
-        preview=task.blobs.put_sections(task.space, preview),
-    )
-    content = [*types.items(), *((shard.keys.digest, shard.vectors.digest) for shard in shards)]
-    compared, cosines = (
-        sum(result.facts[name] for result in task.every["publish"]) for name in ("compared", "cosines")
-    )
+    if set(counts.values()) != {sum(census)}:
+        raise BrokenPromiseError(f"there are {sum(census)} keys, but the counts of nodes are {counts}")
+    return [
+        NodeType(name=name, textual=textual, nodes=nodes)
+        for (name, textual), nodes in zip(types.items(), census, strict=True)
+    ]
+
+
+def _write_preview(task: Task) -> BlobRef:
+    """What `published.read_preview` reads."""
+    refs = task.all_of("train.preview")
+    shown = np.arange(0, len(refs), len(refs) // _PREVIEWED_PARTITIONS + 1, dtype=np.int32)
+    previews = exchange.load(task, *(refs[partition] for partition in shown))
+    partitions = shown.repeat(previews.counts() // codes.WIDTH_8)
+    before, after = previews.next(np.uint8), previews.next(np.uint8)
+    return task.blobs.put_sections(task.space, [partitions, before, after])
+
+
+def write_manifest(task: Task) -> Result:
+    """The one blob that names all the others. Publishing a run is pointing at it."""
+    saved = task.all_of("train.vectors")
+    shards = [Shard(keys=done.blobs["keys"], vectors=done.blobs["vectors"]) for done in task.every["publish"]]
+    types, preview = _census(task, saved, shards), _write_preview(task)
+    manifest = Manifest(types=tuple(types), shards=tuple(shards), partitions=tuple(saved), preview=preview)
+    content: list[object] = [(kind.name, kind.textual) for kind in types]
+    content += [(shard.keys.digest, shard.vectors.digest) for shard in shards]
+    compared, cosines = task.total("publish", "compared"), task.total("publish", "cosines")
     facts = RunFacts(
-        nodes=counts["published"],
+        nodes=sum(kind.nodes for kind in types),
         edges=task.spec.snapshot.edge_rows,
         partitions=len(saved),
         digest=hashlib.sha256(ascii(content).encode()).hexdigest(),
         drift=round(1 - cosines / compared, 4) if compared else None,
     )
     blob = task.blobs.put_sections(task.space, [manifest.model_dump_json().encode()])
-    return Result(blobs={"manifest": blob, "preview": manifest.preview}, facts=facts.model_dump())
+    return Result(blobs={"manifest": blob, "preview": preview}, facts=facts.model_dump())

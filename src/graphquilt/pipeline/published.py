@@ -109,9 +109,8 @@ def buckets_of(keys: Keys, type_names: Sequence[str], shards: int, buckets: int)
 
 
 def read_buckets(blobs: Blobs, wanted: Sequence[tuple[Shard, int]]) -> Entries:
-    parts = blobs.read_sections(
-        [(shard.keys, 2 * bucket + half) for shard, bucket in wanted for half in (0, 1)]
-    )
+    sections = [(shard.keys, 2 * bucket + half) for shard, bucket in wanted for half in (0, 1)]
+    parts = blobs.read_sections(sections)
     entries = np.frombuffer(b"".join(parts[::2]), _ENTRY)
     text = np.frombuffer(bytearray().join(parts[1::2]), np.uint8)
     keys = Keys(entries["type"].copy(), entries["word"].copy(), entries["length"].copy(), text)

@@ -17,6 +17,7 @@ from graphquilt.pipeline.tasks import Result, Task
 
 _SAY_OF_THE_UNSEEN = np.float32(1.6)
 """Arcs that left the patch had no part in its training, and make up for it in the last round."""
+_WHITENING_SAMPLE = 100_000
 
 
 def seat(task: Task) -> Result:
@@ -25,9 +26,8 @@ def seat(task: Task) -> Result:
     first_seats = exchange.receive(task, "pack.seats").next()
     order, bounds = group(owners, len(first_seats))
     seats = inverse(order) - bounds[owners] + first_seats[owners]
-    return Result(
-        blobs={"addresses": exchange.put_rows(task, np.stack([owners, seats.astype(np.int32)], axis=1))}
-    )
+    addresses = np.stack([owners, seats.astype(np.int32)], axis=1)
+    return Result(blobs={"addresses": exchange.put_rows(task, addresses)})
 
 
 def wire(task: Task) -> Result:
@@ -36,7 +36,7 @@ def wire(task: Task) -> Result:
     partitions, trained = layout(task.spec).partitions, task.own["pack"].facts["rows"]
     addresses = exchange.look_up(task, "seat.addresses", handles.numbers(nodes[arcs.nodes :])).view(np.int32)
     sources, say = addresses[:, 0].copy(), handles.authority(nodes)
-    sources[trained - arcs.nodes :] += partitions
+    sources[trained - arcs.nodes :] += partitions  # so that all who were not guests sort after all who were
     say[trained:] *= _SAY_OF_THE_UNSEEN
     order, bounds = group(sources, 2 * partitions)
     rows = np.concatenate([np.arange(arcs.nodes, dtype=np.int32), arcs.nodes + inverse(order)])
@@ -63,7 +63,7 @@ def stitch(task: Task, source: str, *, last: bool) -> Result:
 def fit_whitening(task: Task, source: str) -> Result:
     """From a sample: 128 x 128 numbers need no more, and the stage stays short at any size."""
     tables = task.all_of(source)
-    stride = sum(table.count for table in tables) // 100_000 + 1
+    stride = sum(table.count for table in tables) // _WHITENING_SAMPLE + 1
     wanted = [
         (table, np.arange(index % stride, table.count, stride, dtype=np.uint32))
         for index, table in enumerate(tables)

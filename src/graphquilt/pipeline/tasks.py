@@ -6,7 +6,7 @@ attempt at a task, anywhere, gives the same `Result`. An *output* is named "step
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, Literal, TypeAlias
+from typing import Any, Literal, TypeAlias, cast
 
 from pydantic import Field
 
@@ -56,6 +56,10 @@ class Task:
     def all_of(self, output: str) -> list[BlobRef]:
         step, blob = output.split(".")
         return [result.blobs[blob] for result in self.every[step]]
+
+    def total(self, step: str, fact: str) -> float:
+        """Over every task of the step."""
+        return cast(float, sum(result.facts[fact] for result in self.every[step]))
 
     def own_of(self, output: str) -> BlobRef:
         step, blob = output.split(".")

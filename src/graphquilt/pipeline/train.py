@@ -35,9 +35,10 @@ class Attempt(NamedTuple):
 ATTEMPTS = Attempt("training", 1, False), Attempt("retraining", 4, False), Attempt("re-cutting", 4, True)
 
 
-def _checkpoint(task: Task, leg: int, models: list[Model]) -> Result:
+def _checkpoint(task: Task, leg: int, models: list[Model], facts: PartitionFacts) -> Result:
     columns = [part.view(np.int32) for model in models for part in (model.vectors, model.pace)]
-    return Result(blobs={"checkpoint": exchange.save(task, np.array([leg]), *columns)}, unfinished=True)
+    checkpoint = exchange.save(task, np.array([leg]), *columns)
+    return Result(blobs={"checkpoint": checkpoint}, facts=facts.model_dump(mode="json"), unfinished=True)
 
 
 def _restore(task: Task, pieces: int) -> tuple[int, list[Model]]:
@@ -77,8 +78,7 @@ def _judge(
             return Result(facts=report, unfinished=True)
         return Result(facts=report, refusal=_refusal(task, errors))
     if last_night is not None:  # a judge had to forget where it was, and has had little time to learn
-        anchors = pieces[0].anchors
-        judges = np.intersect1d(anchors.rows[anchors.judges], np.flatnonzero(lengths(last_night)))
+        judges = np.intersect1d(pieces[0].anchors.judge_rows, np.flatnonzero(lengths(last_night)))
         after[judges] = last_night[judges]
     table = codes.encode(after)
     preview = exchange.save(task, codes.encode(before[-_PREVIEWED_NODES:]), table[-_PREVIEWED_NODES:])
@@ -87,6 +87,7 @@ def _judge(
 
 
 def facts_so_far(task: Task, whole: Patch, last_night: F32 | None) -> PartitionFacts:
+    """The last leg's. The first works them out, and with them how long the partition is trained."""
     if task.last_leg is not None:
         return PartitionFacts.model_validate(task.last_leg.facts)
     packed, nodes = task.own["pack"].facts, len(whole.owned)
@@ -105,6 +106,7 @@ def facts_so_far(task: Task, whole: Patch, last_night: F32 | None) -> PartitionF
 
 
 def train(task: Task) -> Result:
+    """For one partition: one leg of its current attempt, and the gate if that leg is the attempt's last."""
     settings, (whole, last_night) = task.spec.settings, unpack(task)
     facts = facts_so_far(task, whole, last_night)
     attempt = ATTEMPTS[len(facts.errors)]
@@ -124,5 +126,5 @@ def train(task: Task) -> Result:
         course = patch.course_of(piece, graph, model.vectors, last_night)
         training.train(model, course, derive(seed, leg), pairs // legs, task.threads)
     if leg + 1 < legs:
-        return _checkpoint(task, leg, models).model_copy(update={"facts": facts.model_dump(mode="json")})
+        return _checkpoint(task, leg, models, facts)
     return _judge(task, pieces, models, last_night, facts)

@@ -21,8 +21,6 @@ class Pipeline(Protocol):
 
     def layout(self, spec: RunSpec) -> Layout: ...
 
-    def warm_up(self) -> None: ...
-
 
 def load_pipeline() -> Pipeline:
     name = os.environ.get(PIPELINE_VARIABLE, "graphquilt.pipeline.plan")

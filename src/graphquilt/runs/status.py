@@ -7,7 +7,7 @@ from typing import get_args
 
 from graphquilt.errors import UsageError
 from graphquilt.pipeline.tasks import PartitionFacts, Stage
-from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.records import PARTITION_STEP, Progress, Receipt, RunRecord, State, StepProgress
 from graphquilt.settings import Frozen, RunSettings
 
@@ -75,12 +75,11 @@ def chosen_run(ledger: Ledger, run_id: str | None) -> RunRecord:
 def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
     run = chosen_run(ledger, run_id)
     progress = ledger.progress(run)
-    waiting_for = progress.waiting_for if progress.steps else "waiting for a coordinator to take it up"
     facts = run.facts
     return RunStatus(
         run_id=run.id,
         state=run.state,
-        reason=waiting_for if run.state == "running" else run.reason,
+        reason=_waiting_for(ledger, progress) if run.state == "running" else run.reason,
         nodes=facts.nodes if facts else None,
         edges=run.spec.snapshot.edge_rows,
         digest=facts.digest if facts else None,
@@ -123,6 +122,12 @@ def seconds_left(progress: Progress, earlier: Progress) -> float | None:
     if not done:
         return None
     return _busy_seconds(progress.steps) * (sum(weights) - done) / done
+
+
+def _waiting_for(ledger: Ledger, progress: Progress) -> str | None:
+    if ledger.catalog.get(LEADER) is None:
+        return "waiting for a coordinator; with no cluster, repeat `graphquilt run` with this run ID"
+    return progress.waiting_for if progress.steps else "waiting for a coordinator to take it up"
 
 
 def _stage(name: Stage, steps: Sequence[StepProgress]) -> StageStatus:
