@@ -61,7 +61,9 @@ def main() -> None:
     try:
         app(prog_name="graphquilt")
     except GraphquiltError as error:
-        print(f"error: {error}", file=sys.stderr)
+        # While a run is patient, the same words are its reason for standing still.
+        gave_up = "gave up " if str(error).startswith("waiting") else ""
+        print(f"error: {gave_up}{error}", file=sys.stderr)
         sys.exit(error.exit_code)
     except OSError as error:
         if error.filename is None:

@@ -7,14 +7,12 @@ from itertools import groupby
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
-from pydantic import ValidationError
 from typer import Argument, Option
 
 from graphquilt.cli.options import JsonOption
 from graphquilt.errors import UsageError
-from graphquilt.home import Home
-from graphquilt.home.config import describe_mistakes
-from graphquilt.settings import InputSettings, RunSettings
+from graphquilt.home import Config, Home
+from graphquilt.settings import InputSettings
 
 if TYPE_CHECKING:
     from graphquilt.pipeline.estimate import StepCost
@@ -46,7 +44,9 @@ def plan(
     place = Home(home) if home else None
     edge_rows, node_rows = _rows(graph, place) if graph else (int(edges or 0), int(nodes or 0))
     count = int(nodes or node_rows or edge_rows // _EDGES_A_NODE + 1)
-    job = Job.of(count, edge_rows, _settings(place, partitions), listed=node_rows > 0)
+    flags = {} if partitions is None else {"partitions": partitions}
+    settings = (place.config if place else Config()).run_settings(flags)
+    job = Job.of(count, edge_rows, settings, listed=node_rows > 0)
     fleet = Fleet(machines, cores, memory_gib, gbit, slowness)
     found, fewest = estimate(job, fleet), fewest_machines(job, fleet, hours * 3600)
     stages = [_stage(name, list(costs)) for name, costs in groupby(found.steps, lambda cost: cost.stage)]
@@ -60,7 +60,8 @@ def plan(
     print(f"About {timedelta(seconds=round(found.seconds))} on {machines:,} machine(s).")
     if fewest:
         disk = max(cost.disk_gb for cost in estimate(job, fleet._replace(machines=fewest)).steps)
-        print(f"{fewest:,} would meet {hours:g} hours, barely, with {disk:,.0f} GB of disk each.")
+        margin = ", barely" if fewest > 1 else ""
+        print(f"{fewest:,} would meet {hours:g} hours{margin}, with {disk:,.0f} GB of disk each.")
     else:
         print(f"No number of them would meet {hours:g} hours.")
     if not found.fits_memory:
@@ -74,15 +75,6 @@ def _rows(graph: str, home: Home | None) -> tuple[int, int]:
         return count_rows(graph, InputSettings.model_validate({}))
     with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
         return count_rows(graph, home.config.input, blobs, catalog)
-
-
-def _settings(home: Home | None, partitions: int | None) -> RunSettings:
-    configured = home.config.run.model_dump() if home else {}
-    given = {} if partitions is None else {"partitions": partitions}
-    try:
-        return RunSettings.model_validate(configured | given)
-    except ValidationError as error:
-        raise UsageError(describe_mistakes(error)) from error
 
 
 def _stage(name: str, costs: list["StepCost"]) -> dict[str, object]:

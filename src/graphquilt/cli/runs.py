@@ -11,7 +11,7 @@ import typer
 
 from graphquilt.cli import input_options
 from graphquilt.cli.options import HomeOption, JsonOption, RunOption
-from graphquilt.errors import GraphquiltError, UsageError
+from graphquilt.errors import GraphquiltError
 
 if TYPE_CHECKING:
     from graphquilt.runs.ledger import Ledger
@@ -160,10 +160,7 @@ def _ledger(path: Path) -> "Iterator[Ledger]":
     from graphquilt.home import Home
     from graphquilt.runs.ledger import Ledger
 
-    home = Home(path)
-    if home.cluster is None and not home.embedded_catalog_file.exists():
-        raise UsageError(f"{home.path} holds no runs; start one with `graphquilt run`")
-    with closing(home.catalog()) as catalog:
+    with closing(Home(path).existing_catalog()) as catalog:
         yield Ledger(catalog)
 
 

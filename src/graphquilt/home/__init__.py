@@ -75,6 +75,12 @@ class Home:
             return SqliteCatalog(self.embedded_catalog_file)
         return self.catalog_through(self.cluster.having("catalog"))
 
+    def existing_catalog(self) -> Catalog:
+        """For those who only read, and must not make a home out of a mistyped path."""
+        if self.cluster is None and not self.embedded_catalog_file.exists():
+            raise UsageError(f"{self.path} holds no run yet; start one with `graphquilt run`")
+        return self.catalog()
+
     def catalog_through(self, members: Sequence[Node]) -> Catalog:
         from graphquilt.storage.etcd import EtcdCatalog
 

@@ -1,6 +1,7 @@
 """graphquilt.toml, and the reading of any TOML file so that a mistake in it is named."""
 
 import tomllib
+from collections.abc import Mapping
 from pathlib import Path
 from typing import TypeVar
 
@@ -18,6 +19,12 @@ class Config(Frozen):
     run: RunSettings = Field(default_factory=RunSettings.model_construct)
     input: InputSettings = Field(default_factory=InputSettings.model_construct)
     keep_runs: int = Field(default=3, ge=1, description="Published runs that retention keeps.")
+
+    def run_settings(self, flags: Mapping[str, object]) -> RunSettings:
+        try:
+            return RunSettings.model_validate({**self.run.model_dump(), **flags})
+        except ValidationError as error:
+            raise UsageError(describe_mistakes(error)) from error
 
 
 def read_toml(path: Path, model: type[Model]) -> Model:

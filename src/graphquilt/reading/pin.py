@@ -19,10 +19,7 @@ _LATE_LOOKUP_SECONDS = 0.1
 
 @contextmanager
 def connected(home: Home) -> Iterator[tuple[Ledger, Blobs]]:
-    """Unlike a writer, a reader does not make a home out of a mistyped path."""
-    if home.cluster is None and not home.embedded_catalog_file.exists():
-        raise UsageError(f"{home.path} holds no run yet; start one with `graphquilt run`")
-    with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
+    with closing(home.existing_catalog()) as catalog, closing(home.blobs()) as blobs:
         yield Ledger(catalog), blobs
 
 

@@ -9,11 +9,9 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from typing import Final, TypeVar
 
-from pydantic import ValidationError
-
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import BlobLostError, GraphquiltError, UnavailableError, UsageError
-from graphquilt.home.config import Config, describe_mistakes
+from graphquilt.home.config import Config
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.pipeline.tasks import RunSpec
@@ -47,12 +45,6 @@ class Request:
         if not _RUN_ID.fullmatch(self.run_id):
             raise UsageError(f"a run ID must match {_RUN_ID.pattern}, and {self.run_id!r} does not")
 
-    def settings(self, defaults: RunSettings) -> RunSettings:
-        try:
-            return RunSettings.model_validate({**defaults.model_dump(), **self.overrides})
-        except ValidationError as error:
-            raise UsageError(describe_mistakes(error)) from error
-
 
 class Submitter:
     def __init__(self, ledger: Ledger, blobs: Blobs, config: Config, say: Callable[[str], None]) -> None:
@@ -62,7 +54,7 @@ class Submitter:
     @contextmanager
     def submitted(self, request: Request) -> Iterator[RunRecord]:
         """The run, queued unless it is over, and held against retention inside the block."""
-        settings = request.settings(self._config.run)
+        settings = self._config.run_settings(request.overrides)
         with ExitStack() as holds:
             record = None
             self._patiently(lambda: self._forget_false_start(request.run_id))
