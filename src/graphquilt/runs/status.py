@@ -81,7 +81,7 @@ def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
         state=run.state,
         reason=_waiting_for(ledger, progress) if run.state == "running" else run.reason,
         nodes=facts.nodes if facts else None,
-        edges=run.spec.snapshot.edge_rows,
+        edges=facts.edges if facts else run.spec.snapshot.edge_rows,
         digest=facts.digest if facts else None,
         drift=facts.drift if facts else None,
         source=run.spec.snapshot.source,
