@@ -1,7 +1,8 @@
 # Frame start or random start
 
 A partition's vectors can start at random, or from the frame: anchors at their frame vectors, and other nodes among their neighbours.
-A prototype found the two nearly level, so we built both. From `benchmarks/ablations.py`, frame / random:
+A prototype found the two nearly level, so we built both. From `benchmarks/ablations.py` at commit cf665cf, frame / random
+(docs/quality.md has today's figures):
 
 | | community | link | fine_link | seam_label |
 |---|---|---|---|---|

@@ -35,12 +35,21 @@ judged, but saves last night's vector. Blogcatalog's cosine at night 30 rose fro
 ## Cost
 
 - Training is a tenth of a fresh run's, plus three times the share of new nodes. New nodes are drawn as often as in a fresh run.
-  On the market their `link` is still .01 to .02 below a fresh run's; on the real graphs it is mostly above.
+  On the market their `link` is within about .01 of a fresh run's; on the real graphs it is mostly above.
 - The cut starts from last night's and votes once. The plan stays the same: in the earlier rounds a shard just bids for where its
   nodes were. The sketch decides this, so an unrelated graph, another number of partitions, or over 10% of new nodes gets all the rounds.
 
-On 20 M edges a continued night took 0.53 to 0.58 of a fresh run's CPU time, so the aim of a half is narrowly missed. Three
-quarters of what is left is indexing, packing, stitching and publishing, which read the whole snapshot on any night.
+On 20 M edges a continued night took 0.53 to 0.58 of a fresh run's CPU time. Then a fresh run's training was halved (0d6eee1), and
+the ratio is now 0.74 to 0.82 in four runs, so **the aim of a half is missed**. In one of them, in CPU seconds:
+
+| | index | frame and cut | pack | train | stitch and publish | all |
+|---|---|---|---|---|---|---|
+| fresh | 18 | 11 | 5 | 33 | 14 | 80 |
+| continued | 20 | 7 | 5 | 15 | 12 | 59 |
+
+It trains 12% of the pairs, so most of its 15 s goes on what surrounds them: the start, the circles, the fit and the gate. Even with
+no training step the ratio would be 0.56, as the other steps read the whole snapshot on any night. A half needs an index that takes
+only the night's changes.
 
 **Not handled.** The share of training follows new *nodes*. A night that rewires many edges among old nodes, but not so many as
 to look unrelated, gets the short training; `--fresh` is the way out.

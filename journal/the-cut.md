@@ -54,7 +54,7 @@ partitions its hyperedge spans already. It tallies four times as much and gained
 
 ## Against Mt-KaHyPar
 
-Our fan-out is 14% above its on blogcatalog, 21% on the 2 M market and 28% on yelp, so the aim of 15% is met on one graph of
-three. But it cuts 81% of that market's arcs, where we cut 44% and a hash 88%. Fan-out hardly minds if a node lies apart from
+Our fan-out is 14% above its on blogcatalog, 20% on the 2 M market and 27% on yelp, so the aim of 15% is met on one graph of
+three. But it cuts 82% of that market's arcs, where we cut 44% and a hash 88%. Fan-out hardly minds if a node lies apart from
 all its neighbours, as long as they lie together. A partition cannot train on that, and we did not chase it. On the 20 M
 market it had not finished after 15 minutes on three threads.

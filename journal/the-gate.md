@@ -43,24 +43,24 @@ Both cases are in `tests/pipeline/test_gate.py`.
 
     python -m benchmarks.gate yelp:16 blogcatalog:8 market-2e6:8 market-2e6:64 shapes:100:1 shapes:1000:8 shapes:10000:2
 
-Twenty seeds each, at commit 9681135: **no refusal in 980 runs**. Errors are of the first attempt; for broken partitions, the
+Twenty seeds each, at commit c112156: **no refusal in 980 runs**. Errors are of the first attempt; for broken partitions, the
 least of eight.
 
 | Graph, partitions | Sound: median, worst | Failed the first attempt | Untrained | Noise | Noise but for anchors | Scrambled | Rank 8 |
 |---|---|---|---|---|---|---|---|
-| yelp, 16 | 0.24, 0.36 | 0 of 320 | 0.98 | 0.99 | 0.94 | 0.98 | 1.00 |
-| blogcatalog, 8 | 0.35, 0.39 | 0 of 160 | 0.98 | 1.00 | 0.94 | 0.98 | 1.00 |
-| market 2e6, 8 | 0.30, 0.33 | 0 of 160 | 0.98 | 1.01 | 0.98 | 0.99 | 1.00 |
-| market 2e6, 64 | 0.29, 0.34 | 0 of 1,280 | 0.99 | 1.00 | 0.96 | 0.98 | 1.00 |
+| yelp, 16 | 0.25, 0.33 | 0 of 320 | 0.98 | 0.99 | 0.96 | 0.98 | 1.00 |
+| blogcatalog, 8 | 0.35, 0.40 | 0 of 160 | 0.99 | 0.98 | 0.94 | 0.98 | 1.00 |
+| market 2e6, 8 | 0.26, 0.30 | 0 of 160 | 0.99 | 1.00 | 0.97 | 0.97 | 1.00 |
+| market 2e6, 64 | 0.31, 0.35 | 0 of 1,280 | 0.99 | 0.99 | 0.93 | 0.99 | 1.00 |
 
 | 15 shapes, partitions | Sound: worst | Failed the first attempt | Untrained or noise, where there are judges |
 |---|---|---|---|
-| 10,000 nodes, 2 | 0.63 | 0 of 600 | 0.96 |
-| 1,000 nodes, 8 | 0.51 | 0 of 2,400 | 0.97 |
-| 100 nodes, 1 | 1.00 | 79 of 300, all rescued | 0.95 |
+| 10,000 nodes, 2 | 0.66 | 0 of 600 | 0.97 |
+| 1,000 nodes, 8 | 0.58 | 0 of 2,400 | 0.97 |
+| 100 nodes, 1 | 0.99 | 50 of 300, all rescued | 0.95 |
 
-Sound partitions of market 300e6 reached about 0.75 under the first version, and broken ones of the graphs above start at 0.94.
-0.85 lies halfway.
+Sound partitions of market 300e6 reached about 0.75 under the first version, and broken ones of the graphs above started at 0.94.
+0.85 lies halfway. Today the worst of that market's 512 partitions scores 0.29.
 
 ## What it cannot see
 
@@ -69,5 +69,5 @@ Sound partitions of market 300e6 reached about 0.75 under the first version, and
 - The probes need 32 fair arcs. Noise that spares the anchors passes in a partition with few other nodes, in one of nothing but
   a hub's leaves, and in one whose nodes all have over 128 arcs. Noise in only a part of the nodes raises the error by that part.
 - With 100 nodes there are 17 judges and fewer anchors than dimensions: anchors of rank 8 often pass, and scrambled ones scored as
-  little as 0.79.
+  little as 0.81. Rank 8 also passed at 1,000 nodes in ten communities (0.33).
 - It is a test for failure, not a score. A partition can pass and be mediocre.
