@@ -47,6 +47,7 @@ On real machines the catalog twice had no leader for as long as one member was a
 dead link in the test network is the likely cause, and is not proven: see
 [faults-on-real-machines.md](faults-on-real-machines.md).
 
-## Open: `verify` says nothing for minutes when a store is silent
+## `verify` said nothing for minutes when a store was silent
 
-It waits 60 s for a store that does not answer, in each of its two passes, and prints nothing meanwhile.
+It waited 60 s for a store that did not answer, in each of its two passes, and printed nothing meanwhile. It now names
+the store after 1 s, and gives it 10 (`test_verify_names_the_stores_that_do_not_answer`).

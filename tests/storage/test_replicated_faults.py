@@ -195,6 +195,29 @@ def test_copies_are_found_however_far_from_their_favourite_nodes(
         assert read_back(blobs, refs)
 
 
+def test_placed_blobs_outlast_adding_nodes_and_retiring_every_old_one(
+    tmp_path: Path, authority: Authority
+) -> None:
+    """Each change of the list of nodes deals every place to other nodes."""
+    with closing(Stores(tmp_path, authority, 8)) as stores:
+        everyone = list(stores.urls.items())
+        stores.urls = dict(everyone[:3])
+        refs = [stores.client().put_sections("run", [b"%d" % n * 5000], place=n) for n in range(20)]
+        for retired in range(4):
+            stores.urls = dict(everyone[retired:])
+            blobs = stores.client()
+            assert read_back(blobs, refs)
+            assert blobs.repair(refs, deep=False) == []
+            assert min(blobs.audit(refs, deep=True)) >= 2
+
+
+def test_freeing_a_blob_spares_the_same_content_in_another_place(stores: Stores) -> None:
+    blobs = stores.client()
+    freed, *others = (blobs.put_sections("run", [b"same"], place) for place in (0, 1, 3, None))
+    blobs.delete([freed])
+    assert blobs.audit([freed, *others], deep=True) == [0, 2, 2, 2]
+
+
 def test_readers_and_writers_see_no_error_while_nodes_fail_in_turn(stores: Stores) -> None:
     done = threading.Event()
 
