@@ -32,6 +32,36 @@ found the same [bug](bugs-found-by-fault-tests.md) in three minutes: a reader wa
 failed. Under seeds 1 to 4, copies were whole again 3 to 20 s after a store returned with an empty or old disk, and 14 to
 51 s after it returned with a corrupt one.
 
+## Checked again, after the last fixes
+
+Placement, rosters, dispatch, `verify`, the scrub, submission, the trainer and the stitch changed after those runs. So
+someone who wrote neither the system nor the checker ran it again with new seeds, three clusters at once on 16 cores.
+Seeds 11 to 13 had 6 minutes of faults, and 21 to 23 had 7. The two commits have the same `src/`. No seed was repeated.
+
+| Commit | Seed | Runs | Faults | Lookups | Exports | Longest seen without a leader | Violations |
+|---|---|---|---|---|---|---|---|
+| `d0b3812` | 11 | 28 | 23 | 6,336 | 87 | 2.9 s | none |
+| `d0b3812` | 12 | 29 | 22 | 6,949 | 92 | 3.3 s | none |
+| `d0b3812` | 13 | 35 | 22 | 7,984 | 110 | 3.0 s | none |
+| `f0349db` | 21 | 31 | 23 | 7,237 | 96 | 2.8 s | none |
+| `f0349db` | 22 | 31 | 24 | 7,635 | 100 | 3.4 s | none |
+| `f0349db` | 23 | 31 | 23 | 8,147 | 105 | 9.2 s | none |
+
+Two faults of each seed killed every machine. Reads failed only then, apart from exports of runs that were refused.
+`no-fencing` and `forgetful` were each caught at both commits, and their controls passed at the first.
+
+These graphs are too small for a roster to have a second page. So seed 14 ran for 4 minutes at `d0b3812` with
+`INLINE_TASKS = 1` and `ROSTER_PAGE = 2`, while a script deleted every copy of random pages, 301 times. Tasks failed 102
+times, against none under seed 11, and all 16 runs kept every rule.
+
+The first two changes under [Wrong guesses](#wrong-guesses) were reviewed too. Both are older than the checker's first
+commit, so they were judged as they stand.
+
+- Hashing the steps' figures only adds to what must not change, and is what catches `no-fencing`.
+- Letting a retired run be unknown is right, but the rule is looser than [the documents](../docs/runs.md). It counts any
+  three later runs, and retention must also spare the last three *published* ones. All seven histories pass as well when
+  only later runs that can be published are counted. The checker itself still has the looser rule.
+
 ## Planted bugs
 
 `tests/faults/planted/sitecustomize.py` patches the cluster's processes from outside. Each bug was planted alone, with
@@ -64,6 +94,8 @@ which plants nothing.
 - Signals neither split a network, nor fill a disk, nor drop unsynced writes. Those need real machines.
 - A window is seen only if a call falls inside it. Opens come about ten a second and statuses about two, so a
   publication in two steps a millisecond apart would pass unless a fault fell between them.
+- The recorder never rolls back, mends bad input, reads from S3, changes the set of stores or skews a clock, and no
+  partition of its runs is long enough to need a checkpoint. All but the clock have tests of their own, without this load.
 - Whether there are two copies is `verify`'s word, until a disk is emptied.
 - The scrub looks every 30 s if no run is queued at that moment, and on a cluster that is never idle only every four
   hours or so. The checker does not wait that long; `test_a_cluster_that_is_never_idle_is_still_scrubbed` moves the clock.
