@@ -27,7 +27,7 @@ def test_every_step_of_a_run_is_estimated():
     assert [cost[:3] for cost in estimate(MARKET, SMALL).steps] == [(s.name, s.stage, s.tasks) for s in steps]
 
 
-@pytest.mark.parametrize(("machines", "measured"), [(144, 32.8)])
+@pytest.mark.parametrize(("machines", "measured"), [(36, 92.7), (144, 38.3), (197, 36.4)])
 def test_it_is_within_30_percent_of_the_measured_runs(machines, measured):
     assert estimate(MARKET, SMALL._replace(machines=machines)).seconds == pytest.approx(measured, rel=0.3)
 

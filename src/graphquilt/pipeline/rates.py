@@ -1,7 +1,8 @@
 """Every measured figure that `estimate` rests on. Recalibrate here, and nowhere else.
 
 The reference is the market graph at 300e6 edges, on 144 one-core cloud machines (Zen 5) that are each a
-store and a worker. The columns on large tasks come from benchmarks/production.py.
+store and a worker. The rows of train and stitch-1 are from a later run on like machines. The columns on
+large tasks come from benchmarks/production.py.
 """
 
 from typing import Final, Literal, NamedTuple
@@ -81,10 +82,10 @@ RATES: Final = (
     Rate("price-3",  "cut",     "one", "shards",    0.06,  1.0,  0.0,  0.0, 1.0, (_SH,),      3.6,  0.0),
     Rate("deal",     "cut",     _SH,   "edges",       18,  1.0,  2.4,  0.0, 1.0, (),          6.0,  0.2),
     Rate("pack",     "pack",    _PA,   "edges",       56,  1.0,  2.7,  2.9, 1.0, (_SH,) * 3,  5.4,  0.5),
-    Rate("train",    "train",   _PA,   "edges",      410,  1.3,  3.2,  0.0, 1.0, (),          6.2,  0.9),
+    Rate("train",    "train",   _PA,   "edges",      255,  1.3,  3.2,  0.0, 1.0, (),          6.2,  0.9),
     Rate("seat",     "stitch",  _SH,   "nodes",        5,  1.0,  0.2,  0.0, 1.0, (_PA,),      6.4,  0.1),
     Rate("wire",     "stitch",  _PA,   "edges",       22,  1.0,  1.7,  2.9, 1.3, (_SH,),      7.6,  0.2),
-    Rate("stitch-1", "stitch",  _PA,   "edges",       35,  1.3,  1.1, 13.0, 1.3, (_PA,),      6.4,  0.7),
+    Rate("stitch-1", "stitch",  _PA,   "edges",       26,  1.3,  1.1,  1.6, 1.3, (_PA,),      6.4,  0.7),
     Rate("stitch-2", "stitch",  _PA,   "edges",       36,  1.3,  2.1, 13.0, 1.3, (_PA,),      8.5,  0.8),
     Rate("whiten",   "stitch",  "one", "shards",     0.1,  1.0,  0.0,  0.0, 1.0, (_PA,),      5.7,  0.0),
     Rate("publish",  "publish", _SH,   "nodes",       27,  1.2,  4.6,  2.2, 1.0, (_PA,),     10.3,  0.4),
