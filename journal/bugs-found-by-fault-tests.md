@@ -51,3 +51,11 @@ dead link in the test network is the likely cause, and is not proven: see
 
 It waited 60 s for a store that did not answer, in each of its two passes, and printed nothing meanwhile. It now names
 the store after 1 s, and gives it 10 (`test_verify_names_the_stores_that_do_not_answer`).
+
+## 737 workers could not join a new leader
+
+On [1,000 machines](scaling.md), the leader lost power and a standby took over. Minutes later the run was still "waiting for
+a worker". The new leader's accept queue was full, with 2,051 connections that their workers had already given up. We had
+set Dask's connect timeout to 3 s, of which a first attempt gets a fifth, so once the queue was 3 s long every handshake was
+wasted, and each failure added more. The first leader had been spared because workers came up at different times.
+Workers now spread their joins at 50 a second over the fleet, and wait for their turn in the queue.

@@ -51,4 +51,15 @@ minutes [projected for production](../docs/production.md), so it is the next thi
 
 ## 1,000 machines
 
-THOUSAND
+256 stores, 737 workers, three catalog members, three coordinators and a client, each on its own machine.
+
+**It gave the same digest, and took 152 s: four times as long as on 144.** The aim was to be faster.
+
+- The test's network failed under so many pairs: about 22 stores were out of reach of many workers for the whole run.
+  Single tasks that could reach neither copy held up `pack` and `wire` for 27 and 40 s, and the final count of copies for 23 s.
+- That is not all. Where nothing stalled, steps were no faster than on 144 (`collect` 2.2 s, `vote-2` 2.5 s), and the
+  first wide read took 13 s, mostly for handshakes. A task that computes for 0.1 s asks 256 machines for 50 KB each.
+  This graph is too small for this fleet, and fewer stores would probably have been better. We had time for one layout.
+
+In a second run we cut the power of four workers, a store and the leader. **The run stalled**: the standby took over, and
+the workers could not join it. [The bug](bugs-found-by-fault-tests.md) is ours.

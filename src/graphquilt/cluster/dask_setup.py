@@ -22,7 +22,9 @@ _CONFIG: Final[dict[str, object]] = {
     "scheduler.http.routes": [],
     "worker.http.routes": [],
     "worker.use-file-locking": False,
-    "comm.timeouts.connect": "3s",
+    # Dask drops a handshake after a fifth of this and dials again, which lengthens a busy leader's queue.
+    # A dead leader is not waited for so long: the worker sees the next one in the catalog.
+    "comm.timeouts.connect": "60s",
     "comm.timeouts.tcp": "15s",
     # The rest feed a dashboard that nobody can open, at a cost to every task or every idle second.
     "worker.profile.enabled": False,

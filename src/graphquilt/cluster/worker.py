@@ -23,6 +23,8 @@ DOUBT_SECONDS: Final = 1.5
 """How long a heartbeat may go unanswered before the catalog is asked who leads."""
 FLEET_READS_A_SECOND: Final = 400
 SHORTEST_POLL_SECONDS: Final = 0.2
+FLEET_JOINS_A_SECOND: Final = 50
+"""A whole fleet knocking at once keeps a new leader busy with handshakes that have already timed out."""
 
 
 def serve(home: Home, name: str) -> None:
@@ -36,6 +38,7 @@ class _Follower:
         cluster = home.require_cluster()
         self._node = cluster.node(name)
         self._poll_seconds = max(SHORTEST_POLL_SECONDS, len(cluster.having("worker")) / FLEET_READS_A_SECOND)
+        self._joining_seconds = len(cluster.having("worker")) / FLEET_JOINS_A_SECOND
         self._worker: TaskWorker | None = None
 
     async def follow(self) -> None:
@@ -70,6 +73,7 @@ class _Follower:
 
     async def _work_for(self, leader: election.Leader) -> None:
         node = self._node
+        await asyncio.sleep(random.uniform(0, self._joining_seconds))
         try:
             async with working_for(
                 leader.address,
