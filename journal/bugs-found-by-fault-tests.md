@@ -59,3 +59,5 @@ a worker". The new leader's accept queue was full, with 2,051 connections that t
 set Dask's connect timeout to 3 s, of which a first attempt gets a fifth, so once the queue was 3 s long every handshake was
 wasted, and each failure added more. The first leader had been spared because workers came up at different times.
 Workers now spread their joins at 50 a second over the fleet, and wait for their turn in the queue.
+Tried again on the same machines, all 733 live workers had joined the next leader within 32 s, and the run was published.
+The suite has no test of it, since it takes hundreds of machines to show.

@@ -62,4 +62,6 @@ minutes [projected for production](../docs/production.md), so it is the next thi
   This graph is too small for this fleet, and fewer stores would probably have been better. We had time for one layout.
 
 In a second run we cut the power of four workers, a store and the leader. **The run stalled**: the standby took over, and
-the workers could not join it. [The bug](bugs-found-by-fault-tests.md) is ours.
+the workers could not join it. [The bug](bugs-found-by-fault-tests.md) is ours. With the workers restarted on the fix, the run went
+on; we cut the second leader's power too, and all 733 live workers joined the third within 32 s. The run was published
+three minutes later, with the same digest.
