@@ -62,6 +62,9 @@ commit, so they were judged as they stand.
   three later runs, and retention must also spare the last three *published* ones. All seven histories pass as well when
   only later runs that can be published are counted. The checker itself still has the looser rule.
 
+After workers' joins were spread (`7c7f974`), seeds 31 and 32 had 4 minutes of faults each: 21 and 20 runs, 12 and 16
+faults and one outage each, and no violations. With 12 nodes the spread is too short to matter, so they do not test it.
+
 ## Planted bugs
 
 `tests/faults/planted/sitecustomize.py` patches the cluster's processes from outside. Each bug was planted alone, with
