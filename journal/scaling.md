@@ -16,7 +16,7 @@ One or two runs each, so small differences mean nothing.
 | a32f2ae | Four-bit stitch, 256 shards, three rounds of votes; two tasks a core | | 57, 50 s |
 | 255df2d | Blobs dealt evenly, tasks run beside their blobs, cheaper dispatch; one task a core | | 35, 33 s |
 
-**Wrong guess:** machines idled for 40% of the first run, so we thought that they waited on round trips, and gave each two
+**Wrong guess:** the one machine that we looked at idled for about 40% of the first run, so we thought that they waited on round trips, and gave each two
 tasks. Nothing changed. They waited on stores that shared a core with a training task. With tasks niced, the cores were
 over 80% busy, and half of that was kernel and tunnel. So we cut bytes: [exchanges.md](exchanges.md).
 
@@ -56,9 +56,10 @@ minutes [projected for production](../docs/production.md), so it is the next thi
 **It gave the same digest, and took 152 s: four times as long as on 144.** The aim was to be faster.
 
 - The test's network failed under so many pairs: about 22 stores were out of reach of many workers for the whole run.
-  Single tasks that could reach neither copy held up `pack` and `wire` for 27 and 40 s, and the final count of copies for 23 s.
+  `pack` and `wire` took 27 and 40 s, and `publish` 23 s more than its tasks, while the run reported blobs with no copy in
+  reach. We infer that this was the cause, and did not trace the tasks.
 - That is not all. Where nothing stalled, steps were no faster than on 144 (`collect` 2.2 s, `vote-2` 2.5 s), and the
-  first wide read took 13 s, mostly for handshakes. A task that computes for 0.1 s asks 256 machines for 50 KB each.
+  first wide read took 13 s, we think for handshakes. A task that computes for 0.1 s asks 256 machines for 50 KB each.
   This graph is too small for this fleet, and fewer stores would probably have been better. We had time for one layout.
 
 In a second run we cut the power of four workers, a store and the leader. **The run stalled**: the standby took over, and
