@@ -65,3 +65,9 @@ def test_a_landmark_in_every_hyperedge_gets_few_companions_and_only_true_ones():
     senders, others = landmarks.companions(np.arange(0, 1001, 2), heads, 501, 0, 20, 0)
     assert np.bincount(senders).tolist() == [20] + [1] * 500
     assert ((senders == 0) != (others == 0)).all()
+
+
+def test_a_hub_keeps_an_arc_of_each_of_many_relations():
+    relations = ints([0] * 100_000 + list(range(1, 300)))
+    tails, weights = np.zeros_like(relations), np.ones(len(relations), np.float32)
+    assert (thin(tails, relations, weights, np.float32([len(tails)]), 0)[100_000:] == 1).all()

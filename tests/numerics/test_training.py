@@ -72,3 +72,13 @@ def test_training_finds_communities(in_steps):
     vectors, asking = unit(model.vectors), np.arange(0, 10_000, 37)
     nearest = np.argsort(vectors[asking] @ vectors.T)[:, -2]
     assert np.mean(nearest // 100 == asking // 100) > 0.9
+
+
+def test_an_error_in_one_thread_ends_them_all(monkeypatch):
+    def fail_in_the_second_thread(*arguments):
+        if arguments[-2] == 1:
+            raise MemoryError
+
+    monkeypatch.setattr(training, "_apply", fail_in_the_second_thread)
+    with pytest.raises(MemoryError):
+        training.train_in_steps(fresh(600), course_of(600), seed=1, draws=100, threads=3)

@@ -8,9 +8,6 @@ from graphquilt.numerics.chance import fraction, mix
 from graphquilt.numerics.grouping import bounds_of, group, ranges
 from graphquilt.numerics.kernel import F32, I32, I64, Mask, kernel
 
-RELATIONS = 1024
-"""Relations are told apart, with their direction, by a code under this."""
-
 MOST_ARCS = 1024
 """About how many arcs a hub keeps. Its edges all survive as arcs of their other ends."""
 
@@ -56,19 +53,23 @@ def thin(tails: I32, relations: I32, weights: F32, degrees: F32, seed: int) -> F
 
     A hub's first arc of each relation is always kept, so that a rare relation survives.
     """
-    sums, seen = np.zeros((len(degrees), 2)), np.zeros(len(degrees), np.int64)
+    hubs = np.cumsum(degrees > MOST_ARCS)
+    if not len(tails):
+        return weights
+    sums = np.zeros((hubs[-1] + 1, 2))
+    seen = np.zeros((hubs[-1] + 1, relations.max() // 64 + 1), np.int64)  # one bit for each relation
     for arc, tail in enumerate(tails):
         if degrees[tail] > MOST_ARCS:
-            sums[tail, 0] += 1
-            sums[tail, 1] += weights[arc]
+            sums[hubs[tail], 0] += 1
+            sums[hubs[tail], 1] += weights[arc]
     thinned = weights.copy()
     for arc, tail in enumerate(tails):
         if degrees[tail] > MOST_ARCS and weights[arc] > 0:
-            relation = 1 << relations[arc] % 63
-            chance = MOST_ARCS / degrees[tail] * weights[arc] * sums[tail, 0] / sums[tail, 1]
-            if seen[tail] & relation and chance < 1:
+            hub, word, bit = hubs[tail], relations[arc] >> 6, 1 << (relations[arc] & 63)
+            chance = MOST_ARCS / degrees[tail] * weights[arc] * sums[hub, 0] / sums[hub, 1]
+            if seen[hub, word] & bit and chance < 1:
                 thinned[arc] = min(weights[arc] / chance, 3e38) if fraction(mix(seed, arc)) < chance else 0
-            seen[tail] |= relation
+            seen[hub, word] |= bit
     return thinned
 
 
@@ -76,7 +77,7 @@ def thin(tails: I32, relations: I32, weights: F32, degrees: F32, seed: int) -> F
 def _merge(bounds: I64, heads: I32, weights: F32, relations: I32, targets: int) -> tuple[I64, I32, F32]:
     new_bounds, new_heads = np.zeros(len(bounds), np.int64), np.empty(len(heads), np.int32)
     new_weights, places = np.zeros(len(heads), np.float32), np.full(targets, -1, np.int32)
-    masses, done = np.zeros(RELATIONS), 0
+    masses, done = np.zeros(relations.max() + 1 if len(relations) else 0), 0
     for node in range(len(bounds) - 1):
         whole, first, strength = 0.0, done, 0.0
         for arc in range(bounds[node], bounds[node + 1]):

@@ -264,5 +264,20 @@ def train_in_steps(model: Model, course: Lessons, seed: int, draws: int, threads
             _apply(*model, batches, gradients, thread, threads)
             barrier.wait()
 
+    def work_or_release_the_others(thread: int) -> None:
+        try:
+            work(thread)
+        except threading.BrokenBarrierError:
+            pass  # Another thread has failed, and its error is the one to report.
+        except BaseException:
+            barrier.abort()
+            raise
+
     with ThreadPoolExecutor(threads) as pool:
-        list(pool.map(work, range(threads)))
+        try:
+            threads_at_work = [pool.submit(work_or_release_the_others, thread) for thread in range(threads)]
+        except BaseException:  # A machine that is short of memory may be unable to start a thread.
+            barrier.abort()
+            raise
+        for each in threads_at_work:
+            each.result()

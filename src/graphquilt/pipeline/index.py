@@ -4,7 +4,7 @@ Only a split's distinct keys travel, never its edges by key, and a hub learns th
 is sent to it. So no shard is swamped by a hub.
 """
 
-import zlib
+from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -14,7 +14,7 @@ import pyarrow as pa
 from graphquilt.errors import BadInputError
 from graphquilt.inputs.splits import Rows, read_split
 from graphquilt.numerics import handles, landmarks
-from graphquilt.numerics.arcs import RELATIONS, neighbourhoods, thin
+from graphquilt.numerics.arcs import neighbourhoods, thin
 from graphquilt.numerics.bitpack import Column, Unpacker
 from graphquilt.numerics.chance import derive, hashes
 from graphquilt.numerics.grouping import bounds_of, group, inverse
@@ -23,8 +23,12 @@ from graphquilt.numerics.keys import Keys
 from graphquilt.pipeline import exchange, history
 from graphquilt.pipeline.exchange import Neighbourhoods
 from graphquilt.pipeline.layout import MOST_LANDMARKS, layout
-from graphquilt.pipeline.tasks import Result, Task
+from graphquilt.pipeline.tasks import Census, Result, Task
 from graphquilt.storage.blobs import BlobRef
+
+MOST_TYPES = 1024
+MOST_RELATIONS = 4096
+"""The catalog records a count for each. More than this usually means that a column of ids was taken."""
 
 
 class TypeUse(NamedTuple):
@@ -52,7 +56,21 @@ def _reconcile(uses: Sequence[TypeUse]) -> list[TypeUse]:
                 f"{text.file}: column {text.column!r} gives the type {use.name!r} string ids, "
                 f"but column {number.column!r} of {number.file} gives it integers"
             )
+    _check_count("types", len(first), MOST_TYPES)
     return sorted(first.values())
+
+
+def _check_count(what: str, found: int, most: int) -> None:
+    if found > most:
+        raise BadInputError(
+            f"expected at most {most:,} {what}, found {found:,} or more: is it a column of ids?"
+        )
+
+
+def _relations_in(edges: list[Rows]) -> list[str]:
+    names = {name for rows in edges if rows.relations for name in rows.relations.dictionary.to_pylist()}
+    _check_count("relations", len(names), MOST_RELATIONS)
+    return sorted(names)
 
 
 def _types_in(split: list[Rows]) -> list[TypeUse]:
@@ -64,14 +82,13 @@ def _types_in(split: list[Rows]) -> list[TypeUse]:
     ])  # fmt: skip
 
 
-def _relations_and_weights(rows: Rows, by_relation: dict[str, float]) -> tuple[I32, F32]:
+def _relations_and_weights(rows: Rows, known: list[str], by_relation: dict[str, float]) -> tuple[I32, F32]:
     assert rows.relations is not None
     names, places = rows.relations.dictionary.to_pylist(), rows.relations.indices.to_numpy()
-    codes = np.array([zlib.crc32(name.encode()) % (RELATIONS // 2) for name in names], np.int32)
     weights = np.array([by_relation.get(name, 1.0) for name in names]).take(places)
     if rows.weights is not None:
         weights *= rows.weights
-    return codes.take(places), weights.clip(max=np.finfo(np.float32).max).astype(np.float32)
+    return _places_in(known, rows.relations), weights.clip(max=np.finfo(np.float32).max).astype(np.float32)
 
 
 def _key_columns(keys: Keys, bounds: I64) -> list[tuple[Column, I64]]:
@@ -96,7 +113,8 @@ def parse(task: Task) -> Result:
     shards = layout(task.spec).shards
     order, bounds = group(keys.places(names, shards).take(firsts), shards)
 
-    described = [_relations_and_weights(rows, task.spec.settings.relation_weights) for rows in edges]
+    known = _relations_in(edges)
+    described = [_relations_and_weights(rows, known, task.spec.settings.relation_weights) for rows in edges]
     relations = np.concatenate([np.empty(0, np.int32), *(pair[0] for pair in described)])
     weights = np.concatenate([np.empty(0, np.float32), *(pair[1] for pair in described)])
     sources, targets = inverse(order).take(places[: 2 * len(weights)]).reshape(2, -1)
@@ -104,10 +122,11 @@ def parse(task: Task) -> Result:
     kept = np.flatnonzero((sources != targets) & (weights > 0))
     sources, targets, relations = sources.take(kept), targets.take(kept), relations.take(kept)
     degrees = np.bincount(sources, minlength=len(firsts)) + np.bincount(targets, minlength=len(firsts))
+    by_relation = dict(zip(known, np.bincount(relations, minlength=len(known)).tolist(), strict=True))
     key_columns = _key_columns(keys.take(firsts.take(order)), bounds)
     return Result(
         blobs={
-            "types": exchange.save_json(task, uses),
+            "types": exchange.save_json(task, uses, by_relation),
             "keys": exchange.send(task, [*key_columns, (degrees, bounds)]),
             "edges": exchange.save(task, sources, targets, relations, exchange.narrow(weights.take(kept))),
         }
@@ -121,7 +140,22 @@ def list_types(task: Task) -> Result:
     places = {use.name: place for place, use in enumerate(types)}
     kinds = [(use.name, use.textual) for use in types]
     places_by_split = [[places[use.name] for use in uses] for uses in by_split]
-    return Result(blobs={"list": exchange.save_json(task, kinds, places_by_split)})
+    counts_by_split, edges = exchange.load_json(task, "parse.types", section=1), Counter[str]()
+    for counts in counts_by_split:
+        edges.update(counts)
+    _check_count("relations", len(edges), MOST_RELATIONS)
+    codes = {name: code for code, name in enumerate(sorted(edges))}
+    codes_by_split = [[codes[name] for name in counts] for counts in counts_by_split]
+    sections = kinds, places_by_split, dict(sorted(edges.items())), *codes_by_split
+    return Result(blobs={"list": exchange.save_json(task, *sections)})
+
+
+def census(task: Task) -> Result:
+    """Count the nodes by type and the edges by relation, so that a night that looks wrong is known early."""
+    types, [edges] = read_types(task), exchange.load_json(task, "types.list", section=2)
+    by_shard = exchange.load(task, *task.all_of("number.census")).next(np.int64)
+    nodes = by_shard.reshape(-1, len(types)).sum(axis=0).tolist()
+    return Result(facts=Census(nodes=dict(zip(types, nodes, strict=True)), edges=edges).model_dump())
 
 
 def read_types(task: Task) -> dict[str, bool]:
@@ -157,6 +191,7 @@ def number(task: Task) -> Result:
         "keys": exchange.send(task, _key_columns(keys, np.array([0, len(keys)]))),
         "handles": exchange.save(task, own),
         "replies": exchange.send(task, [(own.take(inverse(order)).take(places), bounds)]),
+        "census": exchange.save(task, np.bincount(keys.types, minlength=len(read_types(task)))),
         "history": history.trace(task, keys, read_types(task)),
     }
     return Result(blobs=blobs, facts={"nodes": len(keys), "landmarks": int(chosen.sum())})
@@ -179,6 +214,8 @@ def route(task: Task) -> Result:
     edges = exchange.load(task, task.own_of("parse.edges"))
     sources, targets, relations = edges.next(), edges.next(), edges.next()
     weights = exchange.widen(edges.next())
+    [codes] = exchange.load_json(task, "types.list", section=3 + task.index)
+    relations = np.array(codes, np.int32).take(relations)
     tails, heads = np.concatenate([sources, targets]), np.concatenate([targets, sources])
     relations = np.concatenate([2 * relations, 2 * relations + 1])
     seed = derive(task.spec.settings.seed, "route", task.index)

@@ -12,7 +12,7 @@ from graphquilt.pipeline.tasks import Result, RunSpec, Stage, Step, Task
 
 __all__ = ["CODE_VERSION", "layout", "plan"]
 
-CODE_VERSION = "9"
+CODE_VERSION = "10"
 """Raise it whenever a task's bytes change: a run cannot be resumed across versions."""
 
 
@@ -30,7 +30,8 @@ def plan(spec: RunSpec) -> list[Step]:
     add("index", "parse", splits, index.parse)
     add("index", "types", 1, index.list_types, "parse.types")
     add("index", "number", shards, index.number, "parse.keys types.list")
-    add("index", "route", splits, index.route, "number.replies", own="parse.edges")
+    add("index", "census", 1, index.census, "number.census types.list")
+    add("index", "route", splits, index.route, "number.replies types.list", own="parse.edges")
     add("index", "collect", shards, index.collect, "route.arcs number", own="number.handles")
 
     add("frame", "link", shards, frame.link, "collect.companions number", own="number.handles number.history")
@@ -67,7 +68,7 @@ def plan(spec: RunSpec) -> list[Step]:
         f"{vectors} whiten.transform types.list",
         own="number.keys number.history seat.addresses", keeps="keys vectors")
     add("publish", "manifest", 1, publish.write_manifest,
-        "publish.census publish.keys publish.vectors train.vectors train.preview types.list number",
+        "publish.census publish.keys publish.vectors train.vectors train.preview types.list number census",
         keeps="manifest preview")
     return steps
 # fmt: on

@@ -11,7 +11,7 @@ from graphquilt.pipeline import exchange, history
 from graphquilt.pipeline.index import read_keys, read_types
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.published import Manifest, NodeType, Shard, bucket_count, buckets_of, write_shard
-from graphquilt.pipeline.tasks import Result, RunFacts, Task
+from graphquilt.pipeline.tasks import Census, Result, RunFacts, Task
 from graphquilt.storage.blobs import BlobRef
 
 _DRIFT_SAMPLE = 256
@@ -87,6 +87,7 @@ def write_manifest(task: Task) -> Result:
         partitions=len(saved),
         digest=hashlib.sha256(ascii(content).encode()).hexdigest(),
         drift=round(1 - cosines / compared, 4) if compared else None,
+        census=Census.model_validate(task.every["census"][0].facts),
     )
     blob = task.blobs.put_sections(task.space, [manifest.model_dump_json().encode()])
     return Result(blobs={"manifest": blob, "preview": preview}, facts=facts.model_dump())

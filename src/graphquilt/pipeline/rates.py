@@ -67,6 +67,7 @@ RATES: Final = (
     Rate("parse",    "index",   _IN,   "edges",       60,  1.0,  4.0,  3.3, 1.0, (),          4.0,  1.0),
     Rate("types",    "index",   "one", "shards",    0.01,  1.0,  0.0,  0.0, 1.0, (_IN,),      4.0,  0.0),
     Rate("number",   "index",   _SH,   "edges",       23,  1.0,  1.8,  2.4, 1.2, (_IN,),      5.8,  0.2),
+    Rate("census",   "index",   "one", "shards",    0.01,  1.0,  0.0,  0.0, 1.0, (_SH,),      5.8,  0.0),
     Rate("route",    "index",   _IN,   "edges",       43,  1.1,  4.2,  1.8, 1.2, (_SH,),      8.0,  0.7),
     Rate("collect",  "index",   _SH,   "edges",       53,  1.3,  3.4,  4.2, 1.0, (_IN,),      7.8,  0.6),
     Rate("link",     "frame",   _SH,   "edges",       10,  1.0, 0.04,  0.3, 4.0, (_SH,),      3.6,  0.1),

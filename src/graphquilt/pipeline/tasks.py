@@ -96,6 +96,15 @@ class PartitionFacts(Frozen):
     """The alignment error of each attempt so far: trained, retrained, re-cut."""
 
 
+class Census(Frozen):
+    """The facts of the step "census": how large the graph is, known long before any training."""
+
+    nodes: dict[str, int]
+    """By type."""
+    edges: dict[str, int]
+    """By relation. Self-loops and edges of weight zero do not count, since they teach nothing."""
+
+
 class RunFacts(Frozen):
     """The facts of the last step, "manifest", whose blob "manifest" is what gets published."""
 
@@ -105,3 +114,5 @@ class RunFacts(Frozen):
     digest: str
     drift: float | None
     """1 - the mean cosine between a node's vector and last night's, if the run continues one."""
+    census: Census | None = None
+    """None for runs that were published before there was one."""
