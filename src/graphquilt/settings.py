@@ -1,8 +1,9 @@
 """Everything that a user can choose, with its default and its check."""
 
-from typing import Final, Literal, TypeAlias
+import re
+from typing import Annotated, Final, Literal, TypeAlias
 
-from pydantic import BaseModel, ConfigDict, Field, NonNegativeFloat
+from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, NonNegativeFloat
 
 DIMENSION: Final = 128
 
@@ -33,6 +34,32 @@ class RunSettings(Frozen):
     relation_weights: dict[str, NonNegativeFloat] = Field(
         default_factory=dict, description="Multiplies the weights of a relation's edges."
     )
+
+
+class CheckSettings(Frozen):
+    """How far a run may differ from the one that it would replace, before it is held."""
+
+    max_shrink: float = Field(
+        0.2, ge=0, le=1, description="The share of a type's nodes, or a relation's edges, that may be lost."
+    )
+    ignored_loss: int = Field(
+        10, ge=0, description="Losing this many or fewer is noise, unless nothing is left."
+    )
+    max_drift: float = Field(
+        0.5, ge=0, le=2, description="1 - the mean cosine between a node's vector and last night's."
+    )
+
+
+def _as_seconds(given: object) -> object:
+    if not isinstance(given, str):
+        return given
+    if match := re.fullmatch(r"(\d+(?:\.\d+)?) ?([smh]?)", given):
+        return float(match[1]) * {"": 1, "s": 1, "m": 60, "h": 3600}[match[2]]
+    raise ValueError(f"expected a duration such as 90s, 45m or 6h, found {given!r}")
+
+
+Seconds: TypeAlias = Annotated[float, BeforeValidator(_as_seconds), Field(gt=0, le=366 * 24 * 3600)]
+"""A duration, which may be written with a unit."""
 
 
 Label: TypeAlias = Literal["src_type", "relation", "dst_type", "type"]

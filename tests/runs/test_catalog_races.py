@@ -127,7 +127,7 @@ def test_a_reader_that_slips_in_before_retirement_keeps_its_blobs(ledger, blobs,
     holds[0].release()
     tidy(ledger, blobs, fence, keep_runs=1)
     assert blobs.spaces() == {"run-2-train"}
-    assert not [key for key in ledger.catalog.scan("") if "run-1" in key or key.endswith("r1")]
+    assert [key for key in ledger.catalog.scan("") if "run-1" in key or key.endswith("r1")] == ["past/r1"]
 
 
 def test_a_rollback_that_slips_in_before_retirement_wins(ledger, blobs, two_runs, monkeypatch):

@@ -137,7 +137,7 @@ def test_processes_that_share_a_home_take_turns(cli):
 def test_an_older_snapshot_does_not_replace_a_newer_one(cli):
     cli.run("old", expect=KILLED, GRAPHQUILT_CRASH_AT="before-publication")
     cli.run("new")
-    assert "not made current" in cli.run("old")
+    assert "not made current" in cli.run("old", expect=3)
     assert cli.current() == "new"
 
 

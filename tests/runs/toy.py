@@ -99,5 +99,6 @@ def _manifest(task: Task) -> Result:
     manifest = _mix(task, "manifest", task.all_of("stitch.out"))
     partitions = len(task.every["stitch"])
     digest = task.blobs.read_sections([(manifest, 0)])[0].hex()
-    facts = RunFacts(nodes=5, edges=9, partitions=partitions, digest=digest, drift=None)
+    drift = float(os.environ.get("TOY_DRIFT", "0.01")) if task.spec.previous else None
+    facts = RunFacts(nodes=5, edges=9, partitions=partitions, digest=digest, drift=drift)
     return Result(blobs={"manifest": manifest}, facts=facts.model_dump())

@@ -1,4 +1,4 @@
-"""Commands that make runs and look after them: run, status, runs, rollback, verify."""
+"""Commands that make runs and look after them: run, status, runs, cancel, promote, rollback, verify."""
 
 import json
 import time
@@ -11,13 +11,15 @@ import typer
 
 from graphquilt.cli import input_options
 from graphquilt.cli.options import HomeOption, JsonOption, RunOption
-from graphquilt.errors import GraphquiltError
+from graphquilt.errors import GraphquiltError, UnavailableError
 
 if TYPE_CHECKING:
     from graphquilt.runs.ledger import Ledger
     from graphquilt.runs.records import RunRecord
 
 PROBLEMS_LISTED = 20
+
+RunArgument = Annotated[str, typer.Argument(metavar="RUN", help="The run's ID.")]
 
 
 def run(
@@ -28,6 +30,8 @@ def run(
     seed: Annotated[int | None, typer.Option(help="Seeds every random choice.")] = None,
     max_alignment_error: Annotated[float | None, typer.Option(help="The gate's threshold.")] = None,
     fresh: Annotated[bool, typer.Option("--fresh", help="Ignore the previous run.")] = False,
+    no_promote: Annotated[bool, typer.Option("--no-promote", help="Hold it until `promote`.")] = False,
+    deadline: Annotated[str | None, typer.Option(help="Fail it after so long, such as 6h or 90m.")] = None,
     workers: Annotated[int | None, typer.Option(min=1, help="Embedded only; by default one a core.")] = None,
     column: input_options.Columns = None,
     default: input_options.Defaults = None,
@@ -56,18 +60,22 @@ def run(
 
         flags = {"partitions": partitions, "seed": seed, "max_alignment_error": max_alignment_error}
         given = {name: value for name, value in flags.items() if value is not None}
-        request = Request(graph, new_run_id() if run_id is None else run_id, given, fresh)
+        run_id, seconds = new_run_id() if run_id is None else run_id, place.config.deadline_seconds(deadline)
+        request = Request(graph, run_id, given, fresh, promote=not no_promote, deadline=seconds)
         ledger, blobs = Ledger(catalog), stack.enter_context(closing(place.blobs()))
         submitter = Submitter(ledger, blobs, place.config.model_copy(update={"input": reading}), say)
         record = stack.enter_context(submitter.submitted(request))
-        with showing_progress(ledger, record):
+        with (
+            _explaining_interruption(record.id, home, embedded=bool(children)),
+            showing_progress(ledger, record),
+        ):
             if children:
                 from graphquilt.cluster.embedded import Embedded, default_workers
 
                 slots = workers or default_workers(record)
                 Embedded(place, ledger, blobs, children).carry_out(record, slots, say)
             record = submitter.wait(record.id)
-    _announce(record)
+    _announce(record, home)
 
 
 def status(
@@ -121,15 +129,38 @@ def runs(home: HomeOption, as_json: JsonOption = False) -> None:
         typer.echo("there is no run yet")
 
 
+def cancel(run_id: RunArgument, home: HomeOption) -> None:
+    """End a run that is queued, under way or failed. Its tasks stop, and all its blobs are freed."""
+    from graphquilt.home import Home
+    from graphquilt.runs.retention import free_cancelled
+
+    with _ledger(home) as ledger, closing(Home(home).blobs()) as blobs:
+        record = ledger.cancel(run_id)
+        typer.echo(f"run {run_id} is cancelled")
+        try:
+            free_cancelled(ledger, blobs, record)
+        except UnavailableError as error:
+            typer.echo(f"a coordinator will free the rest of its blobs later: {error}", err=True)
+
+
+def promote(run_id: RunArgument, home: HomeOption) -> None:
+    """Make a held run the current one, atomically."""
+    with _ledger(home) as ledger:
+        ledger.promote(run_id)
+    typer.echo(f"run {run_id} is current")
+
+
 def rollback(
     home: HomeOption,
-    run_id: Annotated[str | None, typer.Argument(help="By default, the one before the current run.")] = None,
+    run_id: Annotated[str | None, typer.Argument(help="By default, the one that was current before.")] = None,
 ) -> None:
     """Make an earlier run the current one, atomically."""
     with _ledger(home) as ledger:
         run_id = run_id or ledger.before_current().id
         ledger.roll_back(run_id)
-    typer.echo(f"run {run_id} is current")
+        typer.echo(f"run {run_id} is current")
+        for under_way in ledger.queue():
+            typer.echo(f"run {under_way.id} goes on, and will be held; `graphquilt cancel` would end it")
 
 
 def verify(home: HomeOption, run_id: RunOption = None) -> None:
@@ -164,9 +195,27 @@ def _ledger(path: Path) -> "Iterator[Ledger]":
         yield Ledger(catalog)
 
 
-def _announce(record: "RunRecord") -> None:
+@contextmanager
+def _explaining_interruption(run_id: str, home: Path, *, embedded: bool) -> Iterator[None]:
+    try:
+        yield
+    except KeyboardInterrupt:
+        if embedded:
+            fate = f"has stopped, and keeps its work. To resume it, repeat the command with --run-id {run_id}"
+        else:
+            fate = "goes on in the cluster. To follow it, use `graphquilt status --watch`"
+        typer.echo(f"\nrun {run_id} {fate}.\nTo end it: graphquilt cancel {run_id} --home {home}", err=True)
+        raise
+
+
+def _announce(record: "RunRecord", home: Path) -> None:
     if record.facts is None:
         typer.echo(f"error: run {record.id} {record.state}: {record.reason}", err=True)
         raise typer.Exit(record.exit_code)
-    facts, note = record.facts, f" ({record.reason})" if record.reason else ""
-    typer.echo(f"published run {record.id}: {facts.nodes:,} nodes, digest {facts.digest[:16]}{note}")
+    facts = record.facts
+    typer.echo(f"{record.state} run {record.id}: {facts.nodes:,} nodes, digest {facts.digest[:16]}")
+    if record.state == "held":
+        typer.echo(f"To make it current: graphquilt promote {record.id} --home {home}", err=True)
+        typer.echo(f"run {record.id} was {record.reason}", err=True)
+    if record.exit_code:
+        raise typer.Exit(record.exit_code)

@@ -24,6 +24,7 @@ from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipelines import load_pipeline
 from graphquilt.runs.records import RunRecord
 from graphquilt.runs.scribe import DeposedError
+from graphquilt.runs.watchdog import Watchdog
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 log = logging.getLogger(__name__)
@@ -127,7 +128,8 @@ class _Office:
         while True:
             run = await self._next_run()
             self._driver = Driver(run, self._ledger, self._blobs, self._engine, self._term)
-            RUNS_ENDED.labels(await self._driver.drive(load_pipeline())).inc()
+            watchdog = Watchdog(self._ledger, self._term.fence)
+            RUNS_ENDED.labels(await watchdog.guard(run, self._driver.drive(load_pipeline()))).inc()
             self._driver, self._untidy = None, True
             self._run_ended.set()
 

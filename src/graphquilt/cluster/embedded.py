@@ -20,6 +20,7 @@ from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipelines import load_pipeline
 from graphquilt.runs.records import RunRecord
 from graphquilt.runs.scribe import DeposedError
+from graphquilt.runs.watchdog import Watchdog
 from graphquilt.storage.blobs import Blobs
 
 LEASE_SECONDS: Final = 15
@@ -71,7 +72,8 @@ class Embedded:
                 asyncio.TaskGroup() as group,
             ):
                 watch = group.create_task(_watch(term, engine))
-                await Driver(run, self._ledger, self._blobs, engine, term).drive(load_pipeline())
+                driver = Driver(run, self._ledger, self._blobs, engine, term)
+                await Watchdog(self._ledger, term.fence).guard(run, driver.drive(load_pipeline()))
                 watch.cancel()
         finally:
             self._children.dismiss()

@@ -8,7 +8,7 @@ from typing import TypeVar
 from pydantic import Field, ValidationError
 
 from graphquilt.errors import UsageError
-from graphquilt.settings import Frozen, InputSettings, RunSettings
+from graphquilt.settings import CheckSettings, Frozen, InputSettings, RunSettings, Seconds
 
 Model = TypeVar("Model", bound=Frozen)
 
@@ -19,6 +19,14 @@ class Config(Frozen):
     run: RunSettings = Field(default_factory=RunSettings.model_construct)
     input: InputSettings = Field(default_factory=InputSettings.model_construct)
     keep_runs: int = Field(default=3, ge=1, description="Published runs that retention keeps.")
+    checks: CheckSettings = Field(default_factory=CheckSettings.model_construct)
+    deadline: Seconds | None = Field(default=None, description="How long a run may take before it fails.")
+
+    def deadline_seconds(self, flag: str | None) -> float | None:
+        try:
+            return self.deadline if flag is None else Config.model_validate({"deadline": flag}).deadline
+        except ValidationError as error:
+            raise UsageError(describe_mistakes(error)) from error
 
     def run_settings(self, flags: Mapping[str, object]) -> RunSettings:
         try:

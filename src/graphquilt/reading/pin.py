@@ -24,7 +24,7 @@ def connected(home: Home) -> Iterator[tuple[Ledger, Blobs]]:
 
 
 class Pin:
-    """Keeps retention off a published run until it is closed. Reads themselves never need the catalog."""
+    """Keeps retention off a complete run until it is closed. Reads themselves never need the catalog."""
 
     def __init__(self, home: str | os.PathLike[str], run_id: str | None) -> None:
         self.home = Home(home)
@@ -57,7 +57,7 @@ def _hold_published(ledger: Ledger, run_id: str | None) -> tuple[RunRecord, Leas
         record = ledger.current() if run_id is None else ledger.run(run_id)
         if record is None:
             raise UsageError("no run has been published yet; `graphquilt runs` lists those that were started")
-        if record.state != "published":
-            raise UsageError(f"run {record.id} is {record.state}: only a published run has vectors")
+        if not record.has_vectors:
+            raise UsageError(f"run {record.id} is {record.state}: only a published or held run has vectors")
         with suppress(UsageError):  # Retention took it between the two calls: look again.
             return record, ledger.hold(record.id)

@@ -31,7 +31,7 @@ def report(home: str | os.PathLike[str], run_id: str | None = None, truth: str |
     manifest = preview = evaluation = None
     with mpl.rc_context(charts.STYLE):
         images = _charts(state, history, retries)
-        if state.state == "published":
+        if state.digest:
             with Run(home, state.run_id) as run:
                 manifest, preview = run.manifest, _preview(run)
                 evaluation = evaluate(run, truth) if truth else None

@@ -91,9 +91,9 @@ class Driver:
                 end = End("failed", str(error), error.exit_code if isinstance(error, GraphquiltError) else 1)
             else:
                 end = await self._follow(plan)
-            await self._persist(lambda: self._scribe.conclude(end))
-            log.info(end.state, extra={"reason": end.reason})
-        return end.state
+            state = await self._persist(lambda: self._scribe.conclude(end))
+            log.info(state, extra={"reason": end.reason})
+        return state
 
     def _plan(self, pipeline: Pipeline) -> list[Step]:
         if (version := str(pipeline.CODE_VERSION)) != self.run.code_version:

@@ -2,15 +2,20 @@
 
 runs/ID                        the RunRecord
 current                        the ID of the run that readers get
-order                          how many runs were ever submitted
+succession                     the IDs of the runs that were current in turn, less those rolled back
+order                          how many snapshots were ever begun
+rollback                       what `order` was at the last rollback
+past/ID                        a PastRun, once the record is gone
 queue/ID                       present while the run's state is "running"
 leader                         the coordinator; its revision fences all that the coordinator writes
 progress/SPACE                 the Progress
+clock/SPACE                    the seconds that count towards the run's deadline
 receipts/SPACE/STEP/TASK/LEG   a Receipt
 history/SPACE/BATCH            Incidents
 holds/SPACE/LEASE              someone needs the run's blobs; the only keys that readers may write
 """
 
+import time
 from collections.abc import Mapping
 from contextlib import suppress
 from typing import Any, Final, NamedTuple
@@ -19,15 +24,20 @@ from pydantic import TypeAdapter
 
 from graphquilt.errors import OutcomeUnknownError, UsageError
 from graphquilt.runs.leases import Lease
-from graphquilt.runs.records import Incident, Progress, Receipt, RunRecord
+from graphquilt.runs.records import PARTITION_STEP, Incident, PastRun, Progress, Receipt, RunRecord
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.catalog import ABSENT, Catalog
 
 CURRENT: Final = "current"
+SUCCESSION: Final = "succession"
 ORDER: Final = "order"
+ROLLBACK: Final = "rollback"
 LEADER: Final = "leader"
 HOLD_SECONDS: Final = 120
 HOLD_TRIES: Final = 3
+SUCCESSION_LENGTH: Final = 100
+FORGOTTEN: Final = "~"
+"""Marks the ID under which a forgotten run waits for retention."""
 INCIDENTS: Final = TypeAdapter(list[Incident])
 
 
@@ -37,6 +47,18 @@ def run_key(run_id: str) -> str:
 
 def queue_key(run_id: str) -> str:
     return f"queue/{run_id}"
+
+
+def past_key(run_id: str) -> str:
+    return f"past/{run_id}"
+
+
+def clock_key(run: RunRecord) -> str:
+    return f"clock/{run.space}"
+
+
+def hold_key(space: str, lease: Lease) -> str:
+    return f"holds/{space}/{lease.id}"
 
 
 def progress_key(run: RunRecord) -> str:
@@ -49,6 +71,11 @@ def receipts_prefix(run: RunRecord, step: str | None = None) -> str:
 
 def history_prefix(run: RunRecord) -> str:
     return f"history/{run.space}/"
+
+
+def _ending_with(succession: list[str], run_id: str) -> list[str]:
+    """Going back to a run drops those that came after it, so that no plain rollback returns to them."""
+    return succession[: succession.index(run_id) + 1] if run_id in succession else [*succession, run_id]
 
 
 class Stored(NamedTuple):
@@ -97,18 +124,57 @@ class Ledger:
         stored, _ = self.pointer()
         return stored.record if stored else None
 
-    def before_current(self) -> RunRecord:
-        current = self.current()
-        earlier = [r for r in self.runs() if r.state == "published" and current and r.order < current.order]
-        if not earlier:
-            raise UsageError("no published run is older than the current one")
-        return earlier[-1]
+    def succession(self) -> list[str]:
+        """The runs that readers were given in turn, ending with the current one. Some may be gone."""
+        entry, current = self.catalog.get(SUCCESSION), self.current()
+        if current is None:
+            return []
+        if entry:
+            return _ending_with(entry.value.decode().split(), current.id)
+        # The catalog was written by a version that kept no succession.
+        return _ending_with([run.id for run in self.runs() if run.state == "published"], current.id)
 
-    def queue(self) -> list[RunRecord]:
+    def before_current(self) -> RunRecord:
+        for run_id in reversed(self.succession()[:-1]):
+            if (stored := self.stored(run_id)) and not stored.record.retired:
+                return stored.record
+        raise UsageError(
+            "no run that was current before this one is left; `graphquilt runs` lists the others"
+        )
+
+    def last_rollback(self) -> int:
+        """Runs of this order or lower had been begun by then."""
+        return self._count(ROLLBACK)[0]
+
+    def take_order(self) -> int:
+        """A number above all that were taken before."""
+        while True:
+            count, revision = self._count(ORDER)
+            if self.catalog.commit(expect={ORDER: revision}, put={ORDER: b"%d" % (count + 1)}):
+                return count + 1
+
+    def _count(self, key: str) -> tuple[int, int]:
+        entry = self.catalog.get(key)
+        return (int(entry.value), entry.revision) if entry else (0, ABSENT)
+
+    def past(self) -> dict[str, PastRun]:
+        """By ID."""
+        entries = self.catalog.scan(past_key("")).items()
+        return {key.removeprefix(past_key("")): PastRun.model_validate_json(e.value) for key, e in entries}
+
+    def unfinished(self) -> list[Stored]:
         """The runs that have not ended, oldest first."""
         found = (self.stored(key.removeprefix(queue_key(""))) for key in self.catalog.scan(queue_key("")))
-        running = [stored.record for stored in found if stored and stored.record.state == "running"]
-        return sorted(running, key=lambda record: record.order)
+        running = [stored for stored in found if stored and stored.record.state == "running"]
+        return sorted(running, key=lambda stored: stored.record.order)
+
+    def queue(self) -> list[RunRecord]:
+        return [stored.record for stored in self.unfinished()]
+
+    def seconds_used(self, run: RunRecord) -> float:
+        """Of its deadline."""
+        entry = self.catalog.get(clock_key(run))
+        return float(entry.value) if entry else 0
 
     def progress(self, run: RunRecord) -> Progress:
         entry = self.catalog.get(progress_key(run))
@@ -120,6 +186,8 @@ class Ledger:
         return sorted((Receipt.model_validate_json(entry.value) for entry in entries), key=lambda r: r.task)
 
     def kept(self, run: RunRecord) -> list[BlobRef]:
+        if run.state == "cancelled":
+            return []
         return list(dict.fromkeys(ref for receipt in self.receipts(run) for ref in receipt.kept()))
 
     def history(self, run: RunRecord) -> list[Incident]:
@@ -129,36 +197,85 @@ class Ledger:
         return sorted(incidents, key=lambda incident: incident.time)
 
     def change(
-        self, stored: Stored, *, expect: Mapping[str, int], make_current: bool = False, **fields: Any
+        self,
+        stored: Stored,
+        *,
+        expect: Mapping[str, int],
+        make_current: bool = False,
+        also_put: Mapping[str, bytes] | None = None,
+        **fields: Any,
     ) -> bool:
         """Change a record's fields if nobody else has, with the queue and the pointer in one commit."""
         record = stored.record.model_copy(update=fields)
-        put = {run_key(record.id): record.model_dump_json().encode()}
+        put = {run_key(record.id): record.model_dump_json().encode(), **(also_put or {})}
+        expect = {run_key(record.id): stored.revision, **expect}
         if make_current:
-            put[CURRENT] = record.id.encode()
+            expect.setdefault(CURRENT, self.pointer()[1])
+            succession = _ending_with(self.succession(), record.id)[-SUCCESSION_LENGTH:]
+            put |= {CURRENT: record.id.encode(), SUCCESSION: " ".join(succession).encode()}
         if running := record.state == "running":
             put[queue_key(record.id)] = b"1"
-        delete = [] if running else [queue_key(record.id)]
-        expect = {run_key(record.id): stored.revision, **expect}
+        delete = [] if running else [queue_key(record.id), clock_key(record)]
         return self.catalog.commit(expect=expect, put=put, delete=delete) is not None
 
+    def is_false_start(self, run: RunRecord) -> bool:
+        """Whether bad input stopped it before it had anything worth resuming."""
+        return run.exit_code == UsageError.exit_code and not self.receipts(run, PARTITION_STEP)
+
     def forget(self, stored: Stored) -> None:
-        """Free the ID of a run that saved nothing. Its blobs are then nobody's, and retention sweeps them."""
+        """Free the ID of a false start.
+
+        Its record is retired under a name that no user can give, so that retention removes all that it left.
+        """
         record, key = stored.record, run_key(stored.record.id)
-        if self.catalog.commit(expect={key: stored.revision}, delete=[key, progress_key(record)]):
-            self.catalog.delete_prefix(receipts_prefix(record))
-            self.catalog.delete_prefix(history_prefix(record))
+        remains = record.model_copy(update={"id": record.id + FORGOTTEN + record.space, "retired": True})
+        put = {run_key(remains.id): remains.model_dump_json().encode(), **self._memory(record)}
+        self.catalog.commit(expect={key: stored.revision}, put=put, delete=[key])
+
+    def erase(self, stored: Stored, fence: int) -> None:
+        """Remove a retired run from the catalog. The record goes last, so an interruption leaks nothing."""
+        record, key = stored.record, run_key(stored.record.id)
+        put = {} if FORGOTTEN in record.id else self._memory(record)
+        self.catalog.delete_prefix(receipts_prefix(record))
+        self.catalog.delete_prefix(history_prefix(record))
+        expect = {LEADER: fence, key: stored.revision}
+        self.catalog.commit(expect=expect, put=put, delete=[key, progress_key(record)])
+
+    def _memory(self, run: RunRecord) -> dict[str, bytes]:
+        fingerprint, free = run.spec.snapshot.fingerprint, self.is_false_start(run)
+        past = PastRun(input_order=run.input_order, fingerprint=fingerprint, id_is_free=free)
+        return {past_key(run.id): past.model_dump_json().encode()}
+
+    def cancel(self, run_id: str) -> RunRecord:
+        """End a run for good. Whoever is driving it notices, and can no longer publish it."""
+        while (stored := self.find(run_id)).record.state in ("running", "failed"):
+            reason = "it was stopped by `graphquilt cancel`; to run its input again, use a new run ID"
+            self.change(stored, expect={}, state="cancelled", reason=reason, exit_code=1, ended=time.time())
+        if (state := stored.record.state) != "cancelled":
+            raise UsageError(f"run {run_id} cannot be cancelled, because it has ended: it is {state}")
+        return stored.record
+
+    def promote(self, run_id: str) -> None:
+        """Make a held run the current one."""
+        while (stored := self.find(run_id)).record.state == "held":
+            if self.change(stored, expect={}, make_current=True, state="published", reason=None, exit_code=0):
+                return
+        if not ((current := self.current()) and current.id == run_id):
+            state = stored.record.state
+            hint = f"; `graphquilt rollback {run_id}` returns to it" if state == "published" else ""
+            raise UsageError(f"run {run_id} is {state}: only a held run can be promoted{hint}")
 
     def roll_back(self, run_id: str) -> None:
-        """Make a published run the current one."""
-        while True:
-            stored = self.find(run_id)
-            if stored.record.state != "published":
-                raise UsageError(
-                    f"run {run_id} is {stored.record.state}: only a published run can be current"
-                )
-            if self.change(stored, expect={}, make_current=True):
+        """Make a published run the current one. No run that has already been begun replaces it unasked."""
+        while (stored := self.find(run_id)).record.state == "published":
+            begun, revision = self._count(ORDER)
+            if self.change(
+                stored, expect={ORDER: revision}, make_current=True, also_put={ROLLBACK: b"%d" % begun}
+            ):
                 return
+        state = stored.record.state
+        hint = f"; `graphquilt promote {run_id}` makes it current" if state == "held" else ""
+        raise UsageError(f"run {run_id} is {state}: only a published run can be rolled back to{hint}")
 
     def hold(self, run_id: str) -> Lease:
         """Keep retention off a run until the lease is released, or its holder dies."""
@@ -179,7 +296,7 @@ class Ledger:
 
     def _commit_hold(self, space: str, expect: Mapping[str, int], lease: Lease) -> int | None:
         """Writing a hold twice does no harm, so a catalog member that fails meanwhile turns nobody away."""
-        put = {f"holds/{space}/{lease.id}": b"1"}
+        put = {hold_key(space, lease): b"1"}
         for _ in range(HOLD_TRIES - 1):
             with suppress(OutcomeUnknownError):
                 return self.catalog.commit(expect=expect, put=put, lease=lease.id)

@@ -2,14 +2,18 @@
 
 from typing import Final, Literal, NamedTuple, TypeAlias
 
-from graphquilt.pipeline.tasks import Result, RunFacts, RunSpec, Stage
-from graphquilt.settings import Frozen
+from pydantic import Field
+
+from graphquilt.pipeline.tasks import Census, Result, RunFacts, RunSpec, Stage
+from graphquilt.settings import CheckSettings, Frozen
 from graphquilt.storage.blobs import BlobRef
 
-State: TypeAlias = Literal["running", "published", "refused", "failed"]
+State: TypeAlias = Literal["running", "published", "held", "refused", "failed", "cancelled"]
 
 PARTITION_STEP: Final = "train"
 """Each of its tasks is one partition."""
+CENSUS_STEP: Final = "census"
+"""The facts of its one task are a `Census`."""
 SPACE_PREFIX: Final = "run-"
 
 
@@ -54,10 +58,32 @@ class Incident(NamedTuple):
     task: TaskId | None = None
 
 
+class Terms(Frozen):
+    """What was asked of a run, beyond its `RunSpec`. None of it changes a bit of the vectors."""
+
+    fresh: bool = False
+    """It is compared with no other run."""
+    promote: bool = True
+    deadline: float | None = None
+    """In seconds from when it was queued or resumed."""
+    checks: CheckSettings = Field(default_factory=CheckSettings.model_construct)
+
+
+class PastRun(Frozen):
+    """All that is remembered of a run once its record is gone, so that its input is known to be old."""
+
+    input_order: int
+    fingerprint: str
+    id_is_free: bool
+    """Bad input stopped it before it saved anything, so the mended input may have its ID."""
+
+
 class RunRecord(Frozen):
     id: str
     order: int
-    """Rises with each submission, so it says which of two snapshots is the newer."""
+    """Taken just before the snapshot, from a rising count, so it says which of two snapshots is the newer."""
+    first_submitted: int | None = None
+    """The order of the first run with this input or this ID, if that was an earlier one."""
     space: str
     """Holds the snapshot, and prefixes the run's other spaces. Unlike an ID, it is never used again."""
     spec: RunSpec
@@ -66,15 +92,30 @@ class RunRecord(Frozen):
     continues: str | None = None
     """The ID of the run whose manifest is `spec.previous`."""
     snapshot_cost: Cost
+    terms: Terms = Terms()
 
     state: State = "running"
     reason: str | None = None
+    concerns: tuple[str, ...] = ()
+    """Why it was not made current when it completed. They stay if it is promoted."""
     exit_code: int = 0
     ended: float | None = None
     manifest: BlobRef | None = None
     facts: RunFacts | None = None
     retired: bool = False
     """Retention has taken it: it admits no new readers, and its blobs go once the old ones have."""
+
+    @property
+    def has_vectors(self) -> bool:
+        return self.state in ("published", "held")
+
+    @property
+    def input_order(self) -> int:
+        return self.first_submitted or self.order
+
+    @property
+    def census(self) -> Census | None:
+        return self.facts.census if self.facts else None
 
     def space_of(self, step: str) -> str:
         """Steps share no space, so freeing one's scratch cannot take another's blob of equal bytes."""

@@ -10,16 +10,7 @@ import time
 from collections.abc import Sequence
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.runs.ledger import (
-    CURRENT,
-    LEADER,
-    Ledger,
-    Stored,
-    history_prefix,
-    progress_key,
-    receipts_prefix,
-    run_key,
-)
+from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored, receipts_prefix
 from graphquilt.runs.records import PARTITION_STEP, SPACE_PREFIX, RunRecord
 from graphquilt.storage.blobs import Blobs
 
@@ -38,10 +29,15 @@ def tidy(ledger: Ledger, blobs: Blobs, fence: int, keep_runs: int) -> None:
         if record.retired:
             if not _is_wanted(record, ledger.held_spaces(), runs):
                 _purge(ledger, blobs, stored, own, fence)
-        elif record.state in ("published", "refused"):
+        elif record.state not in ("running", "failed"):
             _drop_scratch(ledger, blobs, record, own)
     for space in spaces - held:
         blobs.sweep(space)
+
+
+def free_cancelled(ledger: Ledger, blobs: Blobs, record: RunRecord) -> None:
+    """Needs no leader, since a cancelled run is final. `tidy` removes whatever its tasks write afterwards."""
+    _drop_scratch(ledger, blobs, record, {space for space in blobs.spaces() if record.owns(space)})
 
 
 def fail_abandoned(ledger: Ledger, fence: int) -> None:
@@ -57,17 +53,27 @@ def fail_abandoned(ledger: Ledger, fence: int) -> None:
 
 
 def _retire(ledger: Ledger, fence: int, keep_runs: int) -> None:
-    """Spares the last `keep_runs` published runs, and the last `keep_runs` of any kind."""
     current, pointer = ledger.pointer()
     runs = [stored for stored in ledger.all_stored() if not stored.record.retired]
-    published = [stored for stored in runs if stored.record.state == "published"]
-    spared = {stored.record.id for stored in (*runs[-keep_runs:], *published[-keep_runs:], current) if stored}
+    spared = _spared([record for record, _ in runs], current, ledger.succession(), keep_runs)
     held = ledger.held_spaces()
     for stored in reversed(runs):
         record = stored.record
         if record.id not in spared and record.state != "running" and not _is_wanted(record, held, runs):
             ledger.change(stored, expect={LEADER: fence, CURRENT: pointer}, retired=True)
             crash_point("after-retiring")
+
+
+def _spared(runs: Sequence[RunRecord], current: Stored | None, succession: list[str], keep: int) -> set[str]:
+    """The last `keep` of each group. Held runs have their own, so they never push a published run out."""
+    current_order = current.record.order if current else 0
+    groups = (
+        [run.id for run in runs],
+        [run.id for run in runs if run.state == "published"],
+        [run.id for run in runs if run.state == "held" and run.order > current_order],
+        succession,  # The current run, and those to which a plain rollback would go.
+    )
+    return {run_id for group in groups for run_id in group[-keep:]}
 
 
 def _is_wanted(record: RunRecord, held: set[str], runs: Sequence[Stored]) -> bool:
@@ -79,7 +85,7 @@ def _is_wanted(record: RunRecord, held: set[str], runs: Sequence[Stored]) -> boo
 
 def _drop_scratch(ledger: Ledger, blobs: Blobs, record: RunRecord, spaces: set[str]) -> None:
     receipts = ledger.receipts(record)
-    kept = [ref for receipt in receipts for ref in receipt.kept()]
+    kept = ledger.kept(record)
     for space in sorted(spaces):
         blobs.sweep(space, [ref for ref in kept if ref.space == space])
         crash_point("while-sweeping")
@@ -89,10 +95,6 @@ def _drop_scratch(ledger: Ledger, blobs: Blobs, record: RunRecord, spaces: set[s
 
 
 def _purge(ledger: Ledger, blobs: Blobs, stored: Stored, spaces: set[str], fence: int) -> None:
-    record = stored.record
     for space in spaces:
         blobs.sweep(space)
-    ledger.catalog.delete_prefix(receipts_prefix(record))
-    ledger.catalog.delete_prefix(history_prefix(record))
-    key = run_key(record.id)
-    ledger.catalog.commit(expect={LEADER: fence, key: stored.revision}, delete=[key, progress_key(record)])
+    ledger.erase(stored, fence)

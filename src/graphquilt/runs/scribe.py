@@ -3,11 +3,12 @@
 import bisect
 import time
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Any, Final
+from typing import Any, Final, cast
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.errors import GraphquiltError
-from graphquilt.pipeline.tasks import RunFacts, Step
+from graphquilt.errors import GraphquiltError, RefusedError
+from graphquilt.pipeline.tasks import Result, RunFacts, Step
+from graphquilt.runs import promotion
 from graphquilt.runs.events import End
 from graphquilt.runs.ledger import (
     CURRENT,
@@ -19,7 +20,7 @@ from graphquilt.runs.ledger import (
     progress_key,
     receipts_prefix,
 )
-from graphquilt.runs.records import Incident, Progress, Receipt, RunRecord, StepProgress
+from graphquilt.runs.records import Incident, Progress, Receipt, RunRecord, State, StepProgress
 
 KEYS_A_COMMIT: Final = 100
 INCIDENTS_A_KEY: Final = 1000
@@ -83,35 +84,41 @@ class Scribe:
         if receipts:
             crash_point("after-receipts")
 
-    def conclude(self, end: End) -> None:
+    def conclude(self, end: End) -> State:
         """One compare-and-swap sets the record and, for a publication, the pointer to it.
 
         It starts by reading, so calling it again settles a commit whose outcome was unknown.
+        Returns the state in which the run ended, which need not be `end`'s.
         """
-        while stored := self._still_running():
+        while (stored := self._ours()) and stored.record.state == "running":
             fields: dict[str, Any] = {"state": end.state, "reason": end.reason, "exit_code": end.exit_code}
             expect = {LEADER: self._fence}
             if end.manifest:
                 current, expect[CURRENT] = self._ledger.pointer()
-                fields["manifest"] = end.manifest.blobs["manifest"]
-                fields["facts"] = RunFacts.model_validate(end.manifest.facts, extra="ignore")
-                if current and current.record.order > self._run.order:
-                    fields["reason"] = f"not made current, since run {current.record.id} has a newer snapshot"
-                else:
-                    fields["make_current"] = True
+                fields |= self._completed(stored.record, end.manifest, current.record if current else None)
             crash_point("before-publication")
             if self._ledger.change(stored, expect=expect, ended=time.time(), **fields):
                 crash_point("after-publication")
-                return
+                return cast(State, fields["state"])
             leader = self._ledger.catalog.get(LEADER)
             if leader is None or leader.revision != self._fence:
                 raise DeposedError
+        return stored.record.state if stored else end.state
 
-    def _still_running(self) -> Stored | None:
+    def _completed(self, run: RunRecord, result: Result, current: RunRecord | None) -> dict[str, Any]:
+        """The changes to the record of a run whose vectors are all there."""
+        facts = RunFacts.model_validate(result.facts, extra="ignore")
+        fields: dict[str, Any] = {"manifest": result.blobs["manifest"], "facts": facts}
+        concerns = promotion.concerns(self._ledger, run.model_copy(update=fields), current)
+        if (reason := promotion.reason_to_hold(run, current, concerns)) is None:
+            return fields | {"make_current": True}
+        exit_code = RefusedError.exit_code if concerns else 0
+        return fields | {"state": "held", "reason": reason, "concerns": concerns, "exit_code": exit_code}
+
+    def _ours(self) -> Stored | None:
         """Once a run has failed on bad input, its ID may pass to another run, which has another space."""
         stored = self._ledger.stored(self._run.id)
-        ours = stored and stored.record.space == self._run.space and stored.record.state == "running"
-        return stored if ours else None
+        return stored if stored and stored.record.space == self._run.space else None
 
     def _commit(self, put: Mapping[str, bytes]) -> None:
         if self._ledger.catalog.commit(expect={LEADER: self._fence}, put=put) is None:

@@ -15,9 +15,10 @@ from graphquilt.home.config import Config
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.pipeline.tasks import RunSpec
-from graphquilt.runs.ledger import ORDER, Ledger, queue_key, run_key
+from graphquilt.runs.leases import Lease
+from graphquilt.runs.ledger import Ledger, hold_key, queue_key, run_key
 from graphquilt.runs.pipelines import load_pipeline
-from graphquilt.runs.records import PARTITION_STEP, SPACE_PREFIX, Cost, RunRecord
+from graphquilt.runs.records import SPACE_PREFIX, Cost, RunRecord, Terms
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.catalog import ABSENT
@@ -27,6 +28,8 @@ log = logging.getLogger(__name__)
 
 _RUN_ID: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:+-]{0,127}")
 RETRY_SECONDS: Final = 0.5
+REMINDER_SECONDS: Final = 60.0
+SNAPSHOT_TRIES: Final = 3
 
 
 def new_run_id() -> str:
@@ -40,10 +43,16 @@ class Request:
     overrides: Mapping[str, object] = field(default_factory=dict)
     """The settings that were given as flags."""
     fresh: bool = False
+    promote: bool = True
+    deadline: float | None = None
 
     def __post_init__(self) -> None:
         if not _RUN_ID.fullmatch(self.run_id):
             raise UsageError(f"a run ID must match {_RUN_ID.pattern}, and {self.run_id!r} does not")
+
+
+class _SnapshotLostError(Exception):
+    """The hold on its space ended before the run was recorded, so retention may have swept it."""
 
 
 class Submitter:
@@ -71,28 +80,43 @@ class Submitter:
         return record
 
     def _patiently(self, job: Callable[[], T]) -> T:
-        said = None
+        """Waits for as long as machines are missing, and keeps saying so."""
+        reminder_due = 0.0
         while True:
             try:
                 return job()
             except UnavailableError as error:
-                if said is None:
-                    self._say(said := str(error))
+                if time.monotonic() >= reminder_due:
+                    self._say(str(error))
+                    reminder_due = time.monotonic() + REMINDER_SECONDS
                 time.sleep(RETRY_SECONDS)
 
     def _forget_false_start(self, run_id: str) -> None:
-        """A run that bad input stopped has nothing worth resuming, so the mended input may have its ID."""
-        stored = self._ledger.stored(run_id)
-        stopped = stored and stored.record.exit_code == UsageError.exit_code
-        if stored and stopped and not self._ledger.receipts(stored.record, PARTITION_STEP):
+        if (stored := self._ledger.stored(run_id)) and self._ledger.is_false_start(stored.record):
             self._ledger.forget(stored)
 
     def _submit(self, request: Request, settings: RunSettings, holds: ExitStack) -> RunRecord | None:
         """None if another client was first with this ID."""
+        self._patiently(lambda: self._refuse_spent_id(request.run_id))
+        order = self._patiently(self._ledger.take_order)
+        for _ in range(SNAPSHOT_TRIES):
+            try:
+                return self._snapshot_and_queue(request, settings, order, holds)
+            except _SnapshotLostError:
+                self._say("this process stood still for so long that its snapshot may have been freed")
+        raise GraphquiltError(f"the snapshot was lost {SNAPSHOT_TRIES} times before the run could be queued")
+
+    def _refuse_spent_id(self, run_id: str) -> None:
+        if (past := self._ledger.past().get(run_id)) and not past.id_is_free:
+            raise UsageError(f"run {run_id} ended earlier, and retention has removed it: use a new run ID")
+
+    def _snapshot_and_queue(
+        self, request: Request, settings: RunSettings, order: int, holds: ExitStack
+    ) -> RunRecord | None:
         space = SPACE_PREFIX + secrets.token_hex(8)
         # Until its record exists, only the hold tells the space from one that a dead client left behind.
-        while not (hold := self._patiently(lambda: self._ledger.hold_space(space, {}))):
-            pass
+        if not (hold := self._patiently(lambda: self._ledger.hold_space(space, {}))):
+            raise _SnapshotLostError
         holds.callback(hold.release)
         started, cpu = time.time(), time.process_time()
         snapshot = self._patiently(lambda: self._snapshot(request.source, space))
@@ -100,37 +124,53 @@ class Submitter:
         crash_point("before-submission")
         spec = RunSpec(snapshot=snapshot, settings=settings)
         while not (stored := self._patiently(lambda: self._ledger.stored(request.run_id))):
-            self._patiently(lambda: self._try_to_queue(request, space, spec, cost))
+            self._patiently(lambda: self._try_to_queue(request, order, space, hold, spec, cost))
         crash_point("after-submission")
         return stored.record if stored.record.space == space else None
 
     def _snapshot(self, source: str, space: str) -> Snapshot:
         return take_snapshot(source, self._blobs, space, self._config.input, self._ledger.catalog)
 
-    def _try_to_queue(self, request: Request, space: str, spec: RunSpec, cost: Cost) -> None:
-        pipeline = load_pipeline()
-        count = self._ledger.catalog.get(ORDER)
-        expect = {run_key(request.run_id): ABSENT, ORDER: count.revision if count else ABSENT}
+    def _try_to_queue(
+        self, request: Request, order: int, space: str, hold: Lease, spec: RunSpec, cost: Cost
+    ) -> None:
+        pipeline, catalog = load_pipeline(), self._ledger.catalog
+        if (held := catalog.get(hold_key(space, hold))) is None:
+            raise _SnapshotLostError
+        self._refuse_spent_id(request.run_id)
+        expect = {run_key(request.run_id): ABSENT, hold_key(space, hold): held.revision}
         previous = None if request.fresh else self._ledger.pointer()[0]
         if previous:
             expect[run_key(previous.record.id)] = previous.revision
             spec = spec.model_copy(update={"previous": previous.record.manifest})
         record = RunRecord(
             id=request.run_id,
-            order=int(count.value) + 1 if count else 1,
+            order=order,
+            first_submitted=self._first_submitted(request.run_id, spec.snapshot, order),
             space=space,
             spec=spec,
             code_version=str(pipeline.CODE_VERSION),
             partitions=pipeline.layout(spec).partitions,
             continues=previous.record.id if previous else None,
             snapshot_cost=cost,
+            terms=Terms(
+                fresh=request.fresh,
+                promote=request.promote,
+                deadline=request.deadline,
+                checks=self._config.checks,
+            ),
         )
-        put = {
-            run_key(record.id): record.model_dump_json().encode(),
-            queue_key(record.id): b"1",
-            ORDER: str(record.order).encode(),
-        }
-        self._ledger.catalog.commit(expect=expect, put=put)
+        put = {run_key(record.id): record.model_dump_json().encode(), queue_key(record.id): b"1"}
+        catalog.commit(expect=expect, put=put)
+
+    def _first_submitted(self, run_id: str, snapshot: Snapshot, order: int) -> int | None:
+        """Old data does not become new by being submitted again, under another ID or after being mended."""
+        runs = [stored.record for stored in self._ledger.all_stored()]
+        orders = [run.input_order for run in runs if run.spec.snapshot.fingerprint == snapshot.fingerprint]
+        for past_id, past in self._ledger.past().items():
+            if past_id == run_id or past.fingerprint == snapshot.fingerprint:
+                orders.append(past.input_order)
+        return min((earlier for earlier in orders if earlier < order), default=None)
 
     def _rejoin(self, request: Request) -> RunRecord:
         record = self._ledger.run(request.run_id)
@@ -142,7 +182,10 @@ class Submitter:
             self._restore_snapshot(record)
         while (stored := self._ledger.find(request.run_id)).record.state in ("running", "failed"):
             # Written even if it is running, so that nobody who thought it abandoned can act on that.
-            if self._ledger.change(stored, expect={}, state="running", reason=None, exit_code=0, ended=None):
+            terms = _amended(stored.record.terms, request)
+            if self._ledger.change(
+                stored, expect={}, state="running", reason=None, exit_code=0, ended=None, terms=terms
+            ):
                 return self._ledger.run(request.run_id)
         return stored.record
 
@@ -157,6 +200,12 @@ class Submitter:
             log.warning("the snapshot's listing is lost")
         if self._snapshot(snapshot.source, record.space) != snapshot:
             raise GraphquiltError(f"the snapshot of run {record.id} is lost: use a new run ID")
+
+
+def _amended(terms: Terms, request: Request) -> Terms:
+    """Whoever repeats a run's ID may give it another deadline, or ask that it be held."""
+    changes = {"promote": terms.promote and request.promote, "deadline": request.deadline or terms.deadline}
+    return terms.model_copy(update=changes)
 
 
 def _check_settings(request: Request, record: RunRecord) -> None:

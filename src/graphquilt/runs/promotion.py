@@ -1,0 +1,59 @@
+"""Whether a run that completes becomes current by itself, or is held until someone promotes it."""
+
+from collections.abc import Iterator, Sequence
+from typing import Final
+
+from graphquilt.pipeline.tasks import Census
+from graphquilt.runs import checks
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.records import CENSUS_STEP, RunRecord
+
+_CONCERNS_KEPT: Final = 10
+
+
+def concerns(ledger: Ledger, run: RunRecord, current: RunRecord | None) -> tuple[str, ...]:
+    """Why `run` should not replace `current`, as far as is known yet. The list is bounded."""
+    if current is None:
+        return ()
+    found = list(_out_of_order(run, current, ledger.last_rollback()))
+    if not run.terms.fresh:
+        last_night = figures(current, current.census)
+        tonight = figures(run, census(ledger, run))
+        found += checks.concerns(tonight, last_night, run.terms.checks)
+    if len(found) > _CONCERNS_KEPT:
+        found[_CONCERNS_KEPT:] = [f"and {len(found) - _CONCERNS_KEPT:,} more"]
+    return tuple(found)
+
+
+def reason_to_hold(run: RunRecord, current: RunRecord | None, concerns: Sequence[str]) -> str | None:
+    if current and concerns:
+        return f"not made current in place of run {current.id}: {'; '.join(concerns)}"
+    return None if run.terms.promote else "not made current, as --no-promote asked"
+
+
+def census(ledger: Ledger, run: RunRecord) -> Census | None:
+    """An early step counts the graph, long before the run has facts of its own."""
+    if run.facts:
+        return run.facts.census
+    receipts = ledger.receipts(run, CENSUS_STEP)
+    return Census.model_validate(receipts[0].result.facts, extra="ignore") if receipts else None
+
+
+def figures(run: RunRecord, census: Census | None) -> checks.Figures:
+    facts = run.facts
+    return checks.Figures(
+        edge_rows=run.spec.snapshot.edge_rows,
+        nodes=census.nodes if census else None,
+        edges=census.edges if census else None,
+        drift=facts.drift if facts else None,
+        continued_no_node=bool(facts and run.continues and facts.drift is None),
+    )
+
+
+def _out_of_order(run: RunRecord, current: RunRecord, last_rollback: int) -> Iterator[str]:
+    if run.order <= last_rollback:
+        yield "it was begun before the last rollback"
+    if run.order < current.order:
+        yield f"run {current.id} has a newer snapshot"
+    elif run.input_order < current.input_order and not run.terms.fresh:
+        yield f"its input or its ID was first submitted before the input of run {current.id}"
