@@ -127,7 +127,12 @@ def test_a_reader_that_slips_in_before_retirement_keeps_its_blobs(ledger, blobs,
     holds[0].release()
     tidy(ledger, blobs, fence, keep_runs=1)
     assert blobs.spaces() == {"run-2-train"}
-    assert [key for key in ledger.catalog.scan("") if "run-1" in key or key.endswith("r1")] == ["past/r1"]
+    left = [key for key in ledger.catalog.scan("") if "run-1" in key or key.endswith("r1")]
+    assert left == ["past/r1", "spaces/run-1"]
+
+    blobs.put_sections("run-1-train", [b"a copy on a store that was down during the purge"])
+    tidy(ledger, blobs, fence, keep_runs=1)
+    assert blobs.spaces() == {"run-2-train"}
 
 
 def test_a_rollback_that_slips_in_before_retirement_wins(ledger, blobs, two_runs, monkeypatch):
@@ -145,6 +150,7 @@ def test_a_run_that_another_continues_is_spared(ledger, blobs, two_runs):
 
 def test_only_a_snapshot_whose_client_has_gone_is_swept(ledger, blobs, elect):
     for space in ("run-abandoned", "run-uploading", "graph-stored"):
+        ledger.begin_space(space)
         blobs.put_sections(space, [b"edges"])
     hold = ledger.hold_space("run-uploading", {})
     tidy(ledger, blobs, elect(), keep_runs=1)

@@ -26,10 +26,10 @@ from graphquilt.storage.wire import READER, WRITER
 NODE = """
 import ssl, sys
 from graphquilt.storage.node import serve
-folder, port, ca, identity = sys.argv[1:]
+name, folder, port, ca, identity = sys.argv[1:]
 tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=ca)
 tls.load_cert_chain(identity)
-serve(folder, "127.0.0.1", int(port), tls)
+serve(name, folder, "127.0.0.1", int(port), tls)
 """
 PUT = """
 import json, ssl, sys
@@ -38,7 +38,7 @@ urls, ca, identity = sys.argv[1:]
 tls = ssl.create_default_context(cafile=ca)
 tls.verify_flags &= ~ssl.VERIFY_X509_STRICT
 tls.load_cert_chain(identity)
-ReplicatedBlobs(json.loads(urls), tls).put_sections("run", [sys.stdin.buffer.read()])
+ReplicatedBlobs(json.loads(urls), tls, lambda: "ours").put_sections("run", [sys.stdin.buffer.read()])
 """
 
 
@@ -147,7 +147,16 @@ class Service:
 class Store(Service):
     def __init__(self, folder: Path, authority: Authority) -> None:
         super().__init__(folder, authority)
-        self.command = [sys.executable, "-c", NODE, folder, self.port, authority.ca, authority.identity()]
+        self.command = [
+            sys.executable,
+            "-c",
+            NODE,
+            folder.name,
+            folder,
+            self.port,
+            authority.ca,
+            authority.identity(),
+        ]
 
     def file(self, ref: BlobRef) -> Path:
         return self.folder / ref.space / ref.digest
@@ -164,8 +173,10 @@ class Stores:
         for node in self.nodes:
             eventually(node.listens)
 
-    def client(self, role: str = WRITER, timing: Timing | None = None) -> ReplicatedBlobs:
-        self._clients.append(ReplicatedBlobs(self.urls, self.authority.client(role), timing))
+    def client(
+        self, role: str = WRITER, timing: Timing | None = None, catalog: str = "ours"
+    ) -> ReplicatedBlobs:
+        self._clients.append(ReplicatedBlobs(self.urls, self.authority.client(role), lambda: catalog, timing))
         return self._clients[-1]
 
     def put_in_a_process(self, section: bytes, **environment: str) -> int:

@@ -26,10 +26,12 @@ def ask(
     body: bytes | memoryview = b"",
     role: str | None = wire.WRITER,
     length: str | None = None,
+    catalog: str = "ours",
 ) -> tuple[int, bytes]:
     tls = node.authority.client(role)
     with closing(http.client.HTTPSConnection("127.0.0.1", node.port, context=tls)) as connection:
-        connection.request(method, path, body, {"Content-Length": length} if length else {})
+        headers = {wire.CATALOG_HEADER: catalog} | ({"Content-Length": length} if length else {})
+        connection.request(method, path, body, headers)
         with connection.getresponse() as response:
             return response.status, response.read()
 
@@ -59,6 +61,7 @@ def test_a_reader_cannot_write(node: Store, shared_stores: Stores) -> None:
         lambda: reader.put_sections("run", [bytes(20 << 20)]),
         lambda: reader.delete([SECTIONS.ref]),
         lambda: reader.sweep("run"),
+        reader.adopt,
         lambda: reader.repair([SECTIONS.ref], deep=False),
     ):
         with pytest.raises(UsageError, match="403"):
@@ -78,6 +81,12 @@ def test_hostile_spaces_are_refused(node: Store, space: str) -> None:
 @pytest.mark.parametrize("digest", ["../../store0.log", "", "A" * 64, DIGEST + "\n"])
 def test_hostile_digests_are_refused(node: Store, digest: str) -> None:
     assert ask(node, "POST", "/blobs", wire.request_body([["run", digest]]))[0] == 400
+
+
+def test_a_client_of_the_previous_version_may_put_and_may_not_delete(node: Store) -> None:
+    assert ask(node, "PUT", f"/blobs/run/{TABLE.ref.digest}", TABLE.data, catalog="")[0] == 200
+    for route, item in (("delete", ["run", TABLE.ref.digest]), ("sweep", "run"), ("adopt", "")):
+        assert ask(node, "POST", f"/{route}", wire.request_body([item]), catalog="")[0] == 409
 
 
 def test_bytes_that_do_not_match_their_name_replace_nothing(node: Store) -> None:

@@ -9,7 +9,7 @@ from typing import Annotated
 
 import typer
 
-from graphquilt.cli import cluster, demo, graphs, plan, reading, runs
+from graphquilt.cli import adopt, cluster, demo, graphs, plan, reading, runs
 from graphquilt.errors import GraphquiltError, UsageError
 
 _BAD_PATH = FileNotFoundError, FileExistsError, NotADirectoryError, IsADirectoryError, PermissionError
@@ -46,6 +46,7 @@ app.command()(runs.cancel)
 app.command()(runs.promote)
 app.command()(runs.rollback)
 app.command()(runs.verify)
+app.command()(adopt.adopt)
 app.command()(reading.export)
 app.command()(reading.similar)
 app.command()(reading.evaluate)

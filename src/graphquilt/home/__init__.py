@@ -12,6 +12,7 @@ indexes/            what readers built to search large types; safe to delete
 
 import os
 from collections.abc import Sequence
+from contextlib import closing
 from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Final
@@ -21,6 +22,7 @@ from graphquilt.home.config import Config, read_toml
 from graphquilt.home.credentials import Credentials
 from graphquilt.home.description import ClusterDescription, Node, Port, Role
 from graphquilt.storage.catalog import Catalog
+from graphquilt.storage.ownership import catalog_identity
 
 if TYPE_CHECKING:
     from graphquilt.storage.blobs import Blobs  # It would bring NumPy into every supervisor.
@@ -38,6 +40,7 @@ class Home:
             raise UsageError(f"{self.path} is a file, and a home is a folder")
         self.description_file = self.path / "cluster.toml"
         self.embedded_catalog_file = self.path / "catalog.sqlite"
+        self._blobs_folder = self.path / "blobs"
         self.credentials = Credentials(self.path / "credentials")
 
     @cached_property
@@ -66,18 +69,23 @@ class Home:
 
     # Backends are imported on demand, since most processes need only one of them, and supervisors none.
 
-    def catalog(self) -> Catalog:
-        """A new connection, which the caller closes."""
+    def catalog(self, *, start_over: bool = False) -> Catalog:
+        """A new connection, which the caller closes. Only `start_over` makes a catalog beside old blobs."""
         if self.cluster is None:
             from graphquilt.storage.sqlite import SqliteCatalog
 
+            if any(self._blobs_folder.glob("*")) and not (self.embedded_catalog_file.exists() or start_over):
+                raise UsageError(
+                    f"{self.path} has blobs, but {self.embedded_catalog_file.name} is missing: "
+                    "put it back, or start over with `graphquilt adopt`"
+                )
             self.path.mkdir(parents=True, exist_ok=True)
             return SqliteCatalog(self.embedded_catalog_file)
         return self.catalog_through(self.cluster.having("catalog"))
 
     def existing_catalog(self) -> Catalog:
         """For those who only read, and must not make a home out of a mistyped path."""
-        if self.cluster is None and not self.embedded_catalog_file.exists():
+        if self.cluster is None and not (self.embedded_catalog_file.exists() or self._blobs_folder.exists()):
             raise UsageError(f"{self.path} holds no run yet; start one with `graphquilt run`")
         return self.catalog()
 
@@ -93,11 +101,19 @@ class Home:
         if self.cluster is None:
             from graphquilt.storage.folder import FolderBlobs
 
-            return FolderBlobs(self.path / "blobs")
+            return FolderBlobs(self._blobs_folder, self._catalog_identity)
         from graphquilt.storage.fleet import Timing
         from graphquilt.storage.replicated import ReplicatedBlobs
 
         stores = {node.name: node.url(Port.STORE) for node in self.cluster.having("store")}
         return ReplicatedBlobs(
-            stores, self.credentials.client_context(), Timing(late) if late else None, here
+            stores,
+            self.credentials.client_context(),
+            self._catalog_identity,
+            Timing(late) if late else None,
+            here,
         )
+
+    def _catalog_identity(self) -> str:
+        with closing(self.catalog()) as catalog:
+            return catalog_identity(catalog)

@@ -12,6 +12,7 @@ progress/SPACE                 the Progress
 clock/SPACE                    the seconds that count towards the run's deadline
 receipts/SPACE/STEP/TASK/LEG   a Receipt
 history/SPACE/BATCH            Incidents
+spaces/SPACE                   a note that lets retention sweep a space that no run owns
 holds/SPACE/LEASE              someone needs the run's blobs; the only keys that readers may write
 """
 
@@ -33,6 +34,8 @@ SUCCESSION: Final = "succession"
 ORDER: Final = "order"
 ROLLBACK: Final = "rollback"
 LEADER: Final = "leader"
+BEGUN: Final = b"begun"
+FREED: Final = b"freed"
 HOLD_SECONDS: Final = 120
 HOLD_TRIES: Final = 3
 SUCCESSION_LENGTH: Final = 100
@@ -71,6 +74,10 @@ def receipts_prefix(run: RunRecord, step: str | None = None) -> str:
 
 def history_prefix(run: RunRecord) -> str:
     return f"history/{run.space}/"
+
+
+def space_key(space: str) -> str:
+    return f"spaces/{space}"
 
 
 def _ending_with(succession: list[str], run_id: str) -> list[str]:
@@ -236,6 +243,7 @@ class Ledger:
         """Remove a retired run from the catalog. The record goes last, so an interruption leaks nothing."""
         record, key = stored.record, run_key(stored.record.id)
         put = {} if FORGOTTEN in record.id else self._memory(record)
+        put[space_key(record.space)] = FREED  # For a store that is down now, and comes back with copies.
         self.catalog.delete_prefix(receipts_prefix(record))
         self.catalog.delete_prefix(history_prefix(record))
         expect = {LEADER: fence, key: stored.revision}
@@ -301,6 +309,15 @@ class Ledger:
             with suppress(OutcomeUnknownError):
                 return self.catalog.commit(expect=expect, put=put, lease=lease.id)
         return self.catalog.commit(expect=expect, put=put, lease=lease.id)
+
+    def begin_space(self, space: str) -> None:
+        """Note that a snapshot is about to be written here, so that it can be swept if no run comes of it."""
+        self.catalog.commit(expect={space_key(space): ABSENT}, put={space_key(space): BEGUN})
+
+    def space_notes(self) -> dict[str, bytes]:
+        """BEGUN or FREED for each space, oldest first."""
+        notes = sorted(self.catalog.scan(space_key("")).items(), key=lambda note: note[1].revision)
+        return {key.removeprefix(space_key("")): entry.value for key, entry in notes}
 
     def held_spaces(self) -> set[str]:
         """Readers write these keys, so nothing is assumed of them."""

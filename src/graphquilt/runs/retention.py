@@ -11,6 +11,7 @@ from collections.abc import Sequence
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored, receipts_prefix
+from graphquilt.runs.orphans import sweep_orphans
 from graphquilt.runs.records import PARTITION_STEP, SPACE_PREFIX, RunRecord
 from graphquilt.storage.blobs import Blobs
 
@@ -31,8 +32,7 @@ def tidy(ledger: Ledger, blobs: Blobs, fence: int, keep_runs: int) -> None:
                 _purge(ledger, blobs, stored, own, fence)
         elif record.state not in ("running", "failed"):
             _drop_scratch(ledger, blobs, record, own)
-    for space in spaces - held:
-        blobs.sweep(space)
+    sweep_orphans(ledger, blobs, spaces - held)
 
 
 def free_cancelled(ledger: Ledger, blobs: Blobs, record: RunRecord) -> None:

@@ -118,6 +118,7 @@ class Submitter:
         if not (hold := self._patiently(lambda: self._ledger.hold_space(space, {}))):
             raise _SnapshotLostError
         holds.callback(hold.release)
+        self._patiently(lambda: self._ledger.begin_space(space))
         started, cpu = time.time(), time.process_time()
         snapshot = self._patiently(lambda: self._snapshot(request.source, space))
         cost = Cost(started=started, seconds=time.time() - started, cpu_seconds=time.process_time() - cpu)

@@ -59,6 +59,9 @@ class Blobs(Protocol):
     def sweep(self, space: str, keep: Sequence[BlobRef] = ()) -> None:
         """Delete every other blob in the space. Best effort, and safe to repeat."""
 
+    def adopt(self) -> list[str]:
+        """Stamp every node as this catalog's, whoever owned it before. Returns those that did not answer."""
+
     def spaces(self) -> set[str]: ...
 
     def unreachable(self, seconds: float) -> list[str]:

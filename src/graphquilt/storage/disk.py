@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UsageError
+from graphquilt.storage.durable import make_folder, sync_folder
 from graphquilt.storage.formats import HEADER, OFFSET, ROW_CHECKSUM_BYTES
 
 _SPACE = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}")
@@ -52,7 +53,7 @@ class Disk:
     def write(self, space: str, digest: str, chunks: Iterable[memoryview]) -> None:
         """Store a blob durably, over any copy that is there. If `chunks` raises, nothing is stored."""
         target = Path(self._path(space, digest))
-        _make_folder(self._incoming)
+        make_folder(self._incoming)
         draft = self._incoming / uuid.uuid4().hex
         try:
             with draft.open("xb") as file:
@@ -66,9 +67,9 @@ class Disk:
         except BaseException:
             draft.unlink(missing_ok=True)
             raise
-        _sync(target.parent)
+        sync_folder(target.parent)
         # Always, since whoever made the space's folder may not have synced its entry yet.
-        _sync(self._root)
+        sync_folder(self._root)
 
     def section(self, space: str, digest: str, index: int) -> memoryview:
         try:
@@ -184,18 +185,3 @@ def _move(draft: Path, target: Path) -> bool:
             target.parent.mkdir()
         return False
     return True
-
-
-def _make_folder(folder: Path) -> None:
-    if not folder.is_dir():
-        _make_folder(folder.parent)
-        folder.mkdir(exist_ok=True)
-        _sync(folder.parent)
-
-
-def _sync(folder: Path) -> None:
-    fd = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(fd)
-    finally:
-        os.close(fd)

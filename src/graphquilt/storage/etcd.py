@@ -183,8 +183,11 @@ def _span(prefix: str) -> Json:
 
 
 def _entries(reply: Json) -> dict[str, Entry]:
+    """A key that is not UTF-8 is none of ours, and must not stop us from reading those beside it."""
     return {
-        b64decode(pair["key"]).decode(): Entry(b64decode(pair.get("value", "")), int(pair["mod_revision"]))
+        b64decode(pair["key"]).decode(errors="backslashreplace"): Entry(
+            b64decode(pair.get("value", "")), int(pair["mod_revision"])
+        )
         for pair in reply.get("kvs", ())
     }
 

@@ -114,7 +114,7 @@ class Fleet:
 
     def borrow(self, node: str) -> Link:
         with self._lock:
-            return self._idle[node].pop() if self._idle[node] else Link(self.urls[node], self._tls)
+            return self._idle[node].pop() if self._idle[node] else Link(node, self.urls[node], self._tls)
 
     def give_back(self, node: str, link: Link) -> None:
         with self._lock:
@@ -259,7 +259,8 @@ class Race:
             self._fleet.give_back(call.node, flight.link)
             return
         flight.link.close()
-        if not isinstance(error, StatusError):
+        # If another store answers at a node's address, then the node itself is as good as silent.
+        if not isinstance(error, StatusError) or error.status == HTTPStatus.MISDIRECTED_REQUEST:
             self._fleet.mark_silent(call.node)
         elif error.status == HTTPStatus.FORBIDDEN:
             raise UsageError(f"{call.node} does not allow this: {error}")

@@ -1,6 +1,7 @@
 """The embedded blob store: a folder, which keeps one copy."""
 
-from collections.abc import Collection, Sequence
+import functools
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -10,6 +11,7 @@ from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage import formats
 from graphquilt.storage.blobs import BlobRef, Bytes
 from graphquilt.storage.disk import Copy, Disk
+from graphquilt.storage.ownership import Stamp
 
 _MANY_SECTIONS = 16
 _ABANDONED_SECONDS = 600
@@ -22,9 +24,12 @@ class FolderBlobs:
     copies = 1
     nodes = ()
 
-    def __init__(self, path: Path | str) -> None:
+    def __init__(self, path: Path | str, catalog_identity: Callable[[], str] = str) -> None:
+        """Without `catalog_identity` it is a scratch folder, which no catalog owns."""
+        self._catalog_identity = functools.cache(catalog_identity)
         self._path = Path(path)
         self._disk = Disk(self._path)
+        self._stamp = Stamp(self._path, "embedded")
 
     def put_sections(self, space: str, sections: Sequence[Bytes], place: int | None = None) -> BlobRef:
         return self._put(formats.seal_sections(space, sections, place))
@@ -57,12 +62,20 @@ class FolderBlobs:
         return rows
 
     def delete(self, refs: Sequence[BlobRef]) -> None:
+        self._stamp.check(self._catalog_identity())
         for ref in refs:
             self._disk.delete(ref.space, ref.digest)
 
     def sweep(self, space: str, keep: Sequence[BlobRef] = ()) -> None:
+        # A sweep deletes what it cannot name, so it speaks for the catalog that is there now.
+        self._catalog_identity.cache_clear()
+        self._stamp.check(self._catalog_identity())
         self._disk.sweep(space, {ref.digest for ref in keep})
         self._disk.drop_drafts(older_than=_ABANDONED_SECONDS)
+
+    def adopt(self) -> list[str]:
+        self._stamp.claim(self._catalog_identity(), take_over=True)
+        return []
 
     def spaces(self) -> set[str]:
         return self._disk.spaces()
@@ -95,6 +108,7 @@ class FolderBlobs:
 
     def _put(self, blob: formats.Sealed) -> BlobRef:
         try:
+            self._stamp.claim(self._catalog_identity())
             self._disk.write(blob.ref.space, blob.ref.digest, [blob.data])
         except OSError as error:
             raise UnavailableError(f"waiting until {self._path} can be written: {error.strerror}") from error

@@ -29,6 +29,8 @@ class Request(NamedTuple):
     path: str
     body: memoryview
     on_part: Callable[[memoryview], None] = lambda part: None
+    catalog: str = ""
+    """The catalog's identity, which a request that changes anything must carry."""
 
 
 class StatusError(OSError):
@@ -42,7 +44,8 @@ class StatusError(OSError):
 class Link:
     """A connection that is made when it is first needed, and kept. One thread uses it at a time."""
 
-    def __init__(self, url: str, tls: ssl.SSLContext) -> None:
+    def __init__(self, name: str, url: str, tls: ssl.SSLContext) -> None:
+        self._name = name
         self._url = urlsplit(url)
         self._tls = tls
         self._socket: socket.socket | None = None
@@ -95,8 +98,11 @@ class Link:
 
     def _converse(self, connection: socket.socket, request: Request) -> Steps:
         self._answered = False
-        method, path, body, on_part = request
-        head = f"{method} {path} HTTP/1.1\r\nHost: {self._url.netloc}\r\nContent-Length: {len(body)}\r\n\r\n"
+        method, path, body, on_part, catalog = request
+        head = (
+            f"{method} {path} HTTP/1.1\r\nHost: {self._url.netloc}\r\nContent-Length: {len(body)}\r\n"
+            f"{wire.STORE_HEADER}: {self._name}\r\n{wire.CATALOG_HEADER}: {catalog}\r\n\r\n"
+        )
         yield from self._send(connection, memoryview(head.encode() + body[:_RECORD_BYTES]))
         yield from self._send(connection, body[_RECORD_BYTES:])
         yield from self._receive_head(connection)

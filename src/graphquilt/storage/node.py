@@ -23,6 +23,7 @@ from graphquilt.errors import UsageError
 from graphquilt.storage import wire
 from graphquilt.storage.disk import NOTHING, Copy, Disk
 from graphquilt.storage.metrics import StoreMetrics
+from graphquilt.storage.ownership import Stamp, WrongOwnerError
 from graphquilt.storage.prefork import accept_forever, fork_together
 
 log = logging.getLogger(__name__)
@@ -35,6 +36,8 @@ _CHUNK_BYTES = 512 << 10
 _CHUNK_SECONDS = 0.25
 """A slow disk still yields a chunk this often, so that the client can tell it from a dead one."""
 _MAX_PART_OF_ROWS = 2 * wire.MAX_WIDTH
+_DISK_FULL = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+_CHANGING_ROUTES = ("put", "delete", "sweep", "adopt")
 
 _Number = Annotated[int, Field(ge=0, le=wire.MAX_BLOB_BYTES)]
 _NAMES = TypeAdapter(list[str])
@@ -51,13 +54,15 @@ class _RefusalError(Exception):
         self.status = status
 
 
-def serve(data_dir: Path | str, host: str, port: int, tls: ssl.SSLContext) -> None:
+def serve(name: str, data_dir: Path | str, host: str, port: int, tls: ssl.SSLContext) -> None:
     """Serve until ended by any signal: there is nothing to flush. It forks, so give it a fresh process."""
     wire.allow_many_sockets()
     tls.verify_mode = ssl.CERT_REQUIRED
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     with socket.create_server((host, port), family=family, backlog=4096) as listener:
-        disk = Disk(Path(data_dir))
+        disk, stamp = Disk(Path(data_dir)), Stamp(Path(data_dir), name)
+        with suppress(OSError):  # A disk too full for a stamp can still be read.
+            stamp.claim()
         disk.drop_drafts(older_than=0)
         processes = min(_MAX_PROCESSES, len(os.sched_getaffinity(0)))
         metrics = StoreMetrics(Path(data_dir), processes)
@@ -70,7 +75,7 @@ def serve(data_dir: Path | str, host: str, port: int, tls: ssl.SSLContext) -> No
                 plain.settimeout(_HANDSHAKE_SECONDS)
                 plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 with tls.wrap_socket(plain, server_side=True) as connection:
-                    _Handler(connection, disk, metrics)
+                    _Handler(connection, disk, stamp, metrics)
 
         accept_forever(listener, handle)
 
@@ -79,8 +84,8 @@ class _Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     connection: ssl.SSLSocket
 
-    def __init__(self, connection: ssl.SSLSocket, disk: Disk, metrics: StoreMetrics) -> None:
-        self._disk, self._metrics = disk, metrics
+    def __init__(self, connection: ssl.SSLSocket, disk: Disk, stamp: Stamp, metrics: StoreMetrics) -> None:
+        self._disk, self._stamp, self._metrics = disk, stamp, metrics
         subject: Any = (connection.getpeercert() or {}).get("subject", ())
         self._role = dict(pair for group in subject for pair in group).get("commonName")
         self._unread = 0
@@ -110,9 +115,12 @@ class _Handler(BaseHTTPRequestHandler):
         self._metrics.add("requests")
         try:
             self._admit(route)
+            self._check_identities(route)
             act()
         except _RefusalError as refusal:
             self._refuse(refusal.status, str(refusal))
+        except WrongOwnerError as error:
+            self._refuse(HTTPStatus.CONFLICT, str(error))
         except (UsageError, ValidationError) as error:
             self._refuse(HTTPStatus.BAD_REQUEST, str(error)[:500])
 
@@ -123,11 +131,27 @@ class _Handler(BaseHTTPRequestHandler):
         if int(length) > (wire.MAX_BLOB_BYTES if route == "put" else wire.MAX_REQUEST_BYTES):
             raise _RefusalError(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, f"{length} bytes are too many")
         self._unread = int(length)
-        allowed = [wire.WRITER] if route in ("put", "delete", "sweep") else [wire.WRITER, wire.READER]
+        allowed = [wire.WRITER] if route in _CHANGING_ROUTES else [wire.WRITER, wire.READER]
         if self._role not in allowed:
             raise _RefusalError(HTTPStatus.FORBIDDEN, f"{route} needs the certificate of a {allowed[-1]}")
         if route == "unknown":
             raise _RefusalError(HTTPStatus.NOT_FOUND, "no such route")
+
+    def _check_identities(self, route: str) -> None:
+        """A client of the previous version names no store and no catalog. It may only read and put."""
+        meant, catalog = self.headers.get(wire.STORE_HEADER), self.headers.get(wire.CATALOG_HEADER, "")
+        if meant not in (None, self._stamp.store):
+            raise _RefusalError(HTTPStatus.MISDIRECTED_REQUEST, f"this address leads to {self._stamp.store}")
+        if route not in _CHANGING_ROUTES:
+            return
+        if not catalog.isalnum() and (catalog or route != "put"):
+            raise _RefusalError(HTTPStatus.CONFLICT, f"{route} needs the identity of a catalog")
+        try:
+            self._stamp.claim(catalog, take_over=route == "adopt")
+        except OSError as error:
+            # A disk that is too full for its first stamp must still be able to make room.
+            if route == "adopt" or error.errno not in _DISK_FULL:
+                raise _RefusalError(HTTPStatus.INTERNAL_SERVER_ERROR, f"no stamp: {error}") from error
 
     def _refuse(self, status: HTTPStatus, reason: str) -> None:
         self._metrics.add("refusals")
@@ -150,7 +174,7 @@ class _Handler(BaseHTTPRequestHandler):
             raise
         except OSError as error:
             log.warning("cannot store %s/%s: %s", space, digest, error)
-            full = error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+            full = error.errno in _DISK_FULL
             status = HTTPStatus.INSUFFICIENT_STORAGE if full else HTTPStatus.INTERNAL_SERVER_ERROR
             raise _RefusalError(status, str(error.strerror)) from error
         self._metrics.add("stored_bytes", size)
@@ -214,6 +238,10 @@ class _Handler(BaseHTTPRequestHandler):
         self._disk.sweep(space, set(keep))
         yield NOTHING
 
+    def _adopt(self, _listing: bytes, _: memoryview) -> _Parts:
+        """Checking the identities has already stamped the disk."""
+        yield NOTHING
+
     _ROUTES: ClassVar[dict[str, Callable[["_Handler", bytes, memoryview], _Parts]]] = {
         "sections": _sections,
         "rows": _rows,
@@ -223,6 +251,7 @@ class _Handler(BaseHTTPRequestHandler):
         "spaces": _spaces,
         "delete": _delete,
         "sweep": _sweep,
+        "adopt": _adopt,
     }
 
     def _body(self) -> _Parts:

@@ -1,13 +1,15 @@
 """The cluster's blob store: the client writes each blob to two storage nodes, and reads from either."""
 
+import functools
 import hashlib
 import itertools
 import logging
 import ssl
 import time
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import numpy as np
 from numpy.typing import NDArray
@@ -39,10 +41,12 @@ class ReplicatedBlobs:
         self,
         stores: Mapping[str, str],
         tls: ssl.SSLContext,
+        catalog_identity: Callable[[], str],
         timing: Timing | None = None,
         here: str | None = None,
     ) -> None:
-        """`here` names this machine, whose own copies are read first."""
+        """Only writers call `catalog_identity`. `here` names this machine, whose copies are read first."""
+        self._catalog_identity = functools.cache(catalog_identity)
         self._fleet = Fleet(stores, tls, timing or Timing())
         self._ring = Ring(stores)
         self._here = here
@@ -92,16 +96,23 @@ class ReplicatedBlobs:
         for ref in refs:
             for node in self._ring.likely_holders(ref):
                 shares[node].append((ref.space, ref.digest))
-        self._tell(
-            (node, Request("POST", "/delete", wire.request_body(share[at : at + wire.NAMES_PER_REQUEST])))
-            for node, share in shares.items()
-            for at in range(0, len(share), wire.NAMES_PER_REQUEST)
-        )
+        with suppress(UnavailableError):
+            self._tell(
+                (node, self._change("/delete", share[at : at + wire.NAMES_PER_REQUEST]))
+                for node, share in shares.items()
+                for at in range(0, len(share), wire.NAMES_PER_REQUEST)
+            )
 
     def sweep(self, space: str, keep: Sequence[BlobRef] = ()) -> None:
         check_space(space)
-        request = Request("POST", "/sweep", wire.request_body([space, *{ref.digest for ref in keep}]))
+        # A sweep deletes what it cannot name, so it speaks for the catalog that is there now.
+        self._catalog_identity.cache_clear()
+        request = self._change("/sweep", [space, *{ref.digest for ref in keep}])
         self._tell((node, request) for node in self._fleet.urls)
+
+    def adopt(self) -> list[str]:
+        request = self._change("/adopt", [])
+        return sorted(self._fleet.broadcast(((node, request) for node in self._fleet.urls), patient=True))
 
     def spaces(self) -> set[str]:
         found: set[str] = set()
@@ -132,6 +143,9 @@ class ReplicatedBlobs:
     def close(self) -> None:
         self._fleet.close()
 
+    def _change(self, route: str, items: Sequence[object]) -> Request:
+        return Request("POST", route, wire.request_body(items), catalog=self._catalog_identity())
+
     def _put(self, blob: formats.Sealed) -> BlobRef:
         check_space(blob.ref.space)
         self._store(blob, self._writable(blob.ref), self.copies)
@@ -145,7 +159,8 @@ class ReplicatedBlobs:
 
     def _store(self, blob: formats.Sealed, nodes: Iterator[str], copies: int) -> None:
         """Write to the first nodes, and to one more for each that fails or is late."""
-        request = Request("PUT", f"/blobs/{blob.ref.space}/{blob.ref.digest}", blob.data)
+        path = f"/blobs/{blob.ref.space}/{blob.ref.digest}"
+        request = Request("PUT", path, blob.data, catalog=self._catalog_identity())
         began = time.monotonic()
         confirmed: set[str] = set()
         with Race(self._fleet, self._fleet.timing.disk_patience) as race:
@@ -162,6 +177,7 @@ class ReplicatedBlobs:
                 elif call not in replaced:
                     replaced.add(call)
                     calls += [race.start(node, request) for node in itertools.islice(nodes, 1)]
+        self._catalog_identity.cache_clear()  # The stores may have been given to a new catalog.
         reasons = "".join(f"; {call.node}: {call.error}" for call in calls[:5] if call.error)
         raise UnavailableError(
             f"waiting for {copies} storage nodes that can take a copy, and {len(confirmed)} of "

@@ -14,6 +14,11 @@ from contextlib import suppress
 WRITER = "graphquilt-node"
 READER = "graphquilt-reader"
 
+STORE_HEADER = "Graphquilt-Store"
+"""The name of the store that the client means to reach. Any other store refuses the request."""
+CATALOG_HEADER = "Graphquilt-Catalog"
+"""The identity of the catalog on whose behalf the client writes or deletes."""
+
 MAX_REQUEST_BYTES = 64 << 20
 """Of anything but a put."""
 NAMES_PER_REQUEST = 50_000

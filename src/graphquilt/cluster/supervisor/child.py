@@ -18,7 +18,7 @@ def main(role: str, home_path: str, name: str, pipe: str) -> None:
 
         node = home.require_cluster().node(name)
         tls = home.credentials.server_context(admit_readers=True)
-        serve(home.data_dir(name) / "store", node.listen, node.port_of(Port.STORE), tls)
+        serve(name, home.data_dir(name) / "store", node.listen, node.port_of(Port.STORE), tls)
     elif role == "coordinator":
         from graphquilt.cluster import coordinator
 

@@ -1,0 +1,51 @@
+"""Small writes that survive a power cut."""
+
+import os
+import zlib
+from pathlib import Path
+
+
+def sync_folder(folder: Path) -> None:
+    """A file that was created, renamed or removed is durable only once its folder has been synced."""
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def make_folder(folder: Path) -> None:
+    if not folder.is_dir():
+        make_folder(folder.parent)
+        folder.mkdir(exist_ok=True)
+        sync_folder(folder.parent)
+
+
+def replace_file(path: Path, content: bytes) -> None:
+    """Write a file atomically, readable by its owner alone. Only one writer may do so at a time."""
+    draft = path.with_name(f"{path.name}.new")
+    with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(path)
+    sync_folder(path.parent)
+
+
+def write_checked(path: Path, text: str) -> None:
+    """Write one line of text with a checksum, so that a corrupt file is never believed."""
+    replace_file(path, _with_checksum(text.encode()))
+
+
+def read_checked(path: Path) -> str | None:
+    """What `write_checked` wrote, or None if the file is missing or corrupt."""
+    try:
+        content = path.read_bytes()
+    except FileNotFoundError:
+        return None
+    line = content.partition(b"\n")[0]
+    return line.decode() if content == _with_checksum(line) else None
+
+
+def _with_checksum(line: bytes) -> bytes:
+    return b"%s\n%08x\n" % (line, zlib.crc32(line))

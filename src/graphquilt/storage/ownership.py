@@ -1,0 +1,81 @@
+"""Which catalog a folder of blobs belongs to, and under which store's name.
+
+Every catalog has a random identity. The first one to write to a store stamps it, and from then on the store
+takes writes and deletions from that catalog alone. journal/identity.md gives the reasons.
+"""
+
+import fcntl
+import os
+import secrets
+from contextlib import suppress
+from pathlib import Path
+from typing import Final, NamedTuple
+
+from graphquilt.errors import OutcomeUnknownError, UsageError
+from graphquilt.storage.catalog import ABSENT, Catalog
+from graphquilt.storage.durable import make_folder, read_checked, write_checked
+
+IDENTITY_KEY: Final = "identity"
+
+
+class WrongOwnerError(UsageError):
+    """The folder belongs to another catalog, or to a store of another name."""
+
+
+def catalog_identity(catalog: Catalog) -> str:
+    """A catalog that has no identity yet, because it is new or was just upgraded, is given one."""
+    while (entry := catalog.get(IDENTITY_KEY)) is None:
+        with suppress(OutcomeUnknownError):
+            catalog.commit(expect={IDENTITY_KEY: ABSENT}, put={IDENTITY_KEY: secrets.token_hex(8).encode()})
+    return entry.value.decode()
+
+
+class Owner(NamedTuple):
+    store: str
+    catalog: str
+    """Empty until a catalog first writes."""
+
+
+class Stamp:
+    """The file in a store's folder that names its owner. Safe to share between threads and processes.
+
+    It is read afresh each time, because a disk can be emptied or swapped under a running process.
+    """
+
+    def __init__(self, folder: Path, store: str) -> None:
+        self.store = store
+        self._folder, self._file = folder, folder / ".owner"
+
+    def owner(self) -> Owner | None:
+        text = read_checked(self._file)
+        return Owner(*text.split(" ")) if text else None
+
+    def check(self, catalog: str = "") -> None:
+        """Raises `WrongOwnerError` if the folder is another store's, or another catalog's than this one."""
+        if (owner := self.owner()) is None:
+            return
+        if owner.store != self.store:
+            raise WrongOwnerError(f"{self._folder} is the disk of {owner.store}, and not of {self.store}")
+        if catalog and owner.catalog and catalog != owner.catalog:
+            raise WrongOwnerError(
+                f"{self._folder} belongs to catalog {owner.catalog}, and this is catalog {catalog}: "
+                "bring the right catalog back, or start over with `graphquilt adopt`"
+            )
+
+    def claim(self, catalog: str = "", *, take_over: bool = False) -> None:
+        """Like `check`, but a folder that has no owner yet is stamped first."""
+        if take_over or self._is_unclaimed(catalog):
+            make_folder(self._folder)
+            lock = os.open(self._folder, os.O_RDONLY)
+            try:
+                fcntl.flock(lock, fcntl.LOCK_EX)
+                if take_over or self._is_unclaimed(catalog):
+                    self.check()
+                    write_checked(self._file, f"{self.store} {catalog}")
+            finally:
+                os.close(lock)
+        self.check(catalog)
+
+    def _is_unclaimed(self, catalog: str) -> bool:
+        owner = self.owner()
+        return owner is None or bool(catalog and not owner.catalog)

@@ -1,0 +1,83 @@
+"""A catalog that is missing, another's or old deletes nothing that it does not know."""
+
+import shutil
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from typer.testing import CliRunner
+
+from graphquilt.cli import app
+from graphquilt.errors import UsageError
+from graphquilt.home import Home
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.orphans import NOTES_KEPT
+from graphquilt.runs.retention import tidy
+
+SPACES = {"run-1-train", "graph-retail"}
+
+
+@pytest.fixture
+def home(tmp_path: Path) -> Home:
+    home = Home(tmp_path / "home")
+    for space in SPACES:
+        home.blobs().put_sections(space, [b"precious"])
+    return home
+
+
+def tidy_up(home: Home) -> None:
+    with closing(home.catalog()) as catalog:
+        tidy(Ledger(catalog), home.blobs(), fence=0, keep_runs=1)
+
+
+def adopt(home: Home, *flags: str) -> None:
+    assert CliRunner().invoke(app, ["adopt", "--home", str(home.path), *flags]).exit_code == 0
+
+
+def test_a_missing_catalog_is_replaced_only_on_request(home: Home) -> None:
+    home.embedded_catalog_file.unlink()
+    for connect in (home.catalog, home.existing_catalog):
+        with pytest.raises(UsageError, match=r"catalog\.sqlite is missing"):
+            connect()
+    assert not home.embedded_catalog_file.exists()
+
+    adopt(home)
+    tidy_up(home)
+    home.blobs().put_sections("run-1-train", [b"more"])
+    assert home.blobs().spaces() == SPACES
+    adopt(home, "--delete-unknown")
+    assert home.blobs().spaces() == set()
+
+
+def test_another_homes_catalog_can_change_nothing(home: Home, tmp_path: Path) -> None:
+    blobs, other = home.blobs(), Home(tmp_path / "other")
+    ref = blobs.put_sections("run-1-train", [b"precious"])
+    other.blobs().put_sections("run-2", [b"theirs"])
+    shutil.copyfile(other.embedded_catalog_file, home.embedded_catalog_file)
+    tidy_up(home)
+    for change in (
+        lambda: blobs.sweep("run-1-train"),
+        lambda: home.blobs().delete([ref]),
+        lambda: home.blobs().put_sections("run-2", [b"theirs"]),
+    ):
+        with pytest.raises(UsageError, match="belongs to catalog"):
+            change()
+    assert home.blobs().spaces() == SPACES
+
+
+def test_a_catalog_from_before_a_run_was_queued_spares_what_that_run_made(home: Home) -> None:
+    tidy_up(home)
+    assert home.blobs().spaces() == SPACES
+    with closing(home.catalog()) as catalog:
+        Ledger(catalog).begin_space("run-1")
+    tidy_up(home)
+    assert home.blobs().spaces() == SPACES
+
+
+def test_the_notes_on_spaces_do_not_pile_up(home: Home) -> None:
+    with closing(home.catalog()) as catalog:
+        ledger = Ledger(catalog)
+        for number in range(NOTES_KEPT + 2):
+            ledger.begin_space(f"run-x{number}")
+        tidy_up(home)
+        assert list(ledger.space_notes()) == [f"run-x{number}" for number in range(2, NOTES_KEPT + 2)]
