@@ -12,7 +12,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 from graphquilt.errors import BadInputError
-from graphquilt.pipeline.tasks import PartitionFacts, Result, RunFacts, RunSpec, Step, Task
+from graphquilt.pipeline.tasks import Census, PartitionFacts, Result, RunFacts, RunSpec, Step, Task
 from graphquilt.storage.blobs import BlobRef
 
 CODE_VERSION = "toy"
@@ -100,5 +100,6 @@ def _manifest(task: Task) -> Result:
     partitions = len(task.every["stitch"])
     digest = task.blobs.read_sections([(manifest, 0)])[0].hex()
     drift = float(os.environ.get("TOY_DRIFT", "0.01")) if task.spec.previous else None
-    facts = RunFacts(nodes=5, edges=9, partitions=partitions, digest=digest, drift=drift)
+    census = Census(nodes={"node": 5}, edges={"edge": 9})
+    facts = RunFacts(nodes=5, edges=9, partitions=partitions, digest=digest, drift=drift, census=census)
     return Result(blobs={"manifest": manifest}, facts=facts.model_dump())

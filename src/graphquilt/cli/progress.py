@@ -2,8 +2,9 @@
 
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from datetime import timedelta
 from typing import Final, NamedTuple
 
@@ -13,18 +14,21 @@ from rich.progress_bar import ProgressBar
 from rich.table import Table
 from rich.text import Text
 
-from graphquilt.errors import GraphquiltError
+from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import Progress, RunRecord
-from graphquilt.runs.status import RunStatus, StageStatus, seconds_left, stages
+from graphquilt.runs.status import RunStatus, StageStatus, concerns, seconds_left, stages, why_queued
 
 POLL_SECONDS: Final = 0.5
+QUIET_SECONDS: Final = 5.0
+"""A wait in the queue is first shown after this long, and a reason that keeps changing only this often."""
 
 
 class _View(NamedTuple):
     stages: list[StageStatus]
     waiting_for: str | None
     seconds_left: float | None
+    concerns: Sequence[str]
 
     @property
     def time_left(self) -> str:
@@ -59,6 +63,9 @@ def print_status(status: RunStatus) -> None:
     saved = sum(partition.saved for partition in status.partitions)
     errors = [p.alignment_error for p in status.partitions if p.alignment_error is not None]
     print(f"run {status.run_id}: {status.state}" + (f" ({status.reason})" if status.reason else ""))
+    if status.state == "running":
+        for concern in status.concerns:
+            print(_warning(concern))
     if status.digest:
         print(f"{status.nodes:,} nodes, {status.edges:,} edges, digest {status.digest}")
     allowed = status.settings.max_alignment_error
@@ -88,25 +95,47 @@ def _cell(value: object) -> str:
     return f"{value:,.1f}" if isinstance(value, float) else str(value)
 
 
+def _warning(concern: str) -> str:
+    return f"warning: this run will be held, because {concern}"
+
+
 def _watch(ledger: Ledger, run: RunRecord, show: Callable[[_View], None], stop: threading.Event) -> None:
-    earlier = None
+    view, earlier, quiet_until = _View([], None, None, ()), None, time.monotonic() + QUIET_SECONDS
     while True:
         last = stop.is_set()
-        with suppress(GraphquiltError):  # A failover of the catalog only makes the picture stale.
+        try:
             if earlier is None:
                 current = ledger.current()
                 earlier = ledger.progress(current) if current else Progress()
-            last = last or ledger.run(run.id).state != "running"
-            progress = ledger.progress(run)
-            left = None if last else seconds_left(progress, earlier)
-            show(_View([stage for stage in stages(run, progress) if stage.tasks], progress.waiting_for, left))
+            run = ledger.run(run.id)
+            last = last or run.state != "running"
+            view = _look(ledger, run, None if last else earlier)
+            if not last and time.monotonic() > quiet_until:
+                view = view._replace(waiting_for=why_queued(ledger, run) or view.waiting_for)
+        except UnavailableError as error:
+            view = view._replace(waiting_for=str(error))
+        except UsageError:
+            return  # The run has ended, and retention has already taken it.
+        show(view)
         if last:
             return
         stop.wait(POLL_SECONDS)
 
 
+def _look(ledger: Ledger, run: RunRecord, earlier: Progress | None) -> _View:
+    """`earlier` is a run by which to judge the time that is left. Without it, none is shown."""
+    progress = ledger.progress(run)
+    return _View(
+        stages=[stage for stage in stages(run, progress) if stage.tasks],
+        waiting_for=progress.waiting_for if run.state == "running" else None,
+        seconds_left=seconds_left(progress, earlier) if earlier else None,
+        concerns=concerns(ledger, run) if run.state == "running" else (),
+    )
+
+
 def _bars(view: _View) -> Table:
-    table = Table(box=None, show_header=False, caption=Text(view.waiting_for or view.time_left))
+    caption = "\n".join([*map(_warning, view.concerns), view.waiting_for or view.time_left])
+    table = Table(box=None, show_header=False, caption=Text(caption))
     for stage in view.stages:
         bar = ProgressBar(stage.tasks, stage.done, width=36)
         table.add_row(stage.name, bar, f"{stage.done}/{stage.tasks}", f"{stage.seconds:.1f} s")
@@ -114,11 +143,13 @@ def _bars(view: _View) -> Table:
 
 
 class _Lines:
-    """A line when a stage ends, and when the run starts to wait for something."""
+    """A line when a stage ends, when something looks wrong, and when the run waits for something new."""
 
     def __init__(self) -> None:
         self._ended: set[str] = set()
-        self._waiting = False
+        self._warned: set[str] = set()
+        self._waiting_for: str | None = None
+        self._quiet_until = 0.0
 
     def show(self, view: _View) -> None:
         for stage in view.stages:
@@ -126,6 +157,12 @@ class _Lines:
                 self._ended.add(stage.name)
                 cost = f"{stage.tasks:>6} task(s) {stage.seconds:8.1f} s {stage.cpu_seconds:9.1f} CPU s"
                 say(f"{stage.name:<9}{cost}   {view.time_left}".rstrip())
-        if view.waiting_for and not self._waiting:
+        for concern in view.concerns:
+            if concern not in self._warned:
+                self._warned.add(concern)
+                say(_warning(concern))
+        if view.waiting_for is None:
+            self._waiting_for, self._quiet_until = None, 0.0
+        elif view.waiting_for != self._waiting_for and time.monotonic() >= self._quiet_until:
+            self._waiting_for, self._quiet_until = view.waiting_for, time.monotonic() + QUIET_SECONDS
             say(view.waiting_for)
-        self._waiting = view.waiting_for is not None

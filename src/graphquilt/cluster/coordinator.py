@@ -15,6 +15,7 @@ from prometheus_client import Counter, Gauge
 from graphquilt.cluster import dask_setup, election, metrics
 from graphquilt.cluster.election import Term
 from graphquilt.cluster.engine import DaskEngine, dask_engine
+from graphquilt.cluster.run_metrics import REFRESH_SECONDS, RunMetrics
 from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Home, Port
 from graphquilt.runs import retention
@@ -116,6 +117,7 @@ class _Office:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._drive_runs())
             group.create_task(self._engine.watch())
+            group.create_task(self._measure_runs())
             group.create_task(_repeat(self._repair, REPAIR_SECONDS, share=0.2))
             group.create_task(_repeat(self._scrub, SCRUB_SECONDS, share=0.02))
             group.create_task(_repeat(self._tidy, TIDY_SECONDS, share=0.02, sooner=self._run_ended))
@@ -139,6 +141,11 @@ class _Office:
                 if queue := await asyncio.to_thread(self._ledger.queue):
                     return queue[0]
             await asyncio.sleep(POLL_SECONDS / 2)
+
+    async def _measure_runs(self) -> None:
+        runs = RunMetrics(self._ledger)
+        with runs.registered():
+            await _repeat(runs.refresh, REFRESH_SECONDS, share=0.1)
 
     def _measure(self) -> None:
         progress = self._driver.progress if self._driver else None

@@ -1,9 +1,10 @@
-"""One self-contained page about a run, whether it was published, refused or failed, or is still going."""
+"""One self-contained page about a run, whether it is still going or has ended in any way."""
 
 import os
 from collections.abc import Sequence
 from datetime import UTC, datetime
 from importlib import resources
+from typing import NamedTuple
 
 import jinja2
 import matplotlib as mpl
@@ -14,17 +15,31 @@ from graphquilt.reading import charts
 from graphquilt.reading.evaluate import MEANINGS, RING_MEANING, evaluate
 from graphquilt.reading.pin import connected
 from graphquilt.reading.run import Run
-from graphquilt.runs.records import Incident
+from graphquilt.runs import promotion
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.records import Incident, RunRecord
 from graphquilt.runs.status import RunStatus, status
 
 _MOST_INCIDENTS = 200
 
 
+class _Count(NamedTuple):
+    what: str
+    before: int
+    now: int
+
+
+class _Comparison(NamedTuple):
+    run_id: str
+    counts: list[_Count]
+
+
 def report(home: str | os.PathLike[str], run_id: str | None = None, truth: str | None = None) -> str:
-    """`truth` is a graph to score the run against, if it was published."""
+    """`truth` is a graph to score the run against, if it is complete."""
     with connected(Home(home)) as (ledger, _):
         state = status(ledger, run_id)
-        history = ledger.history(ledger.run(state.run_id))
+        record = ledger.run(state.run_id)
+        history, comparison = ledger.history(record), _compare(ledger, record)
     retries = _retries(history)
     takeovers = [incident for incident in history if incident.kind == "coordinator"][1:]
     troubles = [incident for incident in history if incident.kind in ("failed", "raced", "worker lost")]
@@ -37,6 +52,7 @@ def report(home: str | os.PathLike[str], run_id: str | None = None, truth: str |
                 evaluation = evaluate(run, truth) if truth else None
     return _template().render(
         run=state,
+        comparison=comparison,
         images=images,
         preview=preview,
         types=manifest.types if manifest else (),
@@ -48,6 +64,20 @@ def report(home: str | os.PathLike[str], run_id: str | None = None, truth: str |
         incidents=sorted(troubles + takeovers, key=lambda incident: incident.time),
         most_incidents=_MOST_INCIDENTS,
     )
+
+
+def _compare(ledger: Ledger, run: RunRecord) -> _Comparison | None:
+    """With the run that it replaced or would have replaced, for as long as retention keeps that."""
+    other_id = run.compared_with or run.continues
+    if other_id is None or (other := ledger.stored(other_id)) is None:
+        return None
+    ours, theirs = promotion.comparison(ledger, run, other.record)
+    counts = [_Count("rows of edges", theirs.edge_rows, ours.edge_rows)]
+    for unit, before, now in (("nodes", theirs.nodes, ours.nodes), ("edges", theirs.edges, ours.edges)):
+        if before is not None and now is not None:
+            names = sorted({*before, *now})
+            counts += [_Count(f"{name} {unit}", before.get(name, 0), now.get(name, 0)) for name in names]
+    return _Comparison(other.record.id, counts)
 
 
 def _retries(history: Sequence[Incident]) -> list[Incident]:

@@ -1,6 +1,7 @@
 """Whether a run that completes becomes current by itself, or is held until someone promotes it."""
 
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from typing import Final
 
 from graphquilt.pipeline.tasks import Census
@@ -17,9 +18,7 @@ def concerns(ledger: Ledger, run: RunRecord, current: RunRecord | None) -> tuple
         return ()
     found = list(_out_of_order(run, current, ledger.last_rollback()))
     if not run.terms.fresh:
-        last_night = figures(current, current.census)
-        tonight = figures(run, census(ledger, run))
-        found += checks.concerns(tonight, last_night, run.terms.checks)
+        found += checks.concerns(*comparison(ledger, run, current), run.terms.checks)
     if len(found) > _CONCERNS_KEPT:
         found[_CONCERNS_KEPT:] = [f"and {len(found) - _CONCERNS_KEPT:,} more"]
     return tuple(found)
@@ -31,6 +30,14 @@ def reason_to_hold(run: RunRecord, current: RunRecord | None, concerns: Sequence
     return None if run.terms.promote else "not made current, as --no-promote asked"
 
 
+def comparison(ledger: Ledger, run: RunRecord, other: RunRecord) -> tuple[checks.Figures, checks.Figures]:
+    """The figures of both."""
+    theirs = _figures(other, census(ledger, other))
+    if theirs.nodes is None and other.id == run.continues:
+        theirs = replace(theirs, nodes=run.continued_nodes)
+    return _figures(run, census(ledger, run)), theirs
+
+
 def census(ledger: Ledger, run: RunRecord) -> Census | None:
     """An early step counts the graph, long before the run has facts of its own."""
     if run.facts:
@@ -39,7 +46,7 @@ def census(ledger: Ledger, run: RunRecord) -> Census | None:
     return Census.model_validate(receipts[0].result.facts, extra="ignore") if receipts else None
 
 
-def figures(run: RunRecord, census: Census | None) -> checks.Figures:
+def _figures(run: RunRecord, census: Census | None) -> checks.Figures:
     facts = run.facts
     return checks.Figures(
         edge_rows=run.spec.snapshot.edge_rows,

@@ -4,7 +4,7 @@ from typing import Final, Literal, NamedTuple, TypeAlias
 
 from pydantic import Field
 
-from graphquilt.pipeline.tasks import Census, Result, RunFacts, RunSpec, Stage
+from graphquilt.pipeline.tasks import Result, RunFacts, RunSpec, Stage
 from graphquilt.settings import CheckSettings, Frozen
 from graphquilt.storage.blobs import BlobRef
 
@@ -91,11 +91,15 @@ class RunRecord(Frozen):
     partitions: int
     continues: str | None = None
     """The ID of the run whose manifest is `spec.previous`."""
+    continued_nodes: dict[str, int] | None = None
+    """That run's nodes by type, from its manifest, if it is too old to have a census."""
     snapshot_cost: Cost
     terms: Terms = Terms()
 
     state: State = "running"
     reason: str | None = None
+    compared_with: str | None = None
+    """The ID of the run that was current when it completed."""
     concerns: tuple[str, ...] = ()
     """Why it was not made current when it completed. They stay if it is promoted."""
     exit_code: int = 0
@@ -112,10 +116,6 @@ class RunRecord(Frozen):
     @property
     def input_order(self) -> int:
         return self.first_submitted or self.order
-
-    @property
-    def census(self) -> Census | None:
-        return self.facts.census if self.facts else None
 
     def space_of(self, step: str) -> str:
         """Steps share no space, so freeing one's scratch cannot take another's blob of equal bytes."""

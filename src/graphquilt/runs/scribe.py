@@ -109,6 +109,7 @@ class Scribe:
         """The changes to the record of a run whose vectors are all there."""
         facts = RunFacts.model_validate(result.facts, extra="ignore")
         fields: dict[str, Any] = {"manifest": result.blobs["manifest"], "facts": facts}
+        fields["compared_with"] = current.id if current else None
         concerns = promotion.concerns(self._ledger, run.model_copy(update=fields), current)
         if (reason := promotion.reason_to_hold(run, current, concerns)) is None:
             return fields | {"make_current": True}

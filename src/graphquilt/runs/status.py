@@ -6,8 +6,9 @@ from itertools import groupby
 from typing import get_args
 
 from graphquilt.errors import UsageError
-from graphquilt.pipeline.tasks import PartitionFacts, Stage
-from graphquilt.runs.ledger import LEADER, Ledger
+from graphquilt.pipeline.tasks import Census, PartitionFacts, Stage
+from graphquilt.runs import promotion
+from graphquilt.runs.ledger import LEADER, Ledger, progress_key
 from graphquilt.runs.records import PARTITION_STEP, Progress, Receipt, RunRecord, State, StepProgress
 from graphquilt.settings import Frozen, RunSettings
 
@@ -45,9 +46,14 @@ class RunStatus(Frozen):
     run_id: str
     state: State
     reason: str | None
-    """Why it was refused or failed, or what it is waiting for."""
+    """Why it was not made current, or what it is waiting for."""
+    current: bool
+    concerns: tuple[str, ...]
+    """What looked wrong when it completed. While it is running, what is already known that would hold it."""
+    census: Census | None
+    deadline: float | None
     nodes: int | None
-    """Known once it is published, as is the digest."""
+    """Known once it is complete, as is the digest."""
     edges: int
     digest: str | None
     drift: float | None
@@ -75,11 +81,15 @@ def chosen_run(ledger: Ledger, run_id: str | None) -> RunRecord:
 def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
     run = chosen_run(ledger, run_id)
     progress = ledger.progress(run)
-    facts = run.facts
+    facts, current = run.facts, ledger.current()
     return RunStatus(
         run_id=run.id,
         state=run.state,
-        reason=_waiting_for(ledger, progress) if run.state == "running" else run.reason,
+        reason=(why_queued(ledger, run) or progress.waiting_for) if run.state == "running" else run.reason,
+        current=current is not None and current.id == run.id,
+        concerns=concerns(ledger, run),
+        census=promotion.census(ledger, run),
+        deadline=run.terms.deadline,
         nodes=facts.nodes if facts else None,
         edges=facts.edges if facts else run.spec.snapshot.edge_rows,
         digest=facts.digest if facts else None,
@@ -124,10 +134,23 @@ def seconds_left(progress: Progress, earlier: Progress) -> float | None:
     return _busy_seconds(progress.steps) * (sum(weights) - done) / done
 
 
-def _waiting_for(ledger: Ledger, progress: Progress) -> str | None:
+def concerns(ledger: Ledger, run: RunRecord) -> tuple[str, ...]:
+    return promotion.concerns(ledger, run, ledger.current()) if run.state == "running" else run.concerns
+
+
+def why_queued(ledger: Ledger, run: RunRecord) -> str | None:
+    """None if a coordinator is driving this unfinished run."""
     if ledger.catalog.get(LEADER) is None:
         return "waiting for a coordinator; with no cluster, repeat `graphquilt run` with this run ID"
-    return progress.waiting_for if progress.steps else "waiting for a coordinator to take it up"
+    # One run is driven at a time, so it is the one whose progress was written last.
+    written = [
+        (entry.revision, r.id) for r in ledger.queue() if (entry := ledger.catalog.get(progress_key(r)))
+    ]
+    if not written:
+        return "waiting for a coordinator to take it up"
+    if (driven := max(written)[1]) != run.id:
+        return f"waiting for run {driven} to end; `graphquilt cancel {driven}` would end it now"
+    return None
 
 
 def _stage(name: Stage, steps: Sequence[StepProgress]) -> StageStatus:

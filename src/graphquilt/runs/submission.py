@@ -153,6 +153,7 @@ class Submitter:
             code_version=str(pipeline.CODE_VERSION),
             partitions=pipeline.layout(spec).partitions,
             continues=previous.record.id if previous else None,
+            continued_nodes=self._nodes_without_census(previous.record) if previous else None,
             snapshot_cost=cost,
             terms=Terms(
                 fresh=request.fresh,
@@ -163,6 +164,13 @@ class Submitter:
         )
         put = {run_key(record.id): record.model_dump_json().encode(), queue_key(record.id): b"1"}
         catalog.commit(expect=expect, put=put)
+
+    def _nodes_without_census(self, run: RunRecord) -> dict[str, int] | None:
+        if run.manifest is None or (run.facts and run.facts.census):
+            return None
+        from graphquilt.pipeline.published import Manifest  # It loads the compiler, which is slow.
+
+        return {kind.name: kind.nodes for kind in Manifest.read(self._blobs, run.manifest).types}
 
     def _first_submitted(self, run_id: str, snapshot: Snapshot, order: int) -> int | None:
         """Old data does not become new by being submitted again, under another ID or after being mended."""

@@ -1,0 +1,55 @@
+"""Metrics about the current run. Only the leader gives them, so that no standby's stale figure is scraped."""
+
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Final
+
+from prometheus_client import REGISTRY, Metric
+from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.registry import Collector
+
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.records import RunRecord
+
+REFRESH_SECONDS: Final = 5.0
+
+
+class RunMetrics(Collector):
+    """A scrape is answered from the last `refresh`, so that it never waits for the catalog."""
+
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self._current: RunRecord | None = None
+        self._runs: list[RunRecord] = []
+
+    @contextmanager
+    def registered(self) -> Iterator[None]:
+        REGISTRY.register(self)
+        try:
+            yield
+        finally:
+            REGISTRY.unregister(self)
+
+    def refresh(self) -> None:
+        self._current, self._runs = self._ledger.current(), self._ledger.runs()
+
+    def collect(self) -> Iterator[Metric]:
+        run = self._current
+        queued = sum(other.state == "running" for other in self._runs)
+        held = sum(other.state == "held" and (run is None or other.order > run.order) for other in self._runs)
+        yield _gauge("runs_queued", "Runs that are queued or under way.", queued)
+        yield _gauge("runs_held", "Held runs that are newer than the current one.", held)
+        if run is None or run.facts is None:
+            return
+        # It spans machines and restarts, so only the wall clock can tell it. It decides nothing.
+        age = max(0.0, time.time() - run.snapshot_cost.started)
+        yield _gauge("current_run_age_seconds", "Since the current run's snapshot was begun.", age)
+        yield _gauge("current_run_nodes", "Nodes of the current run.", run.facts.nodes)
+        yield _gauge("current_run_edges", "Rows of edges of the current run.", run.facts.edges)
+        if run.facts.drift is not None:
+            yield _gauge("current_run_drift", "Its drift from the run that it continues.", run.facts.drift)
+
+
+def _gauge(name: str, meaning: str, value: float) -> Metric:
+    return GaugeMetricFamily(f"graphquilt_{name}", meaning, value)

@@ -1,0 +1,50 @@
+import pytest
+
+from graphquilt.runs.checks import Figures, concerns
+from graphquilt.settings import CheckSettings
+
+LAST_NIGHT = Figures(1000, nodes={"shopper": 100, "store": 8}, edges={"bought": 900, "rated": 100})
+
+
+def judge(limits=None, **changes):
+    tonight = Figures(**{**vars(LAST_NIGHT), **changes})
+    return concerns(tonight, LAST_NIGHT, CheckSettings(**limits or {}))
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {},
+        {"nodes": {"shopper": 80, "store": 8}},
+        {"nodes": {"shopper": 100, "store": 3}},
+        {"nodes": {"shopper": 9000, "store": 8, "coupon": 1}},
+        {"drift": 0.5},
+        {"nodes": None, "edges": None},
+    ],
+    ids=["same", "a fifth", "a tiny type", "growth", "drift at the limit", "not counted yet"],
+)
+def test_an_ordinary_night_raises_no_concern(changes):
+    assert judge(**changes) == []
+
+
+@pytest.mark.parametrize(
+    ("changes", "concern"),
+    [
+        ({"nodes": {"shopper": 79, "store": 8}}, "nodes of type 'shopper' fell by 21.0%, from 100 to 79"),
+        ({"nodes": {"shopper": 100}}, "all 8 nodes of type 'store' are gone"),
+        ({"edges": {"bought": 950, "rated": 50}}, "edges of relation 'rated' fell by 50.0%, from 100 to 50"),
+        ({"edges": {"bought": 1000}}, "all 100 edges of relation 'rated' are gone"),
+        ({"edge_rows": 100, "nodes": None, "edges": None}, "rows of edges fell by 90.0%, from 1,000 to 100"),
+        ({"drift": 0.999}, "drifted by 0.999 (0.5 is allowed)"),
+        ({"continued_no_node": True}, "no node in common"),
+    ],
+)
+def test_a_concern_names_the_figure_and_says_by_how_much(changes, concern):
+    [found] = judge(**changes)
+    assert concern in found
+    assert judge({"max_shrink": 1, "max_drift": 2}, **changes) == []
+
+
+def test_the_limits_can_be_tightened():
+    assert judge({"ignored_loss": 0}, nodes={"shopper": 100, "store": 3})
+    assert judge({"max_shrink": 0.05}, edges={"bought": 800, "rated": 100})

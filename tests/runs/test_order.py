@@ -1,0 +1,325 @@
+"""Which run becomes current. Submissions and the catalog are real; the coordinator's part is scripted."""
+
+from contextlib import closing, suppress
+
+import pytest
+
+from graphquilt.cluster.election import campaign
+from graphquilt.cluster.run_metrics import RunMetrics
+from graphquilt.errors import UnavailableError, UsageError
+from graphquilt.home import Config, Home
+from graphquilt.inputs.snapshot import snapshot_blobs
+from graphquilt.pipeline.tasks import Census, Result, RunFacts
+from graphquilt.runs import submission
+from graphquilt.runs.events import End
+from graphquilt.runs.ledger import SUCCESSION, Ledger, space_key
+from graphquilt.runs.pipelines import PIPELINE_VARIABLE
+from graphquilt.runs.records import Cost, Progress, Receipt, TaskId
+from graphquilt.runs.retention import tidy
+from graphquilt.runs.scribe import Scribe
+from graphquilt.runs.status import status
+from graphquilt.runs.submission import Request, Submitter
+from graphquilt.runs.watchdog import Watchdog
+from tests.reading.published_runs import publish, random_nodes
+from tests.runs.test_catalog_races import before_next_commit
+
+FULL = Census(nodes={"shopper": 100}, edges={"bought": 1000})
+HALF = Census(nodes={"shopper": 50}, edges={"bought": 1000})
+
+
+class Nights:
+    def __init__(self, folder, ledger, blobs):
+        self.folder, self.ledger, self.blobs = folder, ledger, blobs
+        self.terms = []
+        self.elect()
+
+    def elect(self):
+        self.terms.append(campaign(self.ledger.catalog, "one", "", seconds=600, is_dead=lambda _: True))
+        self.fence = self.terms[-1].fence
+
+    def submit(self, run_id, data=None, **request):
+        """Runs with the same `data` have the same input. By default each has its own."""
+        graph = self.folder / f"{data or run_id}.csv"
+        graph.write_text(f"src,dst\na,{data or run_id}\n")
+        submitter = Submitter(self.ledger, self.blobs, Config(), print)
+        with submitter.submitted(Request(str(graph), run_id, **request)) as run:
+            return run
+
+    def scribe(self, run):
+        return Scribe(self.ledger, run, self.fence)
+
+    def report(self, run, step, facts):
+        cost = Cost(started=1, seconds=1, cpu_seconds=1)
+        receipt = Receipt(task=TaskId(step, 0), result=Result(facts=facts), worker="w", cost=cost)
+        self.scribe(run).write([receipt], [], Progress())
+
+    def complete(self, run, census=FULL, drift=0.01):
+        drift = drift if run.continues else None
+        facts = RunFacts(nodes=100, edges=1000, partitions=1, digest=run.id, drift=drift, census=census)
+        manifest = self.blobs.put_sections(run.space_of("manifest"), [b"manifest"])
+        result = Result(blobs={"manifest": manifest}, facts=facts.model_dump())
+        return self.scribe(run).conclude(End("published", manifest=result))
+
+    def publish(self, *run_ids):
+        for run_id in run_ids:
+            assert self.complete(self.submit(run_id)) == "published"
+
+    def roll_back(self):
+        self.ledger.roll_back(self.ledger.before_current().id)
+        return self.current
+
+    def tidy(self, keep):
+        tidy(self.ledger, self.blobs, self.fence, keep)
+        return [run.id for run in self.ledger.runs()]
+
+    @property
+    def current(self):
+        return self.ledger.current().id
+
+
+@pytest.fixture
+def nights(tmp_path, monkeypatch):
+    monkeypatch.setenv(PIPELINE_VARIABLE, "tests.runs.toy")
+    home = Home(tmp_path / "home")
+    with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
+        nights = Nights(tmp_path, Ledger(catalog), blobs)
+        yield nights
+        for term in nights.terms:
+            term.lease.release()
+
+
+@pytest.fixture
+def pause(monkeypatch):
+    """Has something happen, once, between a client's snapshot and its queueing of the run."""
+    moves = []
+
+    def crash_point(name):
+        if name == "before-submission" and moves:
+            moves.pop()()
+
+    monkeypatch.setattr(submission, "crash_point", crash_point)
+    return moves.append
+
+
+@pytest.mark.parametrize("fresh", [False, True])
+def test_a_snapshot_that_is_queued_late_does_not_replace_one_taken_after_it(nights, pause, fresh):
+    pause(lambda: nights.publish("newer"))
+    assert nights.complete(nights.submit("older", fresh=fresh)) == "held"
+    assert (nights.current, nights.ledger.run("older").exit_code) == ("newer", 3)
+
+
+def test_an_old_night_does_not_come_back_once_retention_has_removed_it(nights):
+    nights.publish("mon", "tue")
+    assert nights.tidy(keep=1) == ["tue"]
+    with pytest.raises(UsageError, match="retention has removed it"):
+        nights.submit("mon")
+    assert nights.complete(nights.submit("mon-again", data="mon")) == "held"
+    assert nights.complete(nights.submit("tue-again", data="tue")) == "published"
+    assert nights.complete(nights.submit("on-purpose", data="mon", fresh=True)) == "published"
+
+
+@pytest.mark.parametrize("keep", [1, 3])
+def test_input_that_is_mended_after_a_later_night_is_held(nights, keep):
+    nights.scribe(nights.submit("mon")).conclude(End("failed", "bad input", 2))
+    nights.publish("tue")
+    nights.tidy(keep)
+    assert nights.complete(nights.submit("mon", data="mended")) == "held"
+
+
+def test_a_client_whose_hold_lapsed_takes_its_snapshot_again(nights, pause):
+    def stand_still():
+        for key in nights.ledger.catalog.scan("holds/"):
+            nights.ledger.catalog.revoke(int(key.rpartition("/")[2]))
+        for space in nights.blobs.spaces():
+            nights.blobs.sweep(space)
+
+    pause(stand_still)
+    run = nights.submit("night")
+    assert all(nights.blobs.audit(snapshot_blobs(nights.blobs, run.spec.snapshot), deep=True))
+
+
+def test_a_rollback_sticks_against_every_run_that_was_already_begun(nights, pause):
+    nights.publish("good", "bad")
+    begun = [nights.submit("next"), nights.submit("fresh", fresh=True), nights.submit("resumed")]
+    nights.scribe(begun[-1]).conclude(End("failed", "interrupted", 1))
+    pause(nights.roll_back)
+    begun.append(nights.submit("slow"))
+    nights.submit("resumed")
+    assert [nights.complete(run) for run in begun] == ["held"] * 4
+    assert nights.current == "good"
+    nights.publish("after")
+    assert nights.ledger.run("after").continues == "good"
+
+
+def test_a_rollback_that_slips_in_before_a_publication_wins(nights, monkeypatch):
+    nights.publish("good", "bad")
+    run = nights.submit("next")
+    before_next_commit(monkeypatch, nights.ledger, lambda _: nights.roll_back())
+    assert (nights.complete(run), nights.current) == ("held", "good")
+
+
+def test_a_plain_rollback_goes_to_the_run_that_was_current_before(nights):
+    nights.publish("first", "good", "bad")
+    assert nights.roll_back() == "good"
+    nights.publish("after")
+    assert [nights.roll_back(), nights.roll_back()] == ["good", "first"]
+    with pytest.raises(UsageError, match="no run that was current before"):
+        nights.roll_back()
+    nights.ledger.roll_back("after")
+    assert nights.roll_back() == "first"
+
+
+def test_a_catalog_of_the_first_version_can_be_rolled_back(nights):
+    nights.publish("a", "b")
+    nights.ledger.catalog.commit(expect={}, delete=[SUCCESSION])
+    nights.publish("c")
+    assert [nights.roll_back(), nights.roll_back()] == ["b", "a"]
+
+
+def test_retention_keeps_the_run_that_a_rollback_would_go_to(nights):
+    nights.publish("good", "bad")
+    nights.roll_back()
+    nights.publish("after")
+    nights.tidy(keep=2)
+    assert nights.roll_back() == "good"
+
+
+def test_a_shrunken_night_is_announced_early_held_and_not_continued(nights):
+    nights.publish("mon")
+    run = nights.submit("tue")
+    assert status(nights.ledger, "tue").concerns == ()
+    nights.report(run, "census", HALF.model_dump())
+    [concern] = status(nights.ledger, "tue").concerns
+    assert "'shopper' fell by 50.0%" in concern
+    assert (nights.complete(run, HALF), nights.current) == ("held", "mon")
+    assert concern in status(nights.ledger, "tue").reason
+    assert nights.submit("wed").continues == "mon"
+    assert nights.complete(nights.submit("thu", fresh=True), HALF) == "published"
+
+
+def test_a_run_is_compared_with_the_one_it_would_replace_not_the_one_it_continues(nights):
+    first, second = nights.submit("first"), nights.submit("second")
+    assert [nights.complete(first), nights.complete(second, HALF)] == ["published", "held"]
+
+
+def test_a_run_with_no_census_is_compared_by_its_manifest(nights):
+    publish(nights.folder / "home", random_nodes(shopper=range(100)))
+    run = nights.submit("tue")
+    assert nights.complete(run, HALF) == "held"
+    assert "from 100 to 50" in nights.ledger.run("tue").reason
+
+
+@pytest.mark.parametrize("drift", [0.999, None])
+def test_an_unrelated_graph_is_held(nights, drift):
+    nights.publish("mon")
+    assert nights.complete(nights.submit("other"), drift=drift) == "held"
+
+
+def test_the_reason_is_short_however_many_types_vanish(nights):
+    many = Census(nodes={f"{number}{'x' * 1000}": 1 for number in range(200)}, edges={})
+    nights.complete(nights.submit("mon"), many)
+    nights.complete(nights.submit("tue"))
+    assert len(nights.ledger.run("tue").reason) < 2000
+
+
+def test_only_a_held_run_is_promoted_and_only_a_published_one_is_rolled_back_to(nights):
+    nights.publish("mon")
+    run = nights.submit("tue")
+    nights.submit("tue", promote=False)
+    with pytest.raises(UsageError, match="is running"):
+        nights.ledger.promote("tue")
+    assert (nights.complete(run), nights.ledger.run("tue").exit_code) == ("held", 0)
+    with pytest.raises(UsageError, match="promote tue"):
+        nights.ledger.roll_back("tue")
+    nights.ledger.promote("tue")
+    nights.ledger.promote("tue")
+    assert (nights.current, nights.ledger.run("tue").state) == ("tue", "published")
+    with pytest.raises(UsageError, match="rollback mon"):
+        nights.ledger.promote("mon")
+    assert nights.roll_back() == "mon"
+
+
+def test_held_runs_wait_for_a_decision_and_push_no_published_run_out(nights):
+    nights.publish("p1", "p2")
+    for run_id in ("h1", "h2", "h3"):
+        nights.complete(nights.submit(run_id), HALF)
+    for run_id in ("c1", "c2"):
+        nights.ledger.cancel(nights.submit(run_id).id)
+    assert nights.tidy(keep=2) == ["p1", "p2", "h2", "h3", "c1", "c2"]
+    nights.publish("p3")
+    assert nights.tidy(keep=2) == ["p2", "c2", "p3"]
+
+
+def test_a_cancel_that_slips_in_before_a_publication_wins(nights, monkeypatch):
+    nights.publish("mon")
+    run = nights.submit("tue")
+    before_next_commit(monkeypatch, nights.ledger, lambda _: nights.ledger.cancel("tue"))
+    assert (nights.complete(run), nights.current) == ("cancelled", "mon")
+    nights.tidy(keep=3)
+    assert not [space for space in nights.blobs.spaces() if run.owns(space)]
+    assert nights.submit("tue").state == "cancelled"
+
+
+def test_a_publication_that_slips_in_before_a_cancel_wins(nights, monkeypatch):
+    run = nights.submit("mon")
+    before_next_commit(monkeypatch, nights.ledger, lambda _: nights.complete(run))
+    with pytest.raises(UsageError, match="it is published"):
+        nights.ledger.cancel("mon")
+    assert nights.current == "mon"
+
+
+def test_a_queued_run_names_the_run_that_it_waits_for(nights):
+    nights.report(nights.submit("mon"), "parse", {})
+    nights.submit("tue")
+    assert status(nights.ledger, "mon").reason is None
+    assert "graphquilt cancel mon" in status(nights.ledger, "tue").reason
+
+
+def test_a_deadline_adds_up_across_leaders_whatever_their_clocks_read(nights):
+    def lead(*readings):
+        watchdog = Watchdog(nights.ledger, nights.fence, iter(readings).__next__)
+        for _ in readings[1:]:
+            watchdog.keep_time()
+
+    nights.submit("unbounded")
+    nights.submit("mon", deadline=100)
+    deposed = Watchdog(nights.ledger, nights.fence, iter([0, 1e6]).__next__)
+    lead(5000, 5030, 5060)
+    nights.elect()
+    deposed.keep_time()
+    lead(7, 46)
+    assert nights.ledger.run("mon").state == "running"
+    lead(0, 2)
+    assert [run.state for run in nights.ledger.runs()] == ["running", "failed"]
+    assert "deadline of 0:01:40" in nights.ledger.run("mon").reason
+    nights.submit("mon")
+    lead(0, 99)
+    assert nights.ledger.run("mon").state == "running"
+
+
+def test_a_forgotten_run_leaks_nothing_even_if_the_catalog_fails_meanwhile(nights, monkeypatch):
+    def unavailable(_):
+        raise UnavailableError
+
+    run = nights.submit("mon")
+    nights.report(run, "parse", {})
+    nights.scribe(run).conclude(End("failed", "bad input", 2))
+    with monkeypatch.context() as patch, suppress(UnavailableError):
+        patch.setattr(nights.ledger.catalog, "delete_prefix", unavailable)
+        nights.ledger.forget(nights.ledger.find("mon"))
+        nights.tidy(keep=3)
+    nights.tidy(keep=3)
+    names = (*nights.ledger.catalog.scan(""), *nights.blobs.spaces())
+    assert [name for name in names if run.space in name] == [space_key(run.space)]
+    nights.publish("mon")
+
+
+def test_metrics_describe_the_current_run(nights):
+    metrics = RunMetrics(nights.ledger)
+    nights.publish("mon", "tue")
+    nights.complete(nights.submit("wed"), HALF)
+    metrics.refresh()
+    found = {family.name.removeprefix("graphquilt_"): family.samples[0].value for family in metrics.collect()}
+    assert found.pop("current_run_age_seconds") >= 0
+    sizes = {"current_run_nodes": 100, "current_run_edges": 1000, "current_run_drift": 0.01}
+    assert found == {"runs_queued": 0, "runs_held": 1, **sizes}
