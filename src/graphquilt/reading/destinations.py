@@ -1,14 +1,20 @@
-"""Where an export goes, and how it is complete or visibly not.
+"""Where an export goes, and how a reader can tell whether it is complete.
 
-_EXPORT        written first: which run this is, and every file that the export may come to hold
-_PART-I-OF-N   written by each machine of a fleet when its share is there
-_SUCCESS       written last
+_WRITING-...   is there while a process writes, and says which export it is writing
+_EXPORT        says which run this is, and lists every file that the export may come to hold
+_PART-I-OF-N   is written by each machine of a fleet when its share is there
+_SUCCESS       is written last
 
 Only files that an `_EXPORT` names are ever deleted, and a place that holds any other file is refused.
+
+A process first makes its `_WRITING` marker and then looks for those of others, so of two that overlap, at
+least one sees the other. It goes on only once no process of a different export can still change the place.
 """
 
+import hashlib
 import os
 import shutil
+import socket
 import tempfile
 import uuid
 from collections.abc import Iterator
@@ -19,11 +25,14 @@ from typing import Final, Protocol
 from pydantic import ValidationError
 
 from graphquilt.errors import UsageError
+from graphquilt.paths import local_path
 from graphquilt.settings import Frozen
 
 CLAIM: Final = "_EXPORT"
 SUCCESS: Final = "_SUCCESS"
+WRITING: Final = "_WRITING-"
 _DRAFT: Final = ".graphquilt-draft-"
+_EVICTION_TRIES: Final = 10
 
 
 class Claim(Frozen):
@@ -36,8 +45,22 @@ class Claim(Frozen):
     def part_markers(self) -> list[str]:
         return [f"_PART-{part}-OF-{self.parts}" for part in range(self.parts) if self.parts > 1]
 
+    @property
+    def writer_prefix(self) -> str:
+        """How the markers of its writers begin. They all write the same files, so they may overlap."""
+        return f"{WRITING}{hashlib.sha256(self.model_dump_json().encode()).hexdigest()[:16]}-"
+
 
 class Destination(Protocol):
+    marker: str
+    """The name of this writer's own `_WRITING` marker."""
+
+    def announced(self) -> AbstractContextManager[None]:
+        """Keeps the marker in the place during the block. Writing and deleting are allowed only then."""
+
+    def evict(self, marker: str) -> bool:
+        """Make sure that another writer can change nothing more here. False if that cannot be done."""
+
     def names(self) -> set[str]: ...
 
     def read(self, name: str) -> bytes: ...
@@ -49,46 +72,93 @@ class Destination(Protocol):
 
 
 class Folder:
-    def __init__(self, path: Path) -> None:
-        self.path = path
+    """Here a marker is a folder, and its writer makes every change by renaming a file out of it or into it.
+
+    So removing the marker stops that writer for good, whether it is dead, paused or merely slow.
+    """
+
+    def __init__(self, path: Path, marker: str) -> None:
+        self.path, self.marker = path, marker
 
     def __str__(self) -> str:
         return str(self.path)
 
+    @contextmanager
+    def announced(self) -> Iterator[None]:
+        (self.path / self.marker).mkdir(parents=True)
+        try:
+            yield
+        except OSError as error:
+            if (self.path / self.marker).exists():
+                raise
+            raise UsageError(f"another export took over {self} while this one was being written") from error
+        finally:
+            self.evict(self.marker)
+
+    def evict(self, marker: str) -> bool:
+        for _ in range(_EVICTION_TRIES):  # A live writer may add a draft while the folder is being emptied.
+            shutil.rmtree(self.path / marker, ignore_errors=True)
+            if not os.path.lexists(self.path / marker):
+                return True
+        return False
+
     def names(self) -> set[str]:
-        found = (path for path in self.path.rglob("*") if path.is_symlink() or not path.is_dir())
-        return {str(path.relative_to(self.path)) for path in found if not path.name.startswith(_DRAFT)}
+        return {str(path.relative_to(self.path)) for path in _files_and_markers(self.path)}
 
     def read(self, name: str) -> bytes:
         return (self.path / name).read_bytes()
 
     @contextmanager
     def writing(self, name: str) -> Iterator[Path]:
-        final = self.path / name
-        final.parent.mkdir(parents=True, exist_ok=True)
-        draft = final.with_name(_DRAFT + uuid.uuid4().hex)
-        try:
-            yield draft
-            draft.replace(final)
-        finally:
-            draft.unlink(missing_ok=True)
+        draft = self.path / self.marker / uuid.uuid4().hex
+        yield draft
+        (self.path / name).parent.mkdir(exist_ok=True)
+        draft.replace(self.path / name)
 
     def delete(self, names: set[str]) -> None:
+        discarded = self.path / self.marker / "discarded"
         for name in names:
-            (self.path / name).unlink(missing_ok=True)
+            with suppress(FileNotFoundError):
+                (self.path / name).replace(discarded)
+                discarded.unlink()
         for folder in {(self.path / name).parent for name in names} - {self.path}:
             with suppress(OSError):
                 folder.rmdir()
 
 
+def _files_and_markers(folder: Path) -> Iterator[Path]:
+    with suppress(FileNotFoundError):
+        for path in folder.iterdir():
+            if path.is_dir() and not path.is_symlink() and not path.name.startswith(WRITING):
+                yield from _files_and_markers(path)
+            else:
+                yield path
+
+
 class Bucket:
-    def __init__(self, url: str) -> None:
+    """Nothing can stop a paused writer from uploading later, so here its marker keeps other exports out."""
+
+    def __init__(self, url: str, marker: str) -> None:
         from graphquilt.inputs import s3
 
-        self._s3, self._url = s3, url.rstrip("/")
+        self._s3, self._url, self.marker = s3, url.rstrip("/"), marker
 
     def __str__(self) -> str:
         return self._url
+
+    @contextmanager
+    def announced(self) -> Iterator[None]:
+        """After a KeyboardInterrupt the marker stays, because threads may still be uploading."""
+        _write(self, self.marker, f"process {os.getpid()} on {socket.gethostname()}\n")
+        try:
+            yield
+        except Exception:
+            self.delete({self.marker})
+            raise
+        self.delete({self.marker})
+
+    def evict(self, marker: str) -> bool:
+        return False
 
     def names(self) -> set[str]:
         return {found.url.removeprefix(f"{self._url}/") for found in self._s3.list_under(self._url)}
@@ -111,65 +181,86 @@ class Bucket:
 @contextmanager
 def exporting(out: str, claim: Claim, part: int) -> Iterator[Destination]:
     """Yields where to write the claim's files, or this part's share of them."""
+    marker = claim.writer_prefix + uuid.uuid4().hex[:16]
     if out.startswith("s3://"):
-        with _marked(Bucket(out), claim, part) as bucket:
+        with _marked(Bucket(out, marker), claim, part) as bucket:
             yield bucket
         return
-    if "://" in out:
-        raise UsageError(f"{out}: an export goes to a folder or an s3:// URL")
-    path = Path(out).expanduser().resolve()
+    path = local_path(out, "an export goes to a local folder or an s3:// URL").expanduser().resolve()
     try:
         path.parent.mkdir(parents=True, exist_ok=True)
         if path.exists() and not path.is_dir():
             raise UsageError(f"{path} is a file, and an export is a folder")
         movable = os.access(path.parent, os.W_OK) and not path.is_mount() and path != Path.cwd()
         if movable and claim.parts == 1:
-            with _renamed_into_place(path) as draft, _marked(draft, claim, part):
+            with _renamed_into_place(Folder(path, marker)) as draft, _marked(draft, claim, part):
                 yield draft
         else:
-            with _marked(Folder(path), claim, part) as folder:
+            with _marked(Folder(path, marker), claim, part) as folder:
                 yield folder
     except OSError as error:
         raise UsageError(f"cannot export to {path}: {error}") from error
 
 
 @contextmanager
-def _renamed_into_place(path: Path) -> Iterator[Folder]:
-    """The older export stays readable until the new one is whole."""
-    _earlier_claim(Folder(path))
-    workshop = Path(tempfile.mkdtemp(prefix=_DRAFT, dir=path.parent))
+def _renamed_into_place(place: Folder) -> Iterator[Folder]:
+    """The older export stays readable until the new one is whole.
+
+    The markers of anyone who is writing to the older folder move away with it, which stops those writers.
+    """
+    _earlier_claim(place)
+    workshop = Path(tempfile.mkdtemp(prefix=_DRAFT, dir=place.path.parent))
     try:
-        yield Folder(workshop / "new")
-        _earlier_claim(Folder(path))  # Someone may have put a file there in the meantime.
-        if path.exists():
-            path.rename(workshop / "old")
-        (workshop / "new").rename(path)
+        yield Folder(workshop / "new", place.marker)
+        _earlier_claim(place)  # Someone may have put a file there in the meantime.
+        if place.path.exists():
+            place.path.rename(workshop / "old")
+        (workshop / "new").rename(place.path)
     finally:
         shutil.rmtree(workshop)
 
 
 @contextmanager
 def _marked(place: Destination, claim: Claim, part: int) -> Iterator[Destination]:
-    earlier = _earlier_claim(place)
-    if earlier and earlier != claim:
-        if claim.parts > 1:  # A part cannot know whether its fellows have begun, so it deletes nothing.
-            raise UsageError(f"{place} holds another export, of run {earlier.run_id}; parts need a new place")
-        place.delete({SUCCESS})
-        place.delete(place.names() & {*earlier.files, *earlier.part_markers})
-    if earlier != claim:
-        _write(place, CLAIM, claim.model_dump_json(indent=1))
-    yield place
-    if claim.parts > 1:
-        _write(place, claim.part_markers[part], "")
-    if _earlier_claim(place) != claim:
-        raise UsageError(f"another export was started in {place} while this one was being written")
-    if place.names().issuperset(claim.part_markers):
-        _write(place, SUCCESS, "")
+    with place.announced():
+        _exclude_other_exports(place, claim)
+        earlier = _earlier_claim(place)
+        if earlier and earlier != claim:
+            _clear(place, earlier, claim)
+        if earlier != claim:
+            _write(place, CLAIM, claim.model_dump_json(indent=1))
+        yield place
+        if claim.parts > 1:
+            _write(place, claim.part_markers[part], "")
+        if place.names().issuperset(claim.part_markers):
+            _write(place, SUCCESS, "")
+
+
+def _exclude_other_exports(place: Destination, claim: Claim) -> None:
+    """A whole export takes over where it can. A part never does, since it replaces nothing."""
+    for name in sorted(place.names()):
+        is_other = name.startswith(WRITING) and not name.startswith(claim.writer_prefix)
+        if is_other and not (claim.parts == 1 and place.evict(name)):
+            raise UsageError(
+                f"another export is being written to {place}. Wait for it, or choose a new place. "
+                f"If its process is certainly gone, delete {place}/{name}"
+            )
+
+
+def _clear(place: Destination, earlier: Claim, claim: Claim) -> None:
+    """Remove an earlier export. Its markers go before the files that they vouch for."""
+    if claim.parts > 1:  # A part cannot know whether its fellows have begun, so it deletes nothing.
+        raise UsageError(f"{place} holds another export, of run {earlier.run_id}; parts need a new place")
+    place.delete({SUCCESS})
+    place.delete(set(earlier.part_markers))
+    # A name that both exports use is left to be overwritten. Otherwise a slow writer could delete a file
+    # that another writer of this same export has already replaced.
+    place.delete(place.names() & set(earlier.files) - set(claim.files))
 
 
 def _earlier_claim(place: Destination) -> Claim | None:
-    """Of the export that is there, whole or not. Raises if anything else is."""
-    names, claim = place.names(), None
+    """The claim of the export that is there, whole or not. Raises if the place holds anything else."""
+    names, claim = {name for name in place.names() if not name.startswith(WRITING)}, None
     if CLAIM in names:
         with suppress(ValidationError):
             claim = Claim.model_validate_json(place.read(CLAIM))
