@@ -23,7 +23,7 @@ from inprocess import Run, prepare, run
 from marking import Exam
 from meter import add_graph_options, chosen_graph, print_table
 
-from graphquilt.inputs import grouping
+from graphquilt.inputs import splitting
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.numerics import handles, landmarks, lanes, sketching, training
 from graphquilt.numerics.arcs import Arcs
@@ -47,7 +47,7 @@ Row = dict[str, object]
 def tasks(options: argparse.Namespace, scratch: Path) -> Iterator[Row]:
     graph = star_forest(int(options.leaves), scratch / "graph") if options.leaves else chosen_graph(options)
     with (
-        mock.patch.object(grouping, "split_rows", return_value=grouping.split_rows(NODES + EDGES)),
+        mock.patch.object(splitting, "split_rows", return_value=splitting.split_rows(NODES + EDGES)),
         mock.patch.object(layout, "_QUICK_ROWS", EDGES),
     ):
         done = run(*prepare(graph, scratch / "blobs"), CORES)

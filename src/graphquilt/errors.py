@@ -13,13 +13,23 @@ GraphquiltError                 exit code 1
 
 from collections.abc import Iterable
 
+_KEPT_AT_EACH_END = 500
+
 
 class GraphquiltError(Exception):
     exit_code = 1
 
 
 class UsageError(GraphquiltError):
+    """These messages quote what the user gave, which may be of any length and need not be valid text."""
+
     exit_code = 2
+
+    def __init__(self, message: str) -> None:
+        text = message.encode(errors="backslashreplace").decode()
+        if len(text) > 2 * _KEPT_AT_EACH_END:  # The start says where the mistake is, and the end what to do.
+            text = f"{text[: _KEPT_AT_EACH_END - 5]} ... {text[-_KEPT_AT_EACH_END:]}"
+        super().__init__(text)
 
 
 class BadInputError(UsageError):

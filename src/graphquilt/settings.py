@@ -3,9 +3,11 @@
 import re
 from typing import Annotated, Final, Literal, TypeAlias
 
-from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, NonNegativeFloat
+from pydantic import AfterValidator, BaseModel, BeforeValidator, ConfigDict, Field, NonNegativeFloat
 
 DIMENSION: Final = 128
+MAX_NAME_BYTES: Final = 256
+"""The limit for the name of a type or a relation, which is copied into manifests, metrics and messages."""
 
 
 class Frozen(BaseModel):
@@ -66,6 +68,15 @@ Label: TypeAlias = Literal["src_type", "relation", "dst_type", "type"]
 Column: TypeAlias = Literal[Label, "src", "dst", "weight", "id"]
 
 
+def checked_name(name: str) -> str:
+    if (size := len(name.encode())) > MAX_NAME_BYTES:
+        raise ValueError(
+            f"the name that begins {name[:40]!r} has {size:,} bytes, "
+            f"and that of a type or a relation may have at most {MAX_NAME_BYTES}"
+        )
+    return name
+
+
 class InputSettings(Frozen):
     """How to read files that differ from the standard layout."""
 
@@ -73,7 +84,7 @@ class InputSettings(Frozen):
         default_factory=dict,
         description="What the files call a column; without a header, its position from 1.",
     )
-    defaults: dict[Label, str] = Field(
+    defaults: dict[Label, Annotated[str, AfterValidator(checked_name)]] = Field(
         default_factory=dict, description="The type or relation for files that have no column for it."
     )
     csv_ids: Literal["auto", "int", "string"] = Field(

@@ -6,9 +6,9 @@ import pyarrow as pa
 import pytest
 
 from graphquilt.errors import BadInputError, UnavailableError, UsageError
-from graphquilt.inputs import s3
+from graphquilt.inputs import s3, sources
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
-from graphquilt.inputs.stored import SPACE_PREFIX, StoredGraphs
+from graphquilt.inputs.stored import Part, StoredGraphs
 from graphquilt.settings import InputSettings
 from graphquilt.storage.sqlite import SqliteCatalog
 from graphquilt.synth import Recipe, store_part, write_graph
@@ -85,7 +85,8 @@ def test_an_uploaded_graph_is_the_same_graph(mixed, blobs, catalog):
     graphs = StoredGraphs(catalog, blobs)
     graphs.upload(str(mixed), "store://g")
     graphs.upload(str(mixed), "store://g")
-    blobs.sweep(f"{SPACE_PREFIX}g", keep=graphs.blobs("store://g"))
+    [space] = blobs.spaces()
+    blobs.sweep(space, keep=graphs.blobs("store://g"))
     stored = take_snapshot("store://g", blobs, "stored", PLAIN, catalog)
     local = take_snapshot(str(mixed), blobs, "local", PLAIN)
     assert rows_by_split(blobs, stored) == rows_by_split(blobs, local)
@@ -124,8 +125,55 @@ def test_parts_generated_into_storage_make_the_folders_graph_once_all_are_there(
     )
 
 
-def test_parts_of_different_graphs_are_refused(blobs, catalog):
-    for index in range(2):
-        store_part(StoredGraphs(catalog, blobs), "store://g", Recipe(edges=1000, seed=index), index, 2)
+def test_a_part_of_another_graph_is_refused(blobs, catalog):
+    graphs = StoredGraphs(catalog, blobs)
+    store_part(graphs, "store://g", Recipe(edges=1000))
+    with pytest.raises(UsageError, match="another graph"):
+        store_part(graphs, "store://g", Recipe(edges=1000, seed=1), 1, 2)
+    assert graphs.files("store://g")
+
+
+def test_parts_of_different_graphs_that_were_stored_at_once_are_not_read(blobs, catalog):
+    graphs = StoredGraphs(catalog, blobs)
+
+    def overtaken(_copy):
+        store_part(graphs, "store://g", Recipe(edges=1000), 0, 2)
+        return []
+
+    graphs.add_part("store://g", Part(index=1, of=2, origin="another"), overtaken)
     with pytest.raises(BadInputError, match="different graphs"):
         take_snapshot("store://g", blobs, "run", PLAIN, catalog)
+
+
+@pytest.mark.parametrize("fate", ["refused", "overtaken", "failed", "killed"])
+def test_an_upload_that_does_not_succeed_leaves_no_blobs(graph, blobs, catalog, tmp_path, monkeypatch, fate):
+    graphs = StoredGraphs(catalog, blobs)
+    winner, loser = (str(write(graph / f"{name}.csv", f"1,{name}\n")) for name in "23")
+
+    def produce(copy):
+        files = copy(sources.find_files(loser))
+        if fate == "overtaken":
+            graphs.upload(winner, "store://g")
+        elif fate != "refused":
+            raise UsageError("stopped halfway")
+        return files
+
+    if fate == "refused":
+        graphs.upload(winner, "store://g")
+    with monkeypatch.context() as patch, pytest.raises(UsageError):
+        if fate == "killed":
+            patch.setattr(blobs, "sweep", lambda _: None)
+        graphs.add_part("store://g", Part(), produce)
+    if fate == "killed":
+        graphs.upload(winner, "store://g")
+    kept = {path.name for path in (tmp_path / "blobs").glob("graph-*/*")}
+    assert kept == {ref.digest for ref in graphs.blobs("store://g")}
+    assert bool(kept) == (fate != "failed")
+
+
+def test_removing_a_graph_spares_one_whose_name_begins_the_same(graph, blobs, catalog):
+    graphs = StoredGraphs(catalog, blobs)
+    for url in ("store://g", "store://g-0"):
+        graphs.upload(str(write(graph / "a.csv", "1,2\n")), url)
+    graphs.remove("store://g")
+    assert all(blobs.audit(graphs.blobs("store://g-0"), deep=False))

@@ -10,6 +10,7 @@ from graphquilt.cli.options import HomeOption, JsonOption
 from graphquilt.errors import UsageError
 from graphquilt.home import Home, Role
 from graphquilt.home.description import DEFAULT_PORT, expand
+from graphquilt.paths import local_path
 
 app = typer.Typer(help="Describe, start, inspect and stop a cluster.", no_args_is_help=True)
 
@@ -105,5 +106,6 @@ def node(
     from graphquilt.cluster.supervisor import supervise
 
     installation = Home(home)
+    state = local_path(data_dir or installation.data_dir(name), "--data-dir must be a local folder")
     logs.configure(node=name)
-    supervise(installation, name, data_dir.resolve() if data_dir else installation.data_dir(name))
+    supervise(installation, name, state.resolve())

@@ -48,14 +48,15 @@ def synth(
         raise UsageError(describe_mistakes(error)) from error
 
     index, of = _parse_part(part)
+    installation = Home(home) if home else None
     if not is_stored(out):
         if of > 1:
             raise UsageError("--part is for store://NAME; a folder is written whole")
         written = (write_truth if only_truth else write_graph)(out, recipe, threads)
-    elif home is None or only_truth:
+    elif installation is None or only_truth:
         raise UsageError(f"{out} needs --home, and holds no truth")
     else:
-        with _stored_graphs(home) as stored:
+        with _stored_graphs(installation) as stored:
             written = store_part(stored, out, recipe, index, of, threads)
     print(f"{out}: {written.nodes:,} nodes, {written.edges:,} edges" + (f" in part {part}" if of > 1 else ""))
 
@@ -66,7 +67,7 @@ def upload(
     home: HomeOption,
 ) -> None:
     """Copy a graph into storage, so that runs of store://NAME start at once."""
-    with _stored_graphs(home) as stored:
+    with _stored_graphs(Home(home)) as stored:
         stored.upload(graph, url)
         print(_describe(stored, url))
 
@@ -76,7 +77,7 @@ def graphs(
     remove: Annotated[str | None, Option(metavar="store://NAME", help="First remove this one.")] = None,
 ) -> None:
     """List the stored graphs, or remove one."""
-    with _stored_graphs(home) as stored:
+    with _stored_graphs(Home(home)) as stored:
         if remove:
             stored.remove(remove)
         for url in stored.urls():
@@ -98,9 +99,8 @@ def _parse_part(part: str) -> tuple[int, int]:
 
 
 @contextmanager
-def _stored_graphs(path: Path) -> Iterator["StoredGraphs"]:
+def _stored_graphs(home: Home) -> Iterator["StoredGraphs"]:
     from graphquilt.inputs.stored import StoredGraphs
 
-    home = Home(path)
     with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
         yield StoredGraphs(catalog, blobs)

@@ -10,6 +10,7 @@ import typer
 import graphquilt
 from graphquilt.cli.options import HomeOption, JsonOption, RunOption
 from graphquilt.errors import UsageError
+from graphquilt.paths import local_path
 
 if TYPE_CHECKING:
     from graphquilt.reading.evaluate import Evaluation
@@ -77,6 +78,7 @@ def report(
     """Write one self-contained HTML page about a run, even a refused one."""
     from graphquilt.reading.report import report
 
+    out = local_path(out, "a report is written to a local file")
     page = report(home, run_id, truth)
     try:
         out.write_text(page, encoding="utf-8", errors="replace")

@@ -21,6 +21,7 @@ from graphquilt.errors import UsageError
 from graphquilt.home.config import Config, read_toml
 from graphquilt.home.credentials import Credentials
 from graphquilt.home.description import ClusterDescription, Node, Port, Role
+from graphquilt.paths import local_path
 from graphquilt.storage.catalog import Catalog
 from graphquilt.storage.ownership import catalog_identity
 
@@ -35,7 +36,7 @@ DATA_DIR_VARIABLE: Final = "GRAPHQUILT_DATA_DIR"
 
 class Home:
     def __init__(self, path: str | os.PathLike[str]) -> None:
-        self.path = Path(path).expanduser().resolve()
+        self.path = local_path(path, "a home must be a folder on this machine").expanduser().resolve()
         if self.path.is_file():
             raise UsageError(f"{self.path} is a file, and a home is a folder")
         self.description_file = self.path / "cluster.toml"

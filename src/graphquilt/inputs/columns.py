@@ -1,6 +1,7 @@
 """Which of a file's columns mean what, and the checks on their values."""
 
-from collections.abc import Iterator, Sequence
+import re
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Final
 
@@ -10,8 +11,9 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from graphquilt.errors import BadInputError
+from graphquilt.inputs import naming
 from graphquilt.inputs.files import Holds, Survey
-from graphquilt.settings import Column, Frozen, InputSettings, Label
+from graphquilt.settings import Column, Frozen, InputSettings, Label, checked_name
 
 LABELS: Final[dict[Holds, tuple[Label, ...]]] = {
     "edges": ("src_type", "relation", "dst_type"),
@@ -33,14 +35,30 @@ class Binding(Frozen):
     constants: dict[Label, str]
 
 
-def is_untyped(edges: Sequence[Survey], settings: InputSettings) -> bool:
-    """Whether this is a plain edge list. If only some of the labels are missing, that is a mistake."""
-    names = {settings.columns.get(label, label) for label in LABELS["edges"]}
-    return not any(names & survey.columns.keys() for survey in edges)
+def implied_labels(files: Sequence[tuple[Holds, Survey]], settings: InputSettings) -> dict[Label, str]:
+    """The labels that a plain edge list has without saying so.
+
+    If only some labels are missing, the user has made a mistake. In particular, once any node is given a
+    type, the same id under the type "node" would silently become a second node.
+    """
+    present = {
+        label
+        for holds, survey in files
+        for label in LABELS[holds]
+        if settings.columns.get(label, label) in survey.columns
+    }
+    if present & set(LABELS["edges"]):
+        return {}
+    is_typed = (present | settings.defaults.keys()) - {"relation"}
+    return {"relation": UNTYPED["relation"]} if is_typed else UNTYPED
 
 
-def bind(file: str, holds: Holds, survey: Survey, settings: InputSettings, *, untyped: bool) -> Binding:
-    defaults = UNTYPED | settings.defaults if untyped else settings.defaults
+def bind(
+    file: str, holds: Holds, survey: Survey, settings: InputSettings, implied: dict[Label, str]
+) -> Binding:
+    """Decide which column or constant supplies each of a file's values."""
+    refuse_partition_columns(file, holds, survey, settings)
+    defaults = implied | settings.defaults
     names = dict(settings.columns)
     if survey.positional and len(survey.columns) == len(IDS[holds]):
         names = dict(zip(IDS[holds], survey.columns, strict=True)) | names
@@ -48,9 +66,10 @@ def bind(file: str, holds: Holds, survey: Survey, settings: InputSettings, *, un
     def find(column: Column, *kinds: str) -> str:
         name = names.get(column, column)
         if name not in survey.columns:
+            otherwise = f", or else --default {column}=VALUE" if column in LABELS[holds] else ""
             raise BadInputError(
                 f"{file}: column '{name}' is missing; it has {', '.join(survey.columns)}. "
-                f"If it goes by another name, say --column {column}=NAME"
+                f"If it goes by another name, say --column {column}=NAME{otherwise}"
             )
         if survey.delimiter is None and survey.columns[name] not in kinds:
             raise BadInputError(
@@ -58,16 +77,51 @@ def bind(file: str, holds: Holds, survey: Survey, settings: InputSettings, *, un
             )
         return name
 
+    def is_given(column: Column) -> bool:
+        if column in names or column in survey.columns:
+            return True
+        if column not in settings.defaults:
+            _refuse_misspelling(file, column, survey.columns.keys() - names.values())
+        return False
+
     columns = {column: find(column, "integer", "string") for column in IDS[holds]}
     constants = {}
     for label in LABELS[holds]:
-        if label in defaults and label not in names and label not in survey.columns:
+        if not is_given(label) and label in defaults:
             constants[label] = defaults[label]
         else:
             columns[label] = find(label, "string")
-    if holds == "edges" and ("weight" in names or "weight" in survey.columns):
+    if holds == "edges" and is_given("weight"):
         columns["weight"] = find("weight", "float", "integer")
     return Binding(columns=columns, constants=constants)
+
+
+def refuse_partition_columns(file: str, holds: Holds, survey: Survey, settings: InputSettings) -> None:
+    """Spark and Hive move a partition's columns out of the files and into the names of their folders."""
+    keys = {_spelling(key): (key, value) for key, value in naming.partition_keys(file).items()}
+    optional: tuple[Column, ...] = ("weight",) if holds == "edges" else ()
+    for column in (*LABELS[holds], *IDS[holds], *optional):
+        name = settings.columns.get(column, column)
+        if name not in survey.columns and _spelling(name) in keys:
+            key, value = keys[_spelling(name)]
+            raise BadInputError(
+                f"{file}: column '{name}' is only in the name of the Hive partition {key}={value}/, which "
+                "cannot be read yet. Write the files without partitioning by it, or keep it in the files too"
+            )
+
+
+def _refuse_misspelling(file: str, column: Column, unused: Iterable[str]) -> None:
+    """A column such as `Weight` or `srcType` would be ignored, and a default would take its place."""
+    for name in sorted(unused):
+        if _spelling(name) == _spelling(column):
+            raise BadInputError(
+                f"{file}: column '{column}' is missing, but there is '{name}'. "
+                f"If that is meant, say --column '{column}={name}'"
+            )
+
+
+def _spelling(name: str) -> str:
+    return re.sub(r"[\s_-]", "", name).lower()
 
 
 @contextmanager
@@ -119,6 +173,7 @@ def checked_labels(values: pa.ChunkedArray) -> pa.DictionaryArray:
         raise ValueError("its dictionary is damaged")
     if len(used) < len(names):
         names, indices = names.take(used), pc.index_in(indices, pa.array(used))
+    checked_name(names[pc.binary_length(names).to_numpy().argmax()].as_py())
     return pa.DictionaryArray.from_arrays(indices, names, safe=False)
 
 

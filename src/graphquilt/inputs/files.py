@@ -13,6 +13,7 @@ SECTION_BYTES = 1 << 18
 
 PARQUET_SUFFIXES = (".parquet", ".pq", ".parq")
 TEXT_SUFFIXES = (".csv", ".tsv", ".txt", ".edges", ".edgelist")
+DATA_SUFFIXES = PARQUET_SUFFIXES + TEXT_SUFFIXES
 
 ReadRange: TypeAlias = Callable[[int, int], memoryview]
 """The bytes of one file from a start up to a stop, which is within the file."""

@@ -5,7 +5,7 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import timedelta
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
 from obstore import exceptions
@@ -60,6 +60,15 @@ def list_under(url: str) -> list[Listed]:
     with _our_errors(url):
         found = store.list(key).collect()
     return [Listed(f"s3://{store.config['bucket']}/{o['path']}", o["size"], o["e_tag"] or "") for o in found]
+
+
+def entries(url: str) -> list[str]:
+    """The names directly under a prefix. Those that are prefixes themselves end in a slash."""
+    store, key = locate(url)
+    with _our_errors(url):
+        found = store.list_with_delimiter(key)
+    files = [PurePosixPath(item["path"]).name for item in found["objects"] if item["size"]]
+    return files + [f"{PurePosixPath(prefix).name}/" for prefix in found["common_prefixes"]]
 
 
 def describe(url: str) -> Listed:

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from graphquilt.errors import BadInputError, UsageError
-from graphquilt.inputs import columns, grouping, parquet, sources, stored, text
+from graphquilt.inputs import columns, parquet, sources, splitting, stored, text
 from graphquilt.inputs.files import InputFile, Survey, is_text
 from graphquilt.inputs.sources import Found
 from graphquilt.inputs.splits import Piece, Snapshot, Split, TextFormat
@@ -108,10 +108,9 @@ def _bind(
     filled = [index for index, survey in enumerate(surveys) if survey.rows]
     if not filled:
         raise BadInputError(f"{source}: no rows in any of its {len(files)} file(s), such as {files[0].name}")
-    untyped = columns.is_untyped([surveys[at] for at in filled if files[at].holds == "edges"], settings)
+    implied = columns.implied_labels([(files[at].holds, surveys[at]) for at in filled], settings)
     return {
-        at: columns.bind(files[at].name, files[at].holds, surveys[at], settings, untyped=untyped)
-        for at in filled
+        at: columns.bind(files[at].name, files[at].holds, surveys[at], settings, implied) for at in filled
     }
 
 
@@ -128,24 +127,24 @@ def _splits(
     )
     integer_ids = all_integers if settings.csv_ids == "auto" else settings.csv_ids == "int"
 
-    def piece(run: grouping.Run) -> Piece:
-        file, survey = files[run.file], surveys[run.file]
-        blocks = [block for block in survey.blocks[run.first : run.last] if block.rows]
+    def piece(part: splitting.RowRange) -> Piece:
+        file, survey = files[part.file], surveys[part.file]
+        blocks = [block for block in survey.blocks[part.first : part.last] if block.rows]
         span = min(block.start for block in blocks), max(block.stop for block in blocks)
         form = None
         if survey.delimiter:
             form = TextFormat(delimiter=survey.delimiter, header=(*survey.columns,), integer_ids=integer_ids)
         return Piece(
             file=file.within([span, (file.size - survey.tail_bytes, file.size)]),
-            binding=bindings[run.file],
-            blocks=(run.first, run.last),
+            binding=bindings[part.file],
+            blocks=(part.first, part.last),
             span=span,
-            skip=run.skip,
-            rows=run.rows,
+            skip=part.skip,
+            rows=part.rows,
             tail_bytes=survey.tail_bytes,
             text=form,
         )
 
-    target = grouping.split_rows(sum(survey.rows for survey in surveys))
-    groups = grouping.group([survey.blocks for survey in surveys], target)
-    return [Split(pieces=tuple(map(piece, runs))) for runs in groups]
+    target = splitting.split_rows(sum(survey.rows for survey in surveys))
+    groups = splitting.divide([survey.blocks for survey in surveys], target)
+    return [Split(pieces=tuple(map(piece, ranges))) for ranges in groups]

@@ -1,7 +1,7 @@
 """Finding a graph's files in a folder or in S3, and copying local ones into blobs."""
 
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -11,15 +11,9 @@ from typing import NamedTuple, TypeAlias, TypeVar, get_args
 import xxhash
 
 from graphquilt.errors import BadInputError
-from graphquilt.inputs.files import (
-    PARQUET_SUFFIXES,
-    SECTION_BYTES,
-    TEXT_SUFFIXES,
-    Extent,
-    Holds,
-    InputFile,
-    ReadRange,
-)
+from graphquilt.inputs import naming
+from graphquilt.inputs.files import DATA_SUFFIXES, SECTION_BYTES, Extent, Holds, InputFile, ReadRange
+from graphquilt.paths import local_path
 from graphquilt.storage.blobs import BlobRef
 
 BLOB_BYTES = 64 * SECTION_BYTES
@@ -50,44 +44,87 @@ def in_threads(work: Callable[[T], R], items: Sequence[T]) -> list[R]:
 
 
 def find_files(source: str) -> list[Found]:
-    """Edge files and then node files, each by name."""
-    found = sorted(_in_s3(source) if source.startswith("s3://") else _on_disk(source), key=lambda f: f.name)
+    """The graph's edge files and then its node files, each in the order of their names."""
+    try:
+        found = _in_s3(source) if source.startswith("s3://") else _on_disk(source)
+    except OSError as error:
+        raise BadInputError(f"{error.filename}: {error.strerror}") from error
     if not found:
         raise BadInputError(f"{source}: expected a file of edges, or a folder with files in edges/ or nodes/")
+    found.sort(key=lambda file: file.name)
     for file in found:
         if file.size == 0:
             raise BadInputError(f"{file.name}: the file is empty (0 bytes)")
     return found
 
 
-def _is_data(name: str) -> bool:
-    """Writers leave markers such as _SUCCESS and .crc files. Anything else is read, never skipped."""
-    return not any(part.startswith((".", "_")) for part in name.split("/"))
+def _choose(
+    source: str, files_under: Callable[[str], Mapping[str, T]], entries: Callable[[], list[str]]
+) -> Iterator[tuple[T, str, Holds]]:
+    """Each file of a graph's folder that is to be read, with its name. Disks and S3 follow the same rules.
+
+    `files_under` lists one of the graph's folders in depth, and `entries` lists just the graph's top.
+    """
+    absent = []
+    for holds in get_args(Holds):
+        files = files_under(holds)
+        names = naming.data_files(source, files)
+        yield from ((files[name], name, holds) for name in sorted(names))
+        absent += [] if names else [holds]
+    top = entries() if absent else []
+    for holds in absent:
+        naming.refuse_misnamed(source, holds, top)
+    if "edges" in absent:  # Perhaps the graph's folder is itself a table, which deserves a better message.
+        for log in naming.LOG_FOLDERS:
+            naming.refuse_table_formats(source, files_under(log) if f"{log}/" in top else ())
 
 
-def _on_disk(source: str) -> Iterator[Found]:
-    root = Path(source)
-    try:
-        if root.is_file():
-            yield _local(root, root.name, "edges")
-            return
-        if not root.is_dir():
-            raise BadInputError(f"{source}: no such file or folder")
-        for holds in get_args(Holds):
-            for path in _walk(root / holds) if (root / holds).exists() else ():
-                yield _local(path, path.relative_to(root).as_posix(), holds)
-    except OSError as error:
-        raise BadInputError(f"{error.filename}: {error.strerror}") from error
+def _on_disk(source: str) -> list[Found]:
+    root = local_path(source, "a graph must be a local file or folder, an s3:// URL or store://NAME")
+    if root.is_file():
+        return [_local(root, root.name, "edges")]
+    if not root.is_dir():
+        raise BadInputError(f"{source}: no such file or folder")
+
+    def files_under(folder: str) -> dict[str, Path]:
+        paths = _walk(root / folder, {}) if (root / folder).is_dir() else ()
+        return {path.relative_to(root).as_posix(): path for path in paths}
+
+    def entries() -> list[str]:
+        return [path.name + "/" * path.is_dir() for path in root.iterdir()]
+
+    chosen = list(_choose(source, files_under, entries))
+    _check_links(source, {name: path for path, name, _ in chosen})
+    return [_local(*file) for file in chosen]
 
 
-def _walk(folder: Path) -> Iterator[Path]:
-    """Unlike a glob, this follows links and does not pass over a folder that it cannot read."""
-    for path in folder.iterdir():
-        if _is_data(path.name):
-            yield from _walk(path) if path.is_dir() else [path]
+def _walk(folder: Path, seen: dict[Path, Path]) -> Iterator[Path]:
+    """Unlike a glob, this follows links, and fails at a folder that it cannot read."""
+    if (first := seen.setdefault(folder.resolve(), folder)) != folder:
+        raise BadInputError(f"{folder} and {first} are one folder, whose files would be read twice")
+    for path in sorted(folder.iterdir()):
+        if not path.is_dir():
+            yield path
+        elif not path.name.startswith(".") or path.name in naming.LOG_FOLDERS:
+            yield from _walk(path, seen)
+
+
+def _check_links(source: str, paths: Mapping[str, Path]) -> None:
+    """A link may lead to a file that is read already, or into a table whose log lies outside the graph."""
+    names: dict[Path, str] = {}
+    for name, path in paths.items():
+        if (first := names.setdefault(path.resolve(), name)) != name:
+            raise BadInputError(f"{first} and {name} are one file, which would be read twice")
+    root = Path(source).resolve()
+    for folder in {folder for target in names for folder in target.parents} - {root, *root.parents}:
+        for log in naming.LOG_FOLDERS:
+            if os.access(folder / log, os.R_OK):
+                naming.refuse_table_formats(source, map(str, (folder / log).glob("*")))
 
 
 def _local(path: Path, name: str, holds: Holds) -> Found:
+    if name != name.encode(errors="replace").decode():
+        raise BadInputError(f"{name}: the file's name is not UTF-8; rename it")
     listed = path.stat()
 
     def read(start: int, stop: int) -> memoryview:
@@ -104,22 +141,23 @@ def _local(path: Path, name: str, holds: Holds) -> Found:
     return Found(name, holds, listed.st_size, read)
 
 
-def _in_s3(source: str) -> Iterator[Found]:
+def _in_s3(source: str) -> list[Found]:
     from graphquilt.inputs import s3  # most runs never need obstore
 
     def found(listed: s3.Listed, name: str, holds: Holds) -> Found:
         file = InputFile(name=name, holds=holds, size=listed.size, checksum=listed.etag, url=listed.url)
         return Found(name, holds, listed.size, partial(s3.read, listed.url, listed.etag), file)
 
+    def files_under(folder: str) -> dict[str, s3.Listed]:
+        named = {listed.url.removeprefix(f"{root}/"): listed for listed in s3.list_under(f"{root}/{folder}")}
+        # Some tools make an empty object to stand for each folder.
+        folders = {folder, *(str(parent) for name in named for parent in PurePosixPath(name).parents)}
+        return {name: listed for name, listed in named.items() if listed.size or name not in folders}
+
     root = source.rstrip("/")
-    if root.lower().endswith(PARQUET_SUFFIXES + TEXT_SUFFIXES):
-        yield found(s3.describe(root), PurePosixPath(root).name, "edges")
-        return
-    for holds in get_args(Holds):
-        for listed in s3.list_under(f"{root}/{holds}"):
-            name = listed.url.removeprefix(f"{root}/")
-            if name != holds and _is_data(name):
-                yield found(listed, name, holds)
+    if root.lower().endswith(DATA_SUFFIXES):
+        return [found(s3.describe(root), PurePosixPath(root).name, "edges")]
+    return [found(*file) for file in _choose(source, files_under, partial(s3.entries, root))]
 
 
 class _Stretch(NamedTuple):

@@ -1,22 +1,24 @@
-"""Graphs kept in an installation's own storage, and named store://NAME.
+"""Graphs that are kept in an installation's own storage, and named store://NAME.
 
-A graph is written in parts, perhaps by many machines at once. Each part puts its files and a list of them
-into blobs, and then claims its key in the catalog, so a part is either there whole or not at all.
+A graph is written in parts, perhaps by many machines at once. Each attempt at a part copies its files into
+a space of its own, and then tries to claim the part's key in the catalog. So a part is there whole or not at
+all, and an attempt that fails or comes second can be swept away without touching anyone else's blobs.
 """
 
 import re
-from collections.abc import Iterable, Sequence
+import secrets
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 from pydantic import TypeAdapter
 
 from graphquilt.errors import BadInputError, OutcomeUnknownError, UsageError
-from graphquilt.inputs import parquet, sources
+from graphquilt.inputs import columns, parquet, sources
 from graphquilt.inputs.files import InputFile, Survey, is_text
 from graphquilt.inputs.sources import Found
-from graphquilt.settings import Frozen
+from graphquilt.settings import Frozen, InputSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import ABSENT, Catalog
 
@@ -33,6 +35,9 @@ class StoredFile(NamedTuple):
 
 
 _FILE_LIST = TypeAdapter(list[StoredFile])
+
+Copy: TypeAlias = Callable[[Sequence[Found]], list[StoredFile]]
+"""Checks some of a part's files and, unless the part is stored already, copies them into storage."""
 
 
 class Part(Frozen):
@@ -57,31 +62,70 @@ def _name(url: str) -> str:
     return match[1]
 
 
+def _space_prefix(url: str) -> str:
+    """How the names of a graph's spaces begin. The length keeps the graph "a" apart from the graph "a-0"."""
+    name = _name(url)
+    return f"{SPACE_PREFIX}{len(name)}-{name}-"
+
+
+def _copy(files: Sequence[Found], put: sources.Put | None) -> list[StoredFile]:
+    surveys = [None if is_text(f.name) else parquet.survey(f.name, f.size, f.read) for f in files]
+    for file, survey in zip(files, surveys, strict=True):
+        if survey and survey.rows:
+            columns.refuse_partition_columns(file.name, file.holds, survey, InputSettings.model_validate({}))
+    return [StoredFile(*pair) for pair in zip(sources.copy_files(files, put), surveys, strict=True)]
+
+
+def _contents(files: Sequence[StoredFile]) -> list[tuple[str, int, str]]:
+    return [(file.name, file.size, file.checksum) for file, _ in files]
+
+
 class StoredGraphs:
     def __init__(self, catalog: Catalog, blobs: Blobs) -> None:
         self._catalog, self._blobs = catalog, blobs
 
     def upload(self, source: str, url: str) -> None:
-        self.add_part(url, Part(), self.put_files(url, sources.find_files(source)))
+        files = sources.find_files(source)
+        self.add_part(url, Part(), lambda copy: copy(files))
 
-    def put_files(self, url: str, files: Sequence[Found]) -> list[StoredFile]:
-        """They are no part of the graph until `add_part` names them."""
-        space = SPACE_PREFIX + _name(url)
-        surveys = [None if is_text(f.name) else parquet.survey(f.name, f.size, f.read) for f in files]
-        copies = sources.copy_files(files, partial(self._blobs.put_sections, space))
-        return [StoredFile(*pair) for pair in zip(copies, surveys, strict=True)]
+    def add_part(self, url: str, part: Part, produce: Callable[[Copy], list[StoredFile]]) -> None:
+        """Store the files that `produce` passes to its argument and returns.
 
-    def add_part(self, url: str, part: Part, files: Iterable[StoredFile]) -> None:
-        """Safe to repeat with the same files. A stored graph never changes, so other files are refused."""
-        name = _name(url)
-        listing = self._blobs.put_sections(SPACE_PREFIX + name, [_FILE_LIST.dump_json(list(files))])
-        key = f"{_KEYS}{name}/{part.index}"
+        This is safe to repeat with the same files. A stored graph never changes, so other files are refused.
+        """
+        another = UsageError(f"{url} holds another graph: remove it first, or choose a new name")
+        if any((old.part.of, old.part.origin) != (part.of, part.origin) for old in self._entries(url)):
+            raise another
+        key, prefix = f"{_KEYS}{_name(url)}/{part.index}", f"{_space_prefix(url)}{part.index}-"
+        if self._catalog.get(key) is None:
+            files = self._attempt(key, prefix + secrets.token_hex(8), part, produce)
+        else:
+            files = produce(partial(_copy, put=None))
+        # The spaces are listed first. If the key is taken after that, none but its own can ever be needed.
+        attempts = {space for space in self._blobs.spaces() if space.startswith(prefix)}
+        if (stored := self._catalog.get(key)) is None:
+            raise UsageError(f"{url} was removed while it was being stored")
+        winner = _Entry.model_validate_json(stored.value)
+        for space in attempts - {winner.files.space}:
+            self._blobs.sweep(space)
+        if winner.part != part or _contents(self._files([winner])) != _contents(files):
+            raise another
+
+    def _attempt(
+        self, key: str, space: str, part: Part, produce: Callable[[Copy], list[StoredFile]]
+    ) -> list[StoredFile]:
+        """When this returns, the key is taken, by this attempt or by one that was faster."""
+        try:
+            files = produce(partial(_copy, put=partial(self._blobs.put_sections, space)))
+            listing = self._blobs.put_sections(space, [_FILE_LIST.dump_json(files)])
+        except BaseException:
+            self._blobs.sweep(space)
+            raise
         value = _Entry(part=part, files=listing).model_dump_json().encode()
-        while (entry := self._catalog.get(key)) is None:
+        while self._catalog.get(key) is None:
             with suppress(OutcomeUnknownError):
                 self._catalog.commit(expect={key: ABSENT}, put={key: value})
-        if entry.value != value:
-            raise UsageError(f"{url} holds another graph: remove it first, or choose a new name")
+        return files
 
     def files(self, url: str) -> list[StoredFile]:
         """In the order in which a folder's files are read. An incomplete graph is refused."""
@@ -107,9 +151,12 @@ class StoredGraphs:
         return list(dict.fromkeys([*(entry.files for entry in entries), *copies]))
 
     def remove(self, url: str) -> None:
-        """The name goes first, so an interruption leaves only bytes that a second try frees."""
+        """The name is deleted first, so an interruption leaves only blobs, which a second try frees."""
+        spaces = {space for space in self._blobs.spaces() if space.startswith(_space_prefix(url))}
+        spaces |= {entry.files.space for entry in self._entries(url)}  # Version 0.1.0 named them otherwise.
         self._catalog.delete_prefix(f"{_KEYS}{_name(url)}/")
-        self._blobs.sweep(SPACE_PREFIX + _name(url))
+        for space in spaces:
+            self._blobs.sweep(space)
 
     def _entries(self, url: str) -> list[_Entry]:
         found = self._catalog.scan(f"{_KEYS}{_name(url)}/")

@@ -2,8 +2,10 @@
 
 import csv
 import re
+from codecs import BOM_UTF8
 from collections.abc import Sequence
 from pathlib import PurePosixPath
+from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -18,10 +20,21 @@ BLOCK_BYTES = 1 << 21
 LONGEST_LINE = 1 << 20
 _PREAMBLE = re.compile(rb"(?:\xef\xbb\xbf)?(?:[#%][^\n]*\n|\r?\n)*")
 """A byte order mark, and the comments with which published edge lists begin."""
+_HASHTAG = re.compile(rb"^[#%][^\s#%]", re.MULTILINE)
+_NUMBER = re.compile(r"-?[\d.]+")
 
 
-def survey(name: str, holds: Holds, size: int, read: ReadRange, settings: InputSettings) -> Survey:
-    head = bytes(read(0, min(size, LONGEST_LINE)))
+class _Layout(NamedTuple):
+    """What the top of a file shows."""
+
+    delimiter: str
+    columns: list[str]
+    header: bytes | None
+    start: int
+    """The offset of the first row of data."""
+
+
+def _layout(name: str, holds: Holds, head: bytes, settings: InputSettings) -> _Layout:
     preamble = _PREAMBLE.match(head)
     start = preamble.end() if preamble else 0
     line = head[start:].partition(b"\n")[0]
@@ -32,12 +45,22 @@ def survey(name: str, holds: Holds, size: int, read: ReadRange, settings: InputS
             fields = next(csv.reader([first_line], delimiter=delimiter))
         except csv.Error as error:
             raise ValueError(f"its first line is not CSV: {error}") from error
-    header = _is_header(name, holds, fields, settings)
-    if header and len(set(fields)) < len(fields):
-        raise BadInputError(f"{name}: a column's name is repeated in {', '.join(fields)}")
-    columns = fields if header else [str(position + 1) for position in range(len(fields))]
-    start += len(line) + 1 if header else 0
+    if _is_header(name, holds, fields, settings):
+        if len(set(fields)) < len(fields):
+            raise BadInputError(f"{name}: a column's name is repeated in {', '.join(fields)}")
+        return _Layout(delimiter, fields, first_line.encode(), start + len(line) + 1)
+    if _HASHTAG.search(head[:start].removeprefix(BOM_UTF8)) and not (fields and _NUMBER.fullmatch(fields[0])):
+        raise BadInputError(
+            f"{name}: a line at its top could be a comment, or a row whose id begins with '#' or '%'. "
+            "Put a header above it if it is a row, or a space after the mark if it is a comment"
+        )
+    return _Layout(delimiter, [str(position + 1) for position in range(len(fields))], None, start)
 
+
+def survey(name: str, holds: Holds, size: int, read: ReadRange, settings: InputSettings) -> Survey:
+    """Scan the whole file, and cut it into blocks of whole lines."""
+    head = bytes(read(0, min(size, LONGEST_LINE)))
+    delimiter, columns, header, start = _layout(name, holds, head, settings)
     blocks, integers = [], set(columns)
     while start < size:
         lines = bytes(read(start, min(start + BLOCK_BYTES, size)))
@@ -45,6 +68,8 @@ def survey(name: str, holds: Holds, size: int, read: ReadRange, settings: InputS
             lines = lines[: lines.rfind(b"\n") + 1]
         if not lines:
             raise BadInputError(f"{name}: the line at byte {start} is over {BLOCK_BYTES} bytes long")
+        if header and header in lines and header in lines.replace(BOM_UTF8, b"").splitlines():
+            raise BadInputError(f"{name}: its header appears again among its rows, as if files were joined")
         table = parse(name, lines, delimiter, columns)
         if b'"' in lines:
             _refuse_line_breaks(name, table)
@@ -69,9 +94,10 @@ def _is_header(name: str, holds: Holds, fields: Sequence[str], settings: InputSe
     if settings.csv_header is not None:
         return settings.csv_header
     ids = [settings.columns.get(column, column) for column in IDS[holds]]
-    if all(column.isdigit() for column in ids) or all(re.fullmatch(r"-?[\d.]+", field) for field in fields):
+    by_position = [field for position, field in enumerate(fields, 1) if str(position) in ids]
+    if all(map(_NUMBER.fullmatch, by_position if all(map(str.isdigit, ids)) else fields)):
         return False
-    if any(column in fields for column in ids):
+    if any(column in fields for column in ids if not column.isdigit()):
         return True
     raise BadInputError(
         f"{name}: column '{ids[0]}' is not in the first line ({', '.join(fields)}). If that is a header, "

@@ -7,7 +7,7 @@ import math
 from dataclasses import dataclass
 from typing import Final, NamedTuple
 
-from graphquilt.inputs.grouping import split_rows
+from graphquilt.inputs.splitting import split_rows
 from graphquilt.pipeline import rates
 from graphquilt.pipeline.layout import MOST_LANDMARKS, layout_for
 from graphquilt.pipeline.rates import Rate

@@ -19,6 +19,7 @@ from graphquilt.errors import BadInputError
 from graphquilt.inputs.columns import blaming
 from graphquilt.numerics.kernel import I32, I64
 from graphquilt.numerics.keys import Keys
+from graphquilt.paths import local_path
 
 ENDS: Final = ("src_type", "src"), ("dst_type", "dst")
 _BATCH_ROWS: Final = 1 << 20
@@ -27,7 +28,8 @@ _THREADS: Final = 8
 
 class Truth:
     def __init__(self, graph: Path, type_names: Sequence[str]) -> None:
-        self._graph, self._type_names = graph, list(type_names)
+        self._graph = local_path(graph, "a graph's truth must be in a local folder")
+        self._type_names = list(type_names)
         self._labels = graph / "truth" / "labels.parquet"
         self._rng = np.random.default_rng(0)
 

@@ -14,7 +14,8 @@ from graphquilt.errors import UsageError
 from graphquilt.inputs.columns import constant_label
 from graphquilt.inputs.files import Holds
 from graphquilt.inputs.sources import Found
-from graphquilt.inputs.stored import Part, StoredFile, StoredGraphs
+from graphquilt.inputs.stored import Copy, Part, StoredFile, StoredGraphs
+from graphquilt.paths import local_path
 from graphquilt.synth.edges import Edges, Shard, draw, shards
 from graphquilt.synth.population import RING_SEATS, Market
 from graphquilt.synth.recipe import Recipe
@@ -22,6 +23,7 @@ from graphquilt.synth.recipe import Recipe
 ROWS_PER_GROUP = 250_000
 MOST_THREADS = 16
 """Each holds one shard in memory."""
+_EXPECTED_OUT = "a generated graph goes to a local folder or to store://NAME"
 
 Save: TypeAlias = Callable[[Holds, str, memoryview], object]
 
@@ -33,7 +35,7 @@ class Written(NamedTuple):
 
 def write_graph(out: str | os.PathLike[str], recipe: Recipe, threads: int | None = None) -> Written:
     """Write edges/, nodes/ and truth/ under `out`. Edges appear last, so half a graph cannot be run."""
-    root = Path(out)
+    root = local_path(out, _EXPECTED_OUT)
     if (root / "edges").exists():
         raise UsageError(f"{root} already holds a graph: remove it, or choose another folder")
     folders = {"edges": root / "edges.partial", "nodes": root / "nodes"}
@@ -50,7 +52,7 @@ def write_graph(out: str | os.PathLike[str], recipe: Recipe, threads: int | None
 
 def write_truth(out: str | os.PathLike[str], recipe: Recipe, threads: int | None = None) -> Written:
     """Write truth/ alone, to score a graph that was generated straight into storage."""
-    return _write(Path(out), recipe, threads, save=None)
+    return _write(local_path(out, _EXPECTED_OUT), recipe, threads, save=None)
 
 
 def store_part(
@@ -58,16 +60,21 @@ def store_part(
 ) -> Written:
     """Put one part of the graph into storage. All the parts hold the very files that `write_graph` makes."""
     market = Market(recipe)
-    files: list[StoredFile] = []
+    counts: list[Written] = []
 
-    def save(holds: Holds, name: str, data: memoryview) -> None:
-        found = Found(f"{holds}/{name}", holds, len(data), lambda start, stop: data[start:stop])
-        files.extend(graphs.put_files(url, [found]))
+    def generate(copy: Copy) -> list[StoredFile]:
+        files: list[StoredFile] = []
 
-    with _pool(threads) as pool:
-        counts = list(pool.map(lambda shard: _make(market, shard, save).written, shards(market)[index::of]))
-    part = Part(index=index, of=of, origin=recipe.model_dump_json())
-    graphs.add_part(url, part, sorted(files, key=lambda kept: kept.file.name))
+        def save(holds: Holds, name: str, data: memoryview) -> None:
+            found = Found(f"{holds}/{name}", holds, len(data), lambda start, stop: data[start:stop])
+            files.extend(copy([found]))
+
+        own = shards(market)[index::of]
+        with _pool(threads) as pool:
+            counts.extend(pool.map(lambda shard: _make(market, shard, save).written, own))
+        return sorted(files, key=lambda kept: kept.file.name)
+
+    graphs.add_part(url, Part(index=index, of=of, origin=recipe.model_dump_json()), generate)
     return _total(counts)
 
 

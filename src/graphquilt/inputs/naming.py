@@ -1,0 +1,101 @@
+"""What the names of a graph's files and folders say about how it may be read.
+
+We read a folder as the sum of its files. Some folders mean something else, and reading them that way would
+succeed with the wrong edges. Those are recognised here by their names and refused with advice.
+"""
+
+import re
+from collections.abc import Collection, Iterable
+from pathlib import PurePosixPath
+from typing import Final
+from urllib.parse import unquote
+
+from graphquilt.errors import BadInputError
+from graphquilt.inputs.files import DATA_SUFFIXES, Holds
+
+_TABLE_FORMATS: Final = {
+    "a Delta table": re.compile(r"(^|/)_delta_log/"),
+    "an Iceberg table": re.compile(r"(^|/)metadata/[^/]*\.metadata\.json(\.gz)?$"),
+    "a Hudi table": re.compile(r"(^|/)\.hoodie(/|_partition_metadata)"),
+    "a Paimon table": re.compile(r"(^|/)snapshot/snapshot-\d+$"),
+    "a Lance table": re.compile(r"(^|/)_versions/[^/]*\.manifest$"),
+    "a transactional Hive table": re.compile(r"(^|/)(base_\d{7}|(delete_)?delta_\d{7}_\d{7})(_v?\d+)*/"),
+    "a Spark streaming table": re.compile(r"(^|/)_spark_metadata/"),
+}
+"""In each of these a log says which files count. The others hold deleted, replaced or uncommitted rows."""
+LOG_FOLDERS: Final = ("_delta_log", "metadata", ".hoodie", "snapshot", "_versions", "_spark_metadata")
+"""Where those formats keep their logs, at the top of a table."""
+
+_UNFINISHED: Final = re.compile(r"(^|/)_temporary/|\.(_COPYING_|inprogress|partial|part|tmp)$")
+_BACKUP: Final = re.compile(r"(\.(bak|old|orig)|~)$")
+
+
+def refuse_table_formats(source: str, names: Iterable[str]) -> None:
+    """`names` are files, hidden ones included."""
+    for name in names:
+        for table, pattern in _TABLE_FORMATS.items():
+            if pattern.search(name):
+                raise BadInputError(
+                    f"{source}: {name} shows that this is {table}, which cannot be read yet: its files may "
+                    "hold rows that were deleted. Write the table's current rows to edges/ or nodes/ as "
+                    "plain Parquet files"
+                )
+
+
+def data_files(source: str, names: Collection[str]) -> set[str]:
+    """Which of all the files under edges/ and nodes/ are read.
+
+    Only markers such as _SUCCESS and names that begin with a dot are left out.
+    """
+    refuse_table_formats(source, sorted(names))
+    chosen = {name for name in sorted(names) if _is_data(name)}
+    _refuse_converted_copies(chosen)
+    return chosen
+
+
+def _is_data(name: str) -> bool:
+    path = PurePosixPath(name)
+    if any(part.startswith(".") for part in path.parts):
+        return False
+    if _UNFINISHED.search(name):
+        raise BadInputError(
+            f"{name}: its name shows that a writer has not finished. Wait for it, or remove what it left"
+        )
+    if any(part.startswith("_") for part in path.parts):
+        if path.suffix.lower() in DATA_SUFFIXES:
+            raise BadInputError(
+                f"{name}: it looks like data, but a name that begins with '_' is a marker. Remove the '_' "
+                "to have it read, or begin the name with '.' to have it left out"
+            )
+        return False
+    if _BACKUP.search(name):
+        raise BadInputError(f"{name}: it looks like a backup, whose rows would be read too; move it away")
+    return True
+
+
+def _refuse_converted_copies(names: Iterable[str]) -> None:
+    by_stem: dict[PurePosixPath, PurePosixPath] = {}
+    for path in map(PurePosixPath, sorted(names)):
+        if path.suffix.lower() not in DATA_SUFFIXES:
+            continue
+        if (other := by_stem.setdefault(path.with_suffix(""), path)) != path:
+            raise BadInputError(
+                f"{other} and {path} look like the same rows in two formats, which would be read twice; "
+                "remove one, or rename it if they differ"
+            )
+
+
+def refuse_misnamed(source: str, holds: Holds, entries: Iterable[str]) -> None:
+    """For a graph with no file under `holds`/. `entries` are at its top, and folders end in a slash."""
+    for entry in entries:
+        if entry != f"{holds}/" and re.match(rf"{holds}($|[./])", entry, re.IGNORECASE):
+            raise BadInputError(
+                f"{source}: {entry} would not be read, because a graph's {holds} must be in a folder named "
+                f"{holds}/. Move them there, or out of the graph"
+            )
+
+
+def partition_keys(name: str) -> dict[str, str]:
+    """The columns that a file's folders give in Hive's style, as in edges/relation=bought/part-0.parquet."""
+    pairs = (folder.partition("=") for folder in PurePosixPath(name).parent.parts)
+    return {unquote(key): unquote(value) for key, equals, value in pairs if equals}

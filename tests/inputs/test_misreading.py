@@ -1,0 +1,188 @@
+"""Input that could be read with a wrong result is refused, and the message says what was recognised."""
+
+import os
+from contextlib import closing
+
+import pyarrow as pa
+import pytest
+
+from graphquilt.errors import BadInputError, UsageError
+from graphquilt.inputs import s3
+from graphquilt.inputs.snapshot import take_snapshot
+from graphquilt.inputs.stored import StoredGraphs
+from graphquilt.settings import InputSettings
+from graphquilt.storage.sqlite import SqliteCatalog
+from tests.inputs.reading import all_rows, edges, write
+
+UNTYPED = edges().select(["src", "dst"])
+
+
+@pytest.fixture(params=["folder", "s3", "uploaded"])
+def read_graph(request, graph, blobs, read, tmp_path):
+    """Reads whatever the test has written under `graph`, from each kind of place."""
+
+    def from_s3(**settings):
+        url = request.getfixturevalue("s3_url")
+        for path in filter(os.path.isfile, graph.rglob("*")):
+            s3.upload(f"{url}/{path.relative_to(graph)}", path)
+        return read(url, **settings)
+
+    def uploaded(**settings):
+        with closing(SqliteCatalog(tmp_path / "catalog")) as catalog:
+            StoredGraphs(catalog, blobs).upload(str(graph), "store://g")
+            snapshot = take_snapshot("store://g", blobs, "run", InputSettings(**settings), catalog)
+        return all_rows(blobs, snapshot)
+
+    readers = {"folder": lambda **settings: read(graph, **settings), "s3": from_s3, "uploaded": uploaded}
+    return readers[request.param]
+
+
+@pytest.mark.parametrize(
+    ("extra", "complaint"),
+    [
+        ("edges/_delta_log/00000000000000000000.json", "a Delta table"),
+        ("edges/views/_delta_log/00000000000000000000.json", "a Delta table"),
+        ("nodes/_delta_log/00000000000000000000.json", "a Delta table"),
+        ("edges/metadata/00001-9c12.metadata.json", "an Iceberg table"),
+        ("edges/.hoodie/hoodie.properties", "a Hudi table"),
+        ("edges/snapshot/snapshot-1", "a Paimon table"),
+        ("edges/_versions/1.manifest", "a Lance table"),
+        ("edges/delta_0000002_0000002_0000/000000_0", "a transactional Hive table"),
+        ("edges/_spark_metadata/0", "a Spark streaming table"),
+        ("edges/_temporary/0/task_1/part-1", "has not finished"),
+        ("edges/b.parquet._COPYING_", "has not finished"),
+        ("edges/_day=2/b.parquet", "looks like data"),
+        ("edges/a.parquet.bak", "backup"),
+        ("edges/a.csv", "two formats"),
+        ("nodes.parquet", "nodes.parquet would not be read"),
+        ("Nodes/a.parquet", "Nodes/ would not be read"),
+    ],
+)
+def test_a_folder_that_is_not_the_sum_of_its_files_is_refused(graph, read_graph, extra, complaint):
+    write(graph / "edges/a.parquet", edges())
+    write(graph / extra, edges())
+    with pytest.raises(BadInputError, match=complaint):
+        read_graph()
+
+
+def test_a_table_given_as_the_graph_itself_is_named(graph, read_graph):
+    write(graph / "part-0.parquet", edges())
+    write(graph / "_delta_log/00000000000000000000.json", "{}")
+    with pytest.raises(BadInputError, match=r"a Delta table.*plain Parquet"):
+        read_graph()
+
+
+def test_nodes_are_not_read_alone_while_the_edges_are_being_written(graph, read_graph):
+    write(graph / "edges.partial/a.parquet", edges())
+    write(graph / "nodes/a.parquet", pa.table({"type": ["seller"], "id": [1]}))
+    with pytest.raises(BadInputError, match=r"edges\.partial/ would not be read"):
+        read_graph()
+
+
+@pytest.mark.parametrize(
+    ("folder", "table", "settings"),
+    [
+        ("src_type=shopper/relation=bought/dst_type=product", UNTYPED, {}),
+        ("Relation=viewed", edges(relation=None), {"defaults": {"relation": "bought"}}),
+        ("event=viewed", UNTYPED, {"columns": {"relation": "event"}}),
+        ("weight=3", edges(), {}),
+    ],
+)
+def test_a_column_that_is_only_a_partition_key_is_refused(graph, read_graph, folder, table, settings):
+    write(graph / f"edges/{folder}/a.parquet", table)
+    with pytest.raises(BadInputError, match="Hive partition"):
+        read_graph(**settings)
+
+
+def test_partition_keys_that_change_nothing_and_markers_are_fine(graph, read_graph):
+    write(graph / "edges/day=1/relation=bought/a.parquet", edges(1))
+    for marker in ("_SUCCESS", "_common_metadata", "._a.parquet", ".ipynb_checkpoints/a.csv"):
+        write(graph / "edges" / marker, "x")
+    assert read_graph() == [("shopper", 0, "product", 7, "bought")]
+
+
+@pytest.mark.parametrize(("link", "target"), [("latest", "day"), ("day/up", "."), ("b", "day/a.parquet")])
+def test_a_link_never_has_a_file_read_twice(graph, read, link, target):
+    write(graph / "edges/day/a.parquet", edges())
+    (graph / "edges" / link).symlink_to(graph / "edges" / target)
+    with pytest.raises(BadInputError, match="read twice"):
+        read(graph)
+
+
+def test_a_link_into_a_table_is_refused(graph, read, tmp_path):
+    write(tmp_path / "table/data/a.parquet", edges())
+    graph.mkdir()
+    (graph / "edges").symlink_to(tmp_path / "table/data")
+    assert len(read(graph)) == 3
+    write(tmp_path / "table/metadata/v1.metadata.json", "{}")
+    with pytest.raises(BadInputError, match="an Iceberg table"):
+        read(graph)
+
+
+def test_a_broken_link_is_not_taken_for_a_graph_without_nodes(graph, read):
+    write(graph / "edges/a.parquet", edges())
+    (graph / "nodes").symlink_to("unmounted")
+    with pytest.raises(BadInputError, match="nodes would not be read"):
+        read(graph)
+
+
+@pytest.mark.parametrize(("meant", "found"), [("weight", "Weight"), ("src_type", "srcType")])
+def test_a_misspelled_column_does_not_get_a_default(graph, read, meant, found):
+    path = write(graph / "a.parquet", UNTYPED.append_column(found, edges(weight=[1, 2, 3])[meant]))
+    with pytest.raises(BadInputError, match=f"--column '{meant}={found}'"):
+        read(path)
+
+
+def test_the_type_node_is_implied_only_if_no_other_type_is_named(graph, read):
+    write(graph / "edges/a.parquet", UNTYPED)
+    write(graph / "nodes/a.parquet", pa.table({"type": ["shopper"], "id": [1]}))
+    with pytest.raises(BadInputError, match="--default src_type="):
+        read(graph)
+    write(graph / "nodes/a.parquet", pa.table({"id": [1]}))
+    assert read(graph)[-1] == ("node", 1)
+    with pytest.raises(BadInputError, match="--default type="):
+        read(graph, defaults={"src_type": "shopper", "dst_type": "product"})
+
+
+@pytest.mark.parametrize(
+    ("content", "settings", "complaint"),
+    [
+        ("src,dst\r\n1,2\r\nsrc,dst\r\n3,4\r\n", {}, "header appears again"),
+        ("#cats,ann\nbob,ann\n", {"csv_header": False}, "could be a comment"),
+        ("#cats,1\n#dogs,2\n", {}, "could be a comment"),
+        ("user,item\n1,2\n", {"columns": {"src": "1", "dst": "2"}}, "--no-csv-header"),
+    ],
+)
+def test_text_never_loses_a_row_or_gains_one(graph, read, content, settings, complaint):
+    with pytest.raises(BadInputError, match=complaint):
+        read(write(graph / "a.csv", content), **settings)
+
+
+@pytest.mark.parametrize("column", ["src_type", "relation", "dst_type"])
+def test_a_name_has_at_most_256_bytes(graph, read, column):
+    assert read(write(graph / "a.parquet", edges(**{column: ["a", "é" * 128, "b"]})))
+    with pytest.raises(BadInputError, match=f"column '{column}'.* 257 bytes") as refusal:
+        read(write(graph / "a.parquet", edges(**{column: ["a", "é" * 128 + "x", "b"]})))
+    assert "é" * 50 not in str(refusal.value)
+    with pytest.raises(ValueError, match="257 bytes"):
+        InputSettings(defaults={column: "x" * 257})
+
+
+def test_a_message_stays_short_and_keeps_its_advice(graph, read):
+    path = write(graph / "a.parquet", pa.table({"x" * 100_000: [1]}))
+    with pytest.raises(BadInputError, match=r"^a\.parquet: column 'src'.*--column src=NAME$") as refusal:
+        read(path)
+    assert len(str(refusal.value)) <= 1000
+
+
+def test_a_file_name_that_is_not_text_is_refused_in_text(graph, read):
+    write(graph / "edges" / os.fsdecode(b"\xff.parquet"), b"x")
+    with pytest.raises(BadInputError, match="not UTF-8") as refusal:
+        read(graph)
+    assert str(refusal.value).isascii()
+
+
+@pytest.mark.parametrize("url", ["gs://b/g", "abfss://c@a/g", "s3a://b/g", "https://h/g.csv", "s3:/b/g"])
+def test_other_urls_are_refused_by_name(read, url):
+    with pytest.raises(UsageError, match=rf"URL \({url.partition(':')[0]}://\)"):
+        read(url)
