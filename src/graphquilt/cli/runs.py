@@ -19,6 +19,13 @@ if TYPE_CHECKING:
 
 PROBLEMS_LISTED = 20
 
+_NOT_SUBMITTED = (
+    "interrupted while submitting run {run_id}. Unless `graphquilt runs` lists it, it will not start."
+)
+_STOPPED = "run {run_id} has stopped, and keeps its work. To resume it, repeat this with --run-id {run_id}"
+_GOES_ON = "run {run_id} goes on in the cluster. To follow it, use `graphquilt status --watch`"
+_HOW_TO_CANCEL = "\nTo end it: graphquilt cancel {run_id} --home {home}"
+
 RunArgument = Annotated[str, typer.Argument(metavar="RUN", help="The run's ID.")]
 
 
@@ -64,11 +71,10 @@ def run(
         request = Request(graph, run_id, given, fresh, promote=not no_promote, deadline=seconds)
         ledger, blobs = Ledger(catalog), stack.enter_context(closing(place.blobs()))
         submitter = Submitter(ledger, blobs, place.config.model_copy(update={"input": reading}), say)
-        record = stack.enter_context(submitter.submitted(request))
-        with (
-            _explaining_interruption(record.id, home, embedded=bool(children)),
-            showing_progress(ledger, record),
-        ):
+        with _on_ctrl_c(_NOT_SUBMITTED.format(run_id=run_id)):
+            record = stack.enter_context(submitter.submitted(request))
+        fate = (_STOPPED if children else _GOES_ON) + _HOW_TO_CANCEL
+        with _on_ctrl_c(fate.format(run_id=run_id, home=home)), showing_progress(ledger, record):
             if children:
                 from graphquilt.cluster.embedded import Embedded, default_workers
 
@@ -196,15 +202,11 @@ def _ledger(path: Path) -> "Iterator[Ledger]":
 
 
 @contextmanager
-def _explaining_interruption(run_id: str, home: Path, *, embedded: bool) -> Iterator[None]:
+def _on_ctrl_c(message: str) -> Iterator[None]:
     try:
         yield
     except KeyboardInterrupt:
-        if embedded:
-            fate = f"has stopped, and keeps its work. To resume it, repeat the command with --run-id {run_id}"
-        else:
-            fate = "goes on in the cluster. To follow it, use `graphquilt status --watch`"
-        typer.echo(f"\nrun {run_id} {fate}.\nTo end it: graphquilt cancel {run_id} --home {home}", err=True)
+        typer.echo(f"\n{message}", err=True)
         raise
 
 
