@@ -1,4 +1,7 @@
-"""Which of a file's columns mean what, and the checks on their values."""
+"""Matching a file's columns to the ones that a graph needs, and checking their values.
+
+A *label* is a column that names a type or a relation.
+"""
 
 import re
 from collections.abc import Iterable, Iterator, Sequence
@@ -12,14 +15,14 @@ from numpy.typing import NDArray
 
 from graphquilt.errors import BadInputError
 from graphquilt.inputs import naming
-from graphquilt.inputs.files import Holds, Survey
+from graphquilt.inputs.files import FileKind, Metadata
 from graphquilt.settings import Column, Frozen, InputSettings, Label, checked_name
 
-LABELS: Final[dict[Holds, tuple[Label, ...]]] = {
+LABELS: Final[dict[FileKind, tuple[Label, ...]]] = {
     "edges": ("src_type", "relation", "dst_type"),
     "nodes": ("type",),
 }
-IDS: Final[dict[Holds, tuple[Column, ...]]] = {"edges": ("src", "dst"), "nodes": ("id",)}
+IDS: Final[dict[FileKind, tuple[Column, ...]]] = {"edges": ("src", "dst"), "nodes": ("id",)}
 UNTYPED: Final[dict[Label, str]] = {
     "src_type": "node",
     "relation": "edge",
@@ -29,23 +32,23 @@ UNTYPED: Final[dict[Label, str]] = {
 
 
 class Binding(Frozen):
-    """Where one file's values come from."""
+    """For one file, the name of the column that supplies each value, or the constant that replaces it."""
 
     columns: dict[Column, str]
     constants: dict[Label, str]
 
 
-def implied_labels(files: Sequence[tuple[Holds, Survey]], settings: InputSettings) -> dict[Label, str]:
-    """The labels that a plain edge list has without saying so.
+def implied_labels(files: Sequence[tuple[FileKind, Metadata]], settings: InputSettings) -> dict[Label, str]:
+    """Return the labels that we assume for a plain edge list, which has no columns for them.
 
     If only some labels are missing, the user has made a mistake. In particular, once any node is given a
     type, the same id under the type "node" would silently become a second node.
     """
     present = {
         label
-        for holds, survey in files
+        for holds, metadata in files
         for label in LABELS[holds]
-        if settings.columns.get(label, label) in survey.columns
+        if settings.columns.get(label, label) in metadata.columns
     }
     if present & set(LABELS["edges"]):
         return {}
@@ -54,34 +57,34 @@ def implied_labels(files: Sequence[tuple[Holds, Survey]], settings: InputSetting
 
 
 def bind(
-    file: str, holds: Holds, survey: Survey, settings: InputSettings, implied: dict[Label, str]
+    file: str, holds: FileKind, metadata: Metadata, settings: InputSettings, implied: dict[Label, str]
 ) -> Binding:
     """Decide which column or constant supplies each of a file's values."""
-    refuse_partition_columns(file, holds, survey, settings)
+    refuse_partition_columns(file, holds, metadata, settings)
     defaults = implied | settings.defaults
     names = dict(settings.columns)
-    if survey.positional and len(survey.columns) == len(IDS[holds]):
-        names = dict(zip(IDS[holds], survey.columns, strict=True)) | names
+    if metadata.positional and len(metadata.columns) == len(IDS[holds]):
+        names = dict(zip(IDS[holds], metadata.columns, strict=True)) | names
 
     def find(column: Column, *kinds: str) -> str:
         name = names.get(column, column)
-        if name not in survey.columns:
+        if name not in metadata.columns:
             otherwise = f", or else --default {column}=VALUE" if column in LABELS[holds] else ""
             raise BadInputError(
-                f"{file}: column '{name}' is missing; it has {', '.join(survey.columns)}. "
+                f"{file}: column '{name}' is missing; it has {', '.join(metadata.columns)}. "
                 f"If it goes by another name, say --column {column}=NAME{otherwise}"
             )
-        if survey.delimiter is None and survey.columns[name] not in kinds:
+        if metadata.delimiter is None and metadata.columns[name] not in kinds:
             raise BadInputError(
-                f"{file}: column '{name}' holds {survey.columns[name]}; expected {' or '.join(kinds)}"
+                f"{file}: column '{name}' holds {metadata.columns[name]}; expected {' or '.join(kinds)}"
             )
         return name
 
     def is_given(column: Column) -> bool:
-        if column in names or column in survey.columns:
+        if column in names or column in metadata.columns:
             return True
         if column not in settings.defaults:
-            _refuse_misspelling(file, column, survey.columns.keys() - names.values())
+            _refuse_misspelling(file, column, metadata.columns.keys() - names.values())
         return False
 
     columns = {column: find(column, "integer", "string") for column in IDS[holds]}
@@ -96,13 +99,13 @@ def bind(
     return Binding(columns=columns, constants=constants)
 
 
-def refuse_partition_columns(file: str, holds: Holds, survey: Survey, settings: InputSettings) -> None:
+def refuse_partition_columns(file: str, holds: FileKind, metadata: Metadata, settings: InputSettings) -> None:
     """Spark and Hive move a partition's columns out of the files and into the names of their folders."""
     keys = {_spelling(key): (key, value) for key, value in naming.partition_keys(file).items()}
     optional: tuple[Column, ...] = ("weight",) if holds == "edges" else ()
     for column in (*LABELS[holds], *IDS[holds], *optional):
         name = settings.columns.get(column, column)
-        if name not in survey.columns and _spelling(name) in keys:
+        if name not in metadata.columns and _spelling(name) in keys:
             key, value = keys[_spelling(name)]
             raise BadInputError(
                 f"{file}: column '{name}' is only in the name of the Hive partition {key}={value}/, which "
@@ -125,8 +128,8 @@ def _spelling(name: str) -> str:
 
 
 @contextmanager
-def blaming(file: str, column: str | None = None) -> Iterator[None]:
-    """Turn what Arrow and the checks below raise into an error that says where to look."""
+def as_bad_input(file: str, column: str | None = None) -> Iterator[None]:
+    """Turn an error from Arrow or from a check into a `BadInputError` that names the file and column."""
     try:
         yield
     except MemoryError:
@@ -143,7 +146,7 @@ def _without_nulls(values: pa.ChunkedArray) -> pa.ChunkedArray:
     return values
 
 
-def _whole(values: pa.ChunkedArray) -> pa.Array:
+def _single_chunk(values: pa.ChunkedArray) -> pa.Array:
     return values.chunk(0) if values.num_chunks == 1 else values.combine_chunks()
 
 
@@ -152,24 +155,25 @@ def _decoded(values: pa.ChunkedArray) -> pa.ChunkedArray:
 
 
 def checked_ids(values: pa.ChunkedArray) -> pa.Array:
+    """Return the ids as int64 or as large strings."""
     values = _without_nulls(_decoded(values))
     if pa.types.is_integer(values.type):
-        return _whole(values.cast(pa.int64()))
-    ids = _whole(values.cast(pa.large_string()))
-    ids.validate(full=True)  # nothing before this has checked that Parquet's strings are UTF-8
+        return _single_chunk(values.cast(pa.int64()))
+    ids = _single_chunk(values.cast(pa.large_string()))
+    ids.validate(full=True)  # Arrow does not check that the strings in a Parquet file are UTF-8.
     return ids
 
 
 def checked_labels(values: pa.ChunkedArray) -> pa.DictionaryArray:
-    """With int32 indices, and a dictionary of just the names that occur."""
+    """Return the labels with int32 indices into a dictionary that holds only the names that occur."""
     if not pa.types.is_dictionary(values.type):
         values = pc.dictionary_encode(values.cast(pa.string()))
-    labels = _whole(_without_nulls(values))
+    labels = _single_chunk(_without_nulls(values))
     names = labels.dictionary.cast(pa.string())
     names.validate(full=True)
     indices = labels.indices.cast(pa.int32())
     used = np.sort(pc.unique(indices).to_numpy())
-    if used[0] < 0 or used[-1] >= len(names):  # Arrow does not check, and would read out of bounds
+    if used[0] < 0 or used[-1] >= len(names):  # Arrow would read out of bounds.
         raise ValueError("its dictionary is damaged")
     if len(used) < len(names):
         names, indices = names.take(used), pc.index_in(indices, pa.array(used))

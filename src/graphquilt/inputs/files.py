@@ -1,4 +1,4 @@
-"""An input file: what is in it, where its bytes are, and how to read a range of them from there."""
+"""The description of one input file, and how to read a range of its bytes from blobs or from S3."""
 
 import io
 from collections.abc import Callable, Sequence
@@ -16,9 +16,9 @@ TEXT_SUFFIXES = (".csv", ".tsv", ".txt", ".edges", ".edgelist")
 DATA_SUFFIXES = PARQUET_SUFFIXES + TEXT_SUFFIXES
 
 ReadRange: TypeAlias = Callable[[int, int], memoryview]
-"""The bytes of one file from a start up to a stop, which is within the file."""
+"""A function that returns the bytes `start:stop` of one file. `stop` must not lie past the file's end."""
 
-Holds: TypeAlias = Literal["edges", "nodes"]
+FileKind: TypeAlias = Literal["edges", "nodes"]
 
 
 class Extent(NamedTuple):
@@ -31,18 +31,20 @@ class Extent(NamedTuple):
 
 
 class InputFile(Frozen):
+    """A file whose contents are pinned, so that every task reads the same bytes."""
+
     name: str
-    """Relative to the graph, such as "edges/part-0.parquet"."""
-    holds: Holds
+    """Its path relative to the graph, such as "edges/part-0.parquet"."""
+    holds: FileKind
     size: int
     checksum: str
-    """Our hash of a copied file, or the ETag of an object."""
+    """This is our own hash for a file that was copied, and the ETag for an object in S3."""
     extents: tuple[Extent, ...] = ()
     url: str | None = None
-    """Set if it was not copied, and is read from S3."""
+    """This is set only for an object that was not copied, and is read straight from S3."""
 
     def within(self, spans: Sequence[tuple[int, int]]) -> "InputFile":
-        """The same file, forgetting where the bytes outside these spans are."""
+        """Keep only the extents that overlap these spans of bytes, so that a split's record is small."""
         needed = (e for e in self.extents if any(e.start < stop and start < e.stop for start, stop in spans))
         return self.model_copy(update={"extents": tuple(needed)})
 
@@ -52,7 +54,7 @@ class InputFile(Frozen):
                 return memoryview(b"")
             if self.url is None:
                 return _read_extents(blobs, self.extents, start, stop)
-            from graphquilt.inputs import s3  # most runs never need obstore
+            from graphquilt.inputs import s3  # Most runs do not use S3, and need not load its library.
 
             return s3.read(self.url, self.checksum, start, stop)
 
@@ -67,18 +69,18 @@ class Block(NamedTuple):
     stop: int
 
 
-class Survey(Frozen):
-    """What a file holds, as its footer says or as a scan of its text found."""
+class Metadata(Frozen):
+    """A file's columns and blocks of rows, taken from its Parquet footer or from a scan of its text."""
 
     columns: dict[str, str]
     """The kind of each column: "integer", "string", "float", or the name of a type that we cannot use."""
     blocks: tuple[Block, ...]
     tail_bytes: int = 0
-    """How much of the file's end every reader needs."""
+    """How many bytes at the file's end every reader needs in order to load the Parquet footer."""
     delimiter: str | None = None
-    """None for Parquet."""
+    """The character between the fields of a text file. It is None for Parquet."""
     positional: bool = False
-    """Text with no header: its columns are named "1", "2" and so on."""
+    """Whether this is text with no header, in which case the columns are named "1", "2" and so on."""
 
     @property
     def rows(self) -> int:
@@ -102,7 +104,7 @@ def _read_extents(blobs: Blobs, extents: Sequence[Extent], start: int, stop: int
 
 
 class RangeFile(io.RawIOBase):
-    """A file object over ranged reads. The spans given are fetched at once, each in one request."""
+    """A file object that Arrow can read. Each span in `prefetch` is fetched up front, in one request."""
 
     def __init__(self, read: ReadRange, size: int, prefetch: Sequence[tuple[int, int]] = ()) -> None:
         self._read, self._size, self._position = read, size, 0
@@ -116,7 +118,7 @@ class RangeFile(io.RawIOBase):
                 return data[start - at : stop - at]
         return self._read(start, stop)
 
-    def read(self, size: int = -1, /) -> memoryview:  # a view spares a copy
+    def read(self, size: int = -1, /) -> memoryview:  # Returning a view avoids a copy.
         stop = self._size if size < 0 else min(self._position + size, self._size)
         start, self._position = self._position, stop
         return self._range(start, stop)

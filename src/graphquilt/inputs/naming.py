@@ -11,7 +11,7 @@ from typing import Final
 from urllib.parse import unquote
 
 from graphquilt.errors import BadInputError
-from graphquilt.inputs.files import DATA_SUFFIXES, Holds
+from graphquilt.inputs.files import DATA_SUFFIXES, FileKind
 
 _TABLE_FORMATS: Final = {
     "a Delta table": re.compile(r"(^|/)_delta_log/"),
@@ -85,7 +85,7 @@ def _refuse_converted_copies(names: Iterable[str]) -> None:
             )
 
 
-def refuse_misnamed(source: str, holds: Holds, entries: Iterable[str]) -> None:
+def refuse_misnamed(source: str, holds: FileKind, entries: Iterable[str]) -> None:
     """For a graph with no file under `holds`/. `entries` are at its top, and folders end in a slash."""
     for entry in entries:
         if entry != f"{holds}/" and re.match(rf"{holds}($|[./])", entry, re.IGNORECASE):

@@ -1,4 +1,4 @@
-"""Reading Parquet: a file's footer for the snapshot, and some of its rows for a task."""
+"""Reading Parquet files. The snapshot reads each file's footer, and a task reads some of its rows."""
 
 from collections.abc import Sequence
 from contextlib import suppress
@@ -6,8 +6,8 @@ from contextlib import suppress
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from graphquilt.inputs.columns import blaming
-from graphquilt.inputs.files import Block, RangeFile, ReadRange, Survey
+from graphquilt.inputs.columns import as_bad_input
+from graphquilt.inputs.files import Block, Metadata, RangeFile, ReadRange
 
 FOOTER_PROBE_BYTES = 1 << 16
 """Arrow reads this much of a file's end, however short the footer is."""
@@ -15,8 +15,8 @@ PREFETCH_BYTES = 1 << 27
 """Row groups up to this size are fetched in one request. Larger ones are streamed."""
 
 
-def survey(name: str, size: int, read: ReadRange) -> Survey:
-    with blaming(f"{name}: not a sound Parquet file"):
+def read_metadata(name: str, size: int, read: ReadRange) -> Metadata:
+    with as_bad_input(f"{name}: not a sound Parquet file"):
         file = pq.ParquetFile(RangeFile(read, size), pre_buffer=False)
         footer, schema = file.metadata, file.schema_arrow
         if len(set(schema.names)) < len(schema):
@@ -25,7 +25,7 @@ def survey(name: str, size: int, read: ReadRange) -> Survey:
         blocks = tuple(_block(footer.row_group(index), size) for index in range(footer.num_row_groups))
         if sum(block.rows for block in blocks) != footer.num_rows:
             raise ValueError("its row groups do not add up to its number of rows")
-    return Survey(
+    return Metadata(
         columns={field.name: _kind(field.type) for field in schema},
         blocks=blocks,
         tail_bytes=min(max(footer.serialized_size + 8, FOOTER_PROBE_BYTES), size),
@@ -37,9 +37,11 @@ class _ReadBeganError(Exception):
 
 
 def _check_chunks(footer: pq.FileMetaData, size: int) -> None:
-    """Asking a damaged footer about a column chunk aborts the whole process, where a read raises an error.
+    """Raise an error if the footer's description of any column chunk is damaged.
 
-    A buffered read looks at every chunk before it fetches any, so begin one and stop it at its first fetch.
+    Asking Arrow directly about a damaged chunk aborts the whole process, whereas reading it only raises an
+    error. A buffered read examines every chunk before it fetches any, so we start one and stop it as soon
+    as it tries to fetch.
     """
 
     def stop(_start: int, _stop: int) -> memoryview:
@@ -74,7 +76,7 @@ def _kind(type_: pa.DataType) -> str:
 def open_groups(
     read: ReadRange, size: int, span: tuple[int, int], tail_bytes: int, dictionaries: Sequence[str]
 ) -> pq.ParquetFile:
-    """Ready to read the row groups in the span."""
+    """Open the file for reading the row groups that lie within a span of bytes."""
     streamed = span[1] - span[0] > PREFETCH_BYTES
     prefetch = [(size - tail_bytes, size)] + ([] if streamed else [span])
     return pq.ParquetFile(

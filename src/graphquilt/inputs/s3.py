@@ -1,4 +1,4 @@
-"""Objects in S3. The endpoint and the credentials come from the usual AWS_* environment variables."""
+"""Reading and writing S3. The endpoint and credentials come from the usual AWS_* environment variables."""
 
 import functools
 import os
@@ -21,7 +21,7 @@ class Listed(NamedTuple):
 
 
 def locate(url: str) -> tuple[S3Store, str]:
-    """The bucket and the key of an s3:// URL."""
+    """Split an s3:// URL into a client for its bucket and the key within that bucket."""
     bucket, _, key = url.removeprefix("s3://").partition("/")
     environment = frozenset(item for item in os.environ.items() if item[0].startswith("AWS_"))
     return _connect(bucket, environment), key.strip("/")
@@ -49,8 +49,8 @@ def _our_errors(url: str) -> Iterator[None]:
         raise BadInputError(f"{url}: access is denied; check the AWS_* environment variables") from error
     except exceptions.BaseError as error:
         reason = str(error).splitlines()[0]
-        # A refused listing has no error class of its own.
-        if any(code in reason for code in ("403 Forbidden", "404 Not Found")):
+        # The library has no error class for a refused listing, so we look at the message.
+        if any(code in reason for code in ("403 Forbidden", "404 Not SourceFile")):
             raise BadInputError(f"{url}: no such bucket, or access is denied: {reason}") from error
         raise UnavailableError(f"waiting for {url}: {reason}") from error
 
@@ -63,7 +63,7 @@ def list_under(url: str) -> list[Listed]:
 
 
 def entries(url: str) -> list[str]:
-    """The names directly under a prefix. Those that are prefixes themselves end in a slash."""
+    """List the names directly under a prefix. Those that are prefixes themselves end in a slash."""
     store, key = locate(url)
     with _our_errors(url):
         found = store.list_with_delimiter(key)

@@ -1,4 +1,7 @@
-"""Fixing a run's input: find the files, check their columns, copy them, and divide their rows into splits."""
+"""Taking a snapshot, which pins a run's input so that it cannot change while the run reads it.
+
+We find the files, check their columns, copy them if they are local, and divide their rows into splits.
+"""
 
 import hashlib
 import json
@@ -7,8 +10,8 @@ from functools import partial
 
 from graphquilt.errors import BadInputError, UsageError
 from graphquilt.inputs import columns, parquet, sources, splitting, stored, text
-from graphquilt.inputs.files import InputFile, Survey, is_text
-from graphquilt.inputs.sources import Found
+from graphquilt.inputs.files import InputFile, Metadata, is_text
+from graphquilt.inputs.sources import SourceFile
 from graphquilt.inputs.splits import Piece, Snapshot, Split, TextFormat
 from graphquilt.settings import InputSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -20,16 +23,16 @@ def take_snapshot(
 ) -> Snapshot:
     """`source` is a folder, a single file of edges, an s3:// URL of either, or store://NAME.
 
-    Whatever footers and headers can show to be wrong raises `BadInputError` before anything is copied.
-    The values themselves are checked by `read_split`.
+    Any mistake that shows in a footer or a header raises `BadInputError` before anything is copied.
+    The values themselves are checked later, by `read_split`.
     """
-    found, surveys, files = _surveyed(source, settings, blobs, catalog)
-    bindings = _bind(source, found, surveys, settings)
-    files = files or sources.fix_files(found, partial(blobs.put_sections, space))
-    splits = _splits(files, surveys, bindings, settings)
+    found, all_metadata, files = _inspect(source, settings, blobs, catalog)
+    bindings = _bind(source, found, all_metadata, settings)
+    files = files or sources.pin_files(found, partial(blobs.put_sections, space))
+    splits = _splits(files, all_metadata, bindings, settings)
     copies = list(dict.fromkeys(extent.blob for file in files for extent in file.extents))
     sections = [split.model_dump_json().encode() for split in splits] + [json.dumps(copies).encode()]
-    edge_rows, node_rows = _rows(found, surveys)
+    edge_rows, node_rows = _rows(found, all_metadata)
     return Snapshot(
         source=source,
         fingerprint=_fingerprint(files, settings),
@@ -43,44 +46,49 @@ def take_snapshot(
 def fingerprint(
     source: str, settings: InputSettings, blobs: Blobs | None = None, catalog: Catalog | None = None
 ) -> str:
-    """The fingerprint that a snapshot taken now would have. Only a stored graph needs the storage."""
+    """Return the fingerprint that a snapshot would have now. Only a stored graph needs the storage."""
     if stored.is_stored(source):
         return _fingerprint([file for file, _ in _stored_files(source, blobs, catalog)], settings)
-    return _fingerprint(sources.fix_files(sources.find_files(source), put=None), settings)
+    return _fingerprint(sources.pin_files(sources.find_files(source), put=None), settings)
 
 
 def count_rows(
     source: str, settings: InputSettings, blobs: Blobs | None = None, catalog: Catalog | None = None
 ) -> tuple[int, int]:
-    """Of edges and of listed nodes, with nothing copied."""
-    found, surveys, _ = _surveyed(source, settings, blobs, catalog)
-    return _rows(found, surveys)
+    """Count the rows of edges and the rows of listed nodes, without copying anything."""
+    found, all_metadata, _ = _inspect(source, settings, blobs, catalog)
+    return _rows(found, all_metadata)
 
 
 def snapshot_blobs(blobs: Blobs, snapshot: Snapshot) -> list[BlobRef]:
-    """Every blob that `read_split` may need. Those of a stored graph are in that graph's own space."""
+    """List every blob that `read_split` may need. Those of a stored graph are in that graph's spaces."""
     [section] = blobs.read_sections([(snapshot.listing, snapshot.splits)])
     return [snapshot.listing, *(BlobRef(*fields) for fields in json.loads(bytes(section)))]
 
 
-def _surveyed(
+def _inspect(
     source: str, settings: InputSettings, blobs: Blobs | None, catalog: Catalog | None
-) -> tuple[list[Found], list[Survey], list[InputFile]]:
-    """The last is empty unless the graph is stored, and its files therefore fixed already."""
+) -> tuple[list[SourceFile], list[Metadata], list[InputFile]]:
+    """Return the graph's files, their metadata, and their pinned form.
+
+    Only a stored graph's files are pinned already, so for any other graph the third list is empty.
+    """
     if not stored.is_stored(source):
         found = sources.find_files(source)
-        return found, sources.in_threads(partial(_survey, settings=settings), found), []
+        return found, sources.in_threads(partial(_read_metadata, settings=settings), found), []
     kept = _stored_files(source, blobs, catalog)
     assert blobs is not None
-    found = [Found(file.name, file.holds, file.size, file.reader(blobs)) for file, _ in kept]
-    surveys = sources.in_threads(lambda at: kept[at][1] or _survey(found[at], settings), range(len(kept)))
-    return found, surveys, [file for file, _ in kept]
+    found = [SourceFile(file.name, file.holds, file.size, file.reader(blobs)) for file, _ in kept]
+    all_metadata = sources.in_threads(
+        lambda at: kept[at][1] or _read_metadata(found[at], settings), range(len(kept))
+    )
+    return found, all_metadata, [file for file, _ in kept]
 
 
-def _rows(files: Sequence[Found], surveys: Sequence[Survey]) -> tuple[int, int]:
+def _rows(files: Sequence[SourceFile], all_metadata: Sequence[Metadata]) -> tuple[int, int]:
     rows = {"edges": 0, "nodes": 0}
-    for file, survey in zip(files, surveys, strict=True):
-        rows[file.holds] += survey.rows
+    for file, metadata in zip(files, all_metadata, strict=True):
+        rows[file.holds] += metadata.rows
     return rows["edges"], rows["nodes"]
 
 
@@ -95,56 +103,62 @@ def _fingerprint(files: Sequence[InputFile], settings: InputSettings) -> str:
     return hashlib.sha256(json.dumps(facts, sort_keys=True).encode()).hexdigest()
 
 
-def _survey(file: Found, settings: InputSettings) -> Survey:
+def _read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
     if is_text(file.name):
-        return text.survey(file.name, file.holds, file.size, file.read, settings)
-    return parquet.survey(file.name, file.size, file.read)
+        return text.read_metadata(file.name, file.holds, file.size, file.read, settings)
+    return parquet.read_metadata(file.name, file.size, file.read)
 
 
 def _bind(
-    source: str, files: Sequence[Found], surveys: Sequence[Survey], settings: InputSettings
+    source: str, files: Sequence[SourceFile], all_metadata: Sequence[Metadata], settings: InputSettings
 ) -> dict[int, columns.Binding]:
-    """For each file that has rows. Writers give the columns of an empty table any type, or none."""
-    filled = [index for index, survey in enumerate(surveys) if survey.rows]
+    """Bind the columns of each file that has rows.
+
+    Empty files are not checked, because writers give the columns of an empty table arbitrary types.
+    """
+    filled = [index for index, metadata in enumerate(all_metadata) if metadata.rows]
     if not filled:
         raise BadInputError(f"{source}: no rows in any of its {len(files)} file(s), such as {files[0].name}")
-    implied = columns.implied_labels([(files[at].holds, surveys[at]) for at in filled], settings)
+    implied = columns.implied_labels([(files[at].holds, all_metadata[at]) for at in filled], settings)
     return {
-        at: columns.bind(files[at].name, files[at].holds, surveys[at], settings, implied) for at in filled
+        at: columns.bind(files[at].name, files[at].holds, all_metadata[at], settings, implied)
+        for at in filled
     }
 
 
 def _splits(
     files: Sequence[InputFile],
-    surveys: Sequence[Survey],
+    all_metadata: Sequence[Metadata],
     bindings: dict[int, columns.Binding],
     settings: InputSettings,
 ) -> list[Split]:
     all_integers = all(
-        surveys[at].columns[binding.columns[ids]] == "integer"
+        all_metadata[at].columns[binding.columns[ids]] == "integer"
         for at, binding in bindings.items()
         for ids in columns.IDS[files[at].holds]
     )
     integer_ids = all_integers if settings.csv_ids == "auto" else settings.csv_ids == "int"
 
     def piece(part: splitting.RowRange) -> Piece:
-        file, survey = files[part.file], surveys[part.file]
-        blocks = [block for block in survey.blocks[part.first : part.last] if block.rows]
+        file, metadata = files[part.file], all_metadata[part.file]
+        blocks = [block for block in metadata.blocks[part.first : part.last] if block.rows]
         span = min(block.start for block in blocks), max(block.stop for block in blocks)
         form = None
-        if survey.delimiter:
-            form = TextFormat(delimiter=survey.delimiter, header=(*survey.columns,), integer_ids=integer_ids)
+        if metadata.delimiter:
+            form = TextFormat(
+                delimiter=metadata.delimiter, header=(*metadata.columns,), integer_ids=integer_ids
+            )
         return Piece(
-            file=file.within([span, (file.size - survey.tail_bytes, file.size)]),
+            file=file.within([span, (file.size - metadata.tail_bytes, file.size)]),
             binding=bindings[part.file],
             blocks=(part.first, part.last),
             span=span,
             skip=part.skip,
             rows=part.rows,
-            tail_bytes=survey.tail_bytes,
+            tail_bytes=metadata.tail_bytes,
             text=form,
         )
 
-    target = splitting.split_rows(sum(survey.rows for survey in surveys))
-    groups = splitting.divide([survey.blocks for survey in surveys], target)
+    target = splitting.split_rows(sum(metadata.rows for metadata in all_metadata))
+    groups = splitting.divide([metadata.blocks for metadata in all_metadata], target)
     return [Split(pieces=tuple(map(piece, ranges))) for ranges in groups]

@@ -12,13 +12,13 @@ import xxhash
 
 from graphquilt.errors import BadInputError
 from graphquilt.inputs import naming
-from graphquilt.inputs.files import DATA_SUFFIXES, SECTION_BYTES, Extent, Holds, InputFile, ReadRange
+from graphquilt.inputs.files import DATA_SUFFIXES, SECTION_BYTES, Extent, FileKind, InputFile, ReadRange
 from graphquilt.paths import local_path
 from graphquilt.storage.blobs import BlobRef
 
 BLOB_BYTES = 64 * SECTION_BYTES
 THREADS = 12
-"""Copying waits on disks and sockets as much as it computes, so this does not follow the cores."""
+"""Copying mostly waits for disks and sockets, so this does not depend on the number of cores."""
 
 Put: TypeAlias = Callable[[Sequence[memoryview]], BlobRef]
 T = TypeVar("T")
@@ -26,25 +26,25 @@ R = TypeVar("R")
 
 
 @dataclass(frozen=True)
-class Found:
+class SourceFile:
     """A file that has been listed, and not yet read."""
 
     name: str
-    holds: Holds
+    holds: FileKind
     size: int
     read: ReadRange
     in_s3: InputFile | None = None
-    """An object needs no copy, so its listing says all there is to know."""
+    """This is set for an object in S3, which is pinned by the ETag in its listing and needs no copy."""
 
 
 def in_threads(work: Callable[[T], R], items: Sequence[T]) -> list[R]:
-    """Results in order. The first failure in that order is raised, and work not yet begun is dropped."""
+    """Return the results in order. The first failure is raised, and work not yet begun is dropped."""
     with ThreadPoolExecutor(THREADS) as pool:
         return list(pool.map(work, items))
 
 
-def find_files(source: str) -> list[Found]:
-    """The graph's edge files and then its node files, each in the order of their names."""
+def find_files(source: str) -> list[SourceFile]:
+    """List the graph's edge files and then its node files, each in the order of their names."""
     try:
         found = _in_s3(source) if source.startswith("s3://") else _on_disk(source)
     except OSError as error:
@@ -60,13 +60,13 @@ def find_files(source: str) -> list[Found]:
 
 def _choose(
     source: str, files_under: Callable[[str], Mapping[str, T]], entries: Callable[[], list[str]]
-) -> Iterator[tuple[T, str, Holds]]:
-    """Each file of a graph's folder that is to be read, with its name. Disks and S3 follow the same rules.
+) -> Iterator[tuple[T, str, FileKind]]:
+    """Yield each file that is to be read, with its name and kind. Disks and S3 share these rules.
 
     `files_under` lists one of the graph's folders in depth, and `entries` lists just the graph's top.
     """
     absent = []
-    for holds in get_args(Holds):
+    for holds in get_args(FileKind):
         files = files_under(holds)
         names = naming.data_files(source, files)
         yield from ((files[name], name, holds) for name in sorted(names))
@@ -79,7 +79,7 @@ def _choose(
             naming.refuse_table_formats(source, files_under(log) if f"{log}/" in top else ())
 
 
-def _on_disk(source: str) -> list[Found]:
+def _on_disk(source: str) -> list[SourceFile]:
     root = local_path(source, "a graph must be a local file or folder, an s3:// URL or store://NAME")
     if root.is_file():
         return [_local(root, root.name, "edges")]
@@ -122,7 +122,7 @@ def _check_links(source: str, paths: Mapping[str, Path]) -> None:
                 naming.refuse_table_formats(source, map(str, (folder / log).glob("*")))
 
 
-def _local(path: Path, name: str, holds: Holds) -> Found:
+def _local(path: Path, name: str, holds: FileKind) -> SourceFile:
     if name != name.encode(errors="replace").decode():
         raise BadInputError(f"{name}: the file's name is not UTF-8; rename it")
     listed = path.stat()
@@ -138,15 +138,15 @@ def _local(path: Path, name: str, holds: Holds) -> Found:
             raise BadInputError(f"{name}: it changed while the snapshot was being taken")
         return memoryview(data)
 
-    return Found(name, holds, listed.st_size, read)
+    return SourceFile(name, holds, listed.st_size, read)
 
 
-def _in_s3(source: str) -> list[Found]:
-    from graphquilt.inputs import s3  # most runs never need obstore
+def _in_s3(source: str) -> list[SourceFile]:
+    from graphquilt.inputs import s3  # Most runs do not use S3, and need not load its library.
 
-    def found(listed: s3.Listed, name: str, holds: Holds) -> Found:
+    def found(listed: s3.Listed, name: str, holds: FileKind) -> SourceFile:
         file = InputFile(name=name, holds=holds, size=listed.size, checksum=listed.etag, url=listed.url)
-        return Found(name, holds, listed.size, partial(s3.read, listed.url, listed.etag), file)
+        return SourceFile(name, holds, listed.size, partial(s3.read, listed.url, listed.etag), file)
 
     def files_under(folder: str) -> dict[str, s3.Listed]:
         named = {listed.url.removeprefix(f"{root}/"): listed for listed in s3.list_under(f"{root}/{folder}")}
@@ -160,15 +160,15 @@ def _in_s3(source: str) -> list[Found]:
     return [found(*file) for file in _choose(source, files_under, partial(s3.entries, root))]
 
 
-class _Stretch(NamedTuple):
+class _ByteRange(NamedTuple):
     file: int
     start: int
     stop: int
 
 
-def _fill_blobs(files: Sequence[Found]) -> list[list[_Stretch]]:
-    """What goes into each blob: part of a large file, or many small ones."""
-    contents: list[list[_Stretch]] = []
+def _pack_into_blobs(files: Sequence[SourceFile]) -> list[list[_ByteRange]]:
+    """Decide which bytes go into each blob. A blob holds either part of a large file or many small ones."""
+    contents: list[list[_ByteRange]] = []
     room = 0
     for index, file in enumerate(files):
         for start in range(0, file.size, BLOB_BYTES):
@@ -176,18 +176,18 @@ def _fill_blobs(files: Sequence[Found]) -> list[list[_Stretch]]:
             if stop - start > room:
                 contents.append([])
                 room = BLOB_BYTES
-            contents[-1].append(_Stretch(index, start, stop))
+            contents[-1].append(_ByteRange(index, start, stop))
             room -= stop - start
     return contents
 
 
-def copy_files(files: Sequence[Found], put: Put | None) -> list[InputFile]:
+def copy_files(files: Sequence[SourceFile], put: Put | None) -> list[InputFile]:
     """Checksum the files and put their bytes, undecoded, into blobs. With no `put`, only checksum them."""
 
-    def copy(stretches: list[_Stretch]) -> list[tuple[int, bytes, Extent | None]]:
+    def copy(ranges: list[_ByteRange]) -> list[tuple[int, bytes, Extent | None]]:
         sections: list[memoryview] = []
         placed = []
-        for file, start, stop in stretches:
+        for file, start, stop in ranges:
             data = files[file].read(start, stop)
             placed.append((file, xxhash.xxh3_128_digest(data), start, stop, len(sections)))
             sections += (data[at : at + SECTION_BYTES] for at in range(0, len(data), SECTION_BYTES))
@@ -199,7 +199,7 @@ def copy_files(files: Sequence[Found], put: Put | None) -> list[InputFile]:
 
     hashes = [xxhash.xxh3_128() for _ in files]
     extents: list[list[Extent]] = [[] for _ in files]
-    for copied in in_threads(copy, _fill_blobs(files)):
+    for copied in in_threads(copy, _pack_into_blobs(files)):
         for file, digest, extent in copied:
             hashes[file].update(digest)
             extents[file] += [extent] if extent else []
@@ -209,6 +209,6 @@ def copy_files(files: Sequence[Found], put: Put | None) -> list[InputFile]:
     ]
 
 
-def fix_files(files: Sequence[Found], put: Put | None) -> list[InputFile]:
-    """Make the files' contents certain: objects by their ETags, and local files by a copy."""
+def pin_files(files: Sequence[SourceFile], put: Put | None) -> list[InputFile]:
+    """Pin the files' contents: objects in S3 by their ETags, and local files by copying them."""
     return [file.in_s3 for file in files if file.in_s3] or copy_files(files, put)

@@ -1,4 +1,4 @@
-"""A snapshot, and the splits in which tasks read it."""
+"""The record of a snapshot, and how a task reads one *split*, which is its share of the input's rows."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -17,7 +17,7 @@ T = TypeVar("T")
 
 
 class Snapshot(Frozen):
-    """An input graph, fixed. Small whatever the graph: the list of files and splits is in a blob."""
+    """A pinned input graph. The record stays small, because the list of files and splits is in a blob."""
 
     source: str
     fingerprint: str
@@ -26,7 +26,7 @@ class Snapshot(Frozen):
     node_rows: int
     splits: int
     listing: BlobRef
-    """A section for each split, and a last one that lists the blobs holding the files."""
+    """This blob has a section for each split, and a last one that lists the blobs which hold the files."""
 
 
 class TextFormat(Frozen):
@@ -41,10 +41,11 @@ class Piece(Frozen):
     file: InputFile
     binding: columns.Binding
     blocks: tuple[int, int]
-    """The first block, and the one after the last."""
+    """The index of the first block, and the index after that of the last."""
     span: tuple[int, int]
-    """The bytes of those blocks."""
+    """The range of bytes that those blocks occupy."""
     skip: int
+    """How many rows at the start of the first block belong to an earlier split."""
     rows: int
     tail_bytes: int
     text: TextFormat | None
@@ -60,16 +61,19 @@ class Rows:
 
     file: str
     ends: tuple[tuple[str, pa.DictionaryArray, pa.Array], ...]
-    """(name of the id column, types, ids): source and target for edges, a single one for listed nodes.
-    Ids are int64 or large_string. Dictionaries have int32 indices, and only names that occur."""
+    """Edges have two ends, the source and the target, and listed nodes have one.
+
+    Each is (the name of the id column, the types, the ids). Ids are int64 or large_string. The types have
+    int32 indices into a dictionary that holds only the names that occur.
+    """
     relations: pa.DictionaryArray | None
-    """None for listed nodes."""
+    """This is None for listed nodes."""
     weights: NDArray[np.float32] | None
-    """Finite and not negative; None if the file has none."""
+    """Weights are finite and not negative. This is None if the file has no weights."""
 
 
 def read_split(blobs: Blobs, snapshot: Snapshot, index: int) -> list[Rows]:
-    """Raises `BadInputError`, naming the file and the column, for anything unusable or changed."""
+    """Read one split. Unusable or changed input raises a `BadInputError` that names its file and column."""
     [section] = blobs.read_sections([(snapshot.listing, index)])
     return [_read_piece(blobs, piece) for piece in Split.model_validate_json(bytes(section)).pieces]
 
@@ -79,7 +83,7 @@ def _read_piece(blobs: Blobs, piece: Piece) -> Rows:
     decode = _text_decoder(blobs, piece, piece.text) if piece.text else _parquet_decoder(blobs, piece)
 
     def read(column: Column, check: Callable[[pa.ChunkedArray], T]) -> T:
-        with columns.blaming(name, binding.columns[column]):
+        with columns.as_bad_input(name, binding.columns[column]):
             return check(decode(column))
 
     def labels(label: Label) -> pa.DictionaryArray:
@@ -99,7 +103,7 @@ def _read_piece(blobs: Blobs, piece: Piece) -> Rows:
 def _parquet_decoder(blobs: Blobs, piece: Piece) -> Callable[[Column], pa.ChunkedArray]:
     file, names = piece.file, piece.binding.columns
     labels = [names[label] for label in columns.LABELS[file.holds] if label in names]
-    with columns.blaming(file.name):
+    with columns.as_bad_input(file.name):
         groups = parquet.open_groups(file.reader(blobs), file.size, piece.span, piece.tail_bytes, labels)
     return lambda column: parquet.read_column(
         groups, names[column], range(*piece.blocks), piece.skip, piece.rows

@@ -16,27 +16,27 @@ from pydantic import TypeAdapter
 
 from graphquilt.errors import BadInputError, OutcomeUnknownError, UsageError
 from graphquilt.inputs import columns, parquet, sources
-from graphquilt.inputs.files import InputFile, Survey, is_text
-from graphquilt.inputs.sources import Found
+from graphquilt.inputs.files import InputFile, Metadata, is_text
+from graphquilt.inputs.sources import SourceFile
 from graphquilt.settings import Frozen, InputSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import ABSENT, Catalog
 
 SCHEME = "store://"
 SPACE_PREFIX = "graph-"
-"""Spaces with this prefix belong to stored graphs, and no run's clean-up may sweep them."""
+"""Spaces with this prefix belong to stored graphs, so the clean-up after a run must leave them alone."""
 _KEYS = "graphs/"
 
 
 class StoredFile(NamedTuple):
     file: InputFile
-    survey: Survey | None
-    """None for text, whose survey depends on each run's settings."""
+    metadata: Metadata | None
+    """This is None for a text file, because how text is parsed depends on each run's settings."""
 
 
 _FILE_LIST = TypeAdapter(list[StoredFile])
 
-Copy: TypeAlias = Callable[[Sequence[Found]], list[StoredFile]]
+Copy: TypeAlias = Callable[[Sequence[SourceFile]], list[StoredFile]]
 """Checks some of a part's files and, unless the part is stored already, copies them into storage."""
 
 
@@ -44,7 +44,7 @@ class Part(Frozen):
     index: int = 0
     of: int = 1
     origin: str = ""
-    """What it was made from. The parts of one graph must agree."""
+    """A description of how the graph was generated. All the parts of one graph must have the same."""
 
 
 class _Entry(Frozen):
@@ -68,12 +68,14 @@ def _space_prefix(url: str) -> str:
     return f"{SPACE_PREFIX}{len(name)}-{name}-"
 
 
-def _copy(files: Sequence[Found], put: sources.Put | None) -> list[StoredFile]:
-    surveys = [None if is_text(f.name) else parquet.survey(f.name, f.size, f.read) for f in files]
-    for file, survey in zip(files, surveys, strict=True):
-        if survey and survey.rows:
-            columns.refuse_partition_columns(file.name, file.holds, survey, InputSettings.model_validate({}))
-    return [StoredFile(*pair) for pair in zip(sources.copy_files(files, put), surveys, strict=True)]
+def _copy(files: Sequence[SourceFile], put: sources.Put | None) -> list[StoredFile]:
+    all_metadata = [None if is_text(f.name) else parquet.read_metadata(f.name, f.size, f.read) for f in files]
+    for file, metadata in zip(files, all_metadata, strict=True):
+        if metadata and metadata.rows:
+            columns.refuse_partition_columns(
+                file.name, file.holds, metadata, InputSettings.model_validate({})
+            )
+    return [StoredFile(*pair) for pair in zip(sources.copy_files(files, put), all_metadata, strict=True)]
 
 
 def _contents(files: Sequence[StoredFile]) -> list[tuple[str, int, str]]:
@@ -128,7 +130,7 @@ class StoredGraphs:
         return files
 
     def files(self, url: str) -> list[StoredFile]:
-        """In the order in which a folder's files are read. An incomplete graph is refused."""
+        """List the graph's files in the same order as a folder's. An incomplete graph is refused."""
         entries = self._entries(url)
         if not entries:
             raise BadInputError(f"{url}: no such stored graph")
@@ -145,7 +147,7 @@ class StoredGraphs:
         return sorted({SCHEME + key.split("/")[1] for key in self._catalog.scan(_KEYS)})
 
     def blobs(self, url: str) -> list[BlobRef]:
-        """Everything that must be kept in repair for the parts stored so far."""
+        """List the blobs of the parts stored so far, so that lost copies of them can be repaired."""
         entries = self._entries(url)
         copies = (extent.blob for file, _ in self._files(entries) for extent in file.extents)
         return list(dict.fromkeys([*(entry.files for entry in entries), *copies]))

@@ -1,4 +1,4 @@
-"""Reading CSV and TSV. Text has no footer, so the snapshot scans it to count rows and to judge the ids."""
+"""Reading CSV and TSV. Text has no footer, so the snapshot scans all of it for its rows and types."""
 
 import csv
 import re
@@ -12,14 +12,14 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from graphquilt.errors import BadInputError
-from graphquilt.inputs.columns import IDS, blaming
-from graphquilt.inputs.files import Block, Holds, ReadRange, Survey
+from graphquilt.inputs.columns import IDS, as_bad_input
+from graphquilt.inputs.files import Block, FileKind, Metadata, ReadRange
 from graphquilt.settings import InputSettings
 
 BLOCK_BYTES = 1 << 21
 LONGEST_LINE = 1 << 20
 _PREAMBLE = re.compile(rb"(?:\xef\xbb\xbf)?(?:[#%][^\n]*\n|\r?\n)*")
-"""A byte order mark, and the comments with which published edge lists begin."""
+"""This matches a byte order mark, and the comments with which many published edge lists begin."""
 _HASHTAG = re.compile(rb"^[#%][^\s#%]", re.MULTILINE)
 _NUMBER = re.compile(r"-?[\d.]+")
 
@@ -34,11 +34,11 @@ class _Layout(NamedTuple):
     """The offset of the first row of data."""
 
 
-def _layout(name: str, holds: Holds, head: bytes, settings: InputSettings) -> _Layout:
+def _layout(name: str, holds: FileKind, head: bytes, settings: InputSettings) -> _Layout:
     preamble = _PREAMBLE.match(head)
     start = preamble.end() if preamble else 0
     line = head[start:].partition(b"\n")[0]
-    with blaming(name):
+    with as_bad_input(name):
         first_line = line.decode().removesuffix("\r")
         delimiter = settings.csv_delimiter or _delimiter(name, first_line)
         try:
@@ -57,7 +57,9 @@ def _layout(name: str, holds: Holds, head: bytes, settings: InputSettings) -> _L
     return _Layout(delimiter, [str(position + 1) for position in range(len(fields))], None, start)
 
 
-def survey(name: str, holds: Holds, size: int, read: ReadRange, settings: InputSettings) -> Survey:
+def read_metadata(
+    name: str, holds: FileKind, size: int, read: ReadRange, settings: InputSettings
+) -> Metadata:
     """Scan the whole file, and cut it into blocks of whole lines."""
     head = bytes(read(0, min(size, LONGEST_LINE)))
     delimiter, columns, header, start = _layout(name, holds, head, settings)
@@ -76,7 +78,7 @@ def survey(name: str, holds: Holds, size: int, read: ReadRange, settings: InputS
         integers = {column for column in integers if _are_canonical_integers(table[column])}
         blocks.append(Block(len(table), start, start + len(lines)))
         start += len(lines)
-    return Survey(
+    return Metadata(
         columns={column: "integer" if column in integers else "string" for column in columns},
         blocks=tuple(blocks),
         delimiter=delimiter,
@@ -89,7 +91,7 @@ def _delimiter(name: str, first_line: str) -> str:
     return by_suffix or next((mark for mark in "\t, " if mark in first_line), ",")
 
 
-def _is_header(name: str, holds: Holds, fields: Sequence[str], settings: InputSettings) -> bool:
+def _is_header(name: str, holds: FileKind, fields: Sequence[str], settings: InputSettings) -> bool:
     """A wrong guess would drop an edge or invent one, so a doubtful first line is an error."""
     if settings.csv_header is not None:
         return settings.csv_header
@@ -106,8 +108,8 @@ def _is_header(name: str, holds: Holds, fields: Sequence[str], settings: InputSe
 
 
 def parse(name: str, lines: bytes | memoryview, delimiter: str, columns: Sequence[str]) -> pa.Table:
-    """Every column as bytes. Only an empty, unquoted field is null: "NA" and "null" are ordinary ids."""
-    with blaming(name):
+    """Parse every column as bytes. Only an empty, unquoted field is null, so "NA" is an ordinary id."""
+    with as_bad_input(name):
         return pyarrow.csv.read_csv(
             pa.BufferReader(lines),
             pyarrow.csv.ReadOptions(column_names=columns, use_threads=False, block_size=len(lines) + 1),
@@ -122,14 +124,18 @@ def parse(name: str, lines: bytes | memoryview, delimiter: str, columns: Sequenc
 
 
 def _refuse_line_breaks(name: str, table: pa.Table) -> None:
-    """Blocks are cut at line ends. And one stray quote would swallow the rows after it."""
+    """Refuse a field that spans lines.
+
+    We cut files into blocks at line ends, so such a field could be torn in two. It may also be the result
+    of a stray quote, which would swallow the rows after it.
+    """
     for column in table.column_names:
         if pc.any(pc.match_substring(table[column], "\n")).as_py():
             raise BadInputError(f"{name}: column '{column}': a quote is not closed by the end of its line")
 
 
 def _are_canonical_integers(values: pa.ChunkedArray) -> bool:
-    """Whether no two distinct values could become one number, as "007" and "7" would."""
+    """Whether all are integers written in the usual way. Otherwise "007" and "7" would become one id."""
     try:
         written = values.cast(pa.large_string())
         canonical = written.cast(pa.int64()).cast(pa.large_string())

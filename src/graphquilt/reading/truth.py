@@ -16,7 +16,7 @@ import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 
 from graphquilt.errors import BadInputError
-from graphquilt.inputs.columns import blaming
+from graphquilt.inputs.columns import as_bad_input
 from graphquilt.numerics.kernel import I32, I64
 from graphquilt.numerics.keys import Keys
 from graphquilt.paths import local_path
@@ -86,7 +86,7 @@ class Truth:
     ) -> pa.Table:
         """Shuffled. Batches are thinned to a little over what is needed as they pass."""
         dataset = _open(file, needs)
-        with blaming(str(file)):
+        with as_bad_input(str(file)):
             share = 1.05 * count / max(1, dataset.count_rows(filter=where))
             batches = dataset.to_batches(filter=where, batch_readahead=1)
             thinned = (batch.filter(self._rng.random(len(batch)) < share) for batch in batches)
@@ -109,7 +109,7 @@ def encoded(column: pa.ChunkedArray) -> tuple[list[str], I32]:
 def _open(file: Path, needs: list[str]) -> ds.Dataset:
     if not file.is_file():
         raise BadInputError(f"{file}: no such file; `graphquilt synth` makes a graph with its truth")
-    with blaming(str(file)):
+    with as_bad_input(str(file)):
         dataset = ds.dataset(file, format="parquet")
     if missing := [name for name in needs if name not in dataset.schema.names]:
         raise BadInputError(f"{file}: there is no column {missing[0]!r}")
@@ -118,6 +118,6 @@ def _open(file: Path, needs: list[str]) -> ds.Dataset:
 
 def _batches(file: Path, columns: list[str]) -> Iterator[pa.Table]:
     labels = [name for name in columns if name.endswith("type")]
-    with blaming(str(file)), pq.ParquetFile(file, read_dictionary=labels, pre_buffer=False) as parquet:
+    with as_bad_input(str(file)), pq.ParquetFile(file, read_dictionary=labels, pre_buffer=False) as parquet:
         for batch in parquet.iter_batches(_BATCH_ROWS, columns=columns, use_threads=False):
             yield pa.Table.from_batches([batch])

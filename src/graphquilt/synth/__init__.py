@@ -1,6 +1,6 @@
 """A synthetic retail graph of any size, with the truth to score its vectors against.
 
-write_graph("market", Recipe(edges=1_000_000, seed=7))
+For example: write_graph("market", Recipe(edges=1_000_000, seed=7))
 """
 
 from graphquilt.synth.recipe import Recipe

@@ -1,4 +1,4 @@
-"""The edges of the synthetic market, in *shards* that can each be made alone."""
+"""The edges of the synthetic market, divided into *shards* that can each be generated alone."""
 
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
@@ -7,12 +7,13 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from graphquilt.synth.dice import Dice, Ints
-from graphquilt.synth.population import RING_SEATS, Market, Population
+from graphquilt.synth.population import RING_SLOTS, Market, Population
+from graphquilt.synth.randomness import Ints, KeyedRandom
 from graphquilt.synth.recipe import NodeType
 
 EDGES_PER_SHARD = 1_000_000
 HELD_OUT = 200_000
+"""About this many edges are held out for scoring, but no more than 2% of a small graph."""
 
 
 class Relation(NamedTuple):
@@ -30,17 +31,18 @@ RELATIONS: Final = (
     Relation("sold_by", "product", "seller", 0.02),
 )
 
-# How far from its source an edge ends, and the running total of the chances of each.
+# An edge's *scope* says where its target is drawn from. The thresholds are the cumulative probabilities
+# of the scopes, and the last scope takes what remains.
 NICHE, COMMUNITY, SECOND_INTEREST, DEPARTMENT, ANYWHERE, BESTSELLER = range(6)
-REACH_CHANCES: Final = np.cumsum([0.38, 0.22, 0.16, 0.14, 0.05])
+SCOPE_THRESHOLDS: Final = np.cumsum([0.38, 0.22, 0.16, 0.14, 0.05])
 
-RESTLESS = 0.03
-"""Each night, this share of the nodes draws half of its edges again."""
+RESAMPLE_RATE = 0.03
+"""Each night, this share of the nodes has half of its edges drawn again."""
 
 
 @dataclass(frozen=True)
 class Edges:
-    """Of one relation, between seats."""
+    """Edges of one relation. Their ends are slots, which become ids only when they are written."""
 
     relation: str
     source: Population
@@ -59,7 +61,7 @@ class Shard:
     of: int
 
     def share(self, count: int) -> Ints:
-        """Its part of the numbers below `count`. Strided, so that every shard sees every community."""
+        """Return this shard's numbers below `count`. A stride gives it some of every community."""
         return np.arange(self.index, count, self.of)
 
 
@@ -69,7 +71,7 @@ def shards(market: Market) -> list[Shard]:
 
 
 def draw(market: Market, shard: Shard) -> tuple[list[Edges], list[Edges]]:
-    """The shard's edges for the input, and those that are held out of it."""
+    """Return the shard's edges for the input, and the edges that are held out of it for scoring."""
     kept, held = [], []
     for relation in RELATIONS:
         edges = _ordinary(market, relation, shard)
@@ -81,75 +83,77 @@ def draw(market: Market, shard: Shard) -> tuple[list[Edges], list[Edges]]:
 
 
 def _is_held_out(market: Market, edges: Edges) -> NDArray[np.bool_]:
-    """Decided by the pair alone, so that it cannot be memorised from a repeat or from another relation."""
+    """Only the pair of ends decides, so a held-out pair is not in the input under any relation."""
     recipe = market.recipe
-    pairs = Dice.of(recipe.seed, edges.source.type, edges.src).fork(edges.target.type, edges.dst)
+    pairs = KeyedRandom.of(recipe.seed, edges.source.type, edges.src).fork(edges.target.type, edges.dst)
     return pairs.uniform("held out") < min(0.02, HELD_OUT / recipe.edges)
 
 
 def _ordinary(market: Market, relation: Relation, shard: Shard) -> Edges:
     recipe, source, target = market.recipe, market[relation.source], market[relation.target]
-    seats = shard.share(source.members)
-    nodes = Dice.of(recipe.seed, f"{source.type} node", source.ids(seats))
+    slots = shard.share(source.members)
+    nodes = KeyedRandom.of(recipe.seed, f"{source.type} node", source.ids(slots))
     mean = (recipe.edges - market.hub_edges) * relation.share / source.members
     degree = (mean * nodes.lognormal("activity", 1.0) + nodes.uniform(relation.name)).astype(np.int64)
 
-    owner = np.repeat(np.arange(len(seats)), degree)
+    owner = np.repeat(np.arange(len(slots)), degree)
     ordinal = np.arange(len(owner)) - (np.cumsum(degree) - degree)[owner]
-    redrawn = np.stack([nodes.last_night(half, RESTLESS / 2, recipe.night) for half in ("even", "odd")])
-    dice = nodes[owner].fork(relation.name, redrawn[ordinal & 1, owner] << 32 | ordinal)
+    redrawn = np.stack([nodes.last_night(half, RESAMPLE_RATE / 2, recipe.night) for half in ("even", "odd")])
+    random = nodes[owner].fork(relation.name, redrawn[ordinal & 1, owner] << 32 | ordinal)
 
-    reach = np.searchsorted(REACH_CHANCES, dice.uniform("reach"))
-    home = source.community(seats)
-    own_taste = source.taste(seats, home)[owner] + 0.12 * (dice.uniform("whim") - 0.5)
-    taste = np.where(reach == NICHE, own_taste, dice.uniform("taste"))
+    scope = np.searchsorted(SCOPE_THRESHOLDS, random.uniform("reach"))
+    home = source.community(slots)
+    own_taste = source.taste(slots, home)[owner] + 0.12 * (random.uniform("whim") - 0.5)
+    taste = np.where(scope == NICHE, own_taste, random.uniform("taste"))
     second = nodes.below("second interest", market.communities)
-    dst = target.pick(_community(market, reach, home[owner], second[owner], dice), taste, dice)
-    dst[reach == BESTSELLER] = target.bestseller(dice[reach == BESTSELLER])
+    dst = target.pick(_community(market, scope, home[owner], second[owner], random), taste, random)
+    dst[scope == BESTSELLER] = target.bestseller(random[scope == BESTSELLER])
     # People come back to what they like best, so a weight says something about an edge.
-    weight = 1 + dice.zipf("visits", np.where(reach == NICHE, 4, 2))
-    return Edges(relation.name, source, target, seats[owner], dst, weight.astype(np.float32))
+    weight = 1 + random.zipf("visits", np.where(scope == NICHE, 4, 2))
+    return Edges(relation.name, source, target, slots[owner], dst, weight.astype(np.float32))
 
 
-def _community(market: Market, reach: Ints, home: Ints, second: Ints, dice: Dice) -> Ints:
-    community = np.where(reach == SECOND_INTEREST, second, home)
-    near, far = np.flatnonzero(reach == DEPARTMENT), np.flatnonzero(reach == ANYWHERE)
+def _community(market: Market, scope: Ints, home: Ints, second: Ints, random: KeyedRandom) -> Ints:
+    community = np.where(scope == SECOND_INTEREST, second, home)
+    near, far = np.flatnonzero(scope == DEPARTMENT), np.flatnonzero(scope == ANYWHERE)
     first = home[near] - home[near] % market.department_size
     width = np.minimum(market.communities - first, market.department_size)
-    community[near] = first + dice[near].below("community", width)
-    community[far] = dice[far].below("community", market.communities)
+    community[near] = first + random[near].below("community", width)
+    community[far] = random[far].below("community", market.communities)
     return community
 
 
-def _plain(relation: str, source: Population, target: Population, src: Ints, dst: Ints) -> Edges:
+def _unweighted(relation: str, source: Population, target: Population, src: Ints, dst: Ints) -> Edges:
     return Edges(relation, source, target, src, dst, np.ones(len(src), np.float32))
 
 
 def _rings(market: Market, shard: Shard) -> Iterator[Edges]:
-    """A ring is a seller whose puppets buy most of its products, hidden among as many innocent views."""
+    """In a fraud ring, fake accounts buy most of one seller's products. Random views disguise this."""
     shoppers, products, sellers = market["shopper"], market["product"], market["seller"]
-    grid = np.meshgrid(shard.share(market.rings), range(RING_SEATS["shopper"]), range(RING_SEATS["product"]))
-    ring, puppet, item = (axis.ravel() for axis in grid)
-    puppets, items = shoppers.ring_seat(ring, puppet), products.ring_seat(ring, item)
-    dice = Dice.of(market.recipe.seed, "ring", puppets).fork("item", items)
+    grid = np.meshgrid(shard.share(market.rings), range(RING_SLOTS["shopper"]), range(RING_SLOTS["product"]))
+    ring, account, item = (axis.ravel() for axis in grid)
+    accounts, items = shoppers.ring_slot(ring, account), products.ring_slot(ring, item)
+    random = KeyedRandom.of(market.recipe.seed, "ring", accounts).fork("item", items)
 
-    yield _plain("sold_by", products, sellers, items, sellers.ring_seat(ring, 0 * ring))[puppet == 0]
-    yield _plain("bought", shoppers, products, puppets, items)[dice.uniform("buys") < 0.75]
-    yield _plain("viewed", shoppers, products, dice.below("passer-by", shoppers.members), items)
-    yield _plain("viewed", shoppers, products, puppets, dice.below("cover", products.members))
+    yield _unweighted("sold_by", products, sellers, items, sellers.ring_slot(ring, 0 * ring))[account == 0]
+    yield _unweighted("bought", shoppers, products, accounts, items)[random.uniform("buys") < 0.75]
+    yield _unweighted("viewed", shoppers, products, random.below("passer-by", shoppers.members), items)
+    yield _unweighted("viewed", shoppers, products, accounts, random.below("cover", products.members))
 
 
 def _hub(market: Market, shard: Shard) -> Edges:
     recipe = market.recipe
-    hubs, fans = market[recipe.hub_type], market[market.fan_type]
+    hubs, neighbours = market[recipe.hub_type], market[market.hub_neighbour_type]
     numbers = shard.share(market.hub_edges)
     if not recipe.hub_distinct:
-        fan = Dice.of(recipe.seed, "hub", numbers).below("fan", fans.members)
-    elif fans.extras:
-        fan = np.where(numbers < fans.members, numbers, numbers - fans.members + fans.first_extra)
+        neighbour = KeyedRandom.of(recipe.seed, "hub", numbers).below("fan", neighbours.members)
+    elif neighbours.extras:
+        neighbour = np.where(
+            numbers < neighbours.members, numbers, numbers - neighbours.members + neighbours.first_extra
+        )
     else:
-        fan = (numbers * (fans.members / max(market.hub_edges, 1))).astype(np.int64)
-    hub = np.full(len(fan), hubs.first_extra)
+        neighbour = (numbers * (neighbours.members / max(market.hub_edges, 1))).astype(np.int64)
+    hub = np.full(len(neighbour), hubs.first_extra)
     if recipe.hub_end == "src":
-        return _plain("shown_to", hubs, fans, hub, fan)
-    return _plain("viewed", fans, hubs, fan, hub)
+        return _unweighted("shown_to", hubs, neighbours, hub, neighbour)
+    return _unweighted("viewed", neighbours, hubs, neighbour, hub)

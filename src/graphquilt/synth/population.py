@@ -1,7 +1,8 @@
 """The nodes of the synthetic market.
 
-A node sits in a numbered *seat* of its type, and all else about it is computed from that number, so memory
-grows only with the communities. On any night a seat's node may depart, and a new one take its place.
+The nodes of each type occupy numbered *slots*. A node's community, niche and popularity are computed from its
+slot, so nothing is stored per node, and memory grows only with the number of communities. On any night the
+node in a slot may leave the market, and a new node with a new id then takes the slot.
 """
 
 import math
@@ -10,14 +11,15 @@ from typing import Final
 
 import numpy as np
 
-from graphquilt.synth.dice import Dice, Floats, Ints
+from graphquilt.synth.randomness import Floats, Ints, KeyedRandom
 from graphquilt.synth.recipe import NodeType, Recipe
 
 EDGES_PER_NODE = 19
 NODES_PER_COMMUNITY = 2000
 NODES_PER_RING = 5000
 NICHES = 12
-"""A community is a circle of tastes, and its members are dealt round so many arcs of it."""
+"""A taste is a position on a circle. Each community divides that circle into this many niches, and assigns
+its members to them in turn."""
 TYPE_SHARES: Final[dict[NodeType, float]] = {"shopper": 0.70, "product": 0.24, "term": 0.05, "seller": 0.01}
 NIGHTLY_TURNOVER: Final[dict[NodeType, float]] = {
     "shopper": 0.01,
@@ -25,17 +27,21 @@ NIGHTLY_TURNOVER: Final[dict[NodeType, float]] = {
     "term": 0.003,
     "seller": 0.003,
 }
-RING_SEATS: Final[dict[NodeType, int]] = {"shopper": 12, "product": 6, "term": 0, "seller": 1}
+RING_SLOTS: Final[dict[NodeType, int]] = {"shopper": 12, "product": 6, "term": 0, "seller": 1}
 
 
 @dataclass(frozen=True)
 class Population:
-    """The seats of one type: members, by community; then rings; then the hub or its extra neighbours."""
+    """The slots of one node type.
+
+    First come the members of the communities, in order of community. Then come the nodes of the fraud rings,
+    and last the *extras*: the hub, or the nodes that exist only to be its neighbours.
+    """
 
     recipe: Recipe
     type: NodeType
     starts: Ints
-    """The first seat of each community, and then the number of members."""
+    """The first slot of each community, followed by the total number of members."""
     rings: int
     extras: int
 
@@ -45,44 +51,44 @@ class Population:
 
     @property
     def first_extra(self) -> int:
-        return self.members + self.rings * RING_SEATS[self.type]
+        return self.members + self.rings * RING_SLOTS[self.type]
 
     @property
-    def seats(self) -> int:
+    def slots(self) -> int:
         return self.first_extra + self.extras
 
-    def community(self, seats: Ints) -> Ints:
-        """-1 for those in none."""
-        return np.where(seats < self.members, np.searchsorted(self.starts, seats, "right") - 1, -1)
+    def community(self, slots: Ints) -> Ints:
+        """Return each slot's community, or -1 for the slots of rings and extras."""
+        return np.where(slots < self.members, np.searchsorted(self.starts, slots, "right") - 1, -1)
 
-    def taste(self, seats: Ints, community: Ints) -> Floats:
-        """Where each member lies on its community's circle, from 0 to 1."""
+    def taste(self, slots: Ints, community: Ints) -> Floats:
+        """Return the centre of each member's niche, as a position on the circle from 0 to 1."""
         niches = np.minimum(self.starts[community + 1] - self.starts[community], NICHES)
-        return np.asarray(((seats - self.starts[community]) % niches + 0.5) / niches)
+        return np.asarray(((slots - self.starts[community]) % niches + 0.5) / niches)
 
-    def pick(self, community: Ints, taste: Floats, dice: Dice) -> Ints:
-        """A member with about this taste. A niche's first members are by far its most popular."""
+    def pick(self, community: Ints, taste: Floats, random: KeyedRandom) -> Ints:
+        """Draw a member from the niche that holds this taste. Popularity in a niche follows Zipf's law."""
         first = self.starts[community]
         size = self.starts[community + 1] - first
         niches = np.minimum(size, NICHES)
         niche = np.floor(taste * niches).astype(np.int64) % niches
-        return np.asarray(first + niche + niches * dice.zipf("rank", (size - niche - 1) // niches + 1))
+        return np.asarray(first + niche + niches * random.zipf("rank", (size - niche - 1) // niches + 1))
 
-    def bestseller(self, dice: Dice) -> Ints:
-        return _shuffled(dice.zipf("fame", self.members), self.members)
+    def bestseller(self, random: KeyedRandom) -> Ints:
+        return _shuffled(random.zipf("fame", self.members), self.members)
 
-    def ring_seat(self, ring: Ints, position: Ints) -> Ints:
-        return self.members + ring * RING_SEATS[self.type] + position
+    def ring_slot(self, ring: Ints, position: Ints) -> Ints:
+        return self.members + ring * RING_SLOTS[self.type] + position
 
-    def ids(self, seats: Ints) -> Ints:
-        """Of tonight's nodes. They say nothing of the communities, and a departed node's is never reused."""
-        dice = Dice.of(self.recipe.seed, f"{self.type} seat", seats)
-        arrived = dice.last_night("arrival", NIGHTLY_TURNOVER[self.type], self.recipe.night)
-        return _shuffled(seats, self.seats) + arrived * (seats < self.members) * self.seats
+    def ids(self, slots: Ints) -> Ints:
+        """Return the ids of tonight's nodes. They do not reveal the communities, and are never reused."""
+        random = KeyedRandom.of(self.recipe.seed, f"{self.type} seat", slots)
+        arrived = random.last_night("arrival", NIGHTLY_TURNOVER[self.type], self.recipe.night)
+        return _shuffled(slots, self.slots) + arrived * (slots < self.members) * self.slots
 
 
 def _shuffled(numbers: Ints, count: int) -> Ints:
-    """Their places in a fixed permutation of all the numbers below `count`."""
+    """Map the numbers through a fixed permutation of all the numbers below `count`."""
     stride = min(int(0.618 * count), 2**62 // count)
     while math.gcd(stride, count) != 1:
         stride += 1
@@ -90,7 +96,7 @@ def _shuffled(numbers: Ints, count: int) -> Ints:
 
 
 class Market:
-    """Who is in the graph."""
+    """The populations of all the node types, sized for a recipe."""
 
     def __init__(self, recipe: Recipe) -> None:
         nodes = recipe.edges // EDGES_PER_NODE
@@ -99,14 +105,14 @@ class Market:
         self.department_size = min(math.isqrt(self.communities), 25)
         self.rings = math.ceil(nodes / NODES_PER_RING) if recipe.rings is None else recipe.rings
         self.hub_edges = int(recipe.edges * recipe.hub_share)
-        self.fan_type: NodeType = "product" if recipe.hub_type == "shopper" else "shopper"
+        self.hub_neighbour_type: NodeType = "product" if recipe.hub_type == "shopper" else "shopper"
 
-        sizes = Dice.of(recipe.seed, "community", np.arange(self.communities)).lognormal("size", 0.6)
+        sizes = KeyedRandom.of(recipe.seed, "community", np.arange(self.communities)).lognormal("size", 0.6)
         self.populations: dict[NodeType, Population] = {}
         for type_, share in TYPE_SHARES.items():
             members = np.maximum(np.rint(sizes * (nodes * share / sizes.sum())), 1).astype(np.int64)
             extras = int(type_ == recipe.hub_type and self.hub_edges > 0)
-            if type_ == self.fan_type and recipe.hub_distinct:
+            if type_ == self.hub_neighbour_type and recipe.hub_distinct:
                 extras = max(self.hub_edges - int(members.sum()), 0)
             starts = np.concatenate([[0], np.cumsum(members)])
             self.populations[type_] = Population(recipe, type_, starts, self.rings, extras)

@@ -1,4 +1,4 @@
-"""What can be chosen about a synthetic graph."""
+"""The options of a synthetic graph."""
 
 from typing import Literal, TypeAlias
 
@@ -12,7 +12,7 @@ NodeType: TypeAlias = Literal["shopper", "product", "term", "seller"]
 class Recipe(Frozen):
     """The same recipe gives the same graph, however many threads or machines make it."""
 
-    edges: int = Field(ge=1000, description="About how many; there is a node for every 19.")
+    edges: int = Field(ge=1000, description="About how many edges. There is one node for every 19.")
     seed: int = Field(default=0, ge=0, lt=2**63)
     night: int = Field(default=0, ge=0, description="Each night changes about 3% of the last one's edges.")
     communities: int | None = Field(default=None, ge=1, description="By default, one for 2,000 nodes.")

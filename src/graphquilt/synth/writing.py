@@ -12,20 +12,20 @@ import pyarrow.parquet as pq
 
 from graphquilt.errors import UsageError
 from graphquilt.inputs.columns import constant_label
-from graphquilt.inputs.files import Holds
-from graphquilt.inputs.sources import Found
+from graphquilt.inputs.files import FileKind
+from graphquilt.inputs.sources import SourceFile
 from graphquilt.inputs.stored import Copy, Part, StoredFile, StoredGraphs
 from graphquilt.paths import local_path
 from graphquilt.synth.edges import Edges, Shard, draw, shards
-from graphquilt.synth.population import RING_SEATS, Market
+from graphquilt.synth.population import RING_SLOTS, Market
 from graphquilt.synth.recipe import Recipe
 
 ROWS_PER_GROUP = 250_000
 MOST_THREADS = 16
-"""Each holds one shard in memory."""
+"""Each thread holds one shard in memory, so this bounds the generator's memory."""
 _EXPECTED_OUT = "a generated graph goes to a local folder or to store://NAME"
 
-Save: TypeAlias = Callable[[Holds, str, memoryview], object]
+Save: TypeAlias = Callable[[FileKind, str, memoryview], object]
 
 
 class Written(NamedTuple):
@@ -34,7 +34,7 @@ class Written(NamedTuple):
 
 
 def write_graph(out: str | os.PathLike[str], recipe: Recipe, threads: int | None = None) -> Written:
-    """Write edges/, nodes/ and truth/ under `out`. Edges appear last, so half a graph cannot be run."""
+    """Write edges/, nodes/ and truth/ under `out`. Edges appear last, so half a graph is refused."""
     root = local_path(out, _EXPECTED_OUT)
     if (root / "edges").exists():
         raise UsageError(f"{root} already holds a graph: remove it, or choose another folder")
@@ -65,20 +65,20 @@ def store_part(
     def generate(copy: Copy) -> list[StoredFile]:
         files: list[StoredFile] = []
 
-        def save(holds: Holds, name: str, data: memoryview) -> None:
-            found = Found(f"{holds}/{name}", holds, len(data), lambda start, stop: data[start:stop])
+        def save(holds: FileKind, name: str, data: memoryview) -> None:
+            found = SourceFile(f"{holds}/{name}", holds, len(data), lambda start, stop: data[start:stop])
             files.extend(copy([found]))
 
         own = shards(market)[index::of]
         with _pool(threads) as pool:
-            counts.extend(pool.map(lambda shard: _make(market, shard, save).written, own))
+            counts.extend(pool.map(lambda shard: _generate(market, shard, save).written, own))
         return sorted(files, key=lambda kept: kept.file.name)
 
     graphs.add_part(url, Part(index=index, of=of, origin=recipe.model_dump_json()), generate)
     return _total(counts)
 
 
-class _Made(NamedTuple):
+class _ShardResult(NamedTuple):
     written: Written
     labels: pa.Table
     held_out: pa.Table
@@ -90,7 +90,7 @@ def _write(root: Path, recipe: Recipe, threads: int | None, save: Save | None) -
     counts, held_out = [], []
     schema = _labels(market, Shard(0, 2**62)).schema
     with _pool(threads) as pool, pq.ParquetWriter(truth / "labels.parquet", schema) as labels:
-        for made in pool.map(lambda shard: _make(market, shard, save), shards(market)):
+        for made in pool.map(lambda shard: _generate(market, shard, save), shards(market)):
             labels.write_table(made.labels)
             counts.append(made.written)
             held_out.append(made.held_out)
@@ -107,7 +107,7 @@ def _total(counts: Sequence[Written]) -> Written:
     return Written(sum(count.nodes for count in counts), sum(count.edges for count in counts))
 
 
-def _make(market: Market, shard: Shard, save: Save | None) -> _Made:
+def _generate(market: Market, shard: Shard, save: Save | None) -> _ShardResult:
     kept, held_out = draw(market, shard)
     labels = _labels(market, shard)
     if save:
@@ -115,7 +115,7 @@ def _make(market: Market, shard: Shard, save: Save | None) -> _Made:
         save("edges", name, _encode(_edge_table(kept, weights=market.recipe.weights)))
         save("nodes", name, _encode(labels.select(["type", "id"])))
     written = Written(len(labels), sum(len(edges.src) for edges in kept))
-    return _Made(written, labels, _edge_table(held_out, weights=False))
+    return _ShardResult(written, labels, _edge_table(held_out, weights=False))
 
 
 def _encode(table: pa.Table) -> memoryview:
@@ -133,7 +133,7 @@ def _encode(table: pa.Table) -> memoryview:
 
 
 def _concatenated(tables: Sequence[pa.Table]) -> pa.Table:
-    """With one dictionary a column: Parquet's writer gives up encoding a column whose dictionary changes."""
+    """Give each column one dictionary, because Parquet's writer stops encoding one that changes."""
     return pa.concat_tables(tables).unify_dictionaries()
 
 
@@ -155,11 +155,11 @@ def _edge_table(batches: Sequence[Edges], *, weights: bool) -> pa.Table:
 def _labels(market: Market, shard: Shard) -> pa.Table:
     tables = []
     for population in market.populations.values():
-        seats = shard.share(population.seats)
-        community = population.community(seats).astype(np.int32)
+        slots = shard.share(population.slots)
+        community = population.community(slots).astype(np.int32)
         columns = {
-            "type": constant_label(population.type, len(seats)),
-            "id": population.ids(seats),
+            "type": constant_label(population.type, len(slots)),
+            "id": population.ids(slots),
             "community": community,
             "department": community // market.department_size,
         }
@@ -170,8 +170,8 @@ def _labels(market: Market, shard: Shard) -> pa.Table:
 def _rings(market: Market) -> pa.Table:
     tables = []
     for population in market.populations.values():
-        seats = np.arange(population.members, population.first_extra)
-        ring = np.repeat(np.arange(market.rings, dtype=np.int32), RING_SEATS[population.type])
-        types = constant_label(population.type, len(seats))
-        tables.append(pa.table({"type": types, "id": population.ids(seats), "ring": ring}))
+        slots = np.arange(population.members, population.first_extra)
+        ring = np.repeat(np.arange(market.rings, dtype=np.int32), RING_SLOTS[population.type])
+        types = constant_label(population.type, len(slots))
+        tables.append(pa.table({"type": types, "id": population.ids(slots), "ring": ring}))
     return _concatenated(tables)
