@@ -50,7 +50,7 @@ def _our_errors(url: str) -> Iterator[None]:
     except exceptions.BaseError as error:
         reason = str(error).splitlines()[0]
         # The library has no error class for a refused listing, so we look at the message.
-        if any(code in reason for code in ("403 Forbidden", "404 Not SourceFile")):
+        if any(code in reason for code in ("403 Forbidden", "404 Not Found")):
             raise BadInputError(f"{url}: no such bucket, or access is denied: {reason}") from error
         raise UnavailableError(f"waiting for {url}: {reason}") from error
 
