@@ -18,23 +18,23 @@ import numpy as np
 from inprocess import Run, prepare, run
 from meter import add_graph_options, chosen_graph, print_table
 
-from graphquilt.numerics import handles
-from graphquilt.numerics.arcs import Arcs
-from graphquilt.numerics.chance import hashes
-from graphquilt.numerics.grouping import bounds_of, distinct
-from graphquilt.numerics.kernel import I32, I64
-from graphquilt.pipeline import exchange
-from graphquilt.pipeline.cut import WORK_OF_A_NODE
+from graphquilt.kernels.columns import I32, I64
+from graphquilt.kernels.grouping import bounds_of, distinct
+from graphquilt.kernels.randomness import hashes
+from graphquilt.method import handles
+from graphquilt.method.arcs import Arcs
+from graphquilt.method.partitioning import WORK_OF_A_NODE
+from graphquilt.pipeline.common import locate
 from graphquilt.pipeline.plan import layout, plan
 
 
 def whole_graph(done: Run) -> tuple[I64, Arcs]:
     """Every node's handle and arcs, shard after shard."""
-    tasks = [done.task("deal", shard) for shard in range(layout(done.spec).shards)]
-    shards = [exchange.Neighbourhoods.load(task, "collect.graph") for task in tasks]
+    graphs = [done.output("collect", shard, "graph") for shard in range(layout(done.spec).shards)]
+    shards = [(graph.handles, graph.arcs) for graph in graphs]
     starts = bounds_of([arcs.nodes for _, arcs in shards])
     heads = np.concatenate([nodes[arcs.heads] for nodes, arcs in shards])
-    owners, ranks = exchange.locate(handles.numbers(heads), len(shards))
+    owners, ranks = locate(handles.numbers(heads), len(shards))
     return np.concatenate([nodes[: arcs.nodes] for nodes, arcs in shards]), Arcs(
         bounds_of(np.concatenate([arcs.counts() for _, arcs in shards])),
         (starts[owners] + ranks).astype(np.int32),
@@ -43,8 +43,8 @@ def whole_graph(done: Run) -> tuple[I64, Arcs]:
 
 
 def owners_of(done: Run) -> I32:
-    stored = [result.blobs["owners"] for result in done.results["deal"]]
-    return exchange.load(done.task("deal", 0), *stored).next()
+    shards = range(layout(done.spec).shards)
+    return np.concatenate([done.output("assign", shard, "owners").partitions for shard in shards])
 
 
 def by_mtkahypar(arcs: Arcs, partitions: int, threads: int) -> tuple[I32, float]:
@@ -83,9 +83,9 @@ def main() -> None:
 
     with tempfile.TemporaryDirectory() as scratch:
         spec, blobs = prepare(chosen_graph(options), Path(scratch), partitions=options.partitions)
-        done = run(spec, blobs, options.processes, until="deal")
+        done = run(spec, blobs, options.processes, until="assign")
         (nodes, arcs), ours = whole_graph(done), owners_of(done)
-    steps = ["sketch", *(step.name for step in plan(spec) if step.stage == "cut" and step.name != "deal")]
+    steps = ["sketch", *(step.name for step in plan(spec) if step.stage == "cut" and step.name != "assign")]
     cuts = {
         "hash": ((hashes(0, nodes) % options.partitions).astype(np.int32), 0.0),
         "graphquilt": (ours, sum(sum(done.seconds[step]) for step in steps)),

@@ -25,9 +25,10 @@ from graphquilt.cluster.coordinator import collect_rarely
 from graphquilt.cluster.dask_worker import working_for
 from graphquilt.cluster.election import campaign
 from graphquilt.cluster.engine import dask_engine
+from graphquilt.dataflow.tasks import Result, RunSpec, Step
 from graphquilt.home import Home
 from graphquilt.inputs.splits import Snapshot
-from graphquilt.pipeline.tasks import Result, RunFacts, RunSpec, Step
+from graphquilt.pipeline.facts import RunFacts
 from graphquilt.runs.driver import Driver
 from graphquilt.runs.ledger import Ledger, run_key
 from graphquilt.runs.orders import Done

@@ -21,43 +21,43 @@ import numpy as np
 
 from benchmarks.inprocess import Run, prepare, run
 from benchmarks.shapes import SHAPES, edge_table, write_graph
-from graphquilt.numerics import patch, training
-from graphquilt.numerics.kernel import F32
-from graphquilt.numerics.patch import Patch
+from graphquilt.kernels.columns import F32
+from graphquilt.method import gate, training
+from graphquilt.method.subgraph import Subgraph
 from graphquilt.pipeline import train
 
 Damage = Callable[[], AbstractContextManager[Any]]
 
 
-def after_training(spoil: Callable[[Patch, F32], None]) -> Damage:
-    align = patch.align
+def after_training(spoil: Callable[[Subgraph, F32], None]) -> Damage:
+    align = gate.align
 
-    def spoiled(piece: Patch, vectors: F32) -> tuple[F32, float]:
+    def spoiled(piece: Subgraph, vectors: F32) -> tuple[F32, float]:
         spoil(piece, vectors)
         return align(piece, vectors)
 
-    return lambda: mock.patch.object(patch, "align", spoiled)
+    return lambda: mock.patch.object(gate, "align", spoiled)
 
 
-def _noise(_: Patch, vectors: F32) -> None:
+def _noise(_: Subgraph, vectors: F32) -> None:
     vectors[:] = np.random.default_rng(0).normal(size=vectors.shape)
 
 
-def _noise_but_for_anchors(piece: Patch, vectors: F32) -> None:
+def _noise_but_for_anchors(piece: Subgraph, vectors: F32) -> None:
     anchors = vectors[piece.anchors.rows]
     _noise(piece, vectors)
     vectors[piece.anchors.rows] = anchors
 
 
-def _flatten(piece: Patch, vectors: F32) -> None:
+def _flatten(piece: Subgraph, vectors: F32) -> None:
     vectors[piece.anchors.rows, 8:] = 0
 
 
 def _scramble() -> AbstractContextManager[Any]:
     unpack = train.unpack
 
-    def scrambled(task: Any) -> Any:
-        whole, *rest = unpack(task)
+    def scrambled(*inputs: Any) -> Any:
+        whole, *rest = unpack(*inputs)
         frame = np.random.default_rng(0).permutation(whole.anchors.frame)
         return replace(whole, anchors=whole.anchors._replace(frame=frame)), *rest
 
@@ -74,16 +74,16 @@ DAMAGES: dict[str, Damage] = {
 
 
 def first_error(packed: Run, partition: int) -> float:
-    result = train.train(packed.task("train", partition))
+    result = packed.perform("train", partition)
     while not result.facts["errors"]:
-        result = train.train(packed.task("train", partition, result))
+        result = packed.perform("train", partition, result)
     return result.facts["errors"][0]
 
 
 def _trial(graph: Path, settings: dict[str, Any], broken: int) -> dict[str, list[Any]]:
     with tempfile.TemporaryDirectory() as scratch:
         sound = run(*prepare(graph, scratch, **settings), until="train")
-        outcome = {name: sound.facts("train", name) for name in ("errors", "judges")}
+        outcome = {name: sound.facts("train", name) for name in ("errors", "held_out_anchors")}
         outcome["refusals"] = [sound.refusal] if sound.refusal else []
         largest = np.argsort(sound.facts("train", "nodes"))[::-1][:broken].tolist()
         for name, damage in DAMAGES.items():
@@ -96,7 +96,7 @@ def _summary(trials: list[dict[str, list[Any]]]) -> list[object]:
     every = {name: [value for trial in trials for value in trial[name]] for name in trials[0]}
     firsts = [errors[0] for errors in every["errors"]]
     return [
-        min(every["judges"]),
+        min(every["held_out_anchors"]),
         " / ".join(f"{error:.2f}" for error in np.percentile(firsts, [50, 99, 100])),
         f"{sum(len(errors) > 1 for errors in every['errors'])} of {len(firsts)}",
         len(every["refusals"]),
@@ -125,7 +125,7 @@ def main() -> None:
     parser.add_argument("--start", choices=["frame", "random"], default="frame")
     parser.add_argument("--processes", type=int, default=8)
     options, refused = parser.parse_args(), False
-    header = ["graph, partitions", "fewest judges", "sound: median / 99% / worst", "retrained", "refused"]
+    header = ["graph, partitions", "fewest held out", "sound: median / 99% / worst", "retrained", "refused"]
     header += [f"least if {name}" for name in DAMAGES]
     print("|", " | ".join(header), "|\n" + "|---" * len(header) + "|")
     with tempfile.TemporaryDirectory() as folder, multiprocessing.Pool(options.processes) as pool:

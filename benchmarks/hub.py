@@ -9,23 +9,10 @@ else the slowest of hundreds is merely the first in its process, or one that met
 
 import argparse
 import tempfile
-import time
-from functools import partial
 
 import numpy as np
-from inprocess import Work, prepare, run
+from inprocess import prepare, run
 from meter import add_graph_options, chosen_graph, print_table
-
-from graphquilt.pipeline.plan import plan
-from graphquilt.pipeline.tasks import Result, Task
-
-
-def timed_twice(work: Work, task: Task) -> Result:
-    seconds = []
-    for _ in range(2):
-        started, result = time.process_time(), work(task)
-        seconds.append(time.process_time() - started)
-    return result.model_copy(update={"facts": {**result.facts, "cpu_seconds": min(seconds)}})
 
 
 def describe(step: str, seconds: list[float], peaks: list[int]) -> dict[str, object]:
@@ -52,9 +39,9 @@ def main() -> None:
     graph = chosen_graph(options)
     with tempfile.TemporaryDirectory(dir=options.work) as scratch:
         spec, blobs = prepare(graph, scratch, partitions=options.partitions)
-        timed = {step.name: partial(timed_twice, step.work) for step in plan(spec)}
-        done = run(spec, blobs, options.processes, timed, options.until)
-    print_table([describe(step, done.facts(step, "cpu_seconds"), done.peaks[step]) for step in done.results])
+        done, again = (run(spec, blobs, options.processes, until=options.until) for _ in range(2))
+    seconds = {step: np.minimum(done.seconds[step], again.seconds[step]).tolist() for step in done.results}
+    print_table([describe(step, seconds[step], done.peaks[step]) for step in done.results])
     for step, fact in (("pack", "arcs"), ("train", "work")):
         if step in done.results:
             sizes = done.facts(step, fact)

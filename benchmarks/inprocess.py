@@ -2,7 +2,8 @@
 
 calm = run(*prepare("graph", "scratch", partitions=8))
 idle = calm.again("train", effort=0)                    # reuses every step before "train"
-other = calm.again("stitch-1", replace={"stitch-1": my_stitch})
+other = calm.again("stitch", replace={"stitch": mine})  # `mine` takes and returns what the step does
+graph = calm.output("pack", 0, "graph")
 """
 
 import multiprocessing
@@ -10,25 +11,28 @@ import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
 from resource import RUSAGE_SELF, getrusage
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 
+from graphquilt.dataflow import Table, outputs
+from graphquilt.dataflow.planning import Call
+from graphquilt.dataflow.tasks import Output, Result, RunSpec, Step, Task
 from graphquilt.inputs.snapshot import take_snapshot
-from graphquilt.numerics.kernel import F32, I32
-from graphquilt.numerics.keys import Keys
-from graphquilt.pipeline.exchange import read_rows
+from graphquilt.kernels.columns import F32, I32
+from graphquilt.kernels.keys import Keys
+from graphquilt.pipeline.history import PublishedVectors
 from graphquilt.pipeline.plan import plan
 from graphquilt.pipeline.published import Manifest, published_vectors, read_shard
-from graphquilt.pipeline.tasks import Result, RunSpec, Step, Task
 from graphquilt.settings import InputSettings, RunSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.folder import FolderBlobs
 
-Work = Callable[[Task], Result]
+Work = Callable[..., Any]
+"""Stands in for a step's function."""
 
 
 class Published(NamedTuple):
@@ -53,29 +57,47 @@ class Run:
     """The peak resident bytes of its process meanwhile."""
     threads: int = 1
 
-    def task(self, step: Step | str, index: int, last_leg: Result | None = None) -> Task:
+    def task(self, step: str, index: int, last_leg: Result | None = None) -> Task:
         """It sees only the outputs that its step declares, as on a cluster."""
-        if isinstance(step, str):
-            [step] = (other for other in plan(self.spec) if other.name == step)
+        reads = self.steps[step].reads_all, self.steps[step].reads_own
 
-        def declared(reads: tuple[str, ...], name: str, result: Result) -> Result:
-            blobs = {blob: ref for blob, ref in result.blobs.items() if f"{name}.{blob}" in reads}
+        def declared(reads: tuple[Output, ...], name: str, result: Result) -> Result:
+            blobs = {blob: ref for blob, ref in result.blobs.items() if Output(name, blob) in reads}
             return Result.model_construct(blobs=blobs, facts=result.facts)
 
-        every, own = ({read.split(".")[0] for read in reads} for reads in (step.reads_all, step.reads_own))
+        every, own = ({read.step for read in some} for some in reads)
         return Task(
             *(self.spec, index, self.blobs, self.space),
-            {name: [declared(step.reads_all, name, each) for each in self.results[name]] for name in every},
-            {name: declared(step.reads_own, name, self.results[name][index]) for name in own},
+            {name: [declared(reads[0], name, each) for each in self.results[name]] for name in every},
+            {name: declared(reads[1], name, self.results[name][index]) for name in own},
             last_leg,
             self.threads,
         )
+
+    @cached_property
+    def steps(self) -> dict[str, Step]:
+        return {step.name: step for step in plan(self.spec)}
+
+    def call(self, step: str) -> Call:
+        return cast(Call, self.steps[step].work)
+
+    def perform(
+        self, step: str, index: int, last_leg: Result | None = None, work: Work | None = None
+    ) -> Result:
+        """Run one task, or one more segment of it, without recording its result."""
+        task, call = self.task(step, index, last_leg), self.call(step)
+        return outputs.store(task, call.invoke(work or call.step.function, task))
+
+    def output(self, step: str, index: int, name: str = "result") -> Any:
+        """One output of one task. Of a shuffle, this is the part for the receiver with the same index."""
+        [wanted] = (each for each in self.call(step).step.fields if each.name == name)
+        return outputs.load(self.task(step, index), wanted, [self.results[step][index]])
 
     def finish(self, replace: Mapping[str, Work] | None = None, until: str | None = None) -> "Run":
         """Run each step that has no results yet. Stops after the step `until`, or after a refusal."""
         for step in plan(self.spec):
             if step.name not in self.results:
-                perform = partial(self._perform, step, (replace or {}).get(step.name, step.work))
+                perform = partial(self._measure, step.name, (replace or {}).get(step.name))
                 outcomes = _each(perform, step.tasks, self.processes)
                 columns = map(list, zip(*outcomes, strict=True))
                 self.results[step.name], self.seconds[step.name], self.peaks[step.name] = columns
@@ -109,7 +131,7 @@ class Run:
     def manifest(self) -> BlobRef:
         """What `RunSpec.previous` takes."""
         assert self.refusal is None, self.refusal
-        return self.results["manifest"][0].blobs["manifest"]
+        return self.results["write_manifest"][0].blobs["manifest"]
 
     def published(self) -> Published:
         manifest = Manifest.read(self.blobs, self.manifest)
@@ -118,15 +140,17 @@ class Run:
             manifest,
             Keys.joined([each.keys for each in entries]),
             np.concatenate([each.partitions for each in entries]),
-            published_vectors(read_rows(self.blobs, *(shard.vectors for shard in manifest.shards))),
+            published_vectors(
+                Table(self.blobs, [shard.vectors for shard in manifest.shards], PublishedVectors).read().codes
+            ),
         )
 
-    def _perform(self, step: Step, work: Work, index: int) -> tuple[Result, float, int]:
+    def _measure(self, step: str, work: Work | None, index: int) -> tuple[Result, float, int]:
         with suppress(OSError):
             Path("/proc/self/clear_refs").write_text("5")  # Resets the peak.
-        started, result = time.process_time(), work(self.task(step, index))
+        started, result = time.process_time(), self.perform(step, index, None, work)
         while result.unfinished:
-            result = work(self.task(step, index, result))
+            result = self.perform(step, index, result, work)
         return result, time.process_time() - started, getrusage(RUSAGE_SELF).ru_maxrss * 1024
 
 

@@ -8,8 +8,8 @@ import pyarrow.compute as pc
 from inprocess import Published
 from referee import score
 
-from graphquilt.numerics.kernel import I32
-from graphquilt.numerics.keys import Keys
+from graphquilt.kernels.columns import I32
+from graphquilt.kernels.keys import Keys
 
 
 def find(published: Published, types: pa.Array, ids: pa.Array) -> I32:

@@ -21,7 +21,7 @@ from marking import Exam
 from meter import print_table
 from referee.score import reciprocal_ranks, unit
 
-from graphquilt.numerics.chance import hashes
+from graphquilt.kernels.randomness import hashes
 from graphquilt.synth.recipe import Recipe
 from graphquilt.synth.writing import write_graph
 
@@ -79,7 +79,7 @@ def describe(exam: Exam, before: Published, tonight: Run) -> dict[str, object]:
         "cosine": round(cosine_of_stayers(before, after), 3),
         **{name: mark for name, mark in exam.mark(after).items() if name != "seam_link"},
         **marks_of_newcomers(exam, before, after),
-        "cut": round(sum(tonight.facts("pack", "cut")) / sum(arcs), 3),
+        "cut": round(sum(tonight.facts("pack", "cut_arcs")) / sum(arcs), 3),
         "balance": round(max(arcs) / float(np.median(arcs)), 2),
         "worst_error": round(max(errors[0] for errors in tonight.facts("train", "errors")), 2),
         "cpu_seconds": round(sum(map(sum, tonight.seconds.values())), 1),

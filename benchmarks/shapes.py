@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from graphquilt.numerics.kernel import I64
+from graphquilt.kernels.columns import I64
 
 
 def star(nodes: int) -> I64:

@@ -23,7 +23,7 @@ PROCESSORS = {
 
 
 def digest(graph, scratch):
-    [found] = run(*prepare(graph, scratch, partitions=2, effort=0.2)).facts("manifest", "digest")
+    [found] = run(*prepare(graph, scratch, partitions=2, effort=0.2)).facts("write_manifest", "digest")
     return found
 
 

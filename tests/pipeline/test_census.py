@@ -20,7 +20,7 @@ def test_the_census_counts_nodes_by_type_and_edges_by_relation(tmp_path):
         node_table([9], "product"),
         shards=4,
     )
-    assert done.facts("manifest", "census") == [
+    assert done.facts("write_manifest", "census") == [
         {"nodes": {"product": 3, "shopper": 3}, "edges": {"bought": 3, "like": 1}}
     ]
 
@@ -30,7 +30,9 @@ def test_relations_whose_names_have_one_checksum_stay_apart(tmp_path):
 
     def digest(rare):
         relations = np.where(np.arange(EDGES.shape[1]) % 10, "common", rare)
-        return embed(tmp_path / rare, edge_table(*EDGES, relation=relations)).facts("manifest", "digest")
+        return embed(tmp_path / rare, edge_table(*EDGES, relation=relations)).facts(
+            "write_manifest", "digest"
+        )
 
     assert digest(twin) == digest("rare") != digest("common")
 

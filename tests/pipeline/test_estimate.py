@@ -6,10 +6,10 @@ import pytest
 from typer.testing import CliRunner
 
 from graphquilt.cli import app
+from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.pipeline.estimate import Fleet, Job, estimate, fewest_machines
 from graphquilt.pipeline.plan import plan
-from graphquilt.pipeline.tasks import RunSpec
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.synth import Recipe, write_graph
@@ -34,7 +34,7 @@ def test_it_is_within_30_percent_of_the_measured_runs(machines, measured):
 
 def test_a_slow_link_becomes_the_bound():
     steps = {cost.step: cost for cost in estimate(MARKET, SMALL._replace(gbit=0.1)).steps}
-    assert steps["stitch-1"].bound_by == "network"
+    assert steps["stitch_halo"].bound_by == "network"
 
 
 def test_the_fewest_machines_meet_the_deadline_and_one_fewer_do_not():

@@ -8,8 +8,7 @@ import pytest
 from benchmarks.gate import DAMAGES, after_training, first_error
 from benchmarks.inprocess import run
 from benchmarks.shapes import SHAPES, communities, dense_noise, edge_table, star
-from graphquilt.pipeline.tasks import Result
-from graphquilt.pipeline.train import train
+from graphquilt.dataflow.tasks import Result
 from graphquilt.settings import RunSettings
 from tests.pipeline.embedding import by_id, embed, nearest
 
@@ -24,11 +23,9 @@ def sound(request, tmp_path_factory):
 
 def legs_of(done, partition, last_leg=None):
     """Each leg is handed on as JSON, as a receipt is."""
-    legs = [train(done.task("train", partition, last_leg))]
+    legs = [done.perform("train", partition, last_leg)]
     while legs[-1].unfinished:
-        legs.append(
-            train(done.task("train", partition, Result.model_validate_json(legs[-1].model_dump_json())))
-        )
+        legs.append(done.perform("train", partition, Result.model_validate_json(legs[-1].model_dump_json())))
     return legs
 
 
@@ -77,7 +74,7 @@ def test_a_refusal_gives_the_partition_its_errors_the_threshold_and_what_was_tri
         rf"[\d.]+ after retraining, [\d.]+ after re-cutting, and the threshold is {THRESHOLD}",
         refused.refusal,
     )
-    assert "manifest" not in refused.results
+    assert "write_manifest" not in refused.results
 
 
 def test_retraining_rescues_a_partition_that_was_trained_too_briefly(tmp_path):
@@ -111,7 +108,7 @@ def test_a_partition_resumed_from_any_checkpoint_ends_in_the_same_bytes(sound, t
     assert sum("checkpoint" in leg.blobs for leg in legs) >= 2
     assert bool(legs[-1].refusal) == (threshold == 0)
     for crash in range(len(legs) - 1):
-        assert train(packed.task("train", 0, legs[crash])) == legs[crash + 1]
+        assert packed.perform("train", 0, legs[crash]) == legs[crash + 1]
 
 
 def test_no_training_is_lost_at_a_checkpoint(sound):

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from benchmarks.shapes import communities, edge_table
-from graphquilt.numerics.bitpack import Unpacker
+from graphquilt.kernels.bitpack import Unpacker
 from tests.pipeline.embedding import by_id, embed
 
 NODES, FANS = 30_000, 10_000
@@ -32,7 +32,7 @@ def test_a_hub_swamps_no_task_and_lies_among_its_neighbours(with_hub):
     kind, done = with_hub
     work = done.facts("train", "work")
     assert max(work) <= 1.2 * np.median(work)
-    for output in ("parse.keys", "route.arcs", "collect.companions"):
+    for output in ("parse.keys", "route.result", "collect.cooccurrences"):
         step, blob = output.split(".")
         refs = [result.blobs[blob] for result in done.results[step]]
         pieces = [

@@ -5,10 +5,11 @@ import pyarrow.parquet as pq
 import pytest
 
 from benchmarks.inprocess import prepare, run
-from graphquilt.numerics import codes
-from graphquilt.numerics.keys import Keys
-from graphquilt.numerics.linalg import lengths, unit
-from graphquilt.pipeline.exchange import read_rows
+from graphquilt.dataflow import Table
+from graphquilt.kernels import quantization
+from graphquilt.kernels.keys import Keys
+from graphquilt.kernels.linalg import lengths, unit
+from graphquilt.pipeline.common import Vectors
 from graphquilt.pipeline.layout import layout
 from graphquilt.synth.recipe import Recipe
 from graphquilt.synth.writing import write_graph
@@ -78,8 +79,8 @@ def test_ten_nights_keep_the_space_and_the_quality_for_a_fraction_of_the_trainin
 
 def test_vectors_do_not_grow_or_drift_one_way_as_the_nights_add_up(tmp_path):
     def length_and_drift(done):
-        saved = codes.decode(
-            read_rows(done.blobs, *(each.blobs["vectors"] for each in done.results["train"]))
+        saved = quantization.decode(
+            Table(done.blobs, [each.blobs["vectors"] for each in done.results["train"]], Vectors).read().codes
         )
         return np.median(lengths(saved)), np.linalg.norm(saved.mean(axis=0))
 
@@ -110,4 +111,4 @@ def test_a_run_continues_one_that_was_divided_otherwise(folder, first, change):
 def test_an_unrelated_graph_with_the_same_ids_is_embedded_as_if_it_came_first(folder, first):
     after, fresh = embed(folder, first, graph_seed=1)[0], embed(folder, graph_seed=1)[0]
     assert (first.published().keys.find(after.published().keys) >= 0).mean() > 0.9
-    assert after.facts("manifest", "digest") == fresh.facts("manifest", "digest")
+    assert after.facts("write_manifest", "digest") == fresh.facts("write_manifest", "digest")

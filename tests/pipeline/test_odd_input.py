@@ -6,9 +6,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from benchmarks.shapes import SHAPES, chain, communities, edge_table, node_table
+from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.errors import BadInputError
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.tasks import RunSpec
 from graphquilt.settings import RunSettings
 from tests.pipeline.embedding import embed, keys_of
 

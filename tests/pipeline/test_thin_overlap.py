@@ -6,19 +6,16 @@ import numpy as np
 import pytest
 
 from benchmarks.shapes import chain, communities, edge_table, islands
-from graphquilt.numerics import procrustes
-from graphquilt.pipeline import exchange
-from graphquilt.pipeline.index import read_keys, read_types
+from graphquilt.method import procrustes
 from tests.pipeline.embedding import by_id, embed, nearest
 
 
 def landmarks_of(done, kind):
     """Their ids."""
-    found = []
+    found, types = [], list(done.output("list_labels", 0, "labels").types)
     for shard, count in enumerate(done.facts("number", "landmarks")):
-        task = done.task("publish", shard)
-        keys = read_keys(exchange.load(task, task.own_of("number.keys"))).take(np.arange(count))
-        found += keys.words[keys.types == list(read_types(task)).index(kind)].tolist()
+        keys = done.output("number", shard, "keys").take(np.arange(count))
+        found += keys.words[keys.types == types.index(kind)].tolist()
     return np.array(found)
 
 
@@ -33,7 +30,7 @@ def test_regions_with_no_edge_between_them_stay_apart_and_every_rotation_is_dete
             procrustes.fit(*(part[half::2].copy() for part in call.args)).rotation for half in (0, 1)
         )
         assert np.trace(one @ other.T) / 128 > 0.6, "either half of the anchors gives about the same rotation"
-    assert min(done.facts("train", "judges")) >= 32
+    assert min(done.facts("train", "held_out_anchors")) >= 32
     vectors, asking = by_id(done)[0], np.arange(0, 16_000, 17)
     assert (nearest(vectors, asking) // 2000 == asking // 2000).all()
 

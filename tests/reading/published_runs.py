@@ -8,11 +8,12 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
+from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.home import Home
 from graphquilt.inputs.splits import Snapshot
-from graphquilt.numerics.keys import Keys
+from graphquilt.kernels.keys import Keys
+from graphquilt.pipeline.facts import RunFacts
 from graphquilt.pipeline.published import Manifest, NodeType, bucket_count, buckets_of, write_shard
-from graphquilt.pipeline.tasks import RunFacts, RunSpec
 from graphquilt.runs.ledger import Ledger, Stored
 from graphquilt.runs.records import Cost, RunRecord
 from graphquilt.settings import DIMENSION, RunSettings

@@ -4,8 +4,9 @@ from contextlib import closing
 
 import pytest
 
+from graphquilt.dataflow.tasks import Result
 from graphquilt.home import Home
-from graphquilt.pipeline.tasks import PartitionFacts, Result, RunFacts
+from graphquilt.pipeline.facts import PartitionFacts, RunFacts
 from graphquilt.reading.report import report
 from graphquilt.runs.ledger import INCIDENTS, history_prefix, progress_key, receipts_prefix
 from graphquilt.runs.records import Cost, Incident, Progress, Receipt, StepProgress, TaskId
@@ -35,7 +36,9 @@ def record_a_bad_night(home, run):
         progress_key(run): Progress(steps=(step,)).model_dump_json().encode(),
     }
     for number, (errors, refusal) in enumerate([((0.2,), None), ((0.99, 0.97, 0.95), "no fit")]):
-        facts = PartitionFacts(nodes=9, edges=9, halo=2, anchors=5, judges=1, work=90, errors=errors)
+        facts = PartitionFacts(
+            nodes=9, edges=9, halo=2, anchors=5, held_out_anchors=1, work=90, errors=errors
+        )
         receipt = Receipt(
             task=TaskId("train", number),
             result=Result(facts=facts.model_dump(), refusal=refusal),

@@ -12,9 +12,9 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import partial
 
+from graphquilt.dataflow.tasks import RunSpec, Task
 from graphquilt.errors import BlobLostError
 from graphquilt.inputs.splits import Snapshot
-from graphquilt.pipeline.tasks import RunSpec, Task
 from graphquilt.runs import events
 from graphquilt.runs.orders import Done, Order, Outcome, Trouble, read_roster, write_roster
 from graphquilt.runs.records import Cost, Receipt, RunRecord, TaskId

@@ -6,10 +6,11 @@ import pytest
 
 from graphquilt.cluster.election import campaign
 from graphquilt.cluster.run_metrics import RunMetrics
+from graphquilt.dataflow.tasks import Result
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Config, Home
 from graphquilt.inputs.snapshot import snapshot_blobs
-from graphquilt.pipeline.tasks import Census, Result, RunFacts
+from graphquilt.pipeline.facts import Census, RunFacts
 from graphquilt.runs import submission
 from graphquilt.runs.events import End
 from graphquilt.runs.ledger import SUCCESSION, Ledger, space_key

@@ -2,8 +2,8 @@
 
 import pytest
 
+from graphquilt.dataflow.tasks import Result
 from graphquilt.errors import BlobLostError
-from graphquilt.pipeline.tasks import Result
 from graphquilt.runs.orders import ROSTER_PAGE, read_roster, write_roster
 from graphquilt.storage.folder import FolderBlobs
 

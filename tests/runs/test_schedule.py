@@ -1,6 +1,6 @@
 """Each race is written out as a list of events."""
 
-from graphquilt.pipeline.tasks import Result, Step
+from graphquilt.dataflow.tasks import Output, Result, Step
 from graphquilt.runs import schedule as limits
 from graphquilt.runs.events import (
     Audit,
@@ -69,7 +69,7 @@ class Bench:
 
 
 def test_a_task_that_reads_its_own_number_does_not_wait_for_the_whole_step():
-    bench = Bench(step("x", 2), step("y", 2, reads_own=("x.out",)))
+    bench = Bench(step("x", 2), step("y", 2, reads_own=(Output("x", "out"),)))
     bench.finish(bench.latest("x", 1))
     assert bench.started()[-1] == "y/1/0"
 
@@ -79,14 +79,16 @@ def test_a_single_task_goes_before_a_wide_step():
 
 
 def test_a_fleet_wider_than_the_steps_keeps_to_the_same_workers_quickest_first():
-    bench = Bench(step("x", 2), step("y", 2, reads_all=("x.out",)), workers=[(name, 1) for name in "abcd"])
+    bench = Bench(
+        step("x", 2), step("y", 2, reads_all=(Output("x", "out"),)), workers=[(name, 1) for name in "abcd"]
+    )
     bench.finish(bench.latest("x", 1))
     bench.finish(bench.latest("x", 0))
     assert [start.worker for start in bench.all(Start)] == list("abba")
 
 
 def test_a_wide_step_is_read_through_its_roster():
-    bench = Bench(step("x", 50), step("y", 1, reads_all=("x.out",)), workers=[("a", 50)])
+    bench = Bench(step("x", 50), step("y", 1, reads_all=(Output("x", "out"),)), workers=[("a", 50)])
     for start in bench.all(Start):
         bench.finish(start)
     [wanted] = bench.all(WriteRoster)
@@ -113,7 +115,7 @@ def test_a_lone_task_with_threads_gets_a_machine_or_half_of_the_only_one():
 
 
 def test_scratch_is_freed_after_the_receipt_of_its_last_reader():
-    bench = Bench(step("x", 1), step("y", 2, reads_all=("x.out",), keeps=("out",)))
+    bench = Bench(step("x", 1), step("y", 2, reads_all=(Output("x", "out"),), keeps=("out",)))
     bench.finish(bench.latest("x"))
     bench.finish(bench.latest("y", 0))
     assert not bench.all(Free)
@@ -213,7 +215,11 @@ def test_a_run_says_what_it_waits_for():
 
 
 def test_lost_scratch_is_remade_back_through_freed_inputs():
-    bench = Bench(step("x", 1), step("y", 1, reads_all=("x.out",)), step("z", 1, reads_own=("y.out",)))
+    bench = Bench(
+        step("x", 1),
+        step("y", 1, reads_all=(Output("x", "out"),)),
+        step("z", 1, reads_own=(Output("y", "out"),)),
+    )
     bench.finish(bench.latest("x"))
     bench.finish(bench.latest("y"))
     bench.trouble(bench.latest("z"), "lost", ref("y"))
@@ -227,7 +233,7 @@ def test_lost_scratch_is_remade_back_through_freed_inputs():
 
 
 def test_a_saved_partition_is_waited_for_until_patience_ends():
-    bench = Bench(step("train", 1, keeps=("out",)), step("z", 1, reads_all=("train.out",)))
+    bench = Bench(step("train", 1, keeps=("out",)), step("z", 1, reads_all=(Output("train", "out"),)))
     bench.finish(bench.latest("train"))
     while bench.started().count("train/0/0") == 1:
         bench.trouble(bench.latest("z"), "lost", ref("train"))

@@ -11,8 +11,9 @@ from collections.abc import Iterable
 from pathlib import Path
 from types import SimpleNamespace
 
+from graphquilt.dataflow.tasks import Output, Result, RunSpec, Step, Task
 from graphquilt.errors import BadInputError
-from graphquilt.pipeline.tasks import Census, PartitionFacts, Result, RunFacts, RunSpec, Step, Task
+from graphquilt.pipeline.facts import Census, PartitionFacts, RunFacts
 from graphquilt.storage.blobs import BlobRef
 
 CODE_VERSION = "toy"
@@ -27,15 +28,33 @@ def plan(spec: RunSpec) -> list[Step]:
     n = layout(spec).partitions
     return [
         Step("scatter", "index", n, _scatter),
-        Step("gather", "index", n, _gather, reads_all=("scatter.out",), keeps=("ids",)),
-        Step("frame", "frame", 1, _frame, reads_all=("gather.out",), threaded=True),
-        Step("pack", "pack", n, _pack, reads_all=("gather.out", "scatter")),
-        Step("train", "train", n, _train, reads_all=("frame.out",), reads_own=("pack.out",), keeps=("out",)),
+        Step("gather", "index", n, _gather, reads_all=(Output("scatter", "out"),), keeps=("ids",)),
+        Step("frame", "frame", 1, _frame, reads_all=(Output("gather", "out"),), threaded=True),
+        Step("pack", "pack", n, _pack, reads_all=(Output("gather", "out"), Output("scatter"))),
         Step(
-            "stitch", "stitch", n, _stitch, reads_all=("train.out",), reads_own=("pack.out",), keeps=("out",)
+            "train",
+            "train",
+            n,
+            _train,
+            reads_all=(Output("frame", "out"),),
+            reads_own=(Output("pack", "out"),),
+            keeps=("out",),
         ),
-        Step("manifest", "publish", 1, _manifest, reads_all=("stitch.out",), keeps=("manifest",)),
+        Step(
+            "stitch",
+            "stitch",
+            n,
+            _stitch,
+            reads_all=(Output("train", "out"),),
+            reads_own=(Output("pack", "out"),),
+            keeps=("out",),
+        ),
+        Step("manifest", "publish", 1, _manifest, reads_all=(Output("stitch", "out"),), keeps=("manifest",)),
     ]
+
+
+def _all_of(task: Task, step: str) -> list[BlobRef]:
+    return [result.blobs["out"] for result in task.every[step]]
 
 
 def _mix(task: Task, label: str, inputs: Iterable[BlobRef]) -> BlobRef:
@@ -61,26 +80,28 @@ def _scatter(task: Task) -> Result:
 
 def _gather(task: Task) -> Result:
     same_for_all = task.blobs.put_sections(task.space, [b"ids"])
-    return Result(blobs={"out": _mix(task, "gather", task.all_of("scatter.out")), "ids": same_for_all})
+    return Result(blobs={"out": _mix(task, "gather", _all_of(task, "scatter")), "ids": same_for_all})
 
 
 def _frame(task: Task) -> Result:
     _wait_for_file("TOY_FRAME_AFTER")
     if os.environ.get("TOY_FAULT") == "out of memory":
         os.kill(os.getpid(), signal.SIGKILL)
-    return Result(blobs={"out": _mix(task, "frame", task.all_of("gather.out"))})
+    return Result(blobs={"out": _mix(task, "frame", _all_of(task, "gather"))})
 
 
 def _pack(task: Task) -> Result:
-    return Result(blobs={"out": _mix(task, f"pack {len(task.every['scatter'])}", task.all_of("gather.out"))})
+    return Result(blobs={"out": _mix(task, f"pack {len(task.every['scatter'])}", _all_of(task, "gather"))})
 
 
 def _train(task: Task) -> Result:
     """Odd partitions take several legs."""
     leg = task.last_leg.facts["work"] if task.last_leg else 0
-    inputs = [task.own_of("pack.out"), *task.all_of("frame.out")]
+    inputs = [task.own["pack"].blobs["out"], *_all_of(task, "frame")]
     out = _mix(task, "train", inputs + ([task.last_leg.blobs["out"]] if task.last_leg else []))
-    facts = PartitionFacts(nodes=5, edges=9, halo=1, anchors=3, judges=1, work=leg + 1, errors=(0.25,))
+    facts = PartitionFacts(
+        nodes=5, edges=9, halo=1, anchors=3, held_out_anchors=1, work=leg + 1, errors=(0.25,)
+    )
     refused = task.spec.settings.max_alignment_error < 0.25
     return Result(
         blobs={"out": out},
@@ -92,11 +113,13 @@ def _train(task: Task) -> Result:
 
 def _stitch(task: Task) -> Result:
     _wait_for_file("TOY_STITCH_AFTER")
-    return Result(blobs={"out": _mix(task, "stitch", [task.own_of("pack.out"), *task.all_of("train.out")])})
+    return Result(
+        blobs={"out": _mix(task, "stitch", [task.own["pack"].blobs["out"], *_all_of(task, "train")])}
+    )
 
 
 def _manifest(task: Task) -> Result:
-    manifest = _mix(task, "manifest", task.all_of("stitch.out"))
+    manifest = _mix(task, "manifest", _all_of(task, "stitch"))
     partitions = len(task.every["stitch"])
     digest = task.blobs.read_sections([(manifest, 0)])[0].hex()
     drift = float(os.environ.get("TOY_DRIFT", "0.01")) if task.spec.previous else None

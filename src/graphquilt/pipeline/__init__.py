@@ -1,1 +1,1 @@
-"""The nightly run as pure tasks. `plan` shows it whole; every other module is one stage."""
+"""The nightly run as a dataflow. `plan` shows all of it, and each stage has a module of steps."""

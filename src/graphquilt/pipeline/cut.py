@@ -1,91 +1,127 @@
-"""Cut: give each node one owner partition, so that hyperedges span few partitions and work is even."""
+"""The cut stage: give each node to one partition, so that few arcs are cut and the work is even.
+
+This is label propagation, balanced by an auction. In each round a node bids for the partitions that its
+neighbours are in, and a partition that draws too many bids raises its price.
+"""
+
+from collections.abc import Sequence
+from typing import Annotated
 
 import numpy as np
 
-from graphquilt.numerics import handles, partitioning
-from graphquilt.numerics.arcs import MOST_ARCS, Arcs
-from graphquilt.numerics.chance import derive
-from graphquilt.numerics.grouping import group
-from graphquilt.numerics.kernel import I32, I64
-from graphquilt.numerics.partitioning import BIDS, NOWHERE
-from graphquilt.pipeline import exchange
-from graphquilt.pipeline.exchange import Neighbourhoods
+from graphquilt.dataflow import Outputs, Shuffle, Table, Task, step
+from graphquilt.kernels.columns import I32, I64, Columns, Ragged, Weights, Width
+from graphquilt.kernels.grouping import group
+from graphquilt.kernels.randomness import derive
+from graphquilt.method import handles, partitioning
+from graphquilt.method.arcs import MOST_ARCS
+from graphquilt.method.partitioning import BIDS, NOWHERE, WORK_OF_A_NODE
+from graphquilt.pipeline.common import Graph, ShardSize, is_landmark, look_up
+from graphquilt.pipeline.frame import Owners, Start
 from graphquilt.pipeline.history import NEW, History
-from graphquilt.pipeline.index import is_landmark
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.tasks import Result, Task
 
 ROUNDS = 3
-WORK_OF_A_NODE = 4
-"""In arcs."""
 
 
-def _work_of(arcs: Arcs) -> I64:
-    return arcs.counts() + WORK_OF_A_NODE
+class Bids(Columns):
+    bids: Annotated[I32, Width(BIDS)]
 
 
-def _prices(task: Task, turn: int) -> I32:
-    if turn == 0:
-        return np.zeros(layout(task.spec).partitions, np.int32)
-    return exchange.load(task, *task.all_of(f"price-{turn}.prices")).next()
+class Prices(Columns):
+    by_partition: I32
 
 
-def seed(task: Task) -> Result:
-    """For one shard: its landmarks' partitions, as the bids of round 0."""
-    labels = exchange.receive(task, "sketch.seeds").next()
-    return Result(blobs={"bids": exchange.put_rows(task, partitioning.firm_bids(labels))})
+@step("cut", per="shard")
+def seed_cut(task: Task, seeds: Shuffle[Owners]) -> Table[Bids]:
+    """Turn the partitions that the sketch gave the shard's landmarks into bids, for the first vote."""
+    return Table.write(task, Bids(partitioning.firm_bids(seeds.rows.partitions)))
 
 
-def _stay(task: Task) -> Result:
-    """Bid for last night's partitions, which needs no look at the graph and no prices."""
-    past = History.load(task).partitions
-    anywhere = np.arange(len(past), dtype=np.int32) % layout(task.spec).partitions
-    bids = partitioning.firm_bids(np.where(past == NEW, anywhere, past))
-    return Result(blobs={"bids": exchange.put_rows(task, bids), "sample": exchange.save(task, bids[:0])})
+class Voted(Outputs):
+    bids: Table[Bids]
+    sample: Bids
+    """A sample of the bids, in which each stands for an equal amount of work."""
 
 
-def vote(task: Task, turn: int) -> Result:
-    """For one shard: see where the neighbours went in the last round, and bid anew.
-
-    A run that keeps last night's cut needs only the last round.
-    """
-    if turn < ROUNDS and task.every["sketch"][0].facts["same_cut"]:
-        return _stay(task)
-    nodes, arcs = Neighbourhoods.load(task, "collect.graph")
+@step("cut", per="shard")
+def vote(
+    task: Task,
+    turn: int,
+    graph: Graph,
+    last_bids: Table[Bids],
+    last_prices: Prices | None,
+    sizes: Sequence[ShardSize],
+    history: History,
+    start: Start,
+) -> Voted:
+    """See where the neighbours of the shard's nodes went in the last round, and bid anew."""
     shards, partitions = layout(task.spec)
-    # A hub's neighbours cannot all be with it, so its vote would only be noise.
-    voting = handles.degrees(nodes) < max(MOST_ARCS, task.spec.snapshot.edge_rows / partitions / 4)
+    if start.same_cut and turn < ROUNDS:
+        # Last night's cut needs only the final round. Until then, each node bids for where it was.
+        anywhere = np.arange(len(history.partitions), dtype=np.int32) % partitions
+        bids = partitioning.firm_bids(np.where(history.partitions == NEW, anywhere, history.partitions))
+        return Voted(Table.write(task, Bids(bids)), sample=Bids(bids[:0]))
+
+    # A hub's neighbours cannot all be in its partition, so where it is tells them nothing.
+    voting = handles.degrees(graph.handles) < max(MOST_ARCS, task.spec.snapshot.edge_rows / partitions / 4)
     if turn == 1:
-        voting &= is_landmark(task, nodes)
-    labels, voters = np.full(len(nodes), NOWHERE, np.int32), np.flatnonzero(voting)
-    their_bids = exchange.look_up(task, f"vote-{turn - 1}.bids", handles.numbers(nodes.take(voters)))
-    labels[voters] = partitioning.choose(their_bids.view(np.int32), _prices(task, turn - 1))
+        voting &= is_landmark(graph.handles, sizes)
+    labels, voters = np.full(len(graph.handles), NOWHERE, np.int32), np.flatnonzero(voting)
+    their_bids = look_up(last_bids, graph.handles.take(voters)).bids
+    labels[voters] = partitioning.choose(their_bids, _or_free(task, last_prices))
+    # The landmarks stay put while the other nodes gather round them, or the two would swap places for ever.
+    loyalty = 1.0 if turn == 1 else partitioning.LOYALTY
     seed = derive(task.spec.settings.seed, "vote", turn, task.index)
-    # The landmarks hold still while the rest gather round them, or the two sides would swap for ever.
-    bids = partitioning.bid(arcs, labels, partitions, seed, 1.0 if turn == 1 else partitioning.LOYALTY)
+    bids = partitioning.bid(graph.arcs, labels, partitions, seed, loyalty)
+
     # Only the last round's prices decide the balance, so only they need a large sample.
     per_partition = 1000 if turn == ROUNDS else 250
-    sample = partitioning.sample_by_work(_work_of(arcs), -(-per_partition * partitions // shards))
-    return Result(blobs={"bids": exchange.put_rows(task, bids), "sample": exchange.save(task, bids[sample])})
+    count = -(-per_partition * partitions // shards)
+    sample = partitioning.sample_by_work(graph.lengths + WORK_OF_A_NODE, count)
+    return Voted(Table.write(task, Bids(bids)), sample=Bids(bids[sample]))
 
 
-def price(task: Task, turn: int) -> Result:
-    """Find the prices at which this round's bids would fill the partitions evenly."""
-    sample = exchange.load(task, *task.all_of(f"vote-{turn}.sample")).next().reshape(-1, BIDS)
-    prices = _prices(task, turn - 1)
-    if len(sample):
-        prices = partitioning.clear_market(sample, prices)
-    return Result(blobs={"prices": exchange.save(task, prices)})
+@step("cut", per="run")
+def price(task: Task, sample: Bids, last_prices: Prices | None) -> Prices:
+    """Find prices at which this round's bids would fill the partitions evenly."""
+    prices = _or_free(task, last_prices)
+    return Prices(partitioning.clear_market(sample.bids, prices) if len(sample.bids) else prices)
 
 
-def deal(task: Task) -> Result:
-    """For one shard: send each node, with its hyperedge, to its best bid at the final prices."""
-    nodes, arcs = Neighbourhoods.load(task, "collect.graph")
-    bids = exchange.read_rows(task.blobs, task.own_of(f"vote-{ROUNDS}.bids")).view(np.int32)
-    owners = partitioning.choose(bids, _prices(task, ROUNDS))
+def _or_free(task: Task, prices: Prices | None) -> I32:
+    return np.zeros(layout(task.spec).partitions, np.int32) if prices is None else prices.by_partition
+
+
+class Members(Columns):
+    """Nodes on their way to their partition, with their arcs."""
+
+    handles: I64
+    last_partitions: I32
+    """With `last_rows`, this says where the previous run saved the node's vector."""
+    last_rows: I32
+    lengths: I64
+    head_handles: Ragged[I64]
+    weights: Ragged[Weights]
+
+
+class Assigned(Outputs):
+    members: Shuffle[Members]
+    owners: Owners
+
+
+@step("cut", per="shard")
+def assign(task: Task, graph: Graph, bids: Table[Bids], prices: Prices, history: History) -> Assigned:
+    """Send each of the shard's nodes, with its arcs, to its best bid at the final prices."""
+    owners = partitioning.choose(bids.read().bids, prices.by_partition)
     order, bounds = group(owners, layout(task.spec).partitions)
-    arcs, past = arcs.of_nodes(order), History.load(task)
-    by_node = nodes[order], past.partitions[order], past.seats[order], arcs.counts()
-    by_arc = nodes.take(arcs.heads), exchange.narrow(arcs.weights)
-    columns = [(column, bounds) for column in by_node] + [(column, arcs.bounds[bounds]) for column in by_arc]
-    return Result(blobs={"nodes": exchange.send(task, columns), "owners": exchange.save(task, owners)})
+    arcs = graph.arcs.of_nodes(order)
+    members = Members(
+        handles=graph.handles[order],
+        last_partitions=history.partitions[order],
+        last_rows=history.partition_rows[order],
+        lengths=arcs.counts(),
+        head_handles=graph.handles.take(arcs.heads),
+        weights=arcs.weights,
+    )
+    return Assigned(Shuffle(members, bounds), Owners(owners))

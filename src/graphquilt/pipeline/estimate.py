@@ -7,11 +7,11 @@ import math
 from dataclasses import dataclass
 from typing import Final, NamedTuple
 
+from graphquilt.dataflow.tasks import Stage
 from graphquilt.inputs.splitting import split_rows
 from graphquilt.pipeline import rates
 from graphquilt.pipeline.layout import MOST_LANDMARKS, layout_for
 from graphquilt.pipeline.rates import Rate
-from graphquilt.pipeline.tasks import Stage
 from graphquilt.settings import RunSettings
 from graphquilt.storage.placement import COPIES
 
@@ -95,7 +95,7 @@ def _largeness(rate: Rate, job: Job) -> tuple[float, float]:
 
 def _threads(rate: Rate, job: Job, fleet: Fleet) -> float:
     in_steps = job.landmarks >= _FEWEST_LANDMARKS_FOR_THREADS
-    threaded = rate.step == "sketch" or (rate.step == "frame" and in_steps)
+    threaded = rate.step == "sketch" or (rate.step == "train_frame" and in_steps)
     return 1 + (fleet.cores - 1) * rates.THREADS_EFFICIENCY if threaded else 1
 
 

@@ -1,81 +1,79 @@
 """Finding last night's nodes again, so that tonight's run continues in the same space."""
 
 from functools import lru_cache
-from typing import NamedTuple
 
 import numpy as np
 
-from graphquilt.numerics import codes
-from graphquilt.numerics.kernel import F32, I32, U8
-from graphquilt.numerics.keys import Keys
-from graphquilt.pipeline import exchange
+from graphquilt.dataflow import Table, Task
+from graphquilt.kernels import quantization
+from graphquilt.kernels.columns import F32, I32, U8, Columns
+from graphquilt.kernels.keys import Keys
+from graphquilt.pipeline.common import Vectors
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.published import Manifest, published_vectors, read_shard
-from graphquilt.pipeline.tasks import Task
 from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 NEW = -1
 
 
-class History(NamedTuple):
-    """Where each of a shard's nodes was in the previous run. All four are NEW for a node that was not."""
+class History(Columns):
+    """Where each node was in the previous run. All four columns are NEW for a node that was not in it."""
 
     partitions: I32
-    seats: I32
+    partition_rows: I32
     shards: I32
-    rows: I32
+    shard_rows: I32
 
-    @classmethod
-    def load(cls, task: Task) -> "History":
-        stored = exchange.load(task, task.own_of("number.history"))
-        return cls(*(stored.next() for _ in cls._fields))
+
+class PublishedVectors(Columns):
+    codes: quantization.Codes16
 
 
 @lru_cache(1)
 def _read_manifest(blobs: Blobs, ref: BlobRef) -> Manifest:
-    """Once for each process: it grows to megabytes, and lies on two stores."""
+    """Each process reads it only once, because it grows to megabytes and lies on just two stores."""
     return Manifest.read(blobs, ref)
 
 
-def previous(task: Task) -> Manifest:
+def last_run(task: Task) -> Manifest:
     assert task.spec.previous is not None
     return _read_manifest(task.blobs, task.spec.previous)  # type: ignore[arg-type]  # hashed by identity
 
 
-def trace(task: Task, keys: Keys, types: dict[str, bool]) -> BlobRef:
-    """Save the `History` of this shard's keys. Only the shards that cover the same hashes are read."""
+def find_in_last_run(task: Task, keys: Keys, types: dict[str, bool]) -> History:
+    """For the keys of one shard. Only the last run's shards that cover the same hashes are read."""
     found = np.full((4, len(keys)), NEW, np.int32)
-    if task.spec.previous is not None:
-        manifest, shards = previous(task), layout(task.spec).shards
-        places = {(kind.name, kind.textual): place for place, kind in enumerate(manifest.types)}
-        then = np.array([places.get(kind, len(places)) for kind in types.items()], np.int32)
-        wanted = Keys(then[keys.types], keys.words, keys.lengths, keys.text)
-        count = len(manifest.shards)
-        for shard in range(task.index * count // shards, -(-(task.index + 1) * count // shards)):
-            entries = read_shard(task.blobs, manifest.shards[shard])
-            rows = entries.keys.find(wanted)
-            known = np.flatnonzero(rows >= 0)
-            rows = rows[known]
-            found[:, known] = entries.partitions[rows], entries.seats[rows], np.full(len(rows), shard), rows
-    return exchange.save(task, *found)
+    if task.spec.previous is None:
+        return History(*found)
+    manifest, shards = last_run(task), layout(task.spec).shards
+    old_code_of = {(kind.name, kind.textual): code for code, kind in enumerate(manifest.types)}
+    old_codes = np.array([old_code_of.get(kind, len(old_code_of)) for kind in types.items()], np.int32)
+    wanted, count = Keys(old_codes[keys.types], keys.words, keys.lengths, keys.text), len(manifest.shards)
+    for shard in range(task.index * count // shards, -(-(task.index + 1) * count // shards)):
+        entries = read_shard(task.blobs, manifest.shards[shard])
+        rows = entries.keys.find(wanted)
+        known = np.flatnonzero(rows >= 0)
+        rows = rows[known]
+        found[:2, known] = entries.partitions[rows], entries.partition_rows[rows]
+        found[2:, known] = np.full(len(rows), shard), rows
+    return History(*found)
 
 
-def saved_codes(task: Task, partitions: I32, seats: I32) -> U8:
-    """Last night's vectors as they were before the stitch; zero for new nodes."""
-    table = codes.encode(np.zeros((1, DIMENSION), np.float32)).repeat(len(seats), axis=0)
-    if len(known := np.flatnonzero(seats != NEW)):
-        table[known] = exchange.gather(task.blobs, previous(task).partitions, partitions[known], seats[known])
-    return table
+def last_codes(task: Task, partitions: I32, rows: I32) -> U8:
+    """The nodes' vectors as last night's partitions saved them, before the stitch. New nodes get zeros."""
+    codes = quantization.encode(np.zeros((1, DIMENSION), np.float32)).repeat(len(rows), axis=0)
+    if len(known := np.flatnonzero(rows != NEW)):
+        saved = Table(task.blobs, last_run(task).partitions, Vectors)
+        codes[known] = saved.gather(partitions[known], rows[known]).codes
+    return codes
 
 
-def published_sample(task: Task, count: int) -> tuple[I32, F32]:
-    """The ranks of some nodes that were published last night, and their vectors then."""
-    history = History.load(task)
-    known = np.flatnonzero(history.rows != NEW).astype(np.int32)
+def last_published_sample(task: Task, history: History, count: int) -> tuple[I32, F32]:
+    """The ranks of about `count` nodes that were published last night, and the vectors that they had."""
+    known = np.flatnonzero(history.shard_rows != NEW).astype(np.int32)
     known = known[:: len(known) // count + 1]
     if not len(known):
         return known, np.empty((0, DIMENSION), np.float32)
-    tables = [shard.vectors for shard in previous(task).shards]
-    table = exchange.gather(task.blobs, tables, history.shards[known], history.rows[known])
-    return known, published_vectors(table)
+    published = Table(task.blobs, [shard.vectors for shard in last_run(task).shards], PublishedVectors)
+    return known, published_vectors(published.gather(history.shards[known], history.shard_rows[known]).codes)

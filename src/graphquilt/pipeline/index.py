@@ -1,256 +1,133 @@
-"""Index: give each (type, id) one number, and gather its neighbourhood in its shard.
+"""The second half of the index stage: give each (type, id) a number, and bring its arcs to its shard.
 
-Only a split's distinct keys travel, never its edges by key, and a hub learns that it is one before any arc
-is sent to it. So no shard is swamped by a hub.
+Only a split's distinct keys travel with their ids. Edges follow once their ends have numbers, and by then
+every split knows which ends are hubs and sends those only a sample. So no hub can swamp its shard.
 """
 
-from collections import Counter
 from collections.abc import Sequence
-from typing import NamedTuple
 
 import numpy as np
-import pyarrow as pa
 
-from graphquilt.errors import BadInputError
-from graphquilt.inputs.splits import Rows, read_split
-from graphquilt.numerics import handles, landmarks
-from graphquilt.numerics.arcs import neighbourhoods, thin
-from graphquilt.numerics.bitpack import Column, Unpacker
-from graphquilt.numerics.chance import derive, hashes
-from graphquilt.numerics.grouping import bounds_of, group, inverse
-from graphquilt.numerics.kernel import F32, I32, I64, Mask
-from graphquilt.numerics.keys import Keys
-from graphquilt.pipeline import exchange, history
-from graphquilt.pipeline.exchange import Neighbourhoods
+from graphquilt.dataflow import Outputs, Shuffle, Task, step
+from graphquilt.kernels.columns import I32, I64, Columns, Weights
+from graphquilt.kernels.grouping import bounds_of, group, inverse, renumber
+from graphquilt.kernels.keys import Keys
+from graphquilt.kernels.randomness import derive, hashes
+from graphquilt.method import handles, landmarks
+from graphquilt.method.arcs import neighbourhoods, sample_hubs
+from graphquilt.pipeline.common import Graph, Nodes, ShardSize, is_landmark, locate
+from graphquilt.pipeline.facts import Census
+from graphquilt.pipeline.history import History, find_in_last_run
 from graphquilt.pipeline.layout import MOST_LANDMARKS, layout
-from graphquilt.pipeline.tasks import Census, Result, Task
-from graphquilt.storage.blobs import BlobRef
-
-MOST_TYPES = 1024
-MOST_RELATIONS = 4096
-"""The catalog records a count for each. More than this usually means that a column of ids was taken."""
+from graphquilt.pipeline.parse import Labels, SplitEdges, SplitKeys, SplitLabels, TypeCodes
+from graphquilt.settings import Frozen
 
 
-class TypeUse(NamedTuple):
-    """Where a type was first met, and with which kind of id."""
-
-    name: str
-    textual: bool
-    file: str
-    column: str
+class NodeCounts(Frozen):
+    by_type_code: list[int]
 
 
-def _places_in(names: list[str], column: pa.DictionaryArray) -> I32:
-    by_name = {name: place for place, name in enumerate(names)}
-    places = np.array([by_name.get(name, 0) for name in column.dictionary.to_pylist()], np.int32)
-    return places.take(np.asarray(column.indices))
+class Numbered(Outputs):
+    keys: Keys
+    """The shard's nodes in order of rank, as are `nodes` and `history`."""
+    nodes: Nodes
+    history: History
+    replies: Shuffle[Nodes]
+    """For each split, the handle of each key that it sent."""
+    by_type: NodeCounts
+    size: ShardSize
 
 
-def _reconcile(uses: Sequence[TypeUse]) -> list[TypeUse]:
-    """One use of each type, by name. Whether 17 and "17" are one node is not ours to guess."""
-    first: dict[str, TypeUse] = {}
-    for use in uses:
-        if (other := first.setdefault(use.name, use)).textual != use.textual:
-            text, number = (use, other) if use.textual else (other, use)
-            raise BadInputError(
-                f"{text.file}: column {text.column!r} gives the type {use.name!r} string ids, "
-                f"but column {number.column!r} of {number.file} gives it integers"
-            )
-    _check_count("types", len(first), MOST_TYPES)
-    return sorted(first.values())
-
-
-def _check_count(what: str, found: int, most: int) -> None:
-    if found > most:
-        raise BadInputError(
-            f"expected at most {most:,} {what}, found {found:,} or more: is it a column of ids?"
-        )
-
-
-def _relations_in(edges: list[Rows]) -> list[str]:
-    names = {name for rows in edges if rows.relations for name in rows.relations.dictionary.to_pylist()}
-    _check_count("relations", len(names), MOST_RELATIONS)
-    return sorted(names)
-
-
-def _types_in(split: list[Rows]) -> list[TypeUse]:
-    return _reconcile([
-        TypeUse(name, not pa.types.is_integer(ids.type), rows.file, column)
-        for rows in split
-        for column, types, ids in rows.ends
-        for name in types.dictionary.take(types.indices.unique()).to_pylist()
-    ])  # fmt: skip
-
-
-def _relations_and_weights(rows: Rows, known: list[str], by_relation: dict[str, float]) -> tuple[I32, F32]:
-    assert rows.relations is not None
-    names, places = rows.relations.dictionary.to_pylist(), rows.relations.indices.to_numpy()
-    weights = np.array([by_relation.get(name, 1.0) for name in names]).take(places)
-    if rows.weights is not None:
-        weights *= rows.weights
-    return _places_in(known, rows.relations), weights.clip(max=np.finfo(np.float32).max).astype(np.float32)
-
-
-def _key_columns(keys: Keys, bounds: I64) -> list[tuple[Column, I64]]:
-    text = keys.text, bounds_of(keys.lengths)[bounds]
-    return [(keys.types, bounds), (keys.words, bounds), (keys.lengths, bounds), text]
-
-
-def read_keys(stored: Unpacker) -> Keys:
-    return Keys(stored.next(), stored.next(np.int64), stored.next(), stored.next(np.uint8))
-
-
-def parse(task: Task) -> Result:
-    """For one split: send its distinct keys to their shards, and keep its edges as places among them."""
-    split = read_split(task.blobs, task.spec.snapshot, task.index)
-    uses, edges = _types_in(split), [rows for rows in split if rows.relations is not None]
-    names = [use.name for use in uses]
-    # Every source, then every target, then the nodes that are only listed.
-    ends = [rows.ends[end] for end in (0, 1) for rows in edges]
-    ends += [rows.ends[0] for rows in split if rows.relations is None]
-    keys = Keys.joined([Keys.of(_places_in(names, types), ids) for _, types, ids in ends])
-    firsts, places = keys.distinct()
-    shards = layout(task.spec).shards
-    order, bounds = group(keys.places(names, shards).take(firsts), shards)
-
-    known = _relations_in(edges)
-    described = [_relations_and_weights(rows, known, task.spec.settings.relation_weights) for rows in edges]
-    relations = np.concatenate([np.empty(0, np.int32), *(pair[0] for pair in described)])
-    weights = np.concatenate([np.empty(0, np.float32), *(pair[1] for pair in described)])
-    sources, targets = inverse(order).take(places[: 2 * len(weights)]).reshape(2, -1)
-    # Self-loops and weightless edges say that their nodes exist, and nothing more.
-    kept = np.flatnonzero((sources != targets) & (weights > 0))
-    sources, targets, relations = sources.take(kept), targets.take(kept), relations.take(kept)
-    degrees = np.bincount(sources, minlength=len(firsts)) + np.bincount(targets, minlength=len(firsts))
-    by_relation = dict(zip(known, np.bincount(relations, minlength=len(known)).tolist(), strict=True))
-    key_columns = _key_columns(keys.take(firsts.take(order)), bounds)
-    return Result(
-        blobs={
-            "types": exchange.save_json(task, uses, by_relation),
-            "keys": exchange.send(task, [*key_columns, (degrees, bounds)]),
-            "edges": exchange.save(task, sources, targets, relations, exchange.narrow(weights.take(kept))),
-        }
-    )
-
-
-def list_types(task: Task) -> Result:
-    """Agree on one list of the types, and say what each split's places are in it."""
-    by_split = [[TypeUse(*use) for use in uses] for uses in exchange.load_json(task, "parse.types")]
-    types = _reconcile([use for uses in by_split for use in uses])
-    places = {use.name: place for place, use in enumerate(types)}
-    kinds = [(use.name, use.textual) for use in types]
-    places_by_split = [[places[use.name] for use in uses] for uses in by_split]
-    counts_by_split, edges = exchange.load_json(task, "parse.types", section=1), Counter[str]()
-    for counts in counts_by_split:
-        edges.update(counts)
-    _check_count("relations", len(edges), MOST_RELATIONS)
-    codes = {name: code for code, name in enumerate(sorted(edges))}
-    codes_by_split = [[codes[name] for name in counts] for counts in counts_by_split]
-    sections = kinds, places_by_split, dict(sorted(edges.items())), *codes_by_split
-    return Result(blobs={"list": exchange.save_json(task, *sections)})
-
-
-def census(task: Task) -> Result:
-    """Count the nodes by type and the edges by relation, so that a night that looks wrong is known early."""
-    types, [edges] = read_types(task), exchange.load_json(task, "types.list", section=2)
-    by_shard = exchange.load(task, *task.all_of("number.census")).next(np.int64)
-    nodes = by_shard.reshape(-1, len(types)).sum(axis=0).tolist()
-    return Result(facts=Census(nodes=dict(zip(types, nodes, strict=True)), edges=edges).model_dump())
-
-
-def read_types(task: Task) -> dict[str, bool]:
-    """The types in order, and whether the ids of each are strings."""
-    return dict(*exchange.load_json(task, "types.list"))
-
-
-def _received_keys(task: Task) -> tuple[Keys, I64, I64]:
-    """The keys that the splits sent, their degrees there, and the bounds of each split's."""
-    [by_split] = exchange.load_json(task, "types.list", section=1)
-    received = exchange.receive(task, "parse.keys")
-    counts = received.counts()
-    keys = read_keys(received)
-    places = np.array([place for places in by_split for place in places], np.int32)
-    keys.types[:] = places.take(keys.types + np.repeat(bounds_of(list(map(len, by_split)))[:-1], counts))
-    return keys, received.next(np.int64), bounds_of(counts)
-
-
-def number(task: Task) -> Result:
-    """For one shard: rank its nodes, landmarks first, and tell each split the handles of its keys."""
-    keys, split_degrees, bounds = _received_keys(task)
-    firsts, places = keys.distinct()
+@step("index", per="shard")
+def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, type_codes: TypeCodes) -> Numbered:
+    """Rank the shard's nodes, landmarks first, and tell each split the handles of the keys that it sent."""
+    first_code_of_split = np.repeat(bounds_of(type_codes.lengths)[:-1], np.diff(sent.bounds))
+    types = type_codes.codes.take(first_code_of_split + sent.rows.types)
+    keys = Keys(types, sent.rows.words, sent.rows.lengths, sent.rows.text)
+    firsts, node_of_key = keys.distinct()
     keys, shards = keys.take(firsts), layout(task.spec).shards
-    degrees = np.bincount(places, split_degrees, len(keys)).astype(np.int64)
-    # In an order that owes nothing to the input's, any run of ranks is a fair sample.
+    degrees = np.bincount(node_of_key, sent.rows.degrees, len(keys)).astype(np.int64)
+
+    # Nodes are ranked by a hash, so any run of ranks is a fair sample, whatever the order of the input.
     order = np.argsort(hashes(derive("rank"), keys.words + keys.types), kind="stable")
     quota = min(landmarks.quota(len(keys), shards), MOST_LANDMARKS // shards)
     chosen = landmarks.choose(degrees[order], keys.types[order], quota)
     order = np.concatenate([order[chosen], order[~chosen]])
     keys = keys.take(order)
-    own = handles.make(np.arange(len(keys)) * shards + task.index, keys.types, degrees[order])
-    blobs = {
-        "keys": exchange.send(task, _key_columns(keys, np.array([0, len(keys)]))),
-        "handles": exchange.save(task, own),
-        "replies": exchange.send(task, [(own.take(inverse(order)).take(places), bounds)]),
-        "census": exchange.save(task, np.bincount(keys.types, minlength=len(read_types(task)))),
-        "history": history.trace(task, keys, read_types(task)),
-    }
-    return Result(blobs=blobs, facts={"nodes": len(keys), "landmarks": int(chosen.sum())})
+    nodes = handles.make(np.arange(len(keys)) * shards + task.index, keys.types, degrees[order])
+    return Numbered(
+        keys=keys,
+        nodes=Nodes(nodes),
+        history=find_in_last_run(task, keys, labels.types),
+        replies=Shuffle(Nodes(nodes.take(inverse(order)).take(node_of_key)), sent.bounds),
+        by_type=NodeCounts(by_type_code=np.bincount(keys.types, minlength=len(labels.types)).tolist()),
+        size=ShardSize(nodes=len(keys), landmarks=int(chosen.sum())),
+    )
 
 
-def landmark_counts(task: Task) -> I64:
-    """Of each shard, whose first ranks they are."""
-    return np.array([result.facts["landmarks"] for result in task.every["number"]])
+@step("index", per="run")
+def census(task: Task, labels: Labels, counts: NodeCounts) -> Census:
+    """Report the size of the graph, so that the coordinator knows early if tonight's looks wrong."""
+    nodes = dict(zip(labels.types, counts.by_type_code, strict=True))
+    return Census(nodes=nodes, edges=labels.edges_by_relation)
 
 
-def is_landmark(task: Task, nodes: I64) -> Mask:
-    counts = landmark_counts(task)
-    shards, ranks = exchange.locate(handles.numbers(nodes), len(counts))
-    return ranks < counts.take(shards)
+class RoutedArcs(Columns):
+    tail_ranks: I32
+    head_handles: I64
+    relations: I32
+    """Twice the relation's code, plus 1 if the arc runs from the edge's target to its source."""
+    weights: Weights
 
 
-def route(task: Task) -> Result:
-    """For one split: send each edge to the shards of both its ends. Hubs get only a sample."""
-    nodes = exchange.receive(task, "number.replies").next(np.int64)
-    edges = exchange.load(task, task.own_of("parse.edges"))
-    sources, targets, relations = edges.next(), edges.next(), edges.next()
-    weights = exchange.widen(edges.next())
-    [codes] = exchange.load_json(task, "types.list", section=3 + task.index)
-    relations = np.array(codes, np.int32).take(relations)
-    tails, heads = np.concatenate([sources, targets]), np.concatenate([targets, sources])
-    relations = np.concatenate([2 * relations, 2 * relations + 1])
+@step("index", per="split")
+def route(
+    task: Task, edges: SplitEdges, replies: Shuffle[Nodes], own_labels: SplitLabels, labels: Labels
+) -> Shuffle[RoutedArcs]:
+    """Send each edge, as an arc, to the shards of both its ends. A hub gets only a sample of its arcs."""
+    nodes, count = replies.rows.handles, layout(task.spec).shards
+    code_of = {name: code for code, name in enumerate(labels.edges_by_relation)}
+    codes = np.array([code_of[name] for name in own_labels.edges_by_relation], np.int32).take(edges.relations)
+    relations = np.concatenate([2 * codes, 2 * codes + 1])
+    tails = np.concatenate([edges.sources, edges.targets])
+    heads = np.concatenate([edges.targets, edges.sources])
     seed = derive(task.spec.settings.seed, "route", task.index)
-    weights = thin(tails, relations, np.tile(weights, 2), handles.degrees(nodes), seed)
-    count = layout(task.spec).shards
-    shards, ranks = exchange.locate(handles.numbers(nodes), count)
-    # Dropped arcs go to one group more than there are shards, which is then cut off.
+    weights = sample_hubs(tails, relations, np.tile(edges.weights, 2), handles.degrees(nodes), seed)
+
+    shards, ranks = locate(handles.numbers(nodes), count)
+    # The arcs that were dropped are put in one extra group after the last shard's, which is then cut off.
     order, bounds = group(np.where(weights > 0, shards.take(tails), np.int32(count)), count + 1)
     order, bounds = order[: bounds[-2]], bounds[:-1]
-    columns = (
-        ranks.take(tails.take(order)),
-        nodes.take(heads.take(order)),
-        relations.take(order),
-        exchange.narrow(weights.take(order)),
+    ends = ranks.take(tails.take(order)), nodes.take(heads.take(order))
+    return Shuffle(RoutedArcs(*ends, relations.take(order), weights.take(order)), bounds)
+
+
+class Cooccurrences(Columns):
+    """Pairs of landmarks that were seen in one neighbourhood."""
+
+    ranks: I32
+    """Of the first landmark, in the shard that receives the pair."""
+    other_handles: I64
+
+
+class Collected(Outputs):
+    graph: Graph
+    cooccurrences: Shuffle[Cooccurrences]
+
+
+@step("index", per="shard")
+def collect(task: Task, routed: Shuffle[RoutedArcs], own: Nodes, sizes: Sequence[ShardSize]) -> Collected:
+    """Merge the arcs of the shard's nodes, and tell landmarks which other landmarks they occur with."""
+    sent = routed.rows
+    nodes, heads = renumber(own.handles, sent.head_handles)
+    arcs = neighbourhoods(sent.tail_ranks, heads, sent.weights, sent.relations, len(own.handles), len(nodes))
+
+    to_landmarks = arcs.where(is_landmark(nodes, sizes).take(arcs.heads))
+    most = landmarks.MOST_COOCCURRENCES // len(sizes) + 1
+    seed = derive(task.spec.settings.seed, "companions", task.index)
+    pairs = landmarks.cooccurrences(
+        to_landmarks.bounds, to_landmarks.heads, len(nodes), sizes[task.index].landmarks, most, seed
     )
-    return Result(blobs={"arcs": exchange.send(task, [(column, bounds) for column in columns])})
-
-
-def collect(task: Task) -> Result:
-    """For one shard: merge its nodes' arcs, and tell landmarks which others they share a hyperedge with."""
-    own = exchange.load(task, task.own_of("number.handles")).next(np.int64)
-    received = exchange.receive(task, "route.arcs")
-    ranks, heads, relations = received.next(), received.next(np.int64), received.next()
-    weights = exchange.widen(received.next())
-    graph = Neighbourhoods.of(
-        own, heads, lambda rows, count: neighbourhoods(ranks, rows, weights, relations, len(own), count)
-    )
-    return Result(blobs={"graph": graph.save(task), "companions": _send_companions(task, graph)})
-
-
-def _send_companions(task: Task, graph: Neighbourhoods) -> BlobRef:
-    counts, seed = landmark_counts(task), derive(task.spec.settings.seed, "companions", task.index)
-    arcs = graph.arcs.where(is_landmark(task, graph.handles).take(graph.arcs.heads))
-    most = landmarks.MOST_COMPANIONS // len(counts) + 1
-    rows = landmarks.companions(arcs.bounds, arcs.heads, len(graph.handles), counts[task.index], most, seed)
-    senders, others = graph.handles.take(rows)
-    shards, ranks = exchange.locate(handles.numbers(senders), len(counts))
-    return exchange.scatter(task, shards, len(counts), ranks, others)
+    ones, others = nodes.take(pairs)
+    shards, ranks = locate(handles.numbers(ones), len(sizes))
+    return Collected(Graph.of(nodes, arcs), Shuffle.by(Cooccurrences(ranks, others), shards, len(sizes)))

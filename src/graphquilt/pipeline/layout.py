@@ -2,7 +2,8 @@
 
 from typing import NamedTuple
 
-from graphquilt.pipeline.tasks import RunSpec
+from graphquilt.dataflow.planning import Per
+from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.settings import RunSettings
 
 MOST_LANDMARKS = 1 << 23
@@ -24,6 +25,10 @@ class Layout(NamedTuple):
     shards: int
     """Nodes are numbered, and published, in shards by the hash of their key. A power of two."""
     partitions: int
+
+    @property
+    def tasks(self) -> dict[Per, int]:
+        return {"shard": self.shards, "partition": self.partitions}
 
 
 def layout(spec: RunSpec) -> Layout:

@@ -1,137 +1,163 @@
-"""Pack: write each partition whole, so that it can be trained without talking to anyone."""
+"""The pack stage: write each partition whole, so that it can be trained without talking to anyone."""
 
-from typing import NamedTuple
+from collections.abc import Sequence
+from typing import Annotated, NamedTuple
 
 import numpy as np
 
-from graphquilt.numerics import codes, handles
-from graphquilt.numerics.arcs import Arcs
-from graphquilt.numerics.chance import derive
-from graphquilt.numerics.grouping import bounds_of, distinct
-from graphquilt.numerics.kernel import F32, I64, Mask
-from graphquilt.numerics.landmarks import LINKS, others_of
-from graphquilt.numerics.patch import Anchors, Patch, faded
-from graphquilt.pipeline import exchange, history
-from graphquilt.pipeline.exchange import Neighbourhoods
-from graphquilt.pipeline.index import is_landmark, landmark_counts
-from graphquilt.pipeline.tasks import Result, Task
+from graphquilt.dataflow import Facts, Outputs, Shuffle, Table, Task, step
+from graphquilt.kernels.columns import I32, I64, Columns, Mask, Width
+from graphquilt.kernels.grouping import bounds_of, distinct, renumber
+from graphquilt.kernels.quantization import Codes8
+from graphquilt.kernels.randomness import derive
+from graphquilt.method import handles
+from graphquilt.method.landmarks import LINKS, others_of
+from graphquilt.pipeline.common import (
+    Graph,
+    Links,
+    Nodes,
+    ShardSize,
+    Vectors,
+    is_landmark,
+    landmark_counts,
+    look_up,
+)
+from graphquilt.pipeline.cut import Members
+from graphquilt.pipeline.frame import Start
+from graphquilt.pipeline.history import last_codes
 
-_STRANGERS = 2048
-"""Sixteen for each dimension: they determine the rotation even if the partition touches no landmark."""
-_FEWEST_TIED_ANCHORS = 2048
-_GUESTS_PER_NODE = 0.25
-"""For each owned node: so many tied anchors, and as many nodes of the halo."""
-_JUDGES = 64
-_ONE_JUDGE_IN = 6
-_FEWEST_JUDGES = 8
-"""Fewer, as in a graph of a few dozen nodes, would refuse sound partitions by chance."""
-_LINKS_OF_A_GOOD_JUDGE = 4
+_GLOBAL_ANCHORS = 2048
+"""Sixteen for each dimension, which determines the rotation even if the partition touches no landmark."""
+_FEWEST_BOUNDARY_ANCHORS = 2048
+_HALO_PER_NODE = 0.25
+"""For each node that it owns, a partition takes so many nodes of the halo, and as many boundary anchors."""
+_HELD_OUT = 64
+_ONE_HELD_OUT_IN = 6
+_FEWEST_HELD_OUT = 8
+"""With fewer, as in a graph of a few dozen nodes, the gate would refuse sound partitions by chance."""
+_ENOUGH_LINKS = 4
+"""A held-out anchor with so many informative links is as good as any."""
 
 
-class _Guests(NamedTuple):
-    """Handles of the nodes that a partition trains without owning them; judges may be its own."""
+class PackedAnchors(Columns):
+    """What `method.subgraph.Anchors` describes, with the vectors as codes."""
 
-    strangers: I64
-    tied: I64
+    rows: I32
+    frame: Codes8
+    held_out: Mask
+    is_global: Mask
+    linked_rows: I32
+    links: Annotated[I64, Width(LINKS)]
+    last_night: Codes8
+    """A row for each of the partition's own nodes if the run continues another, and otherwise empty."""
+
+
+class FirstRows(Columns):
+    rows: I64
+
+
+class PartitionSize(Facts):
+    trained_rows: int
+    """So many of the first rows of the graph are trained. The rest matter only to the stitch."""
+    halo: int
+    arcs: int
+    cut_arcs: int
+
+
+class Packed(Outputs):
+    graph: Graph
+    anchors: PackedAnchors
+    first_rows: Shuffle[FirstRows]
+    """For each shard, the row at which its nodes begin in this partition."""
+    size: PartitionSize
+
+
+@step("pack", per="partition")
+def pack(
+    task: Task,
+    sent: Shuffle[Members],
+    frame: Table[Vectors],
+    landmarks: Table[Nodes],
+    links: Table[Links],
+    sizes: Sequence[ShardSize],
+    start: Start,
+) -> Packed:
+    """Put together the partition's nodes and arcs, its halo, and its anchors with their frame vectors."""
+    members, own = sent.rows, sent.rows.handles
+    nodes, heads = renumber(own, members.head_handles)
+    overlap = _choose_overlap(nodes, heads, len(own), _global_anchors(task, landmarks, sizes), links, sizes)
+    trained, _ = renumber(own, np.concatenate(overlap))
+    in_order, new_rows = renumber(trained, nodes)
+
+    rows = np.flatnonzero(is_landmark(trained, sizes)).astype(np.int32)
+    anchors = trained[rows]
+    held_out, frame_codes = np.isin(anchors, overlap.held_out), look_up(frame, anchors).codes
+    linked = held_out | (task.spec.settings.start == "random")
+    returning = slice(len(own) if start.continued else 0)
+    return Packed(
+        graph=Graph(in_order, members.lengths, new_rows.take(heads), members.weights),
+        anchors=PackedAnchors(
+            rows=rows,
+            frame=frame_codes,
+            held_out=held_out,
+            is_global=np.isin(anchors, overlap.global_anchors),
+            linked_rows=rows[linked],
+            links=look_up(links, anchors[linked]).links,
+            last_night=last_codes(task, members.last_partitions[returning], members.last_rows[returning]),
+        ),
+        first_rows=Shuffle(FirstRows(sent.bounds[:-1]), np.arange(len(sent.bounds))),
+        size=PartitionSize(
+            trained_rows=len(trained),
+            halo=len(overlap.halo),
+            arcs=len(heads),
+            cut_arcs=int((heads >= len(own)).sum()),
+        ),
+    )
+
+
+class _Overlap(NamedTuple):
+    """The handles of the nodes that a partition trains beside its own."""
+
+    global_anchors: I64
+    boundary_anchors: I64
+    """The landmarks of other partitions that most of its arcs lead to."""
     halo: I64
-    judges: I64
-    witnesses: I64
-    """The landmarks that the judges are linked to."""
+    held_out: I64
+    """Held-out anchors. Some of these are the partition's own nodes."""
+    context: I64
+    """The landmarks that the held-out anchors are linked to."""
 
 
-def _most_tied(ties: I64, eligible: Mask, count: int) -> I64:
-    """Up to `count` eligible rows, by falling ties. In 16 bits, because NumPy then sorts in linear time."""
-    rows = np.flatnonzero(eligible)
-    return rows[np.argsort(-np.minimum(ties[rows], 32_000).astype(np.int16), kind="stable")[:count]]
-
-
-def _links_of(task: Task, landmarks: I64) -> I64:
-    return exchange.look_up(task, "link.links", handles.numbers(landmarks)).view(np.int64)
-
-
-def _strangers(task: Task) -> I64:
-    """Landmarks are in the order of a hash, so a run of them is a fair sample, and lies in few shards."""
-    counts, seed = landmark_counts(task), derive(task.spec.settings.seed, "strangers", task.index)
-    bounds = bounds_of(counts)
-    picks = (seed % bounds[-1] + np.arange(min(_STRANGERS, bounds[-1]))) % bounds[-1]
+def _global_anchors(task: Task, landmarks: Table[Nodes], sizes: Sequence[ShardSize]) -> I64:
+    """Landmarks are ranked by a hash, so a run of them is a fair sample, and it lies in few shards."""
+    bounds, seed = bounds_of(landmark_counts(sizes)), derive(task.spec.settings.seed, "strangers", task.index)
+    picks = (seed % bounds[-1] + np.arange(min(_GLOBAL_ANCHORS, bounds[-1]))) % bounds[-1]
     shards = np.searchsorted(bounds, picks, side="right") - 1
-    numbers = (picks - bounds[shards]) * len(counts) + shards
-    return exchange.look_up(task, "spread.handles", numbers).view(np.int64)[:, 0]
+    return landmarks.gather(shards.astype(np.int32), (picks - bounds[shards]).astype(np.int32)).handles
 
 
-def _invite(task: Task, graph: Neighbourhoods) -> _Guests:
-    nodes, owned = graph.handles, graph.arcs.nodes
-    ties, landmark = np.bincount(graph.arcs.heads, minlength=len(nodes)), is_landmark(task, nodes)
-    outside, room = np.arange(len(nodes)) >= owned, int(owned * _GUESTS_PER_NODE)
-    strangers = _strangers(task)
-    tied = nodes[_most_tied(ties, outside & landmark, max(room, _FEWEST_TIED_ANCHORS))]
-    halo = nodes[_most_tied(ties, outside & ~landmark & (ties > 1), room)]
-    # The partition's own landmarks judge it best. Most are passed over, to stay informed anchors.
-    ranked = np.concatenate([nodes[_most_tied(ties, ~outside & landmark, owned)], tied, strangers])
-    candidates = ranked[distinct(ranked)[0]][_ONE_JUDGE_IN // 2 :: _ONE_JUDGE_IN][: 4 * _JUDGES]
-    links = _links_of(task, candidates)
-    # A link to a node that nearly everyone has, such as the middle of a star, cannot say where a judge is.
-    everyone = task.total("number", "nodes")
-    telling = (links != 0) & (handles.degrees(others_of(links)) < everyone / 4)
-    standing = telling.sum(axis=1).clip(max=_LINKS_OF_A_GOOD_JUDGE)
-    able = _most_tied(standing, standing > 0, _JUDGES if np.count_nonzero(standing) >= _FEWEST_JUDGES else 0)
-    witnesses = others_of(links[able][links[able] != 0])
-    return _Guests(strangers[~np.isin(strangers, candidates[able])], tied, halo, candidates[able], witnesses)
+def _choose_overlap(
+    nodes: I64, heads: I32, owned: int, global_anchors: I64, links: Table[Links], sizes: Sequence[ShardSize]
+) -> _Overlap:
+    arcs_in, landmark = np.bincount(heads, minlength=len(nodes)), is_landmark(nodes, sizes)
+    outside, room = np.arange(len(nodes)) >= owned, int(owned * _HALO_PER_NODE)
+    boundary = nodes[_highest(arcs_in, outside & landmark, max(room, _FEWEST_BOUNDARY_ANCHORS))]
+    halo = nodes[_highest(arcs_in, outside & ~landmark & (arcs_in > 1), room)]
+
+    # The partition's own landmarks test it best. Most of them are passed over, since the fit needs them too.
+    ranked = np.concatenate([nodes[_highest(arcs_in, ~outside & landmark, owned)], boundary, global_anchors])
+    candidates = ranked[distinct(ranked)[0]][_ONE_HELD_OUT_IN // 2 :: _ONE_HELD_OUT_IN][: 4 * _HELD_OUT]
+    their_links = look_up(links, candidates).links
+    # A link to a node that nearly everyone has, such as the centre of a star, cannot place an anchor.
+    everyone = sum(size.nodes for size in sizes)
+    informative = (their_links != 0) & (handles.degrees(others_of(their_links)) < everyone / 4)
+    merit = informative.sum(axis=1).clip(max=_ENOUGH_LINKS)
+    chosen = _highest(merit, merit > 0, _HELD_OUT if np.count_nonzero(merit) >= _FEWEST_HELD_OUT else 0)
+    held_out, context = candidates[chosen], others_of(their_links[chosen][their_links[chosen] != 0])
+    return _Overlap(global_anchors[~np.isin(global_anchors, held_out)], boundary, halo, held_out, context)
 
 
-def pack(task: Task) -> Result:
-    """For one partition: its nodes' arcs, its guests, and the frame vectors of its anchors."""
-    received = exchange.receive(task, "deal.nodes")
-    first_seats = bounds_of(received.counts())[:-1]
-    own, past_partitions, past_seats = received.next(np.int64), received.next(), received.next()
-    bounds, heads = bounds_of(received.next()), received.next(np.int64)
-    graph = Neighbourhoods.of(own, heads, lambda rows, _: Arcs(bounds, rows, exchange.widen(received.next())))
-    guests = _invite(task, graph)
-
-    # The rows that are trained come first. The rest matter only to the stitch.
-    trained = np.concatenate([own, *guests])
-    trained = trained[distinct(trained)[0]]
-    stored = Neighbourhoods.of(
-        trained, graph.handles, lambda rows, _: graph.arcs._replace(heads=rows.take(graph.arcs.heads))
-    )
-    anchor_rows = np.flatnonzero(is_landmark(task, trained))
-    anchors = trained[anchor_rows]
-    judges, strangers = np.isin(anchors, guests.judges), np.isin(anchors, guests.strangers)
-    uninformed = judges | (task.spec.settings.start == "random")
-    frame = exchange.look_up(task, "spread.vectors", handles.numbers(anchors))
-    links = anchor_rows[uninformed], _links_of(task, anchors[uninformed])
-    continued = task.every["sketch"][0].facts["continued"]
-    last_night = history.saved_codes(task, past_partitions, past_seats) if continued else frame[:0]
-    roles = judges.view(np.uint8), strangers.view(np.uint8)
-    return Result(
-        blobs={
-            "graph": stored.save(task),
-            "anchors": exchange.save(task, anchor_rows, frame, *roles, *links, last_night),
-            "seats": exchange.send(task, [(first_seats, np.arange(len(first_seats) + 1))]),
-        },
-        facts={
-            "rows": len(trained),
-            "halo": len(guests.halo),
-            "arcs": len(heads),
-            "cut": int((graph.arcs.heads >= len(own)).sum()),
-        },
-    )
-
-
-def unpack(task: Task) -> tuple[Patch, F32 | None]:
-    """The task's patch, and last night's vectors if the run continues from them."""
-    nodes, arcs = Neighbourhoods.load(task, "pack.graph")
-    stored, size = exchange.load(task, task.own_of("pack.anchors")), task.own["pack"].facts["rows"]
-    anchors = Anchors(
-        rows=stored.next(),
-        frame=codes.decode(exchange.next_codes(stored)),
-        judges=stored.next() > 0,
-        strangers=stored.next() > 0,
-        linked_rows=stored.next(),
-        links=stored.next(np.int64).reshape(-1, LINKS),
-    )
-    last_night = codes.decode(exchange.next_codes(stored))
-    if len(last_night):
-        anchors, last_night = faded(anchors, last_night)
-    patch = Patch(nodes[:size], arcs.where(arcs.heads < size), np.arange(arcs.nodes, dtype=np.int32), anchors)
-    return patch, last_night if len(last_night) else None
+def _highest(scores: I64, eligible: Mask, count: int) -> I64:
+    """Up to `count` eligible rows, by falling score. NumPy sorts 16-bit integers in linear time."""
+    rows = np.flatnonzero(eligible)
+    return rows[np.argsort(-np.minimum(scores[rows], 32_000).astype(np.int16), kind="stable")[:count]]

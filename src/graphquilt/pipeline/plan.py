@@ -1,74 +1,69 @@
-"""The whole run, step by step. It depends on the `RunSpec` alone, so resuming is just running.
+"""The whole run, step by step. `graphquilt.dataflow` explains how to read it, and how to add a step.
 
+The plan depends on the `RunSpec` alone, so resuming a run is just running it again.
 Importing this module compiles every kernel, or loads it from the cache.
 """
 
-from collections.abc import Callable
-from functools import partial
-
-from graphquilt.pipeline import cut, frame, index, pack, publish, stitch, train
+from graphquilt.dataflow import build, every, joined, own, total
+from graphquilt.dataflow.tasks import RunSpec, Step
+from graphquilt.pipeline.cut import ROUNDS, assign, price, seed_cut, vote
+from graphquilt.pipeline.frame import distribute_frame, link, sketch, train_frame
+from graphquilt.pipeline.index import census, collect, number, route
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.tasks import Result, RunSpec, Stage, Step, Task
+from graphquilt.pipeline.pack import pack
+from graphquilt.pipeline.parse import list_labels, parse
+from graphquilt.pipeline.publish import publish, write_manifest
+from graphquilt.pipeline.stitch import address, find_neighbours, fit_whitening, stitch, stitch_halo
+from graphquilt.pipeline.train import train
 
 __all__ = ["CODE_VERSION", "layout", "plan"]
 
-CODE_VERSION = "10"
-"""Raise it whenever a task's bytes change: a run cannot be resumed across versions."""
+CODE_VERSION = "11"
+"""Raise this whenever the bytes of any task change, since a run cannot be resumed across versions."""
 
 
-# fmt: off
 def plan(spec: RunSpec) -> list[Step]:
-    """Each `add` is a step: its stage, name, count of tasks and work, and then the outputs that it reads."""
-    splits, (shards, partitions) = spec.snapshot.splits, layout(spec)
-    steps: list[Step] = []
+    # Index: give every node a number, and bring its edges to its shard.
+    parsed = parse()
+    listed = list_labels(every(parsed.labels))
+    numbered = number(parsed.keys, listed.labels, listed.type_codes)
+    sizes, history = every(numbered.size), numbered.history
+    counts = census(listed.labels, total(numbered.by_type))
+    arcs = route(parsed.edges, numbered.replies, parsed.labels, listed.labels)
+    collected = collect(arcs, numbered.nodes, sizes)
 
-    def add(stage: Stage, name: str, tasks: int, work: Callable[[Task], Result],
-            every: str = "", own: str = "", keeps: str = "", threaded: bool = False) -> None:
-        reads = tuple(every.split()), tuple(own.split())
-        steps.append(Step(name, stage, tasks, work, *reads, tuple(keeps.split()), threaded))
+    # Frame: embed the landmarks. Their vectors are the space into which every partition is rotated.
+    linked = link(collected.cooccurrences, numbered.nodes, history, numbered.size)
+    landmarks = joined(linked.landmarks)
+    sketched = sketch(landmarks, sizes, total(linked.newcomers))
+    frame = distribute_frame(
+        train_frame(landmarks, sizes, sketched.vectors, sketched.start), linked.landmarks
+    )
 
-    add("index", "parse", splits, index.parse)
-    add("index", "types", 1, index.list_types, "parse.types")
-    add("index", "number", shards, index.number, "parse.keys types.list")
-    add("index", "census", 1, index.census, "number.census types.list")
-    add("index", "route", splits, index.route, "number.replies types.list", own="parse.edges")
-    add("index", "collect", shards, index.collect, "route.arcs number", own="number.handles")
+    # Cut: give every node to one partition.
+    bids, prices = seed_cut(sketched.seeds), None
+    for turn in range(1, ROUNDS + 1):
+        voted = vote(turn, collected.graph, bids, prices, sizes, history, sketched.start)
+        bids, prices = voted.bids, price(joined(voted.sample), prices)
+    assert prices is not None
+    assigned = assign(collected.graph, own(bids), prices, history)
 
-    add("frame", "link", shards, frame.link, "collect.companions number", own="number.handles number.history")
-    add("frame", "sketch", 1, frame.sketch, "link.landmarks number", threaded=True)
-    add("frame", "frame", 1, frame.train_frame, "link.landmarks sketch.vectors number", threaded=True)
-    add("frame", "spread", shards, frame.spread, "frame.vectors", own="link.landmarks")
+    # Pack, train and align: each partition is trained alone, rotated onto the frame, and checked.
+    packed = pack(assigned.members, frame.vectors, frame.nodes, linked.links, sizes, sketched.start)
+    trained = train(packed.graph, packed.anchors, packed.size)
 
-    add("cut", "vote-0", shards, cut.seed, "sketch.seeds")
-    bids, prices = "vote-0.bids", ""
-    for turn in range(1, cut.ROUNDS + 1):
-        vote, price = partial(cut.vote, turn=turn), partial(cut.price, turn=turn)
-        add("cut", f"vote-{turn}", shards, vote, f"{bids} {prices} number sketch",
-            own="collect.graph number.history")
-        add("cut", f"price-{turn}", 1, price, f"vote-{turn}.sample {prices}")
-        bids, prices = f"vote-{turn}.bids", f"price-{turn}.prices"
-    add("cut", "deal", shards, cut.deal, prices, own=f"{bids} collect.graph number.history")
+    # Stitch: smooth the vectors over the edges between partitions too.
+    addresses = address(assigned.owners, packed.first_rows)
+    neighbours = find_neighbours(packed.graph, packed.size, addresses)
+    coarse = trained.coarse
+    for _ in range(spec.settings.stitches - 1):
+        coarse = stitch_halo(neighbours, coarse)
+    vectors = stitch(neighbours, coarse) if spec.settings.stitches else trained.vectors
+    whitening = fit_whitening(vectors)
 
-    add("pack", "pack", partitions, pack.pack,
-        "deal.nodes spread.vectors spread.handles link.links number sketch")
-    add("train", "train", partitions, train.train,
-        own="pack.graph pack.anchors", keeps="vectors", threaded=True)
-
-    add("stitch", "seat", shards, stitch.seat, "pack.seats", own="deal.owners")
-    add("stitch", "wire", partitions, stitch.wire, "seat.addresses", own="pack.graph")
-    source = "train"
-    for turn in range(1, spec.settings.stitches + 1):
-        work = partial(stitch.stitch, source=f"{source}.coarse", last=turn == spec.settings.stitches)
-        add("stitch", f"stitch-{turn}", partitions, work, f"{source}.coarse", own="wire.wiring")
-        source = f"stitch-{turn}"
-    vectors = f"{source}.vectors"
-    add("stitch", "whiten", 1, partial(stitch.fit_whitening, source=vectors), vectors)
-
-    add("publish", "publish", shards, partial(publish.publish, source=vectors),
-        f"{vectors} whiten.transform types.list",
-        own="number.keys number.history seat.addresses", keeps="keys vectors")
-    add("publish", "manifest", 1, publish.write_manifest,
-        "publish.census publish.keys publish.vectors train.vectors train.preview types.list number census",
-        keeps="manifest preview")
-    return steps
-# fmt: on
+    # Publish: write each node's vector under its key, and then the manifest that names it all.
+    published = publish(numbered.keys, own(addresses), vectors, whitening, listed.labels, history)
+    shards = every(published.keys), every(published.vectors), total(published.summary)
+    statistics = [total(packed.size)]  # Each of these is recorded in the manifest, under its type's name.
+    manifest = write_manifest(*shards, trained.vectors, trained.preview, listed.labels, counts, *statistics)
+    return build(manifest, {"split": spec.snapshot.splits, **layout(spec).tasks})

@@ -10,19 +10,27 @@ from functools import cached_property
 from typing import Self
 
 import numpy as np
+from pydantic import Field, JsonValue
 
-from graphquilt.numerics.codes import WIDTH_8, decode, encode
-from graphquilt.numerics.grouping import bounds_of, group
-from graphquilt.numerics.kernel import F32, I32, I64, U8
-from graphquilt.numerics.keys import Keys
-from graphquilt.numerics.linalg import unit
+from graphquilt.kernels.columns import F32, I32, I64, U8
+from graphquilt.kernels.grouping import bounds_of, group
+from graphquilt.kernels.keys import Keys
+from graphquilt.kernels.linalg import unit
+from graphquilt.kernels.quantization import WIDTH_8, decode, encode
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 KEYS_PER_BUCKET = 256
 
 _ENTRY = np.dtype(
-    [("word", "i8"), ("type", "i4"), ("length", "i4"), ("partition", "i4"), ("seat", "i4"), ("row", "u4")]
+    [
+        ("word", "i8"),
+        ("type", "i4"),
+        ("length", "i4"),
+        ("partition", "i4"),
+        ("partition_row", "i4"),
+        ("row", "u4"),
+    ]
 )
 
 
@@ -48,6 +56,8 @@ class Manifest(Frozen):
     """The saved partitions: aligned but not yet stitched. The next night starts from them."""
     preview: BlobRef
     """A sample of nodes before and after alignment: see `read_preview`."""
+    statistics: dict[str, JsonValue] = Field(default_factory=dict)
+    """Figures about the graph and the run, which no reader needs."""
 
     @property
     def type_names(self) -> list[str]:
@@ -64,6 +74,9 @@ class Manifest(Frozen):
         counts = self._bucket_counts[shards]
         return shards, (finest * len(self.shards) * counts >> 31) % counts
 
+    def write(self, blobs: Blobs, space: str) -> BlobRef:
+        return blobs.put_sections(space, [self.model_dump_json().encode()])
+
     @classmethod
     def read(cls, blobs: Blobs, ref: BlobRef) -> Self:
         return cls.model_validate_json(bytes(blobs.read_sections([(ref, 0)])[0]))
@@ -75,20 +88,27 @@ class Entries:
 
     keys: Keys
     partitions: I32
-    seats: I32
+    partition_rows: I32
     """Each node's row in its saved partition."""
     rows: I32
     """Each node's row in its shard's table of vectors."""
 
 
 def write_shard(
-    blobs: Blobs, space: str, place: int, keys: Keys, buckets: I32, partitions: I32, seats: I32, vectors: F32
+    blobs: Blobs,
+    space: str,
+    place: int,
+    keys: Keys,
+    buckets: I32,
+    partitions: I32,
+    partition_rows: I32,
+    vectors: F32,
 ) -> Shard:
     """`buckets` come from `buckets_of`."""
     order, bounds = group(buckets, bucket_count(len(keys)))
     keys, entries = keys.take(order), np.empty(len(keys), _ENTRY)
     entries["word"], entries["type"], entries["length"] = keys.words, keys.types, keys.lengths
-    entries["partition"], entries["seat"] = partitions[order], seats[order]
+    entries["partition"], entries["partition_row"] = partitions[order], partition_rows[order]
     entries["row"] = np.arange(len(keys))
     texts = np.split(keys.text, bounds_of(keys.lengths)[bounds[1:-1]])
     buckets_bytes = np.split(entries.view(np.uint8), bounds[1:-1] * _ENTRY.itemsize)
@@ -114,7 +134,9 @@ def read_buckets(blobs: Blobs, wanted: Sequence[tuple[Shard, int]]) -> Entries:
     entries = np.frombuffer(b"".join(parts[::2]), _ENTRY)
     text = np.frombuffer(bytearray().join(parts[1::2]), np.uint8)
     keys = Keys(entries["type"].copy(), entries["word"].copy(), entries["length"].copy(), text)
-    return Entries(keys, entries["partition"].copy(), entries["seat"].copy(), entries["row"].astype(np.int32))
+    return Entries(
+        keys, entries["partition"].copy(), entries["partition_row"].copy(), entries["row"].astype(np.int32)
+    )
 
 
 def read_shard(blobs: Blobs, shard: Shard) -> Entries:
@@ -125,6 +147,10 @@ def read_shard(blobs: Blobs, shard: Shard) -> Entries:
 def published_vectors(codes: U8) -> F32:
     """Rows of a shard's table, as the unit vectors that users get."""
     return unit(decode(codes))
+
+
+def write_preview(blobs: Blobs, space: str, partitions: I32, before: U8, after: U8) -> BlobRef:
+    return blobs.put_sections(space, [partitions, before, after])
 
 
 def read_preview(blobs: Blobs, manifest: Manifest) -> tuple[I32, F32, F32]:

@@ -1,13 +1,13 @@
 """Every measured figure that `estimate` rests on. Recalibrate here, and nowhere else.
 
 The reference is the market graph at 300e6 edges, on 144 one-core cloud machines (Zen 5) that are each a
-store and a worker. The rows of train and stitch-1 are from a later run on like machines. The columns on
+store and a worker. The rows of train and stitch_halo are from a later run on like machines. The columns on
 large tasks come from benchmarks/production.py.
 """
 
 from typing import Final, Literal, NamedTuple
 
-from graphquilt.pipeline.tasks import Stage
+from graphquilt.dataflow.tasks import Stage
 
 EDGES: Final = 300e6
 NODES: Final = 15.8e6
@@ -61,37 +61,34 @@ _IN: Final = "splits"
 _SH: Final = "shards"
 _PA: Final = "partitions"
 
-# fmt: off
 RATES: Final = (
-    #    step        stage      tasks  grows with     cpu  slow  written read more sources  stored  GiB
-    Rate("parse",    "index",   _IN,   "edges",       60,  1.0,  4.0,  3.3, 1.0, (),          4.0,  1.0),
-    Rate("types",    "index",   "one", "shards",    0.01,  1.0,  0.0,  0.0, 1.0, (_IN,),      4.0,  0.0),
-    Rate("number",   "index",   _SH,   "edges",       23,  1.0,  1.8,  2.4, 1.2, (_IN,),      5.8,  0.2),
-    Rate("census",   "index",   "one", "shards",    0.01,  1.0,  0.0,  0.0, 1.0, (_SH,),      5.8,  0.0),
-    Rate("route",    "index",   _IN,   "edges",       43,  1.1,  4.2,  1.8, 1.2, (_SH,),      8.0,  0.7),
-    Rate("collect",  "index",   _SH,   "edges",       53,  1.3,  3.4,  4.2, 1.0, (_IN,),      7.8,  0.6),
-    Rate("link",     "frame",   _SH,   "edges",       10,  1.0, 0.04,  0.3, 4.0, (_SH,),      3.6,  0.1),
-    Rate("sketch",   "frame",   "one", "landmarks",  1.1,  1.9, 0.01, 0.01, 1.3, (_SH,),      3.3, 10.6),
-    Rate("frame",    "frame",   "one", "landmarks",  2.9,  1.9, 0.01, 0.02, 1.2, (_SH,),      3.3, 19.0),
-    Rate("spread",   "frame",   _SH,   "shards",     0.5,  1.0, 0.00,  0.0, 1.0, (),          3.3,  0.0),
-    Rate("vote-0",   "cut",     _SH,   "shards",     0.2,  1.0,  0.0,  0.0, 1.0, (),          3.3,  0.0),
-    Rate("vote-1",   "cut",     _SH,   "edges",       17,  1.0,  0.3,  0.4, 4.0, (_SH,),      3.6,  0.1),
-    Rate("price-1",  "cut",     "one", "shards",    0.02,  1.0,  0.0,  0.0, 1.0, (_SH,),      3.6,  0.0),
-    Rate("vote-2",   "cut",     _SH,   "edges",       31,  1.0,  0.3,  7.0, 1.6, (_SH,),      3.9,  0.3),
-    Rate("price-2",  "cut",     "one", "shards",    0.02,  1.0,  0.0,  0.0, 1.0, (_SH,),      3.6,  0.0),
-    Rate("vote-3",   "cut",     _SH,   "edges",       30,  1.0,  0.3,  7.0, 1.6, (_SH,),      3.9,  0.3),
-    Rate("price-3",  "cut",     "one", "shards",    0.06,  1.0,  0.0,  0.0, 1.0, (_SH,),      3.6,  0.0),
-    Rate("deal",     "cut",     _SH,   "edges",       18,  1.0,  2.4,  0.0, 1.0, (),          6.0,  0.2),
-    Rate("pack",     "pack",    _PA,   "edges",       56,  1.0,  2.7,  2.9, 1.0, (_SH,) * 3,  5.4,  0.5),
-    Rate("train",    "train",   _PA,   "edges",      255,  1.3,  3.2,  0.0, 1.0, (),          6.2,  0.9),
-    Rate("seat",     "stitch",  _SH,   "nodes",        5,  1.0,  0.2,  0.0, 1.0, (_PA,),      6.4,  0.1),
-    Rate("wire",     "stitch",  _PA,   "edges",       22,  1.0,  1.7,  2.9, 1.3, (_SH,),      7.6,  0.2),
-    Rate("stitch-1", "stitch",  _PA,   "edges",       26,  1.3,  1.1,  1.6, 1.3, (_PA,),      6.4,  0.7),
-    Rate("stitch-2", "stitch",  _PA,   "edges",       36,  1.3,  2.1, 13.0, 1.3, (_PA,),      8.5,  0.8),
-    Rate("whiten",   "stitch",  "one", "shards",     0.1,  1.0,  0.0,  0.0, 1.0, (_PA,),      5.7,  0.0),
-    Rate("publish",  "publish", _SH,   "nodes",       27,  1.2,  4.6,  2.2, 1.0, (_PA,),     10.3,  0.4),
-    Rate("manifest", "publish", "one", "shards",    0.02,  1.0,  0.0,  0.0, 1.0, (_SH, _PA),  7.8,  0.0),
+    Rate("parse", "index", _IN, "edges", 60, 1.0, 4.0, 3.3, 1.0, (), 4.0, 1.0),
+    Rate("list_labels", "index", "one", "shards", 0.01, 1.0, 0.0, 0.0, 1.0, (_IN,), 4.0, 0.0),
+    Rate("number", "index", _SH, "edges", 23, 1.0, 1.8, 2.4, 1.2, (_IN,), 5.8, 0.2),
+    Rate("census", "index", "one", "shards", 0.01, 1.0, 0.0, 0.0, 1.0, (_SH,), 5.8, 0.0),
+    Rate("route", "index", _IN, "edges", 43, 1.1, 4.2, 1.8, 1.2, (_SH,), 8.0, 0.7),
+    Rate("collect", "index", _SH, "edges", 53, 1.3, 3.4, 4.2, 1.0, (_IN,), 7.8, 0.6),
+    Rate("link", "frame", _SH, "edges", 10, 1.0, 0.04, 0.3, 4.0, (_SH,), 3.6, 0.1),
+    Rate("sketch", "frame", "one", "landmarks", 1.1, 1.9, 0.01, 0.01, 1.3, (_SH,), 3.3, 10.6),
+    Rate("train_frame", "frame", "one", "landmarks", 2.9, 1.9, 0.01, 0.02, 1.2, (_SH,), 3.3, 19.0),
+    Rate("distribute_frame", "frame", _SH, "shards", 0.5, 1.0, 0.00, 0.0, 1.0, (), 3.3, 0.0),
+    Rate("seed_cut", "cut", _SH, "shards", 0.2, 1.0, 0.0, 0.0, 1.0, (), 3.3, 0.0),
+    Rate("vote-1", "cut", _SH, "edges", 17, 1.0, 0.3, 0.4, 4.0, (_SH,), 3.6, 0.1),
+    Rate("price-1", "cut", "one", "shards", 0.02, 1.0, 0.0, 0.0, 1.0, (_SH,), 3.6, 0.0),
+    Rate("vote-2", "cut", _SH, "edges", 31, 1.0, 0.3, 7.0, 1.6, (_SH,), 3.9, 0.3),
+    Rate("price-2", "cut", "one", "shards", 0.02, 1.0, 0.0, 0.0, 1.0, (_SH,), 3.6, 0.0),
+    Rate("vote-3", "cut", _SH, "edges", 30, 1.0, 0.3, 7.0, 1.6, (_SH,), 3.9, 0.3),
+    Rate("price-3", "cut", "one", "shards", 0.06, 1.0, 0.0, 0.0, 1.0, (_SH,), 3.6, 0.0),
+    Rate("assign", "cut", _SH, "edges", 18, 1.0, 2.4, 0.0, 1.0, (), 6.0, 0.2),
+    Rate("pack", "pack", _PA, "edges", 56, 1.0, 2.7, 2.9, 1.0, (_SH,) * 3, 5.4, 0.5),
+    Rate("train", "train", _PA, "edges", 255, 1.3, 3.2, 0.0, 1.0, (), 6.2, 0.9),
+    Rate("address", "stitch", _SH, "nodes", 5, 1.0, 0.2, 0.0, 1.0, (_PA,), 6.4, 0.1),
+    Rate("find_neighbours", "stitch", _PA, "edges", 22, 1.0, 1.7, 2.9, 1.3, (_SH,), 7.6, 0.2),
+    Rate("stitch_halo", "stitch", _PA, "edges", 26, 1.3, 1.1, 1.6, 1.3, (_PA,), 6.4, 0.7),
+    Rate("stitch", "stitch", _PA, "edges", 36, 1.3, 2.1, 13.0, 1.3, (_PA,), 8.5, 0.8),
+    Rate("fit_whitening", "stitch", "one", "shards", 0.1, 1.0, 0.0, 0.0, 1.0, (_PA,), 5.7, 0.0),
+    Rate("publish", "publish", _SH, "nodes", 27, 1.2, 4.6, 2.2, 1.0, (_PA,), 10.3, 0.4),
+    Rate("write_manifest", "publish", "one", "shards", 0.02, 1.0, 0.0, 0.0, 1.0, (_SH, _PA), 7.8, 0.0),
 )
-# fmt: on
 
-BESIDE_THE_CUT: Final = ("frame", "spread")
+BESIDE_THE_CUT: Final = ("train_frame", "distribute_frame")

@@ -1,72 +1,105 @@
-"""Stitch: smooth the aligned vectors over all edges, the cut ones too, and partly whiten them.
+"""The stitch stage: smooth the aligned vectors over all edges, the cut ones too, and partly whiten them.
 
-Each partition writes its vectors once, and the others gather the rows that they need. A shuffle would
-write every vector again for each partition that borders on it.
+Each partition writes its vectors once, as a table, and the others gather the rows that they need. These
+gathers are most of a run's traffic, so they fetch vectors in four bits a number.
 """
+
+from typing import Annotated
 
 import numpy as np
 
-from graphquilt.numerics import codes, handles, smoothing
-from graphquilt.numerics.arcs import Arcs
-from graphquilt.numerics.grouping import bounds_of, group, inverse
-from graphquilt.numerics.linalg import unit
-from graphquilt.pipeline import exchange
-from graphquilt.pipeline.exchange import Neighbourhoods
+from graphquilt.dataflow import Shuffle, Table, Task, step
+from graphquilt.kernels import quantization
+from graphquilt.kernels.columns import F32, I32, I64, Columns, Weights, Width
+from graphquilt.kernels.grouping import bounds_of, group, inverse
+from graphquilt.kernels.linalg import unit
+from graphquilt.method import handles, smoothing
+from graphquilt.method.arcs import Arcs
+from graphquilt.pipeline.common import Graph, Vectors, look_up
+from graphquilt.pipeline.frame import Owners
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.tasks import Result, Task
+from graphquilt.pipeline.pack import FirstRows, PartitionSize
+from graphquilt.pipeline.train import CoarseVectors
+from graphquilt.settings import DIMENSION
 
-_SAY_OF_THE_UNSEEN = np.float32(1.6)
-"""Arcs that left the patch had no part in its training, and make up for it in the last round."""
+_WEIGHT_OF_UNTRAINED_ARCS = np.float32(1.6)
+"""Arcs that leave the subgraph had no part in its training, so they count for more in the last round."""
 _WHITENING_SAMPLE = 100_000
 
 
-def seat(task: Task) -> Result:
-    """For one shard: each node's address, which is its partition and its row there, or *seat*."""
-    owners = exchange.load(task, task.own_of("deal.owners")).next()
-    first_seats = exchange.receive(task, "pack.seats").next()
-    order, bounds = group(owners, len(first_seats))
-    seats = inverse(order) - bounds[owners] + first_seats[owners]
-    addresses = np.stack([owners, seats.astype(np.int32)], axis=1)
-    return Result(blobs={"addresses": exchange.put_rows(task, addresses)})
+class Addresses(Columns):
+    """Each node's partition, and its row there."""
+
+    partitions: I32
+    rows: I32
 
 
-def wire(task: Task) -> Result:
-    """For one partition: which rows to gather from which others, guests first, and its arcs into those."""
-    nodes, arcs = Neighbourhoods.load(task, "pack.graph")
-    partitions, trained = layout(task.spec).partitions, task.own["pack"].facts["rows"]
-    addresses = exchange.look_up(task, "seat.addresses", handles.numbers(nodes[arcs.nodes :])).view(np.int32)
-    sources, say = addresses[:, 0].copy(), handles.authority(nodes)
-    sources[trained - arcs.nodes :] += partitions  # so that all who were not guests sort after all who were
-    say[trained:] *= _SAY_OF_THE_UNSEEN
-    order, bounds = group(sources, 2 * partitions)
-    rows = np.concatenate([np.arange(arcs.nodes, dtype=np.int32), arcs.nodes + inverse(order)])
-    wired = arcs.counts(), rows.take(arcs.heads), exchange.narrow(arcs.scaled(say).weights)
-    return Result(blobs={"wiring": exchange.save(task, bounds, addresses[order, 1], *wired)})
+@step("stitch", per="shard")
+def address(task: Task, owners: Owners, firsts: Shuffle[FirstRows]) -> Table[Addresses]:
+    """Work out where in its partition each of the shard's nodes has ended up."""
+    partitions, first_rows = owners.partitions, firsts.rows.rows
+    order, bounds = group(partitions, len(first_rows))
+    rows = inverse(order) - bounds[partitions] + first_rows[partitions]
+    return Table.write(task, Addresses(partitions, rows.astype(np.int32)))
 
 
-def stitch(task: Task, source: str, *, last: bool) -> Result:
-    """For one partition. Early rounds settle it with its guests, and only the last reaches every neighbour.
+class Neighbours(Columns):
+    """The rows that a partition must gather from the others, and its arcs.
 
-    These gathers are most of a run's traffic, so they fetch coarse codes.
+    The heads of the arcs count the partition's own nodes first, and then the gathered rows in order.
     """
-    wiring, tables = exchange.load(task, task.own_of("wire.wiring")), task.all_of(source)
-    sources, bounds = tables * (2 if last else 1), wiring.next(np.int64)
-    others = exchange.gather_sorted(task.blobs, sources, bounds[: len(sources) + 1], wiring.next())
-    table = codes.from_coarse(exchange.read_rows(task.blobs, tables[task.index]), others)
-    arcs = Arcs(bounds_of(wiring.next()), wiring.next(), exchange.widen(wiring.next()))
-    vectors = smoothing.stitch(arcs if last else arcs.where(arcs.heads < len(table)), table)
-    if last:
-        return Result(blobs={"vectors": exchange.put_rows(task, codes.encode(vectors))})
-    return Result(blobs={"coarse": exchange.put_rows(task, codes.coarsen(vectors))})
+
+    bounds: I64
+    """Groups `rows` by partition, twice over: first for the nodes that it trained, and then for the rest."""
+    rows: I32
+    lengths: I64
+    heads: I32
+    weights: Weights
+
+    @property
+    def arcs(self) -> Arcs:
+        return Arcs(bounds_of(self.lengths), self.heads, self.weights)
 
 
-def fit_whitening(task: Task, source: str) -> Result:
-    """From a sample: 128 x 128 numbers need no more, and the stage stays short at any size."""
-    tables = task.all_of(source)
-    stride = sum(table.count for table in tables) // _WHITENING_SAMPLE + 1
-    wanted = [
-        (table, np.arange(index % stride, table.count, stride, dtype=np.uint32))
-        for index, table in enumerate(tables)
-    ]
-    sample = unit(codes.decode(task.blobs.gather_rows(wanted)))
-    return Result(blobs={"transform": exchange.put_rows(task, smoothing.whitening(sample))})
+@step("stitch", per="partition")
+def find_neighbours(task: Task, graph: Graph, size: PartitionSize, addresses: Table[Addresses]) -> Neighbours:
+    """Look up where the partition's outside neighbours are."""
+    owned, partitions = len(graph.lengths), layout(task.spec).partitions
+    outside = look_up(addresses, graph.handles[owned:])
+    groups, weights = outside.partitions.copy(), handles.reliability(graph.handles)
+    groups[size.trained_rows - owned :] += partitions
+    weights[size.trained_rows :] *= _WEIGHT_OF_UNTRAINED_ARCS
+    order, bounds = group(groups, 2 * partitions)
+    heads = np.concatenate([np.arange(owned, dtype=np.int32), owned + inverse(order)]).take(graph.heads)
+    return Neighbours(bounds, outside.rows[order], graph.lengths, heads, graph.arcs.scaled(weights).weights)
+
+
+@step("stitch", per="partition")
+def stitch_halo(task: Task, neighbours: Neighbours, vectors: Table[CoarseVectors]) -> Table[CoarseVectors]:
+    """Blend each node with those of its neighbours that were trained with it."""
+    halo = vectors.gather_grouped(neighbours.bounds[: len(vectors.parts) + 1], neighbours.rows)
+    codes = quantization.from_coarse(vectors.part(task.index).read().codes, halo.codes)
+    blended = smoothing.stitch(neighbours.arcs.where(neighbours.heads < len(codes)), codes)
+    return Table.write(task, CoarseVectors(quantization.coarsen(blended)))
+
+
+@step("stitch", per="partition")
+def stitch(task: Task, neighbours: Neighbours, vectors: Table[CoarseVectors]) -> Table[Vectors]:
+    """Blend each node with all of its neighbours."""
+    twice = Table(vectors.blobs, [*vectors.parts] * 2, CoarseVectors)
+    outside = twice.gather_grouped(neighbours.bounds, neighbours.rows)
+    codes = quantization.from_coarse(vectors.part(task.index).read().codes, outside.codes)
+    return Table.write(task, Vectors(quantization.encode(smoothing.stitch(neighbours.arcs, codes))))
+
+
+class Whitening(Columns):
+    transform: Annotated[F32, Width(DIMENSION)]
+
+
+@step("stitch", per="run")
+def fit_whitening(task: Task, vectors: Table[Vectors]) -> Whitening:
+    """Fit the whitening to a sample, which is enough for 128 x 128 numbers and is quick at any size."""
+    stride = vectors.lengths.sum() // _WHITENING_SAMPLE + 1
+    rows = [np.arange(p % stride, length, stride, dtype=np.int32) for p, length in enumerate(vectors.lengths)]
+    sample = vectors.gather_grouped(bounds_of(list(map(len, rows))), np.concatenate(rows))
+    return Whitening(smoothing.whitening(unit(quantization.decode(sample.codes))))

@@ -1,27 +1,30 @@
-"""Train and align: one partition, alone, until it passes the gate or the run is refused.
+"""The train and align stages: train one partition alone, until it passes the gate or the run is refused.
 
-Each attempt is one leg or, if it is long, several with a checkpoint between them.
+A long attempt is trained in several segments, with a checkpoint after each.
 """
 
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import numpy as np
 
-from graphquilt.numerics import codes, patch, training
-from graphquilt.numerics.chance import derive
-from graphquilt.numerics.kernel import F32
-from graphquilt.numerics.linalg import aligned, lengths
-from graphquilt.numerics.patch import Patch
-from graphquilt.numerics.training import Model
-from graphquilt.pipeline import exchange
-from graphquilt.pipeline.cut import WORK_OF_A_NODE
-from graphquilt.pipeline.pack import unpack
-from graphquilt.pipeline.tasks import PartitionFacts, Result, Task
+from graphquilt.dataflow import Kept, Outputs, Refused, Table, Task, Unfinished, resumed, step
+from graphquilt.kernels import quantization
+from graphquilt.kernels.columns import F32, I32, Columns, Width
+from graphquilt.kernels.linalg import aligned, lengths
+from graphquilt.kernels.quantization import Codes4, Codes8
+from graphquilt.kernels.randomness import derive
+from graphquilt.method import gate, subgraph, training
+from graphquilt.method.partitioning import WORK_OF_A_NODE
+from graphquilt.method.subgraph import Anchors, Subgraph
+from graphquilt.method.training import Model
+from graphquilt.pipeline.common import Graph, Vectors
+from graphquilt.pipeline.facts import PartitionFacts
+from graphquilt.pipeline.pack import PackedAnchors, PartitionSize
 from graphquilt.settings import DIMENSION
 
 _PAIRS_PER_WORK = {"frame": 1.5, "random": 3}
 _CHEAP_PAIRS = 500_000
-"""A small partition is trained for longer, up to so many pairs: a tenth of a second."""
+"""A small partition is trained for longer, on up to so many pairs, which take a tenth of a second."""
 _PREVIEWED_NODES = 32
 
 
@@ -29,102 +32,129 @@ class Attempt(NamedTuple):
     name: str
     effort: int
     recut: bool
-    """The last resort: two halves, which start from the frame and whose anchors are held to it."""
+    """Whether the partition is trained as two halves, whose anchors are held at their frame vectors."""
 
 
 ATTEMPTS = Attempt("training", 1, False), Attempt("retraining", 4, False), Attempt("re-cutting", 4, True)
 
 
-def _checkpoint(task: Task, leg: int, models: list[Model], facts: PartitionFacts) -> Result:
-    columns = [part.view(np.int32) for model in models for part in (model.vectors, model.pace)]
-    checkpoint = exchange.save(task, np.array([leg]), *columns)
-    return Result(blobs={"checkpoint": checkpoint}, facts=facts.model_dump(mode="json"), unfinished=True)
+class Checkpoint(Columns):
+    """The models of an attempt's one or two subgraphs, end to end."""
+
+    segments_done: I32
+    vectors: Annotated[F32, Width(DIMENSION)]
+    adagrad: Annotated[F32, Width(2)]
 
 
-def _restore(task: Task, pieces: int) -> tuple[int, list[Model]]:
-    """The number of this leg within its attempt, and the models so far."""
-    if task.last_leg is None or "checkpoint" not in task.last_leg.blobs:
-        return 0, []
-    stored = exchange.load(task, task.last_leg.blobs["checkpoint"])
-
-    def floats(width: int) -> F32:
-        return stored.next().view(np.float32).reshape(-1, width)
-
-    return stored.next()[0].item() + 1, [Model(aligned(floats(DIMENSION)), floats(2)) for _ in range(pieces)]
+class CoarseVectors(Columns):
+    codes: Codes4
 
 
-def _refusal(task: Task, errors: tuple[float, ...]) -> str:
-    tried = ", ".join(f"{error} after {step.name}" for step, error in zip(ATTEMPTS, errors, strict=True))
-    return (
-        f"partition {task.index} does not align: its alignment error was {tried}, "
-        f"and the threshold is {task.spec.settings.max_alignment_error}"
+class Preview(Columns):
+    """A few of the partition's vectors before and after the rotation, for the report."""
+
+    before: Codes8
+    after: Codes8
+
+
+class Trained(Outputs):
+    vectors: Kept[Table[Vectors]]
+    coarse: Table[CoarseVectors]
+    preview: Table[Preview]
+    facts: PartitionFacts
+
+
+@step("train", per="partition", threaded=True)
+def train(
+    task: Task, graph: Graph, anchors: PackedAnchors, size: PartitionSize
+) -> Trained | Unfinished | Refused:
+    """Train one segment of the partition's current attempt. After the attempt's last, apply the gate."""
+    settings, (whole, last_night) = task.spec.settings, unpack(graph, anchors, size)
+    facts = resumed(task, PartitionFacts) or first_facts(task, whole, size, last_night)
+    attempt = ATTEMPTS[len(facts.errors)]
+    seed = derive(settings.seed, attempt.name, task.index)
+    pieces = subgraph.recut(whole, seed) if attempt.recut else [whole]
+    arcs = [subgraph.all_arcs(piece) for piece in pieces]
+    if saved := resumed(task, Checkpoint):
+        halves = np.split(saved.vectors, len(pieces)), np.split(saved.adagrad, len(pieces))
+        segment, models = saved.segments_done.item(), list(map(Model, map(aligned, halves[0]), halves[1]))
+    elif settings.start == "frame" or attempt.recut:
+        starts = zip(pieces, arcs, strict=True)
+        segment, models = (
+            0,
+            [subgraph.frame_start(*it, last_night, seed, held=attempt.recut) for it in starts],
+        )
+    else:
+        segment, models = 0, [subgraph.random_start(whole, seed)]
+
+    pairs = facts.work * attempt.effort
+    segments = pairs * len(pieces) // settings.checkpoint_pairs + 1
+    for piece, piece_arcs, model in zip(pieces, arcs, models, strict=True):
+        sampler = subgraph.sampler_for(piece, piece_arcs, model.vectors, last_night)
+        training.train(model, sampler, derive(seed, segment), pairs // segments, task.threads)
+    if segment + 1 < segments:
+        vectors, adagrad = (np.concatenate(parts) for parts in zip(*models, strict=True))
+        return Unfinished(facts, Checkpoint(np.array([segment + 1], np.int32), vectors, adagrad))
+    return _apply_gate(task, pieces, models, last_night, facts)
+
+
+def unpack(graph: Graph, packed: PackedAnchors, size: PartitionSize) -> tuple[Subgraph, F32 | None]:
+    """The subgraph to train, and last night's vectors if the run continues from them."""
+    frame, last_night = quantization.decode(packed.frame), quantization.decode(packed.last_night)
+    anchors = Anchors(packed.rows, frame, packed.held_out, packed.is_global, packed.linked_rows, packed.links)
+    if len(last_night):
+        anchors, last_night = subgraph.faded(anchors, last_night)
+    arcs, owned = (
+        graph.arcs.where(graph.heads < size.trained_rows),
+        np.arange(len(graph.lengths), dtype=np.int32),
     )
+    return Subgraph(graph.handles[: size.trained_rows], arcs, owned, anchors), last_night if len(
+        last_night
+    ) else None
 
 
-def _judge(
-    task: Task, pieces: list[Patch], models: list[Model], last_night: F32 | None, facts: PartitionFacts
-) -> Result:
-    """The gate. A re-cut partition is as good as its worse half."""
-    before, after = np.empty((2, facts.nodes, DIMENSION), np.float32)
-    worst = 0.0
-    for piece, model in zip(pieces, models, strict=True):
-        before[piece.owned] = model.vectors[piece.owned]
-        after[piece.owned], error = patch.align(piece, model.vectors)
-        worst = max(worst, error)
-    errors = (*facts.errors, round(worst, 4))
-    report = facts.model_copy(update={"errors": errors}).model_dump(mode="json")
-    if errors[-1] > task.spec.settings.max_alignment_error:
-        if len(errors) < len(ATTEMPTS):
-            return Result(facts=report, unfinished=True)
-        return Result(facts=report, refusal=_refusal(task, errors))
-    if last_night is not None:  # a judge had to forget where it was, and has had little time to learn
-        judges = np.intersect1d(pieces[0].anchors.judge_rows, np.flatnonzero(lengths(last_night)))
-        after[judges] = last_night[judges]
-    table = codes.encode(after)
-    preview = exchange.save(task, codes.encode(before[-_PREVIEWED_NODES:]), table[-_PREVIEWED_NODES:])
-    vectors, coarse = exchange.put_rows(task, table), exchange.put_rows(task, codes.coarsen(after))
-    return Result(blobs={"vectors": vectors, "coarse": coarse, "preview": preview}, facts=report)
-
-
-def facts_so_far(task: Task, whole: Patch, last_night: F32 | None) -> PartitionFacts:
-    """The last leg's. The first works them out, and with them how long the partition is trained."""
-    if task.last_leg is not None:
-        return PartitionFacts.model_validate(task.last_leg.facts)
-    packed, nodes = task.own["pack"].facts, len(whole.owned)
-    work = packed["arcs"] + WORK_OF_A_NODE * nodes
+def first_facts(task: Task, whole: Subgraph, size: PartitionSize, last_night: F32 | None) -> PartitionFacts:
+    """The partition's figures before any training, which include how long an attempt is to be."""
+    work = size.arcs + WORK_OF_A_NODE * len(whole.owned)
     pairs = max(work * _PAIRS_PER_WORK[task.spec.settings.start], min(100_000 + 4 * work, _CHEAP_PAIRS))
     share = 1 if last_night is None else training.share_of_training(lengths(last_night) == 0)
     return PartitionFacts(
-        nodes=nodes,
-        edges=packed["arcs"] // 2,
-        halo=packed["halo"],
+        nodes=len(whole.owned),
+        edges=size.arcs // 2,
+        halo=size.halo,
         anchors=len(whole.anchors.rows),
-        judges=int(whole.anchors.judges.sum()),
+        held_out_anchors=int(whole.anchors.held_out.sum()),
         work=int(pairs * share * task.spec.settings.effort),
         errors=(),
     )
 
 
-def train(task: Task) -> Result:
-    """For one partition: one leg of its current attempt, and the gate if that leg is the attempt's last."""
-    settings, (whole, last_night) = task.spec.settings, unpack(task)
-    facts = facts_so_far(task, whole, last_night)
-    attempt = ATTEMPTS[len(facts.errors)]
-    seed = derive(settings.seed, attempt.name, task.index)
-    pieces = patch.recut(whole, seed) if attempt.recut else [whole]
-    graphs = [patch.graph_of(piece) for piece in pieces]
-    leg, models = _restore(task, len(pieces))
-    models = models or [
-        patch.frame_start(piece, graph, last_night, seed, held=attempt.recut)
-        if settings.start == "frame" or attempt.recut
-        else patch.random_start(piece, seed)
-        for piece, graph in zip(pieces, graphs, strict=True)
-    ]
-    pairs = facts.work * attempt.effort
-    legs = pairs * len(pieces) // settings.checkpoint_pairs + 1
-    for piece, graph, model in zip(pieces, graphs, models, strict=True):
-        course = patch.course_of(piece, graph, model.vectors, last_night)
-        training.train(model, course, derive(seed, leg), pairs // legs, task.threads)
-    if leg + 1 < legs:
-        return _checkpoint(task, leg, models, facts)
-    return _judge(task, pieces, models, last_night, facts)
+def _apply_gate(
+    task: Task, pieces: list[Subgraph], models: list[Model], last_night: F32 | None, facts: PartitionFacts
+) -> Trained | Unfinished | Refused:
+    """Rotate the vectors onto the frame, and save them if the error is low enough. The worse half counts."""
+    before, after = np.empty((2, facts.nodes, DIMENSION), np.float32)
+    worst, threshold = 0.0, task.spec.settings.max_alignment_error
+    for piece, model in zip(pieces, models, strict=True):
+        before[piece.owned] = model.vectors[piece.owned]
+        after[piece.owned], error = gate.align(piece, model.vectors)
+        worst = max(worst, error)
+    facts = facts.model_copy(update={"errors": (*facts.errors, round(worst, 4))})
+    if facts.errors[-1] > threshold:
+        if len(facts.errors) < len(ATTEMPTS):
+            return Unfinished(facts)
+        tried = ", ".join(f"{e} after {each.name}" for each, e in zip(ATTEMPTS, facts.errors, strict=True))
+        problem = f"its alignment error was {tried}, and the threshold is {threshold}"
+        return Refused(facts, f"partition {task.index} does not align: {problem}")
+    if last_night is not None:
+        # A held-out anchor started from nothing and was trained only briefly, so its old vector is better.
+        held_out = np.intersect1d(pieces[0].anchors.held_out_rows, np.flatnonzero(lengths(last_night)))
+        after[held_out] = last_night[held_out]
+    codes = quantization.encode(after)
+    preview = Preview(quantization.encode(before[-_PREVIEWED_NODES:]), codes[-_PREVIEWED_NODES:])
+    return Trained(
+        vectors=Table.write(task, Vectors(codes)),
+        coarse=Table.write(task, CoarseVectors(quantization.coarsen(after))),
+        preview=Table.write(task, preview),
+        facts=facts,
+    )

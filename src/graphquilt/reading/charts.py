@@ -11,7 +11,7 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import EngFormatter, MaxNLocator
 
-from graphquilt.numerics.kernel import F32, I32
+from graphquilt.kernels.columns import F32, I32
 from graphquilt.runs.records import Incident
 from graphquilt.runs.status import PartitionStatus, RunStatus
 

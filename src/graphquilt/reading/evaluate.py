@@ -11,8 +11,8 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from graphquilt.errors import BadInputError
-from graphquilt.numerics.kernel import F32, I32, I64, Mask
-from graphquilt.numerics.keys import Keys
+from graphquilt.kernels.columns import F32, I32, I64, Mask
+from graphquilt.kernels.keys import Keys
 from graphquilt.reading import scores, shards
 from graphquilt.reading.run import Run
 from graphquilt.reading.truth import ENDS, Truth, encoded, integers

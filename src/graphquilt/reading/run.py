@@ -12,9 +12,9 @@ import pyarrow as pa
 from numpy.typing import ArrayLike
 
 from graphquilt.errors import UnknownNodeError, UsageError
-from graphquilt.numerics.kernel import F32, I32, Mask
-from graphquilt.numerics.keys import Keys
-from graphquilt.numerics.linalg import unit
+from graphquilt.kernels.columns import F32, I32, Mask
+from graphquilt.kernels.keys import Keys
+from graphquilt.kernels.linalg import unit
 from graphquilt.pipeline.published import Manifest, NodeType
 from graphquilt.reading import search, shards
 from graphquilt.reading.ids import Id, Ids, id_array, listed, unknown

@@ -4,8 +4,8 @@ from typing import Final
 
 import numpy as np
 
-from graphquilt.numerics.kernel import F32, F64, I32, I64, Mask
-from graphquilt.numerics.linalg import row_dots, unit
+from graphquilt.kernels.columns import F32, F64, I32, I64, Mask
+from graphquilt.kernels.linalg import row_dots, unit
 
 RIVALS: Final = 100
 _FEWEST_EXAMPLES: Final = 5

@@ -12,7 +12,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from graphquilt.errors import UsageError
-from graphquilt.numerics.kernel import F32
+from graphquilt.kernels.columns import F32
 from graphquilt.pipeline.published import NodeType
 from graphquilt.reading.ids import Id, arrow_type
 from graphquilt.reading.shards import vectors_of

@@ -6,8 +6,8 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from graphquilt.numerics.kernel import F32, I32, I64
-from graphquilt.numerics.keys import Keys
+from graphquilt.kernels.columns import F32, I32, I64
+from graphquilt.kernels.keys import Keys
 from graphquilt.pipeline.published import Manifest, NodeType, published_vectors, read_buckets, read_shard
 from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import Blobs

@@ -17,8 +17,8 @@ import pyarrow.parquet as pq
 
 from graphquilt.errors import BadInputError
 from graphquilt.inputs.columns import as_bad_input
-from graphquilt.numerics.kernel import I32, I64
-from graphquilt.numerics.keys import Keys
+from graphquilt.kernels.columns import I32, I64
+from graphquilt.kernels.keys import Keys
 from graphquilt.paths import local_path
 
 ENDS: Final = ("src_type", "src"), ("dst_type", "dst")

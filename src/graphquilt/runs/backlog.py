@@ -9,7 +9,7 @@ Dependencies are kept by step and by number, never as pairs of tasks.
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 
-from graphquilt.pipeline.tasks import Result, Step
+from graphquilt.dataflow.tasks import Output, Result, Step
 from graphquilt.runs.records import PARTITION_STEP, RunRecord, TaskId
 from graphquilt.storage.blobs import BlobRef
 
@@ -24,9 +24,9 @@ class StepState:
         """In order, tasks that may have become ready. Every ready task that is not under way is here."""
         self.reads_all: list[StepState] = []
         self.reads_own: list[StepState] = []
-        self.all_readers: defaultdict[str, list[StepState]] = defaultdict(list)
-        """By the name of the blob that they read, which is empty if they want only facts."""
-        self.own_readers: defaultdict[str, list[StepState]] = defaultdict(list)
+        self.all_readers: defaultdict[str | None, list[StepState]] = defaultdict(list)
+        """By the name of the blob that they read, which is None if they want only facts."""
+        self.own_readers: defaultdict[str | None, list[StepState]] = defaultdict(list)
 
     def results(self) -> list[Result]:
         return [legs[-1] for legs in self.legs]
@@ -127,8 +127,8 @@ class Backlog:
                 state.due[number] = leg
                 state.queue[number] = None
 
-    def _outputs(self, outputs: Sequence[str]) -> list[tuple[StepState, str]]:
-        return [(self.steps[step], blob) for step, _, blob in (name.partition(".") for name in outputs)]
+    def _outputs(self, outputs: Sequence[Output]) -> list[tuple[StepState, str | None]]:
+        return [(self.steps[output.step], output.blob) for output in outputs]
 
     def _own_blobs(self, result: Result) -> list[tuple[str, BlobRef]]:
         """A result may also name blobs of the snapshot or an earlier run, which are not ours to free."""

@@ -10,8 +10,8 @@ from typing import Any, Final, Protocol, TypeVar
 
 from graphquilt import logs
 from graphquilt.crashpoints import crash_point
+from graphquilt.dataflow.tasks import Stage, Step
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
-from graphquilt.pipeline.tasks import Stage, Step
 from graphquilt.runs import events
 from graphquilt.runs.copies import short_of_copies
 from graphquilt.runs.events import End, Event, Instruction

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import NamedTuple, TypeAlias
 
-from graphquilt.pipeline.tasks import Result
+from graphquilt.dataflow.tasks import Result
 from graphquilt.runs.orders import Order, Outcome
 from graphquilt.runs.records import Incident, Receipt, State
 from graphquilt.storage.blobs import BlobRef

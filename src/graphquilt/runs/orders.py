@@ -6,8 +6,8 @@ from typing import Final, Literal, TypeAlias
 
 from pydantic import TypeAdapter
 
+from graphquilt.dataflow.tasks import Result, RunSpec
 from graphquilt.errors import BlobLostError
-from graphquilt.pipeline.tasks import Result, RunSpec
 from graphquilt.runs.records import Cost, TaskId
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs

@@ -12,8 +12,8 @@ from typing import Final
 
 from graphquilt import logs
 from graphquilt.crashpoints import crash_point
+from graphquilt.dataflow.tasks import Result, RunSpec, Step, Task
 from graphquilt.errors import BlobLostError, BrokenPromiseError, UnavailableError, UsageError
-from graphquilt.pipeline.tasks import Result, RunSpec, Step, Task
 from graphquilt.runs.orders import Done, Order, Outcome, Trouble, read_roster
 from graphquilt.runs.pipelines import Pipeline
 from graphquilt.runs.records import Cost

@@ -4,7 +4,7 @@ import importlib
 import os
 from typing import Final, Protocol, cast
 
-from graphquilt.pipeline.tasks import RunSpec, Step
+from graphquilt.dataflow.tasks import RunSpec, Step
 
 PIPELINE_VARIABLE: Final = "GRAPHQUILT_PIPELINE"
 

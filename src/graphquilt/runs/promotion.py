@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from typing import Final
 
-from graphquilt.pipeline.tasks import Census
+from graphquilt.pipeline.facts import Census
 from graphquilt.runs import checks
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import CENSUS_STEP, RunRecord

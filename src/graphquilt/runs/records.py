@@ -4,7 +4,8 @@ from typing import Final, Literal, NamedTuple, TypeAlias
 
 from pydantic import Field
 
-from graphquilt.pipeline.tasks import Result, RunFacts, RunSpec, Stage
+from graphquilt.dataflow.tasks import Result, RunSpec, Stage
+from graphquilt.pipeline.facts import RunFacts
 from graphquilt.settings import CheckSettings, Frozen
 from graphquilt.storage.blobs import BlobRef
 

@@ -9,8 +9,8 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Final
 
+from graphquilt.dataflow.tasks import Step
 from graphquilt.errors import BrokenPromiseError, GraphquiltError, RefusedError, UsageError
-from graphquilt.pipeline.tasks import Step
 from graphquilt.runs import events
 from graphquilt.runs.backlog import Backlog, StepState
 from graphquilt.runs.events import End, Event, Instruction

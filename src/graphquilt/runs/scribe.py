@@ -6,8 +6,9 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Final, cast
 
 from graphquilt.crashpoints import crash_point
+from graphquilt.dataflow.tasks import Result, Step
 from graphquilt.errors import GraphquiltError, RefusedError
-from graphquilt.pipeline.tasks import Result, RunFacts, Step
+from graphquilt.pipeline.facts import RunFacts
 from graphquilt.runs import promotion
 from graphquilt.runs.events import End
 from graphquilt.runs.ledger import (

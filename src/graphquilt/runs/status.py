@@ -5,8 +5,9 @@ from collections.abc import Sequence
 from itertools import groupby
 from typing import get_args
 
+from graphquilt.dataflow.tasks import Stage
 from graphquilt.errors import UsageError
-from graphquilt.pipeline.tasks import Census, PartitionFacts, Stage
+from graphquilt.pipeline.facts import Census, PartitionFacts
 from graphquilt.runs import promotion
 from graphquilt.runs.ledger import LEADER, Ledger, progress_key
 from graphquilt.runs.records import PARTITION_STEP, Progress, Receipt, RunRecord, State, StepProgress

@@ -10,11 +10,11 @@ from dataclasses import dataclass, field
 from typing import Final, TypeVar
 
 from graphquilt.crashpoints import crash_point
+from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.errors import BlobLostError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home.config import Config
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.splits import Snapshot
-from graphquilt.pipeline.tasks import RunSpec
 from graphquilt.runs.leases import Lease
 from graphquilt.runs.ledger import Ledger, hold_key, queue_key, run_key
 from graphquilt.runs.pipelines import load_pipeline

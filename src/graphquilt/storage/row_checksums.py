@@ -7,7 +7,7 @@ checksum is a multilinear hash, which compiles to vector instructions, mixed wit
 import numpy as np
 from numpy.typing import NDArray
 
-from graphquilt.numerics.kernel import inline, kernel
+from graphquilt.kernels.compiling import inline, kernel
 
 _GOLDEN = np.uint64(0x9E3779B97F4A7C15)
 _ROWS = "Array(uint32, 2, 'C', readonly=True)"

@@ -1,0 +1,51 @@
+"""How a step is declared, and how data gets from one step to the next.
+
+A step is a function. Its parameters are its inputs, and its result is its output:
+
+    class Degrees(Frozen):
+        nodes_by_grade: list[int]
+
+    @step("index", per="shard")
+    def count_degrees(task: Task, nodes: Nodes) -> Degrees: ...
+
+In the plan, calling a step runs nothing. The call returns a placeholder for the step's result, which has the
+result's type, and passing that to another step is what makes one depend on the other:
+
+    degrees = total(count_degrees(numbered.nodes))
+
+What a step returns decides how it travels:
+
+    Columns      named arrays, bit-packed in one blob
+    Shuffle[T]   columns with a part for each task of the reading step
+    Table[T]     columns from which any task can gather single rows
+    Frozen       a small document, as JSON in one blob
+    Facts        a few numbers, which travel with the task's result and need no blob
+    BlobRef      a blob that the step wrote itself, in a format of its own
+    Outputs      a record with several of the above
+
+A task gets the output of the task with its own index, or the only one if that step runs once. `every`,
+`joined` and `total` give it the outputs of all the tasks. A shuffle or a table always comes from all of them.
+"""
+
+from graphquilt.dataflow.outputs import Kept, Outputs, Refused, Unfinished, resumed
+from graphquilt.dataflow.planning import build, every, joined, own, step, total
+from graphquilt.dataflow.tasks import Facts, Task
+from graphquilt.dataflow.transport import Shuffle, Table
+
+__all__ = [
+    "Facts",
+    "Kept",
+    "Outputs",
+    "Refused",
+    "Shuffle",
+    "Table",
+    "Task",
+    "Unfinished",
+    "build",
+    "every",
+    "joined",
+    "own",
+    "resumed",
+    "step",
+    "total",
+]

@@ -1,0 +1,150 @@
+"""Turning what a step returns into a `Result`, and results back into what a step takes."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import (
+    Annotated,
+    Any,
+    NamedTuple,
+    TypeAlias,
+    TypeVar,
+    cast,
+    dataclass_transform,
+    get_args,
+    get_origin,
+    get_type_hints,
+)
+
+from graphquilt.dataflow import transport
+from graphquilt.dataflow.tasks import Facts, Result, Task
+from graphquilt.dataflow.transport import Shuffle, Table
+from graphquilt.kernels.columns import Columns
+from graphquilt.settings import Frozen
+from graphquilt.storage.blobs import BlobRef
+
+T = TypeVar("T")
+State = TypeVar("State", bound=Facts | Columns)
+
+Kept: TypeAlias = Annotated[T, "kept"]
+"""Marks an output that stays for as long as the run does. Any other is freed once its readers are done."""
+
+_SOLE_OUTPUT = "result"
+_CHECKPOINT = "checkpoint"
+
+
+@dataclass_transform(frozen_default=True)
+class Outputs:
+    """The result of a step that has several outputs, of which at most one is `Facts`."""
+
+    def __init_subclass__(cls) -> None:
+        dataclass(frozen=True, eq=False)(cls)
+
+
+@dataclass(frozen=True)
+class Unfinished:
+    """Returned by a long task to have its progress saved. It is then called again, and can ask `resumed`."""
+
+    facts: Facts
+    checkpoint: Columns | None = None
+
+
+@dataclass(frozen=True)
+class Refused:
+    """Returned by a task that finds that the run must not be published."""
+
+    facts: Facts
+    reason: str
+
+
+class Field(NamedTuple):
+    """One output of a step, as the step's annotation declares it."""
+
+    name: str
+    kind: Any
+    kept: bool
+
+    @property
+    def blob(self) -> str | None:
+        return None if is_a(self.kind, Facts) else self.name
+
+
+def is_a(kind: Any, *bases: type) -> bool:
+    """Like `issubclass`, for any annotation."""
+    origin = get_origin(kind) or kind
+    return isinstance(origin, type) and issubclass(origin, bases)
+
+
+def fields_of(result: Any) -> list[Field]:
+    several = is_a(result, Outputs)
+    fields = []
+    for name, hint in (
+        get_type_hints(result, include_extras=True) if several else {_SOLE_OUTPUT: result}
+    ).items():
+        kind, *marks = get_args(hint) if get_origin(hint) is Annotated else (hint,)
+        if not is_a(kind, Columns, Shuffle, Table, Frozen, BlobRef):
+            raise TypeError(f"a step cannot return {kind}: see `graphquilt.dataflow` for what it can")
+        fields.append(Field(name, kind, "kept" in marks))
+    if sum(field.blob is None for field in fields) > 1:
+        raise TypeError(f"{result.__name__} has more than one field of facts")
+    return fields
+
+
+def store(task: Task, returned: object) -> Result:
+    """Write the blobs of whatever a step returned."""
+    if isinstance(returned, Refused):
+        return Result(facts=returned.facts.model_dump(mode="json"), refusal=returned.reason)
+    if isinstance(returned, Unfinished):
+        saved = {} if returned.checkpoint is None else {_CHECKPOINT: _write(task, returned.checkpoint)}
+        return Result(blobs=saved, facts=returned.facts.model_dump(mode="json"), unfinished=True)
+    values = vars(returned) if isinstance(returned, Outputs) else {_SOLE_OUTPUT: returned}
+    blobs = {name: _write(task, value) for name, value in values.items() if not isinstance(value, Facts)}
+    facts = (value.model_dump(mode="json") for value in values.values() if isinstance(value, Facts))
+    return Result(blobs=blobs, facts=next(facts, {}))
+
+
+def _write(task: Task, value: object) -> BlobRef:
+    match value:
+        case BlobRef():
+            return value
+        case Table(parts=[part]):
+            return part
+        case Shuffle():
+            return transport.write_shuffle(task, value)
+        case Columns():
+            return transport.write_columns(task, value)
+        case Frozen():
+            return task.blobs.put_sections(task.space, [value.model_dump_json().encode()], task.index)
+    raise TypeError(f"a step cannot return {type(value).__name__}")
+
+
+def load(task: Task, field: Field, results: Sequence[Result]) -> Any:
+    """One value, made of this output of all the results. Only columns can be made of more than one."""
+    if not is_a(field.kind, Columns, Shuffle, Table):
+        [value] = load_each(task, field, results)
+        return value
+    refs = [result.blobs[field.name] for result in results]
+    if is_a(field.kind, Shuffle):
+        return transport.read_shuffle(task.blobs, get_args(field.kind)[0], refs, task.index)
+    if is_a(field.kind, Table):
+        return Table(task.blobs, refs, get_args(field.kind)[0])
+    return field.kind.deferred(lambda: transport.read_columns(task.blobs, field.kind, refs))
+
+
+def load_each(task: Task, field: Field, results: Sequence[Result]) -> list[Any]:
+    """This output of each result, apart."""
+    if is_a(field.kind, Facts):
+        return [field.kind.model_validate(result.facts) for result in results]
+    if is_a(field.kind, BlobRef):
+        return [result.blobs[field.name] for result in results]
+    if is_a(field.kind, Frozen):
+        documents = task.blobs.read_sections([(result.blobs[field.name], 0) for result in results])
+        return [field.kind.model_validate_json(bytes(document)) for document in documents]
+    return [load(task, field, [result]) for result in results]
+
+
+def resumed(task: Task, kind: type[State]) -> State | None:
+    """The facts or the checkpoint with which this task last returned `Unfinished`, if it has."""
+    field, last = Field(_CHECKPOINT, kind, kept=False), task.last_leg
+    if last is None or (field.blob and field.blob not in last.blobs):
+        return None
+    return cast(State, load(task, field, [last]))

@@ -1,0 +1,229 @@
+"""Declaring steps, and building a plan from calls of them.
+
+While a plan is written, the values that pass between steps are placeholders. Type checkers are told that
+they are the real thing, so they check every connection. `build` checks what they cannot see: that a task
+never asks for "its own" part of an output that is divided in another way.
+"""
+
+import inspect
+import itertools
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field, replace
+from functools import reduce
+from types import UnionType
+from typing import (
+    Any,
+    Concatenate,
+    Generic,
+    Literal,
+    ParamSpec,
+    TypeAlias,
+    TypeVar,
+    Union,
+    cast,
+    get_args,
+    get_origin,
+    get_type_hints,
+)
+
+from graphquilt.dataflow import outputs
+from graphquilt.dataflow.outputs import Field, Outputs, Refused, Unfinished, is_a
+from graphquilt.dataflow.tasks import Output, Result, Stage, Step, Task
+from graphquilt.dataflow.transport import Shuffle, Table
+from graphquilt.kernels.columns import Columns
+from graphquilt.settings import Frozen
+
+P = ParamSpec("P")
+R = TypeVar("R")
+Rows = TypeVar("Rows", bound=Columns)
+Document = TypeVar("Document", bound=Frozen)
+
+Per: TypeAlias = Literal["split", "shard", "partition", "run"]
+"""What a step has one task for. A step per "run" has a single task."""
+Reading: TypeAlias = Literal["own", "every", "joined", "total"]
+
+_order_of_calls = itertools.count()
+
+
+class PlanError(TypeError):
+    """Two steps do not fit together."""
+
+
+@dataclass(frozen=True)
+class Placeholder:
+    """Stands for one output of a call, and says how its reader wants it."""
+
+    call: "Call"
+    field: Field
+    reading: Reading
+
+    @property
+    def kind(self) -> Any:
+        return Sequence[self.field.kind] if self.reading == "every" else self.field.kind  # type: ignore[name-defined]
+
+    def load(self, task: Task) -> Any:
+        if self.reading == "own":
+            return outputs.load(task, self.field, [task.own[self.call.name]])
+        if self.reading == "joined":
+            return outputs.load(task, self.field, task.every[self.call.name])
+        values = outputs.load_each(task, self.field, task.every[self.call.name])
+        if self.reading == "every":
+            return values
+        return self.field.kind.model_validate(reduce(_add, (value.model_dump() for value in values)))
+
+
+@dataclass(eq=False)
+class Call:
+    """One use of a step in a plan. Calling it performs one task."""
+
+    step: "StepFunction[..., Any]"
+    arguments: inspect.BoundArguments
+    name: str
+    order: int = field(default_factory=lambda: next(_order_of_calls))
+
+    def inputs(self) -> Iterator[Placeholder]:
+        given = (*self.arguments.args, *self.arguments.kwargs.values())
+        return (value for value in given if isinstance(value, Placeholder))
+
+    def invoke(self, function: Callable[..., R], task: Task) -> R:
+        """Call a function that has the step's parameters with this task's inputs."""
+
+        def loaded(value: object) -> object:
+            return value.load(task) if isinstance(value, Placeholder) else value
+
+        by_name = {name: loaded(value) for name, value in self.arguments.kwargs.items()}
+        return function(task, *map(loaded, self.arguments.args), **by_name)
+
+    def __call__(self, task: Task) -> Result:
+        return outputs.store(task, self.invoke(self.step.function, task))
+
+
+class StepFunction(Generic[P, R]):
+    """What `step` makes of a function. Calling it adds the step to a plan."""
+
+    def __init__(self, function: Callable[..., object], stage: Stage, per: Per, *, threaded: bool) -> None:
+        self.function, self.stage, self.per, self.threaded = function, stage, per, threaded
+        self.__doc__ = function.__doc__
+        self._hints = get_type_hints(function, include_extras=True)
+        _task, *parameters = inspect.signature(function).parameters.values()
+        self._signature = inspect.Signature(parameters)
+        [self.result] = (
+            kind for kind in _choices(self._hints["return"]) if kind not in (Unfinished, Refused)
+        )
+        self.fields = outputs.fields_of(self.result)
+
+    def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
+        call = Call(self, self._signature.bind(*args, **kwargs), self.function.__name__)
+        for name, given in call.arguments.arguments.items():
+            is_variadic = self._signature.parameters[name].kind is inspect.Parameter.VAR_POSITIONAL
+            for value in given if is_variadic else [given]:
+                self._check(name, value)
+        placeholders = [Placeholder(call, each, self._usual_reading(each)) for each in self.fields]
+        return cast(R, self.result(*placeholders) if is_a(self.result, Outputs) else placeholders[0])
+
+    def _usual_reading(self, output: Field) -> Reading:
+        return "joined" if self.per == "run" or is_a(output.kind, Shuffle, Table) else "own"
+
+    def _check(self, name: str, value: object) -> None:
+        where, wanted = f"{self.function.__name__}({name})", self._hints[name]
+        if isinstance(value, Outputs):
+            raise PlanError(f"{where} was given all of {type(value).__name__}: pass one of its fields")
+        if not isinstance(value, Placeholder):
+            return  # It is a constant, such as the number of a round.
+        source = value.call.step
+        if not any(value.kind == kind or _extends(value.kind, kind) for kind in _choices(wanted)):
+            raise PlanError(f"{where} takes {wanted}, and was given {value.kind} from {value.call.name}")
+        if value.reading == "own" and source.per != self.per:
+            raise PlanError(
+                f"{where} runs once per {self.per}, and {value.call.name} once per {source.per}, so no part "
+                "of that output is its own: pass every(...), joined(...) or total(...) of it"
+            )
+
+
+def step(
+    stage: Stage, *, per: Per, threaded: bool = False
+) -> Callable[[Callable[Concatenate[Task, P], R | Unfinished | Refused]], StepFunction[P, R]]:
+    """Declare a step, which is named after its function. `threaded` says that it can use several cores.
+
+    The function must be pure: the same inputs must give the same bytes, whatever `task.threads` is.
+    """
+    return lambda function: StepFunction(function, stage, per, threaded=threaded)
+
+
+def every(output: R) -> Sequence[R]:
+    """The output of every task of a step, as a list in order of task."""
+    return cast("Sequence[R]", _read_as("every", output, Columns, Frozen, tuple))
+
+
+def joined(output: Rows) -> Rows:
+    """The columns of every task of a step, end to end."""
+    return cast(Rows, _read_as("joined", output, Columns))
+
+
+def total(output: Document) -> Document:
+    """The sum over every task of a step, field by field. Lists are added by position, and dicts by key."""
+    return cast(Document, _read_as("total", output, Frozen))
+
+
+def own(output: Table[Rows]) -> Table[Rows]:
+    """Only the part of a table that was written by the task with the reader's index."""
+    return cast("Table[Rows]", _read_as("own", output, Table))
+
+
+def build(last: object, tasks: Mapping[Per, int]) -> list[Step]:
+    """The steps that `last` depends on, in the order in which the plan called them.
+
+    `tasks` says how many splits, shards and partitions there are. A step that is used more than once is
+    numbered, as in "vote-1" and "vote-2".
+    """
+    found: set[Call] = set()
+    pending = [cast(Placeholder, next(iter(vars(last).values())) if isinstance(last, Outputs) else last).call]
+    while pending:
+        if (call := pending.pop()) not in found:
+            found.add(call)
+            pending += [placeholder.call for placeholder in call.inputs()]
+    calls = sorted(found, key=lambda call: call.order)
+    uses, seen = Counter(call.name for call in calls), Counter[str]()
+    for call in calls:
+        seen[call.name] += 1
+        call.name += f"-{seen[call.name]}" if uses[call.name] > 1 else ""
+    return [_as_step(call, 1 if call.step.per == "run" else tasks[call.step.per]) for call in calls]
+
+
+def _as_step(call: Call, tasks: int) -> Step:
+    reads = [(each.reading == "own", Output(each.call.name, each.field.blob)) for each in call.inputs()]
+    return Step(
+        name=call.name,
+        stage=call.step.stage,
+        tasks=tasks,
+        work=call,
+        reads_all=tuple(output for is_own, output in reads if not is_own),
+        reads_own=tuple(output for is_own, output in reads if is_own),
+        keeps=tuple(output.name for output in call.step.fields if output.kept),
+        threaded=call.step.threaded,
+    )
+
+
+def _read_as(reading: Reading, output: object, *allowed: type) -> object:
+    if not isinstance(output, Placeholder) or not is_a(output.kind, *allowed):
+        raise PlanError(f"{reading}() cannot be applied to {getattr(output, 'kind', output)}")
+    return replace(output, reading=reading)
+
+
+def _choices(hint: Any) -> tuple[Any, ...]:
+    return get_args(hint) if get_origin(hint) in (Union, UnionType) else (hint,)
+
+
+def _extends(kind: Any, base: Any) -> bool:
+    return isinstance(base, type) and is_a(kind, base)
+
+
+def _add(a: Any, b: Any) -> Any:
+    if a is None or b is None:
+        return b if a is None else a
+    if isinstance(a, dict):
+        return {key: _add(a.get(key), b.get(key)) for key in a | b}
+    if isinstance(a, list | tuple):
+        return [_add(*pair) for pair in itertools.zip_longest(a, b)]
+    return a + b

@@ -1,0 +1,85 @@
+"""The contract between a plan, which says what to compute, and whoever runs it.
+
+A run is a fixed list of *steps*. A step is a number of *tasks* that call the same pure function, so any
+attempt at a task, on any machine, gives the same `Result`. This module knows outputs only as the names of
+blobs. Their types are the business of `planning`, which builds these steps from ordinary functions.
+"""
+
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, Literal, NamedTuple, TypeAlias
+
+from pydantic import Field
+
+from graphquilt.inputs.splits import Snapshot
+from graphquilt.settings import Frozen, RunSettings
+from graphquilt.storage.blobs import BlobRef, Blobs
+
+Stage: TypeAlias = Literal["snapshot", "index", "frame", "cut", "pack", "train", "align", "stitch", "publish"]
+
+
+class RunSpec(Frozen):
+    """All that a run's result depends on."""
+
+    snapshot: Snapshot
+    settings: RunSettings
+    previous: BlobRef | None = None
+    """The manifest of the published run that this one continues."""
+
+
+class Facts(Frozen):
+    """A few hundred bytes that travel inside a task's result, where the coordinator can read them too."""
+
+
+class Result(Frozen):
+    """What a task returned, as it is sent and recorded."""
+
+    blobs: dict[str, BlobRef] = Field(default_factory=dict)
+    facts: dict[str, Any] = Field(default_factory=dict)
+    """The task's `Facts`, as JSON."""
+    unfinished: bool = False
+    """The task goes on in another *leg*, which is handed this result. A crash then loses one leg at most."""
+    refusal: str | None = None
+    """Why the run must be refused."""
+
+
+@dataclass(frozen=True)
+class Task:
+    """What one attempt may use."""
+
+    spec: RunSpec
+    index: int
+    blobs: Blobs
+    space: str
+    """Where its blobs go."""
+    every: Mapping[str, Sequence[Result]]
+    """By step name: the result of every task of each step in `Step.reads_all`."""
+    own: Mapping[str, Result]
+    """By step name: the result of the task with this index in each step in `Step.reads_own`."""
+    last_leg: Result | None = None
+    threads: int = 1
+    """Cores that it may use. They never change the result."""
+
+
+class Output(NamedTuple):
+    """Names one output of a step."""
+
+    step: str
+    blob: str | None = None
+    """None stands for the step's facts, which are in no blob."""
+
+
+@dataclass(frozen=True)
+class Step:
+    name: str
+    stage: Stage
+    tasks: int
+    work: Callable[[Task], Result]
+    reads_all: tuple[Output, ...] = ()
+    """Outputs needed from every task of earlier steps."""
+    reads_own: tuple[Output, ...] = ()
+    """Outputs needed only from the earlier step's task with the same index."""
+    keeps: tuple[str, ...] = ()
+    """Blobs that stay for as long as the run does. The rest are scratch, freed once nothing needs them."""
+    threaded: bool = False
+    """Whether a task gains from more than one core."""

@@ -1,0 +1,160 @@
+"""The ways in which columns travel between tasks. No other module knows how they are laid out in blobs."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from graphquilt.dataflow.tasks import Task
+from graphquilt.kernels import bitpack
+from graphquilt.kernels.columns import F32, I32, I64, U8, Column, Columns, schema
+from graphquilt.kernels.grouping import bounds_of, group, inverse
+from graphquilt.storage.blobs import BlobRef, Blobs
+
+T = TypeVar("T", bound=Columns)
+
+_DROPPED_BITS = 18
+"""How many of the 23 bits of a weight's mantissa are rounded away."""
+_HEAVIEST = (255 << 23 - _DROPPED_BITS) - 1
+"""The largest rounded weight that is still finite."""
+
+
+@dataclass(frozen=True)
+class Shuffle(Generic[T]):
+    """Rows on their way from every task of one step to every task of another.
+
+    For a sender, the rows bounds[i]:bounds[i + 1] are those that go to task i. For a receiver, they are
+    those that came from task i. So a receiver can answer row by row, by sending with the same bounds.
+    """
+
+    rows: T
+    bounds: I64
+
+    @staticmethod
+    def by(rows: T, receivers: I32, count: int) -> "Shuffle[T]":
+        """Send each row to the task that `receivers` names, out of `count` tasks."""
+        order, bounds = group(receivers, count)
+        return Shuffle(rows.take(order), bounds)
+
+
+@dataclass(frozen=True)
+class Table(Generic[T]):
+    """Rows that stay where they were written, one *part* for each task, and that any task can gather.
+
+    Prefer it to a shuffle when many readers want the same row, since the row is then written only once.
+    """
+
+    blobs: Blobs
+    parts: Sequence[BlobRef]
+    kind: type[T]
+
+    @staticmethod
+    def write(task: Task, rows: T) -> "Table[T]":
+        """Write this task's part."""
+        cells = [
+            np.ascontiguousarray(array).reshape(len(array), column.width).view(np.uint8)
+            for column, array in _checked(rows)
+        ]
+        part = task.blobs.put_table(task.space, np.hstack(cells) if cells[1:] else cells[0], task.index)
+        return Table(task.blobs, [part], type(rows))
+
+    @property
+    def lengths(self) -> I64:
+        """How many rows each part has."""
+        return np.array([part.count for part in self.parts], np.int64)
+
+    def read(self) -> T:
+        """Every row, part after part."""
+        wanted = [(part, np.arange(part.count, dtype=np.uint32)) for part in self.parts]
+        return self._columns(self.blobs.gather_rows(wanted))
+
+    def part(self, index: int) -> "Table[T]":
+        return Table(self.blobs, [self.parts[index]], self.kind)
+
+    def gather(self, parts: I32, rows: I32) -> T:
+        """Row rows[i] of part parts[i], for each i."""
+        order, bounds = group(parts, len(self.parts))
+        return self._columns(self._fetch(bounds, rows.take(order)).take(inverse(order), axis=0))
+
+    def gather_grouped(self, bounds: I64, rows: I32) -> T:
+        """The same, for rows that are in order of part: rows[bounds[p]:bounds[p + 1]] are of part p."""
+        return self._columns(self._fetch(bounds, rows))
+
+    def _fetch(self, bounds: I64, rows: I32) -> U8:
+        cuts, wanted = bounds.tolist(), rows.view(np.uint32)
+        needed = np.flatnonzero(np.diff(bounds)).tolist() or [0]
+        return self.blobs.gather_rows([(self.parts[p], wanted[cuts[p] : cuts[p + 1]]) for p in needed])
+
+    def _columns(self, cells: U8) -> T:
+        arrays, start = [], 0
+        for column in schema(self.kind):
+            end = start + column.width * column.dtype.itemsize
+            values = np.ascontiguousarray(cells[:, start:end]).view(column.dtype)
+            arrays.append(values.reshape(len(cells), *column.row_shape))
+            start = end
+        return self.kind(*arrays)
+
+
+def write_columns(task: Task, rows: Columns) -> BlobRef:
+    """As one section, for readers that want all of it. The columns may differ in length."""
+    integers = [_as_integers(column, array) for column, array in _checked(rows)]
+    sections = bitpack.pack([(values, np.array([0, len(values)])) for values in integers])
+    return task.blobs.put_sections(task.space, sections, task.index)
+
+
+def read_columns(blobs: Blobs, kind: type[T], refs: Sequence[BlobRef]) -> T:
+    """The columns of all these blobs, end to end."""
+    return read_shuffle(blobs, kind, refs, receiver=0).rows
+
+
+def write_shuffle(task: Task, shuffle: Shuffle[Any]) -> BlobRef:
+    """As one section for each receiver."""
+    pieces = []
+    for column, array in _checked(shuffle.rows):
+        bounds = bounds_of(shuffle.rows.lengths)[shuffle.bounds] if column.ragged else shuffle.bounds
+        if bounds[-1] != len(array):
+            raise ValueError(f"column {column.name} has {len(array)} rows, and its bounds say {bounds[-1]}")
+        pieces.append((_as_integers(column, array), bounds * column.width))
+    return task.blobs.put_sections(task.space, bitpack.pack(pieces), task.index)
+
+
+def read_shuffle(blobs: Blobs, kind: type[T], refs: Sequence[BlobRef], receiver: int) -> Shuffle[T]:
+    packed, columns = bitpack.Unpacker(blobs.read_sections([(ref, receiver) for ref in refs])), schema(kind)
+    bounds = bounds_of(packed.counts() // columns[0].width)
+    return Shuffle(kind(*(_next_column(packed, column) for column in columns)), bounds)
+
+
+def _checked(rows: Columns) -> Iterator[tuple[Column, NDArray[Any]]]:
+    """NumPy's own annotations are too loose for a type checker to see a wrong dtype or shape."""
+    for column in schema(type(rows)):
+        array = getattr(rows, column.name)
+        if (array.dtype, array.shape[1:]) != (column.dtype, column.row_shape):
+            raise TypeError(
+                f"expected {type(rows).__name__}.{column.name} to be {column.dtype} with rows of shape "
+                f"{column.row_shape}, found {array.dtype} with rows of shape {array.shape[1:]}"
+            )
+        yield column, array
+
+
+def _integer_type(column: Column) -> Any:
+    return {1: np.uint8, 4: np.int32, 8: np.int64}[column.dtype.itemsize]
+
+
+def _as_integers(column: Column, array: NDArray[Any]) -> NDArray[Any]:
+    values = array.reshape(-1)
+    return _round(values) if column.rounded else values.view(_integer_type(column))
+
+
+def _next_column(packed: bitpack.Unpacker, column: Column) -> NDArray[Any]:
+    values = packed.next(_integer_type(column))
+    if column.rounded:
+        values <<= _DROPPED_BITS
+    return values.view(column.dtype).reshape(-1, *column.row_shape)
+
+
+def _round(weights: F32) -> I32:
+    """The upper bits of each weight. A positive weight stays positive and finite."""
+    rounded = (weights.view(np.int32) + (1 << _DROPPED_BITS - 1)) >> _DROPPED_BITS
+    return np.where(weights > 0, rounded.clip(1, _HEAVIEST), np.int32(0))

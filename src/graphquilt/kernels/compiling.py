@@ -1,0 +1,68 @@
+"""How hot loops are compiled.
+
+Nothing here uses `fastmath`, BLAS or the C library's `exp`: each lets the processor decide the last bit,
+and a retry lands on another processor.
+"""
+
+import os
+import stat
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar, cast
+
+import numba
+
+Function = TypeVar("Function", bound=Callable[..., object])
+
+
+def kernel(*signatures: str) -> Callable[[Function], Function]:
+    """Compile on import for exactly these types, and keep the machine code on disk where that is possible."""
+
+    def compiled(function: Function) -> Function:
+        options = {"cache": _arrange_cache(function), "nogil": True, "error_model": "numpy"}
+        return cast("Function", numba.njit(list(signatures), **options)(function))
+
+    return compiled
+
+
+def inline(function: Function) -> Function:
+    """A part of a kernel. It borrows its arrays, which saves counting references in inner loops."""
+    return cast("Function", numba.njit(function, forceinline=True, error_model="numpy", _nrt=False))
+
+
+def _arrange_cache(function: Callable[..., object]) -> bool:
+    """Whether the function's machine code can be kept on disk.
+
+    Numba tries NUMBA_CACHE_DIR, the installation and the user's home directory. In a hardened container
+    all of them are read-only, so we then offer it a temporary folder.
+    """
+    if _numba_can_cache(function):
+        return True
+    if folder := _private_temporary_folder():
+        numba.config.CACHE_DIR = str(folder)
+    return _numba_can_cache(function)
+
+
+def _numba_can_cache(function: Callable[..., object]) -> bool:
+    try:
+        numba.njit(function, cache=True)  # Without a signature, this looks for a folder and compiles nothing.
+    except RuntimeError:
+        return False
+    return True
+
+
+def _private_temporary_folder() -> Path | None:
+    """The same folder for all of this user's processes, or None if anyone else could change what it holds.
+
+    Numba executes what it finds in its cache, so a folder that another user prepared must not be used.
+    """
+    try:
+        folder = Path(tempfile.gettempdir(), f"graphquilt-kernels-{os.geteuid()}")
+        folder.mkdir(mode=0o700, exist_ok=True)
+        found, parent = folder.lstat(), folder.parent.stat()
+    except OSError:
+        return None
+    is_ours = stat.S_ISDIR(found.st_mode) and found.st_uid == os.geteuid() and not found.st_mode & 0o077
+    can_be_swapped = parent.st_mode & stat.S_IWOTH and not parent.st_mode & stat.S_ISVTX
+    return folder if is_ours and not can_be_swapped else None

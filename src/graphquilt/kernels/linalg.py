@@ -1,0 +1,139 @@
+"""The little linear algebra that we need, with a fixed order of sums."""
+
+import numpy as np
+
+from graphquilt.kernels.columns import F32
+from graphquilt.kernels.compiling import inline, kernel
+from graphquilt.kernels.simd import TILE, WIDTH, fma, load, multiply_tile, splat, store, total
+from graphquilt.settings import DIMENSION
+
+
+@inline
+def dot(a: F32, i: int, b: F32, j: int) -> np.float32:
+    """Of the vectors a[i] and b[j]."""
+    even = odd = splat(0)
+    for k in range(0, DIMENSION, 2 * WIDTH):
+        even = fma(load(a, i, k), load(b, j, k), even)
+        odd = fma(load(a, i, k + WIDTH), load(b, j, k + WIDTH), odd)
+    return total(even + odd)  # type: ignore[no-any-return]
+
+
+@inline
+def add_scaled(a: F32, i: int, factor: float, b: F32, j: int) -> None:
+    """a[i] += factor * b[j]"""
+    for k in range(0, DIMENSION, WIDTH):
+        store(a, i, k, fma(splat(factor), load(b, j, k), load(a, i, k)))
+
+
+@inline
+def set_scaled(a: F32, i: int, factor: float, b: F32, j: int) -> None:
+    """a[i] = factor * b[j]"""
+    for k in range(0, DIMENSION, WIDTH):
+        store(a, i, k, splat(factor) * load(b, j, k))
+
+
+@inline
+def inverse_length(a: F32, i: int) -> float:
+    """Of a[i]; 0 if it has no direction."""
+    square = dot(a, i, a, i)
+    return 1 / np.sqrt(square) if square > 1e-30 else 0.0
+
+
+@inline
+def multiply_into(out: F32, a: F32, b: F32, rows: int, inner: int, columns: int) -> None:
+    """out = a @ b, in whole tiles."""
+    for i in range(0, rows, TILE[0]):
+        for j in range(0, columns, TILE[1]):
+            multiply_tile(out, a, b, i, j, inner)
+
+
+@kernel("void(f4[:, ::1], f4[:, :], f4[:, ::1])")
+def _multiply(out: F32, a: F32, b: F32) -> None:
+    multiply_into(out, a, b, len(a), len(b), DIMENSION)
+
+
+def empty_vectors(count: int) -> F32:
+    """Aligned to cache lines: a row that straddles them is loaded at half the speed."""
+    room = np.empty(count * DIMENSION + WIDTH, np.float32)
+    skip = -room.ctypes.data // 4 % WIDTH
+    return room[skip : skip + count * DIMENSION].reshape(count, DIMENSION)
+
+
+def aligned(vectors: F32) -> F32:
+    copy = empty_vectors(len(vectors))
+    copy[:] = vectors
+    return copy
+
+
+def multiply(a: F32, b: F32) -> F32:
+    """(n, k) @ (k, 128)"""
+    whole, b = len(a) - len(a) % TILE[0], aligned(b)
+    out = empty_vectors(whole + TILE[0])
+    _multiply(out, a[:whole], b)
+    _multiply(out[whole:], np.pad(a[whole:], ((0, whole + TILE[0] - len(a)), (0, 0))), b)
+    return out[: len(a)]
+
+
+def cross_products(a: F32, b: F32) -> F32:
+    """a.T @ b for two (n, 128) arrays, summed in blocks that stay in the cache."""
+    sums = np.zeros((DIMENSION, DIMENSION))
+    for start in range(0, len(a), 256):
+        sums += multiply(a[start : start + 256].T, b[start : start + 256])
+    return sums.astype(np.float32)
+
+
+@kernel("f4[::1](f4[:, ::1], f4[:, ::1])")
+def row_dots(a: F32, b: F32) -> F32:
+    dots = np.empty(len(a), np.float32)
+    for i in range(len(a)):
+        dots[i] = dot(a, i, b, i)
+    return dots
+
+
+def lengths(vectors: F32) -> F32:
+    return np.sqrt(row_dots(vectors, vectors))
+
+
+@kernel("f4[:, ::1](f4[:, ::1])")
+def unit(vectors: F32) -> F32:
+    """Scaled to length 1. A zero vector stays zero."""
+    result = np.empty(vectors.shape, np.float32)
+    for i in range(len(vectors)):
+        set_scaled(result, i, inverse_length(vectors, i), vectors, i)
+    return result
+
+
+@inline
+def _turn(rows: F32, i: int, j: int, cosine: float, sine: float) -> None:
+    for k in range(0, DIMENSION, WIDTH):
+        x, y = load(rows, i, k), load(rows, j, k)
+        store(rows, i, k, splat(cosine) * x - splat(sine) * y)
+        store(rows, j, k, splat(sine) * x + splat(cosine) * y)
+
+
+@kernel("void(f4[:, ::1], f4[:, ::1])")
+def _orthogonalise(rows: F32, turns: F32) -> None:
+    """One-sided Jacobi: turn pairs of rows until all are orthogonal, and `turns` along with them."""
+    for _ in range(30):
+        settled = True
+        for i in range(DIMENSION):
+            for j in range(i + 1, DIMENSION):
+                ii, jj = np.float64(dot(rows, i, rows, i)), np.float64(dot(rows, j, rows, j))
+                ij = np.float64(dot(rows, i, rows, j))
+                if ij * ij > 1e-11 * ii * jj and min(ii, jj) > 1e-24:
+                    settled = False
+                    ratio = (jj - ii) / (2 * ij)
+                    tangent = (1 if ratio >= 0 else -1) / (abs(ratio) + np.sqrt(1 + ratio * ratio))
+                    cosine = 1 / np.sqrt(1 + tangent * tangent)
+                    _turn(rows, i, j, cosine, cosine * tangent)
+                    _turn(turns, i, j, cosine, cosine * tangent)
+        if settled:
+            return
+
+
+def svd(matrix: F32) -> tuple[F32, F32, F32]:
+    """(u, s, v) with matrix = u.T @ diag(s) @ v for a 128 x 128 matrix, in no order of size."""
+    scale = np.abs(matrix).max() or np.float32(1)
+    rows, turns = aligned(matrix / scale), aligned(np.eye(DIMENSION, dtype=np.float32))
+    _orthogonalise(rows, turns)
+    return turns, lengths(rows) * scale, unit(rows)

@@ -1,0 +1,98 @@
+"""Vectors in fewer bits: 128 signed integers, followed by the float32 that scales them."""
+
+from typing import Annotated, Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from graphquilt.kernels.columns import F32, U8, Mask, Width
+from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.linalg import empty_vectors, inverse_length
+from graphquilt.kernels.simd import WIDTH, larger, largest, load, load_integers, splat, store
+from graphquilt.settings import DIMENSION
+
+WIDTH_8 = DIMENSION + 4
+"""Bytes in an 8-bit code."""
+
+_HALF = DIMENSION // 2
+
+Codes8: TypeAlias = Annotated[U8, Width(WIDTH_8)]
+Codes4: TypeAlias = Annotated[U8, Width(_HALF)]
+Codes16: TypeAlias = Annotated[U8, Width(2 * DIMENSION + 4)]
+
+_LEVELS_PER_UNIT = 34
+"""Sixteen levels then span 2.7 standard deviations either way, which suits a normal distribution best."""
+
+
+@kernel("void(f4[:, ::1], i8, i1[:, ::1], f4[:])", "void(f4[:, ::1], i8, i2[:, ::1], f4[:])")
+def _encode(vectors: F32, top: int, integers: NDArray[Any], scales: F32) -> None:
+    for i in range(len(vectors)):
+        peak = splat(1e-30)
+        for k in range(0, DIMENSION, WIDTH):
+            peak = larger(peak, larger(load(vectors, i, k), splat(0) - load(vectors, i, k)))
+        scales[i] = largest(peak) / top
+        factor = np.float32(1) / scales[i]
+        for k in range(DIMENSION):
+            integers[i, k] = np.int32(np.rint(vectors[i, k] * factor))
+
+
+@kernel("void(i1[:, ::1], f4[:], f4[:, ::1])", "void(i2[:, ::1], f4[:], f4[:, ::1])")
+def _decode(integers: NDArray[Any], scales: F32, vectors: F32) -> None:
+    for i in range(len(vectors)):
+        for k in range(0, DIMENSION, WIDTH):
+            store(vectors, i, k, splat(scales[i]) * load_integers(integers, i, k))
+
+
+def parts(codes: U8) -> tuple[NDArray[Any], F32]:
+    """Views of the integers (with the scale's bytes trailing each row) and of the scales."""
+    return codes.view(f"i{codes.shape[1] // DIMENSION}"), codes.view(np.float32)[:, -1]
+
+
+def are_zero(codes: U8) -> Mask:
+    return np.asarray(~parts(codes)[0][:, :DIMENSION].any(axis=1))
+
+
+def encode(vectors: F32, bits: int = 8) -> U8:
+    """Eight bits move a vector by under 1% of its length, and sixteen by under 0.01%."""
+    codes = np.empty((len(vectors), DIMENSION * bits // 8 + 4), np.uint8)
+    _encode(vectors, 2 ** (bits - 1) - 1, *parts(codes))
+    return codes
+
+
+def decode(codes: U8) -> F32:
+    vectors = empty_vectors(len(codes))
+    _decode(*parts(codes), vectors)
+    return vectors
+
+
+@kernel("u1[:, ::1](f4[:, ::1])")
+def coarsen(vectors: F32) -> U8:
+    """Only the directions, in four bits a number. They move by a tenth, which a sum of many hides."""
+    coarse, levels = np.empty((len(vectors), _HALF), np.uint8), np.empty(DIMENSION, np.int32)
+    for i in range(len(vectors)):
+        factor = np.float32(_LEVELS_PER_UNIT * inverse_length(vectors, i))
+        for k in range(DIMENSION):
+            levels[k] = min(max(vectors[i, k] * factor + np.float32(8), np.float32(0)), np.float32(15))
+        for k in range(_HALF):
+            coarse[i, k] = levels[k] | levels[_HALF + k] << 4
+    return coarse
+
+
+@kernel("void(u1[:, ::1], i1[:, ::1])")
+def _spread_nibbles(coarse: U8, integers: NDArray[Any]) -> None:
+    for i in range(len(coarse)):
+        for k in range(_HALF):
+            integers[i, k] = 2 * (coarse[i, k] & 15) - 15
+        for k in range(_HALF):
+            integers[i, _HALF + k] = 2 * (coarse[i, k] >> 4) - 15
+
+
+def from_coarse(*blocks: U8) -> U8:
+    """The rows of some coarse tables, end to end, as 8-bit codes."""
+    table, done = np.empty((sum(map(len, blocks)), WIDTH_8), np.uint8), 0
+    integers, scales = parts(table)
+    for block in blocks:
+        _spread_nibbles(block, integers[done:])
+        done += len(block)
+    scales[:] = 1 / (2 * _LEVELS_PER_UNIT)
+    return table

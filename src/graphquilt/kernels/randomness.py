@@ -1,0 +1,55 @@
+"""Random numbers as hashes of a seed and a counter, so that no state is shared and no order matters."""
+
+import hashlib
+
+import numpy as np
+
+from graphquilt.kernels.columns import F32, I64
+from graphquilt.kernels.compiling import inline, kernel
+from graphquilt.settings import DIMENSION
+
+
+def derive(*parts: object) -> int:
+    """A seed for one purpose, such as derive(seed, "train", partition)."""
+    return int.from_bytes(hashlib.sha256(ascii(parts).encode()).digest()[:8]) >> 1
+
+
+@inline
+def mix(seed: int, counter: int) -> int:
+    """63 random bits (SplitMix64)."""
+    z = np.uint64(seed) + np.uint64(counter) * np.uint64(0x9E3779B97F4A7C15)
+    z = (z ^ (z >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+    z = (z ^ (z >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    return np.int64((z ^ (z >> np.uint64(31))) >> np.uint64(1))  # type: ignore[return-value]
+
+
+@inline
+def below(bits: int, bound: int) -> int:
+    """A number under `bound` from the upper 31 of 63 bits. It never falls as `bits` grows."""
+    return (bits >> 32) * bound >> 31
+
+
+@inline
+def fraction(bits: int) -> float:
+    """A number in [0, 1) from the lower 24 bits."""
+    return (bits & 0xFFFFFF) / 0x1000000
+
+
+@kernel("i8[::1](i8, i8[::1])")
+def hashes(seed: int, counters: I64) -> I64:
+    result = np.empty(len(counters), np.int64)
+    for i in range(len(counters)):
+        result[i] = mix(seed, counters[i])
+    return result
+
+
+@kernel("f4[:, ::1](i8, i8[::1])")
+def random_vectors(seed: int, names: I64) -> F32:
+    """A vector of about unit length for each name."""
+    vectors = np.empty((len(names), DIMENSION), np.float32)
+    spread = np.sqrt(12 / DIMENSION)
+    for i in range(len(names)):
+        own = mix(seed, names[i])
+        for j in range(DIMENSION):
+            vectors[i, j] = (fraction(mix(own, j)) - 0.5) * spread
+    return vectors

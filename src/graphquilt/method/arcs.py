@@ -1,0 +1,111 @@
+"""Neighbourhoods. An *arc* is an edge as one of its ends sees it; so each edge gives two arcs."""
+
+from typing import NamedTuple, Self
+
+import numpy as np
+
+from graphquilt.kernels.columns import F32, I32, I64, Mask
+from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.grouping import bounds_of, group, ranges
+from graphquilt.kernels.randomness import fraction, mix
+
+MOST_ARCS = 1024
+"""About how many arcs a hub keeps. Its edges all survive as arcs of their other ends."""
+
+
+class Arcs(NamedTuple):
+    """Node i has the arcs bounds[i]:bounds[i + 1]."""
+
+    bounds: I64
+    heads: I32
+    weights: F32
+
+    @classmethod
+    def of(cls, tails: I32, heads: I32, weights: F32, nodes: int) -> Self:
+        order, bounds = group(tails, nodes)
+        return cls(bounds, heads.take(order), weights.take(order))
+
+    @property
+    def nodes(self) -> int:
+        return len(self.bounds) - 1
+
+    def counts(self) -> I64:
+        return np.diff(self.bounds)
+
+    def tails(self) -> I32:
+        return np.repeat(np.arange(self.nodes, dtype=np.int32), self.counts())
+
+    def of_nodes(self, nodes: I32) -> "Arcs":
+        counts = self.counts()[nodes]
+        arcs = ranges(self.bounds[nodes], counts)
+        return Arcs(bounds_of(counts), self.heads.take(arcs), self.weights.take(arcs))
+
+    def where(self, kept: Mask) -> "Arcs":
+        arcs = np.flatnonzero(kept)
+        return Arcs(np.searchsorted(arcs, self.bounds), self.heads.take(arcs), self.weights.take(arcs))
+
+    def scaled(self, by_head: F32) -> "Arcs":
+        return self._replace(weights=self.weights * by_head.take(self.heads))
+
+
+@kernel("f4[::1](i4[::1], i4[::1], f4[::1], f4[::1], i8)")
+def sample_hubs(tails: I32, relations: I32, weights: F32, degrees: F32, seed: int) -> F32:
+    """New weights, 0 for the arcs that hubs drop. Every hub's expected weights are what they were.
+
+    A hub's first arc of each relation is always kept, so that a rare relation survives.
+    """
+    hubs = np.cumsum(degrees > MOST_ARCS)
+    if not len(tails):
+        return weights
+    sums = np.zeros((hubs[-1] + 1, 2))
+    seen = np.zeros((hubs[-1] + 1, relations.max() // 64 + 1), np.int64)  # one bit for each relation
+    for arc, tail in enumerate(tails):
+        if degrees[tail] > MOST_ARCS:
+            sums[hubs[tail], 0] += 1
+            sums[hubs[tail], 1] += weights[arc]
+    sampled = weights.copy()
+    for arc, tail in enumerate(tails):
+        if degrees[tail] > MOST_ARCS and weights[arc] > 0:
+            hub, word, bit = hubs[tail], relations[arc] >> 6, 1 << (relations[arc] & 63)
+            probability = MOST_ARCS / degrees[tail] * weights[arc] * sums[hub, 0] / sums[hub, 1]
+            if seen[hub, word] & bit and probability < 1:
+                sampled[arc] = (
+                    min(weights[arc] / probability, 3e38) if fraction(mix(seed, arc)) < probability else 0
+                )
+            seen[hub, word] |= bit
+    return sampled
+
+
+@kernel("Tuple((i8[::1], i4[::1], f4[::1]))(i8[::1], i4[::1], f4[::1], i4[::1], i8)")
+def _merge(bounds: I64, heads: I32, weights: F32, relations: I32, targets: int) -> tuple[I64, I32, F32]:
+    new_bounds, new_heads = np.zeros(len(bounds), np.int64), np.empty(len(heads), np.int32)
+    new_weights, places = np.zeros(len(heads), np.float32), np.full(targets, -1, np.int32)
+    masses, done = np.zeros(relations.max() + 1 if len(relations) else 0), 0
+    for node in range(len(bounds) - 1):
+        whole, first, strength = 0.0, done, 0.0
+        for arc in range(bounds[node], bounds[node + 1]):
+            masses[relations[arc]] += weights[arc]
+            whole += weights[arc]
+        for arc in range(bounds[node], bounds[node + 1]):
+            head = heads[arc]
+            if places[head] < first:
+                places[head], new_heads[done], done = done, head, done + 1
+            share = weights[arc] / whole / np.sqrt(np.sqrt(masses[relations[arc]] / whole))
+            new_weights[places[head]] += share
+            strength += share
+        for arc in range(bounds[node], bounds[node + 1]):
+            masses[relations[arc]] = 0
+        for arc in range(first, done):
+            new_weights[arc] = max(new_weights[arc] * (done - first) / strength, 1e-6)
+        new_bounds[node + 1] = done
+    return new_bounds, new_heads[:done], new_weights[:done]
+
+
+def neighbourhoods(tails: I32, heads: I32, weights: F32, relations: I32, nodes: int, targets: int) -> Arcs:
+    """One arc for each pair, with a mean weight of 1 around each node.
+
+    A relation that holds the share s of a node's weight counts as s^3/4, so that a few purchases are
+    not drowned by many views.
+    """
+    order, bounds = group(tails, nodes)
+    return Arcs(*_merge(bounds, heads.take(order), weights.take(order), relations.take(order), targets))

@@ -1,0 +1,48 @@
+"""A *handle* is a node's number together with the little that its neighbours need to know of it.
+
+    bits 10 to 62  its number: rank * shards + shard
+    bits  6 to  9  its type, modulo 16
+    bits  0 to  5  its *grade*: the degree, in half octaves
+
+Carrying these along every edge saves an exchange each time that a neighbour has to be weighed.
+"""
+
+import numpy as np
+
+from graphquilt.kernels.columns import F32, I32, I64
+
+TYPES = 16
+NUMBER_SHIFT = 10
+
+DEGREES = np.sqrt((1 << np.arange(64, dtype=np.uint64)).astype(np.float32))
+"""The least degree of each grade."""
+
+_DAMPING: F32 = np.reciprocal(np.sqrt(np.sqrt(DEGREES)))
+_RELIABILITY: F32 = _DAMPING * DEGREES / (DEGREES + 12)
+
+
+def make(numbers: I64, types: I32, degrees: I64) -> I64:
+    grades = np.searchsorted(DEGREES, np.maximum(degrees, 1), side="right") - 1
+    return numbers << NUMBER_SHIFT | (types % TYPES) << 6 | grades
+
+
+def numbers(handles: I64) -> I64:
+    return handles >> NUMBER_SHIFT
+
+
+def types(handles: I64) -> I32:
+    return (handles >> 6 & TYPES - 1).astype(np.int32)
+
+
+def degrees(handles: I64) -> F32:
+    return DEGREES.take(handles & 63)
+
+
+def damping(handles: I64) -> F32:
+    """degree^-1/4: sharing a popular neighbour says less than sharing a rare one."""
+    return _DAMPING.take(handles & 63)
+
+
+def reliability(handles: I64) -> F32:
+    """The damping, and less for a node with so few edges that its own vector is a guess."""
+    return _RELIABILITY.take(handles & 63)

@@ -1,0 +1,138 @@
+"""Choosing landmarks, linking those that share neighbourhoods, and training the frame on the links."""
+
+import numpy as np
+
+from graphquilt.kernels.columns import F32, I32, I64, Mask
+from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.grouping import distinct, group
+from graphquilt.kernels.randomness import below, derive, mix
+from graphquilt.method import handles
+from graphquilt.method.arcs import Arcs
+from graphquilt.method.training import PAIRS, Model, make_sampler, share_of_training, train
+
+LINKS = 32
+"""The most links that a landmark keeps."""
+MOST_COOCCURRENCES = 1024
+"""How many counts with other landmarks its links are chosen from."""
+
+_PARTNERS = 3
+"""How many others a landmark meets in one neighbourhood. All pairs would grow with the square of its size."""
+_PAIRS_PER_LANDMARK = 150
+
+
+def quota(nodes: int, shards: int) -> int:
+    """For a shard of so many nodes: one in 200, but up to 16,000 in all if that is no more than a quarter."""
+    return max(nodes // 200, min(16_000 // shards, nodes // 4 + 256 // shards))
+
+
+def choose(degrees: I64, types: I32, quota: int) -> Mask:
+    """Mostly the best-connected nodes; but also each type's best, and a few from anywhere.
+
+    The nodes come in random order. The last kind gives sparse regions and islands their share.
+    """
+    by_degree = np.argsort(-degrees, kind="stable")
+    chosen = np.zeros(len(degrees), np.bool_)
+    order, bounds = group(types[by_degree], types.max(initial=0) + 1)
+    place_in_type = np.arange(len(order)) - np.repeat(bounds[:-1], np.diff(bounds))
+    chosen[by_degree[order[place_in_type <= quota // (10 * len(bounds))]]] = True
+    chosen[np.flatnonzero(degrees > 1)[: quota // 10]] = True
+    rest = by_degree[~chosen[by_degree]]
+    chosen[rest[: max(quota - chosen.sum(), 0)]] = True
+    return chosen
+
+
+@kernel("i4[:, ::1](i8[::1], i4[::1], i8, i8, i8, i8)")
+def cooccurrences(bounds: I64, heads: I32, targets: int, landmarks: int, most: int, seed: int) -> I32:
+    """(2, pairs): a sample of the pairs of landmarks that lie in one neighbourhood.
+
+    Every head is a landmark, as are the nodes under `landmarks`, whose rows among the targets are their
+    own numbers. No landmark gets more than `most` cooccurrences here, so a hub cannot swamp the shuffle.
+    """
+    pairs = np.empty((2, (_PARTNERS + 2) * len(heads)), np.int32)
+    sent, count = np.zeros(targets, np.int32), 0
+    for node in range(len(bounds) - 1):
+        first, size = bounds[node], bounds[node + 1] - bounds[node]
+        for i in range(size):
+            head, start = heads[first + i], below(mix(seed, first + i), size - 1)
+            if node < landmarks:
+                pairs[0, count], pairs[1, count], count = node, head, count + 1
+            for turn in range(min(_PARTNERS, size - 1, most - sent[head])):
+                other = heads[first + (i + 1 + (start + turn) % (size - 1)) % size]
+                pairs[0, count], pairs[1, count], count = head, other, count + 1
+                sent[head] += 1
+    return pairs[:, :count].copy()
+
+
+def strongest_links(ranks: I32, others: I64, landmarks: int) -> I64:
+    """(landmarks, LINKS): each link is the other's handle * 256 + how often they met; 0 is no link."""
+    firsts, codes_of_others = distinct(others)
+    pairs, repeats = distinct(ranks.astype(np.int64) * len(firsts) + codes_of_others)
+    ranks, others, counts = ranks[pairs], others[pairs], np.bincount(repeats, minlength=len(pairs))
+    order = np.argsort(-counts * handles.damping(others), kind="stable")
+    by_rank, bounds = group(ranks[order], landmarks)
+    order = order[by_rank]
+    places = np.arange(len(order)) - bounds[ranks[order]]
+    order, places = order[places < LINKS], places[places < LINKS]
+    links = np.zeros((landmarks, LINKS), np.int64)
+    links[ranks[order], places] = others[order] << 8 | np.minimum(counts[order], 255)
+    return links
+
+
+def others_of(links: I64) -> I64:
+    """The handle at the far end of each link."""
+    return links >> 8
+
+
+def linked(links: I64, rows: I32, known: I64) -> Arcs:
+    """The links of the given rows as arcs both ways, among the nodes whose handles are `known`."""
+    owners, places = np.nonzero(links)
+    links = links[owners, places]
+    heads = distinct(np.concatenate([known, others_of(links)]))[1][len(known) :]
+    inside = heads < len(known)
+    tails, heads, weights = rows[owners[inside]], heads[inside], (links[inside] & 255).astype(np.float32)
+    tails, heads = np.concatenate([tails, heads]), np.concatenate([heads, tails])
+    return Arcs.of(tails, heads, np.tile(weights, 2), len(known))
+
+
+@kernel("void(i8[:, ::1], i8[::1], f4[::1], i8[::1], i4[::1], f4[::1])")
+def _fill_link_graph(links: I64, firsts: I64, damping: F32, bounds: I64, heads: I32, weights: F32) -> None:
+    shards, bits = len(firsts) - 1, 0
+    while 1 << bits < shards:
+        bits += 1
+    for filling in (False, True):  # while it is filled, bounds[i + 1] is where the next arc of i goes
+        for tail in range(len(links)):
+            for link in links[tail]:
+                if link:
+                    number = link >> 8 + handles.NUMBER_SHIFT
+                    head = firsts[number & shards - 1] + (number >> bits)
+                    for one, other in ((tail, head), (head, tail)):
+                        if filling:
+                            heads[bounds[one + 1]] = other
+                            weights[bounds[one + 1]] = np.float32(link & 255) * damping[other]
+                        bounds[one + 2 - filling] += 1
+        for node in range(0 if filling else len(links)):
+            bounds[node + 2] += bounds[node + 1]
+
+
+def link_graph(links: I64, known: I64, firsts: I64) -> Arcs:
+    """All the links as damped arcs both ways. Shard s has the landmarks firsts[s]:firsts[s + 1].
+
+    Unlike `linked`, it needs no table of handles and no copy of the arcs, which are gigabytes here.
+    """
+    count, bounds = 2 * np.count_nonzero(links), np.zeros(len(links) + 2, np.int64)
+    heads, weights = np.empty(count, np.int32), np.empty(count, np.float32)
+    _fill_link_graph(links, firsts, handles.damping(known), bounds, heads, weights)
+    return Arcs(bounds[:-1], heads, weights)
+
+
+def train_frame(arcs: Arcs, known: I64, start: F32, new: Mask, seed: int, threads: int) -> F32:
+    """Only the `new` landmarks move. The rest were trained on their real edges last night.
+
+    Links would make those worse, a little more each night.
+    """
+    model, count, share = Model.starting_at(start, rate=0.3), len(start), share_of_training(new)
+    model.adagrad[~new, 0] = 0
+    emphasis = np.where(new, np.float32(1 / share), np.float32(1))
+    sampler = make_sampler(arcs, handles.types(known), np.arange(count, dtype=np.int32), PAIRS // 2, emphasis)
+    train(model, sampler, derive(seed, "frame"), int(count * _PAIRS_PER_LANDMARK * share), threads)
+    return model.vectors

@@ -1,0 +1,52 @@
+"""Rotating a partition onto the frame, and measuring how well it then fits."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from graphquilt.kernels.columns import F32
+from graphquilt.kernels.linalg import cross_products, multiply, row_dots, svd, unit
+from graphquilt.settings import DIMENSION
+
+_LEAST_COVERAGE = 0.25
+"""The share of the frame's directions that the anchors must pin down."""
+
+
+class Fit(NamedTuple):
+    rotation: F32
+    """Orthogonal; applied as vectors @ rotation."""
+    rank: float
+    """The effective rank of the anchors' cross-covariance: how many directions they pin down."""
+
+
+def _effective_rank(singular_values: F32) -> float:
+    """Of the square roots, which are spreads: 128 if all are equal, k if only k are not zero."""
+    whole = singular_values.sum(dtype=np.float64)
+    return float(np.square(np.sqrt(singular_values).sum(dtype=np.float64)) / whole) if whole else 0.0
+
+
+def fit(anchors: F32, frame: F32, weights: F32) -> Fit:
+    """Orthogonal Procrustes: the rotation that brings the anchors' directions closest to the frame's."""
+    covariance = cross_products(unit(anchors) * weights[:, None], unit(frame))
+    # Directions that no anchor reaches, as in a graph of ten nodes, are left as they are.
+    ridge = np.float32(1e-5) * np.abs(covariance).max() or np.float32(1)
+    left, singular_values, right = svd(covariance + ridge * np.eye(DIMENSION, dtype=np.float32))
+    return Fit(cross_products(left, right), _effective_rank(singular_values))
+
+
+def alignment_error(fitted: Fit, held_out: F32, frame: F32, everywhere: F32) -> float:
+    """How far the held-out anchors land from their `frame` vectors, where shuffled anchors would score 1.
+
+    `everywhere` is a sample of the whole frame. A fit that leaves most of its directions open scores 1,
+    however well the held-out anchors land: they may all lie in the few directions that the fit does fix.
+    """
+    everywhere = unit(everywhere)
+    if fitted.rank < _LEAST_COVERAGE * _effective_rank(svd(cross_products(everywhere, everywhere))[1]):
+        return 1.0
+    if not len(held_out):  # the graph is tiny, or hardly any two landmarks meet: the frame says nothing
+        return 0.0
+    landed = unit(multiply(held_out, fitted.rotation))
+    matched = row_dots(landed, unit(frame)).mean(dtype=np.float64)
+    shuffled = (landed.mean(axis=0, dtype=np.float64) * everywhere.mean(axis=0, dtype=np.float64)).sum()
+    error = float(max(1 - matched, 0) / max(1 - shuffled, 1e-6))
+    return error if np.isfinite(error) else 1.0

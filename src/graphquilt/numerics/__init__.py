@@ -1,1 +1,0 @@
-"""The method itself: arrays in, arrays out, no I/O, and the same bits on every processor."""

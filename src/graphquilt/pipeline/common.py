@@ -1,0 +1,79 @@
+"""The records that the steps of several stages share, and the arithmetic of node numbers.
+
+A node's number is its rank in its shard, times the number of shards, plus its shard. A shard's landmarks
+have its first ranks. So a number says where the node's row is in any table that is written by shard.
+"""
+
+from collections.abc import Sequence
+from functools import cached_property
+from typing import Annotated, Self, TypeVar
+
+import numpy as np
+
+from graphquilt.dataflow import Facts, Table
+from graphquilt.kernels.columns import I32, I64, Columns, Mask, Weights, Width
+from graphquilt.kernels.grouping import bounds_of
+from graphquilt.kernels.quantization import Codes8
+from graphquilt.method import handles
+from graphquilt.method.arcs import Arcs
+from graphquilt.method.landmarks import LINKS
+
+T = TypeVar("T", bound=Columns)
+
+
+class Nodes(Columns):
+    handles: I64
+
+
+class Vectors(Columns):
+    codes: Codes8
+
+
+class Links(Columns):
+    """For each landmark, the other landmarks that it most often occurs with: see `strongest_links`."""
+
+    links: Annotated[I64, Width(LINKS)]
+
+
+class Graph(Columns):
+    """The arcs of the nodes of one shard or one partition."""
+
+    handles: I64
+    """First the nodes themselves, and then every other node that an arc leads to."""
+    lengths: I64
+    """How many arcs each of the nodes themselves has."""
+    heads: I32
+    """Where each arc leads, as a row of `handles`."""
+    weights: Weights
+
+    @classmethod
+    def of(cls, nodes: I64, arcs: Arcs) -> Self:
+        return cls(nodes, arcs.counts(), arcs.heads, arcs.weights)
+
+    @cached_property
+    def arcs(self) -> Arcs:
+        return Arcs(bounds_of(self.lengths), self.heads, self.weights)
+
+
+class ShardSize(Facts):
+    nodes: int
+    landmarks: int
+
+
+def landmark_counts(sizes: Sequence[ShardSize]) -> I64:
+    return np.array([size.landmarks for size in sizes], np.int64)
+
+
+def locate(numbers: I64, shards: int) -> tuple[I32, I32]:
+    """The shard of each node, and its rank there. The number of shards is a power of two."""
+    return (numbers & shards - 1).astype(np.int32), (numbers >> shards.bit_length() - 1).astype(np.int32)
+
+
+def is_landmark(nodes: I64, sizes: Sequence[ShardSize]) -> Mask:
+    shards, ranks = locate(handles.numbers(nodes), len(sizes))
+    return ranks < landmark_counts(sizes).take(shards)
+
+
+def look_up(table: Table[T], nodes: I64) -> T:
+    """The rows of the nodes with these handles, from a table with a part for each shard."""
+    return table.gather(*locate(handles.numbers(nodes), len(table.parts)))

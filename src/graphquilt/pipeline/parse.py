@@ -1,0 +1,178 @@
+"""The first half of the index stage: read the input, and agree on its types and relations."""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+import pyarrow as pa
+
+from graphquilt.dataflow import Outputs, Shuffle, Task, step
+from graphquilt.errors import BadInputError
+from graphquilt.inputs.splits import Rows, read_split
+from graphquilt.kernels.columns import F32, I32, I64, Columns, Ragged, Weights
+from graphquilt.kernels.grouping import group, inverse
+from graphquilt.kernels.keys import Keys
+from graphquilt.pipeline.layout import layout
+from graphquilt.settings import Frozen
+
+MOST_TYPES = 1024
+MOST_RELATIONS = 4096
+"""The catalog records a count for each. More than this usually means that a column of ids was taken."""
+
+
+class TypeUse(Frozen):
+    """Where a type was first met, and whether its ids were strings there."""
+
+    name: str
+    textual: bool
+    file: str
+    column: str
+
+
+class SplitLabels(Frozen):
+    """The types and relations of one split. Within the split, each is known by its position here."""
+
+    types: list[TypeUse]
+    edges_by_relation: dict[str, int]
+
+
+class SplitKeys(Keys):
+    """The distinct keys of one split."""
+
+    degrees: I64
+    """How many of the split's edges each key has."""
+
+
+class SplitEdges(Columns):
+    """The edges of one split. Their ends are rows of its `SplitKeys`."""
+
+    sources: I32
+    targets: I32
+    relations: I32
+    weights: Weights
+
+
+class Parsed(Outputs):
+    labels: SplitLabels
+    keys: Shuffle[SplitKeys]
+    edges: SplitEdges
+
+
+@step("index", per="split")
+def parse(task: Task) -> Parsed:
+    """Read one split, send each of its distinct keys to the shard that numbers it, and keep its edges."""
+    split = read_split(task.blobs, task.spec.snapshot, task.index)
+    types, shards = _types_in(split), layout(task.spec).shards
+    type_names, edges = [use.name for use in types], [rows for rows in split if rows.relations is not None]
+    # The keys are listed as every source, then every target, and then the nodes that have only a listing.
+    ends = [rows.ends[end] for end in (0, 1) for rows in edges]
+    ends += [rows.ends[0] for rows in split if rows.relations is None]
+    keys = Keys.joined([Keys.of(_positions(type_names, labels), ids) for _, labels, ids in ends])
+    firsts, key_of_end = keys.distinct()
+    order, bounds = group(keys.places(type_names, shards).take(firsts), shards)
+    keys = keys.take(firsts.take(order))
+
+    relation_names, relations, weights = _relations_and_weights(edges, task.spec.settings.relation_weights)
+    sources, targets = inverse(order).take(key_of_end[: 2 * len(weights)]).reshape(2, -1)
+    # A self-loop or an edge of weight zero shows that its nodes exist, and nothing more.
+    useful = np.flatnonzero((sources != targets) & (weights > 0))
+    kept = SplitEdges(sources, targets, relations, weights).take(useful)
+    degrees = np.bincount(kept.sources, minlength=len(keys)) + np.bincount(kept.targets, minlength=len(keys))
+    counts = np.bincount(kept.relations, minlength=len(relation_names)).tolist()
+    return Parsed(
+        labels=SplitLabels(types=types, edges_by_relation=dict(zip(relation_names, counts, strict=True))),
+        keys=Shuffle(SplitKeys(keys.types, keys.words, keys.lengths, keys.text, degrees), bounds),
+        edges=kept,
+    )
+
+
+class Labels(Frozen):
+    """The types and relations of the whole graph, in order of name. A *code* is a position here."""
+
+    types: dict[str, bool]
+    """For each type, whether its ids are strings."""
+    edges_by_relation: dict[str, int]
+
+
+class TypeCodes(Columns):
+    """For each split, the code of each of its types."""
+
+    lengths: I64
+    codes: Ragged[I32]
+
+
+class Listed(Outputs):
+    labels: Labels
+    type_codes: TypeCodes
+
+
+@step("index", per="run")
+def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
+    """Merge the splits' types and relations into one list of each."""
+    types, edges = _reconcile(use for split in splits for use in split.types), Counter[str]()
+    for split in splits:
+        edges.update(split.edges_by_relation)
+    _check_count("relations", len(edges), MOST_RELATIONS)
+    code_of = {use.name: code for code, use in enumerate(types)}
+    return Listed(
+        labels=Labels(
+            types={use.name: use.textual for use in types}, edges_by_relation=dict(sorted(edges.items()))
+        ),
+        type_codes=TypeCodes(
+            lengths=np.array([len(split.types) for split in splits], np.int64),
+            codes=np.array([code_of[use.name] for split in splits for use in split.types], np.int32),
+        ),
+    )
+
+
+def _types_in(split: list[Rows]) -> list[TypeUse]:
+    return _reconcile(
+        TypeUse(name=name, textual=not pa.types.is_integer(ids.type), file=rows.file, column=column)
+        for rows in split
+        for column, types, ids in rows.ends
+        for name in types.dictionary.take(types.indices.unique()).to_pylist()
+    )
+
+
+def _reconcile(uses: Iterable[TypeUse]) -> list[TypeUse]:
+    """The first use of each type, in order of name.
+
+    A type whose ids are both integers and strings is refused, since 17 and "17" may or may not be one node.
+    """
+    first: dict[str, TypeUse] = {}
+    for use in uses:
+        if (other := first.setdefault(use.name, use)).textual != use.textual:
+            text, number = (use, other) if use.textual else (other, use)
+            raise BadInputError(
+                f"{text.file}: column {text.column!r} gives the type {use.name!r} string ids, "
+                f"but column {number.column!r} of {number.file} gives it integers"
+            )
+        _check_count("types", len(first), MOST_TYPES)
+    return [first[name] for name in sorted(first)]
+
+
+def _relations_and_weights(edges: list[Rows], factors: dict[str, float]) -> tuple[list[str], I32, F32]:
+    """The names of the relations, each edge's position among them, and its weight times its factor."""
+    columns = [rows.relations for rows in edges if rows.relations is not None]
+    names = sorted({name for column in columns for name in column.dictionary.to_pylist()})
+    _check_count("relations", len(names), MOST_RELATIONS)
+    factor_of = np.array([factors.get(name, 1.0) for name in names])
+    relations, weights = [np.empty(0, np.int32)], [np.empty(0, np.float32)]
+    for rows, column in zip(edges, columns, strict=True):
+        relations.append(_positions(names, column))
+        scaled = factor_of.take(relations[-1])
+        if rows.weights is not None:
+            scaled *= rows.weights
+        weights.append(scaled.clip(max=np.finfo(np.float32).max).astype(np.float32))
+    return names, np.concatenate(relations), np.concatenate(weights)
+
+
+def _positions(names: list[str], column: pa.DictionaryArray) -> I32:
+    position_of = {name: position for position, name in enumerate(names)}
+    positions = np.array([position_of.get(name, 0) for name in column.dictionary.to_pylist()], np.int32)
+    return positions.take(np.asarray(column.indices))
+
+
+def _check_count(what: str, found: int, most: int) -> None:
+    if found > most:
+        raise BadInputError(f"expected at most {most:,} {what}, found more: is that column one of ids?")

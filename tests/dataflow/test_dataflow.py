@@ -1,0 +1,189 @@
+"""Steps get what their parameters say, and plans whose steps do not fit are rejected."""
+
+import subprocess
+import sys
+from collections.abc import Sequence
+from types import SimpleNamespace
+from typing import Annotated
+
+import numpy as np
+import pytest
+
+from graphquilt.dataflow import (
+    Facts,
+    Kept,
+    Outputs,
+    Shuffle,
+    Table,
+    Task,
+    build,
+    every,
+    joined,
+    own,
+    step,
+    total,
+)
+from graphquilt.dataflow.planning import PlanError
+from graphquilt.dataflow.tasks import Output
+from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask, Ragged, Weights, Width
+from graphquilt.settings import Frozen
+from graphquilt.storage.folder import FolderBlobs
+
+TASKS = {"shard": 3, "partition": 2}
+
+
+class Numbers(Columns):
+    values: I64
+
+
+class Mixed(Columns):
+    points: Annotated[F32, Width(2)]
+    flags: Mask
+    weights: Weights
+    lengths: I32
+    text: Ragged[U8]
+
+
+class Pairs(Columns):
+    left: I32
+    right: Annotated[I64, Width(2)]
+
+
+class Size(Facts):
+    rows: int
+
+
+class Counts(Frozen):
+    by_position: list[int]
+    by_name: dict[str, int]
+
+
+class Made(Outputs):
+    numbers: Numbers
+    sent: Shuffle[Mixed]
+    pairs: Kept[Table[Pairs]]
+    counts: Counts
+    size: Size
+
+
+@step("index", per="shard")
+def make(task: Task) -> Made:
+    i = task.index
+    mixed = Mixed(
+        points=np.float32([[i, -0.5], [i, 1e30], [i, 3]]),
+        flags=np.array([True, False, True]),
+        weights=np.float32([1, 1e-45, 1000]),
+        lengths=np.int32([2, 0, 1]),
+        text=np.uint8([i, 8, 9]),
+    )
+    return Made(
+        numbers=Numbers(np.arange(i) + 10 * i),
+        sent=Shuffle(mixed, np.array([0, 1, 3])),
+        pairs=Table.write(task, Pairs(np.int32([i, -i]), np.array([[i, 2**40], [0, 1]]))),
+        counts=Counts(by_position=[1] * i, by_name={f"only {i}": 1, "all": 2}),
+        size=Size(rows=i),
+    )
+
+
+def received(folder, kind, connect, per="shard"):
+    """What each task of a step gets for a parameter of this kind."""
+    seen, results = [], {}
+
+    @step("index", per=per)
+    def look(task: Task, value: kind) -> Size:
+        seen.append(value)
+        return Size(rows=0)
+
+    for each in build(look(connect(make())), TASKS):
+        results[each.name] = []
+        for index in range(each.tasks):
+            of_all = {read.step: results[read.step] for read in each.reads_all}
+            of_own = {read.step: results[read.step][index] for read in each.reads_own}
+            task = Task(SimpleNamespace(), index, FolderBlobs(folder), "space", of_all, of_own)
+            results[each.name].append(each.work(task))
+    return seen
+
+
+def test_a_task_gets_the_output_with_its_own_index(tmp_path):
+    seen = received(tmp_path, Numbers, lambda made: made.numbers)
+    assert [each.values.tolist() for each in seen] == [[], [10], [20, 21]]
+
+
+def test_outputs_can_be_joined_listed_or_added_up(tmp_path):
+    [numbers] = received(tmp_path, Numbers, lambda made: joined(made.numbers), "run")
+    [sizes] = received(tmp_path, Sequence[Size], lambda made: every(made.size), "run")
+    [counts] = received(tmp_path, Counts, lambda made: total(made.counts), "run")
+    assert numbers.values.tolist() == [10, 20, 21]
+    assert [size.rows for size in sizes] == [0, 1, 2]
+    assert counts == Counts(by_position=[2, 1], by_name={"all": 6, "only 0": 1, "only 1": 1, "only 2": 1})
+
+
+def test_a_shuffle_brings_each_row_to_its_task_and_says_who_sent_it(tmp_path):
+    first, second = received(tmp_path, Shuffle[Mixed], lambda made: made.sent, "partition")
+    assert (first.bounds.tolist(), second.bounds.tolist()) == ([0, 1, 2, 3], [0, 2, 4, 6])
+    assert first.rows.points.tolist() == [[0, -0.5], [1, -0.5], [2, -0.5]]
+    assert (first.rows.text.tolist(), second.rows.text.tolist()) == ([0, 8, 1, 8, 2, 8], [9, 9, 9])
+    assert second.rows.flags.tolist() == [False, True] * 3
+    assert second.rows.weights[0] > 0
+    assert second.rows.weights[1] == pytest.approx(1000, rel=0.02)
+
+
+def test_any_row_of_a_table_can_be_gathered(tmp_path):
+    [table] = received(tmp_path, Table[Pairs], lambda made: made.pairs, "run")
+    pairs = table.gather(np.int32([2, 1, 2]), np.int32([1, 0, 0]))
+    assert (pairs.left.tolist(), pairs.right.tolist()) == ([-2, 1, 2], [[0, 1], [1, 2**40], [2, 2**40]])
+    parts = received(tmp_path, Table[Pairs], lambda made: own(made.pairs))
+    assert [part.read().left.tolist() for part in parts] == [[0, 0], [1, -1], [2, -2]]
+
+
+def test_dependencies_follow_from_the_parameters():
+    @step("cut", per="shard")
+    def use(task: Task, numbers: Numbers, sizes: Sequence[Size], turn: int) -> Numbers:
+        return numbers
+
+    made = make()
+    source, first, second = build(use(use(made.numbers, every(made.size), 1), every(made.size), 2), TASKS)
+    assert (source.keeps, first.name, second.name) == (("pairs",), "use-1", "use-2")
+    assert (first.reads_own, first.reads_all) == ((Output("make", "numbers"),), (Output("make"),))
+    assert second.reads_own == (Output("use-1", "result"),)
+
+
+@pytest.mark.parametrize(
+    ("kind", "connect", "per", "complaint"),
+    [
+        (Pairs, lambda made: made.numbers, "shard", "takes .*Pairs"),
+        (Table[Numbers], lambda made: made.pairs, "shard", "takes .*Numbers"),
+        (Numbers, lambda made: made, "shard", "pass one of its fields"),
+        (Numbers, lambda made: made.numbers, "partition", "no part of that output is its own"),
+        (Size, lambda made: joined(made.size), "run", "joined.* cannot be applied"),
+    ],
+)
+def test_a_plan_whose_steps_do_not_fit_is_rejected(tmp_path, kind, connect, per, complaint):
+    with pytest.raises(PlanError, match=complaint):
+        received(tmp_path, kind, connect, per)
+
+
+def test_a_column_of_the_wrong_type_is_not_written(tmp_path):
+    task = Task(SimpleNamespace(), 0, FolderBlobs(tmp_path), "space", {}, {})
+    with pytest.raises(TypeError, match=r"Numbers\.values to be int64"):
+        Table.write(task, Numbers(np.int32([1])))
+
+
+def test_an_input_that_is_not_used_is_not_read():
+    unused = Numbers.deferred(lambda: pytest.fail("it was read"))
+    assert isinstance(unused, Numbers)
+    assert Numbers.deferred(lambda: Numbers(np.arange(2))).values.tolist() == [0, 1]
+
+
+def test_mypy_rejects_a_mismatch(tmp_path):
+    (tmp_path / "wrong.py").write_text(
+        "from graphquilt.pipeline.cut import seed_cut\n"
+        "from graphquilt.pipeline.parse import parse\n"
+        "seed_cut(parse().keys)\n"
+        "parse().edges.sauces\n"
+    )
+    said = subprocess.run(
+        [sys.executable, "-m", "mypy", tmp_path / "wrong.py"], capture_output=True, text=True
+    )
+    assert 'has incompatible type "Shuffle[SplitKeys]"; expected "Shuffle[Owners]"' in said.stdout
+    assert '"SplitEdges" has no attribute "sauces"' in said.stdout

@@ -1,0 +1,123 @@
+"""Packing, grouping and keys, against plain Python."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from graphquilt.kernels.bitpack import Unpacker, pack
+from graphquilt.kernels.grouping import bounds_of, distinct, group, inverse
+from graphquilt.kernels.keys import Keys
+from graphquilt.kernels.randomness import derive, hashes
+from graphquilt.method import handles
+
+thorough = settings(deadline=None, derandomize=True, database=None, max_examples=200)
+
+
+@st.composite
+def columns(draw, pieces):
+    dtype = draw(st.sampled_from([np.int64, np.int32, np.uint8]))
+    limits, values = np.iinfo(dtype), []
+    for _ in range(pieces):
+        least = draw(st.integers(limits.min, limits.max) | st.just(limits.min))
+        most = min(least + 2 ** draw(st.integers(0, limits.bits)) - 1, limits.max)
+        values.append(draw(st.lists(st.integers(least, most) | st.sampled_from([least, most]), max_size=70)))
+    return dtype, values
+
+
+@thorough
+@given(st.data(), st.integers(1, 4))
+def test_any_choice_of_pieces_unpacks_to_what_was_packed(data, pieces):
+    table = data.draw(st.lists(columns(pieces), min_size=1, max_size=3))
+    wanted = data.draw(st.lists(st.integers(0, pieces - 1), min_size=1, max_size=4))
+    packed = pack([
+        (np.array([value for piece in values for value in piece], dtype), bounds_of(list(map(len, values))))
+        for dtype, values in table
+    ])  # fmt: skip
+    stored = Unpacker([memoryview(packed[piece]) for piece in wanted])
+    for dtype, values in table:
+        assert stored.counts().tolist() == [len(values[piece]) for piece in wanted]
+        assert stored.next(dtype).tolist() == [value for piece in wanted for value in values[piece]]
+
+
+@pytest.mark.parametrize("width", range(65))
+def test_a_piece_takes_just_its_width_and_leaves_no_stray_bit(width):
+    values = [0, 2**width - 1, *(value % 2**width for value in hashes(width, np.arange(65)).tolist())]
+    [words] = pack([(np.array([value - 2**63 for value in values]), np.array([0, len(values)]))])
+    bits = sum(value << place * width for place, value in enumerate(values))
+    assert words[2:].tobytes() == bits.to_bytes(-(-len(values) * width // 64) * 8, "little")
+
+
+@thorough
+@given(st.lists(st.integers(0, 6)))
+def test_grouping_is_a_stable_sort(labels):
+    order, bounds = group(np.array(labels, np.int32), 7)
+    assert order.tolist() == sorted(range(len(labels)), key=labels.__getitem__)
+    assert np.diff(bounds).tolist() == [labels.count(label) for label in range(7)]
+    assert order[inverse(order)].tolist() == list(range(len(labels)))
+
+
+@thorough
+@given(st.lists(st.integers(-3, 3) | st.integers(-(2**63), 2**63 - 1)))
+def test_distinct_words_are_numbered_in_the_order_met(words):
+    firsts, places = distinct(np.array(words, np.int64))
+    met = list(dict.fromkeys(words))
+    assert firsts.tolist() == [words.index(word) for word in met]
+    assert places.tolist() == [met.index(word) for word in words]
+
+
+def colliding(pairs):
+    """As if every string had the same hash."""
+    ids = pa.array([text for _, text in pairs], pa.large_string())
+    keys = Keys.of(np.array([kind for kind, _ in pairs], np.int32), ids)
+    keys.words[:] = 17
+    return keys
+
+
+typed_texts = st.lists(st.tuples(st.integers(0, 2), st.text("aé\0", max_size=3)))
+
+
+@thorough
+@given(typed_texts, typed_texts)
+def test_keys_whose_hashes_collide_stay_apart(pairs, wanted):
+    keys, met = colliding(pairs), list(dict.fromkeys(pairs))
+    unique = keys.take(keys.distinct()[0])
+    assert list(zip(unique.types.tolist(), unique.ids(textual=True).to_pylist(), strict=True)) == met
+    assert unique.find(colliding(wanted)).tolist() == [met.index(k) if k in met else -1 for k in wanted]
+
+
+def test_a_slice_of_strings_has_the_keys_of_those_strings():
+    ids, types = pa.array(["skipped", "", "b", "ça"], pa.large_string()), np.zeros(4, np.int32)
+    assert Keys.of(types, ids).find(Keys.of(types[1:], ids[1:])).tolist() == [1, 2, 3]
+
+
+def test_ids_beyond_two_gibibytes_of_text_are_taken_from_the_right_place():
+    text = np.zeros(2**31 + 3, np.uint8)  # never touched, so it takes no memory
+    text[-3:] = list(b"end")
+    keys = Keys(np.zeros(3, np.int32), np.arange(3), np.array([2**30, 2**30, 3], np.int32), text)
+    assert keys.take(np.array([2])).ids(textual=True).to_pylist() == ["end"]
+
+
+def test_places_are_even_and_nested_and_owe_nothing_to_the_order_of_types():
+    keys = Keys.of(np.zeros(64_000, np.int32), pa.array(np.arange(64_000) << 20))
+    places = keys.places(["a"], 64)
+    assert np.bincount(places).max() < 1150
+    assert (keys.places(["a"], 64 * 12_345) // 12_345 == places).all()
+    assert (Keys(keys.types + 1, keys.words, keys.lengths, keys.text).places(["0", "a"], 64) == places).all()
+
+
+def test_a_seed_does_not_depend_on_which_characters_this_python_can_print():
+    class Escaped:
+        def __repr__(self):
+            return r"'\xe9'"
+
+    assert derive("é") == derive(Escaped())
+
+
+def test_handles_and_links_have_room_for_far_more_than_two_billion_nodes():
+    numbers, degrees = np.array([0, 2**31, 2**44]), np.array([0, 1000, 2**31])
+    made = handles.make(numbers, np.array([0, 15, 17], np.int32), degrees) << 8 >> 8
+    assert handles.numbers(made).tolist() == numbers.tolist()
+    assert handles.types(made).tolist() == [0, 15, 1]
+    assert np.allclose(handles.degrees(made), [1, 2**9.5, 2**31])
