@@ -1,6 +1,7 @@
 """A catalog member that returns with an empty, corrupt or old disk, with real etcd processes."""
 
 import itertools
+import shutil
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -9,9 +10,11 @@ import psutil
 import pytest
 
 from graphquilt.cluster import processes
+from graphquilt.cluster.membership import requests
 from graphquilt.cluster.membership.admin import Admin, Identity
-from graphquilt.cluster.membership.rules import Start, start_without_quorum
-from graphquilt.errors import UnavailableError
+from graphquilt.cluster.membership.disk import MemberDisk
+from graphquilt.cluster.membership.rules import Age, Count, Start, age_of_disk, start_without_quorum
+from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Port
 from graphquilt.storage.etcd import EtcdCatalog
 from tests.local_cluster import LocalCluster, eventually
@@ -22,9 +25,24 @@ STEPS = "member-added", "member-caught-up", "member-removed", "member-sealed"
 
 @pytest.fixture
 def members(idle_cluster: LocalCluster) -> LocalCluster:
-    idle_cluster.start(*MEMBERS)
+    """With the stores, which are their witnesses."""
+    idle_cluster.start(*MEMBERS, *idle_cluster.names("store"))
     idle_cluster.wait_until_ready(*MEMBERS)
+    eventually(lambda: all(is_witnessed(idle_cluster, name) for name in MEMBERS))
     return idle_cluster
+
+
+def disk_of(cluster: LocalCluster, name: str) -> MemberDisk:
+    return MemberDisk(cluster.home.data_dir(name) / "catalog")
+
+
+def is_witnessed(cluster: LocalCluster, name: str) -> bool:
+    disk = disk_of(cluster, name)
+    return disk.count(disk.slot()).witnessed
+
+
+def await_reason(cluster: LocalCluster, name: str, words: str) -> None:
+    eventually(lambda: (report := cluster.report(name)) and words in report.waiting.get("catalog", ""))
 
 
 def connect(cluster: LocalCluster, *names: str, patience: float = 60) -> closing[EtcdCatalog]:
@@ -103,6 +121,94 @@ def test_a_forgetful_member_forms_no_quorum_with_one_that_lags(members: LocalClu
     assert_whole(members, {"known to A and B alone"})
 
 
+def test_a_snapshot_that_keeps_the_seal_forms_no_quorum_with_one_that_lags(
+    members: LocalCluster, tmp_path: Path
+) -> None:
+    disk = disk_of(members, A)
+    slot = disk.folder / disk.slot()
+    members.pause(A)
+    shutil.copytree(slot, tmp_path / "snapshot")
+    taken_at = disk.count(slot.name).heartbeats
+    members.resume(A)
+    members.kill(C)
+    write(members, "known to A and B alone", through=B)
+    eventually(lambda: members.report("store-0").heartbeats[A] > taken_at)
+    members.kill(A, B)
+    shutil.rmtree(slot)
+    shutil.copytree(tmp_path / "snapshot", slot)
+    assert disk.state() == "sound"
+    members.start(A, C)
+
+    await_reason(members, A, f"{B}, since its own disk is an old copy")
+    await_reason(members, C, "a quorum")
+    with pytest.raises(UnavailableError):
+        keys(members, C, patience=6)
+
+    members.start(B)
+    assert_whole(members, {"known to A and B alone"})
+
+
+def test_a_power_cut_that_one_member_does_not_survive_needs_witnesses_or_an_operator(
+    members: LocalCluster,
+) -> None:
+    stores = members.names("store")
+    write(members, "kept", through=A)
+    members.kill(*MEMBERS, *stores)
+    members.start(A, C, *stores)
+    members.wait_until_ready(A, C)
+    assert keys(members, C) == {"kept"}
+
+    members.kill(A, C, *stores)
+    members.start(A, C)
+    for name in (A, C):
+        await_reason(members, name, "may be an old copy; `graphquilt cluster resume`")
+    requests.resume(members.home)
+    assert keys(members, C) == {"kept"}
+
+
+def test_a_new_catalog_is_founded_only_on_request(members: LocalCluster) -> None:
+    write(members, "lost with the disks", through=A)
+    assert not members.home.founding_token.exists()
+    with pytest.raises(UsageError, match="holds a catalog"):
+        requests.found(members.home)
+
+    members.kill(*MEMBERS)
+    for name in MEMBERS:
+        members.wipe(name)
+    members.home.founding_token.touch()  # As if the home had been deployed again from its original.
+    members.start(*MEMBERS)
+    for name in MEMBERS:
+        await_reason(members, name, "every member's disk is empty")
+
+    requests.found(members.home)
+    assert_whole(members, set())
+
+
+def test_empty_machines_found_nothing_without_the_token(idle_cluster: LocalCluster) -> None:
+    idle_cluster.home.founding_token.unlink()
+    idle_cluster.start(*MEMBERS, *idle_cluster.names("store"))
+    await_reason(idle_cluster, A, "every member's disk is empty")
+
+
+def test_a_full_catalog_makes_room_and_clears_its_alarm(idle_cluster: LocalCluster) -> None:
+    (idle_cluster.home.path / "graphquilt.toml").write_text("catalog_quota_mib = 8")
+    idle_cluster.start(*MEMBERS, *idle_cluster.names("store"))
+    idle_cluster.wait_until_ready(*MEMBERS)
+
+    def is_refused() -> bool:
+        try:
+            catalog.commit(expect={}, put={"test/filler": bytes(1 << 20)})
+        except UnavailableError as error:
+            return "database space exceeded" in str(error)
+        return False
+
+    with connect(idle_cluster, A) as catalog:
+        eventually(is_refused)
+        eventually(lambda: not is_refused())
+    write(idle_cluster, "after", through=B)
+    assert keys(idle_cluster, C) == {"filler", "after"}
+
+
 def test_killing_every_member_at_once_loses_nothing_even_if_one_disk_is_gone(members: LocalCluster) -> None:
     write(members, "first", through=A)
     members.kill(*MEMBERS)
@@ -126,7 +232,7 @@ def test_a_crash_at_any_step_of_a_rejoin_is_recovered_from(members: LocalCluster
 
 
 def test_a_crash_while_founding_is_recovered_from(idle_cluster: LocalCluster, tmp_path: Path) -> None:
-    idle_cluster.start(B, C)
+    idle_cluster.start(B, C, *idle_cluster.names("store"))
     crash_during_rejoin(idle_cluster, A, "member-founded", tmp_path)
     idle_cluster.start(A)
     assert_whole(idle_cluster, set())
@@ -172,3 +278,23 @@ def test_who_may_start_without_a_quorum(disks: tuple, expected: str) -> None:
     by_name = dict(zip(MEMBERS, disks, strict=True))
     starts = [start_without_quorum(name, by_name) for name, disk in by_name.items() if disk]
     assert starts == [Start[word] for word in expected.split()]
+
+
+@pytest.mark.parametrize(
+    ("own", "remembered", "age"),
+    [
+        (Count(7, witnessed=True), [7, 6, 7], Age.CURRENT),
+        (Count(7, witnessed=True), [7, 7], Age.UNKNOWN),
+        (Count(7, witnessed=False), [7, 7, 7, 7, 7], Age.UNKNOWN),
+        (Count(7, witnessed=True), [7, 7, 7, 8], Age.OLD),
+        (Count(), [1], Age.OLD),
+        (Count(), [], Age.UNKNOWN),
+    ],
+)
+def test_what_five_witnesses_say_of_a_disk(own: Count, remembered: list[int], age: Age) -> None:
+    assert age_of_disk(own, remembered, witnesses=5) is age
+
+
+def test_a_disk_of_unknown_age_resumes_only_if_every_member_answers() -> None:
+    assert start_without_quorum(A, {A: "sound", B: "sound", C: None}, Age.UNKNOWN) is Start.WAIT
+    assert start_without_quorum(A, {A: "sound", B: "sound", C: "empty"}, Age.UNKNOWN) is Start.RESUME

@@ -1,7 +1,9 @@
 """No port admits a stranger, and a reader cannot write."""
 
+import json
 import socket
 import ssl
+from base64 import b64encode
 from collections.abc import Iterator
 from contextlib import closing, suppress
 
@@ -9,6 +11,7 @@ import httpx
 import psutil
 import pytest
 
+from graphquilt.cluster import gateway
 from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Credentials, Home, Port
 from graphquilt.home.authority import create_credentials
@@ -127,6 +130,30 @@ def test_a_reader_reads_blobs_and_neither_writes_nor_deletes_them(
         assert ours.audit([ref], deep=True) == [2]
 
 
+def holds(*keys: bytes, value: bytes = b"1") -> dict:
+    puts = [{"key": b64encode(key).decode(), "value": b64encode(value).decode(), "lease": 7} for key in keys]
+    return {"compare": [], "success": [{"request_put": put} for put in puts]}
+
+
+def test_readers_can_take_only_so_many_holds(cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(gateway, "MAX_HOLDS", 2)
+    door = gateway.Gateway(cluster.description.node("catalog-0"), cluster.home.credentials)
+    assert json.loads(door.forward("/v3/lease/grant", b'{"TTL": 3600, "ID": 7}')[1])["TTL"] == "600"
+    requests = (json.dumps(holds(b"holds/run-%d/7" % number)).encode() for number in range(3))
+    assert [door.forward("/v3/kv/txn", request)[0] for request in requests] == [200, 200, 429]
+    door.forward("/v3/lease/revoke", b'{"ID": 7}')
+    door._http.close()
+
+
+def test_a_key_that_is_not_text_does_not_stop_a_scan(cluster: LocalCluster) -> None:
+    """An earlier version let readers write such keys."""
+    url = cluster.description.node("catalog-0").url(Port.CATALOG)
+    with httpx.Client(verify=cluster.home.credentials.client_context(), trust_env=False, timeout=60) as http:
+        http.post(f"{url}/v3/kv/put", json={"key": b64encode(b"odd/x\xff/7").decode()}).raise_for_status()
+    with closing(cluster.home.catalog()) as catalog:
+        assert list(catalog.scan("odd/")) == ["odd/x\\xff/7"]
+
+
 def test_the_gateway_passes_on_nothing_that_it_does_not_understand(
     cluster: LocalCluster, reader: Home
 ) -> None:
@@ -137,6 +164,13 @@ def test_the_gateway_passes_on_nothing_that_it_does_not_understand(
         ("/v3/kv/range/../put", write[0]["request_put"]),
         ("/v3/kv/txn", {"compare": [], "success": [], "failure": write}),
         ("/v3/kv/txn", {"compare": [], "success": [{"requestPut": write[0]["request_put"]}]}),
+        ("/heartbeat/catalog-0", {"member": "catalog-1", "count": 10**9}),
+        ("/permit/catalog-0", "resume"),
+        ("/v3/kv/txn", holds(b"holds/x\xff/7")),
+        ("/v3/kv/txn", holds(b"holds/%s/7" % (b"x" * 200))),
+        ("/v3/kv/txn", holds(b"holds/x/y/7")),
+        ("/v3/kv/txn", holds(b"holds/x/7", value=bytes(2))),
+        ("/v3/kv/txn", holds(b"holds/x/7", b"holds/y/7")),
         ("/v3/kv/compaction", {"revision": 1}),
         ("/v3/maintenance/alarm", {"action": "ACTIVATE", "alarm": "NOSPACE"}),
         ("/v3/cluster/member/add", {"peerURLs": ["https://127.0.0.1:1"]}),

@@ -50,6 +50,37 @@ def init(
 
 
 @app.command()
+def found(home: HomeOption) -> None:
+    """Start a new catalog, with no runs, on running members whose disks are all empty."""
+    from graphquilt.cluster.membership import requests
+
+    requests.found(Home(home))
+    print("A new catalog is running. If the stores held an earlier one's data, run `graphquilt adopt`.")
+
+
+@app.command()
+def resume(home: HomeOption) -> None:
+    """Restart the catalog without the members that do not answer. Whatever only they know is lost."""
+    from graphquilt.cluster.membership import requests
+
+    requests.resume(Home(home))
+    print("The catalog has a quorum.")
+
+
+@app.command()
+def renew(home: HomeOption) -> None:
+    """Give this home's credentials ten more years. Old and new ones work together until the old expire."""
+    from graphquilt.home.authority import renew_credentials
+
+    credentials = Home(home).credentials
+    renew_credentials(credentials)
+    print(
+        f"The credentials now last until {credentials.expiry():%Y-%m-%d}. Copy {credentials.folder} to every"
+    )
+    print("machine and restart them one at a time. After that, hand out new homes from `cluster reader`.")
+
+
+@app.command()
 def reader(out: Annotated[Path, typer.Argument(help="A new folder.")], home: HomeOption) -> None:
     """Write a home for a team that reads vectors: its credentials cannot write or run code."""
     from graphquilt.home.setup import create_reader
@@ -95,6 +126,8 @@ def status(home: HomeOption, json: JsonOption = False) -> None:
     name_width, roles_width = (max(len(row[column]) for row in rows) for column in (0, 1))
     for name, roles, summary in rows:
         print(f"{name:{name_width}}  {roles:{roles_width}}  {summary}")
+    for warning in cluster.warnings:
+        print(f"warning: {warning}")
 
 
 def node(

@@ -1,15 +1,20 @@
 """The readers' way into the catalog: the few calls of etcd's JSON protocol that reading needs.
 
 Readers never reach etcd itself, whose permissions do not look inside a nested transaction. Each request is
-parsed strictly here and written out again, so etcd sees nothing that was not understood.
+parsed strictly here and written out again, so etcd sees nothing that was not understood. What readers
+can add to etcd is bounded in size, in number and in rate, far below its quota.
 """
 
+import re
 import secrets
+import threading
+import time
+from base64 import b64encode
 from http import HTTPStatus
 from typing import Annotated, Final, Literal, Self
 
 import httpx
-from pydantic import Base64Bytes, Field, ValidationError, model_validator
+from pydantic import AfterValidator, Base64Bytes, Field, ValidationError, model_validator
 
 from graphquilt.home import Credentials, Node, Port
 from graphquilt.settings import Frozen
@@ -18,6 +23,18 @@ from graphquilt.storage.etcd import NEEDS_LEADER
 _LAST_READER_LEASE: Final = 2**32
 """The numbers that etcd picks itself are far larger, so a reader cannot name a node's lease."""
 _TIMEOUT_SECONDS: Final = 10
+_LONGEST_LEASE_SECONDS: Final = 600
+_LARGEST_PAGE: Final = 5000
+_WRITES_A_SECOND: Final = 500
+"""Of leases granted or renewed and holds taken. Beyond this, requests wait their turn."""
+MAX_HOLDS: Final = 50_000
+
+_HOLD_KEY: Final = re.compile(rb"holds/[A-Za-z0-9][A-Za-z0-9._-]{0,127}/([0-9]+)")
+_COUNT_HOLDS: Final = {
+    "key": b64encode(b"holds/").decode(),
+    "range_end": b64encode(b"holds0").decode(),
+    "count_only": True,
+}
 
 _Lease = Annotated[int, Field(ge=1, le=_LAST_READER_LEASE)]
 
@@ -25,12 +42,12 @@ _Lease = Annotated[int, Field(ge=1, le=_LAST_READER_LEASE)]
 class _Range(Frozen):
     key: Base64Bytes
     range_end: Base64Bytes = b""
-    limit: int = 0
+    limit: int = Field(default=_LARGEST_PAGE, ge=1, le=_LARGEST_PAGE)
     revision: int = 0
 
 
 class _Grant(Frozen):
-    TTL: int = Field(ge=1, le=3600)
+    TTL: Annotated[int, Field(ge=1), AfterValidator(lambda asked: min(asked, _LONGEST_LEASE_SECONDS))]
     ID: _Lease = Field(default_factory=lambda: 1 + secrets.randbelow(_LAST_READER_LEASE))
 
 
@@ -52,7 +69,8 @@ class _Hold(Frozen):
 
     @model_validator(mode="after")
     def _is_the_leases_own(self) -> Self:
-        if not (self.key.startswith(b"holds/") and self.key.endswith(b"/%d" % self.lease)):
+        match = _HOLD_KEY.fullmatch(self.key)
+        if not match or match[1] != b"%d" % self.lease or self.value not in (b"", b"1"):
             raise ValueError("not a hold")
         return self
 
@@ -62,8 +80,8 @@ class _Operation(Frozen):
 
 
 class _Transaction(Frozen):
-    compare: list[_Comparison]
-    success: list[_Operation]
+    compare: list[_Comparison] = Field(max_length=8)
+    success: list[_Operation] = Field(max_length=1)
 
 
 _ALLOWED: Final[dict[str, type[Frozen]]] = {
@@ -86,16 +104,28 @@ class Gateway:
             timeout=_TIMEOUT_SECONDS,
             trust_env=False,
         )
+        self._turn = threading.Lock()
 
     def forward(self, path: str, body: bytes) -> tuple[int, bytes]:
         try:
             request = _ALLOWED[path].model_validate_json(body)
         except (KeyError, ValidationError):
             return HTTPStatus.FORBIDDEN, b"permission denied: a reader may only read, and hold a run"
+        if not isinstance(request, _Range):
+            with self._turn:
+                time.sleep(1 / _WRITES_A_SECOND)
         try:
+            if isinstance(request, _Transaction) and self._count_holds() >= MAX_HOLDS:
+                return HTTPStatus.TOO_MANY_REQUESTS, b"too many requests: readers have too many runs open"
             response = self._http.post(path, content=request.model_dump_json())
         except httpx.ConnectError:
             return HTTPStatus.SERVICE_UNAVAILABLE, b"no leader: this member is down"
+        except httpx.HTTPStatusError as error:
+            return HTTPStatus.SERVICE_UNAVAILABLE, b"no leader: " + error.response.content
         except httpx.HTTPError as error:
             return HTTPStatus.GATEWAY_TIMEOUT, repr(error).encode()
         return response.status_code, response.content
+
+    def _count_holds(self) -> int:
+        reply = self._http.post("/v3/kv/range", json=_COUNT_HOLDS).raise_for_status()
+        return int(reply.json().get("count", 0))

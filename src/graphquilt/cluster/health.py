@@ -3,11 +3,14 @@
 import threading
 from collections.abc import Sequence
 from contextlib import closing, suppress
+from dataclasses import dataclass
 
 from graphquilt.cluster import election, processes, reports
+from graphquilt.cluster.concerns import concerns
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port, Role
 from graphquilt.settings import Frozen
+from graphquilt.storage.ownership import IDENTITY_KEY
 
 _LEADER_SECONDS = 2.0
 
@@ -36,16 +39,29 @@ class NodeStatus(Frozen):
 
 class ClusterStatus(Frozen):
     nodes: list[NodeStatus]
+    warnings: list[str]
+
+
+@dataclass
+class _CatalogView:
+    """As much as the catalog said in time."""
+
+    leader: str | None = None
+    identity: str | None = None
+    """Empty if the catalog has never written to a store."""
 
 
 def cluster_status(home: Home) -> ClusterStatus:
     nodes = home.require_cluster().nodes
     paused = {node.name for node in nodes if processes.is_paused(home, node.name)}
-    answers = reports.ask([n for n in nodes if n.name not in paused], home.credentials.client_context())
+    heard = reports.ask_addresses(
+        [n for n in nodes if n.name not in paused], home.credentials.client_context()
+    )
+    answers = reports.genuine(heard)
     members = [
         n for n in nodes if n.name in answers and "catalog" in set(n.roles) - answers[n.name].waiting.keys()
     ]
-    leader = _leader(home, members) if members else None
+    known = _ask_catalog(home, members) if members else _CatalogView()
 
     def status(node: Node) -> NodeStatus:
         report = answers.get(node.name)
@@ -54,7 +70,7 @@ def cluster_status(home: Home) -> ClusterStatus:
             name=node.name,
             roles=node.roles,
             host=node.host,
-            leader=node.name == leader and pgid is not None,
+            leader=node.name == known.leader and pgid is not None,
             up=pgid is not None,
             paused=node.name in paused,
             ready=report is not None and not report.waiting,
@@ -64,19 +80,23 @@ def cluster_status(home: Home) -> ClusterStatus:
             metrics_url=f"{node.url(Port.SUPERVISOR)}/metrics",
         )
 
-    return ClusterStatus(nodes=[status(node) for node in nodes])
+    return ClusterStatus(
+        nodes=[status(node) for node in nodes], warnings=concerns(home, heard, known.identity)
+    )
 
 
-def _leader(home: Home, members: Sequence[Node]) -> str | None:
+def _ask_catalog(home: Home, members: Sequence[Node]) -> _CatalogView:
     """The catalog's client is patient and a person is not, so a read without a quorum is left behind."""
-    found: list[str | None] = []
+    view = _CatalogView()
 
     def read() -> None:
         with closing(home.catalog_through(members)) as catalog, suppress(UnavailableError):
             leader = election.leader(catalog)
-            found.append(leader.name if leader else None)
+            view.leader = leader.name if leader else None
+            identity = catalog.get(IDENTITY_KEY)
+            view.identity = identity.value.decode() if identity else ""
 
     reader = threading.Thread(target=read, daemon=True)
     reader.start()
     reader.join(_LEADER_SECONDS)
-    return found[0] if found else None
+    return view

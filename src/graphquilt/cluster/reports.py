@@ -1,31 +1,59 @@
 """What a supervisor says about its node, and how to ask."""
 
 import ssl
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from datetime import datetime
 from http.client import HTTPException, HTTPSConnection
 from typing import Final, Literal
+
+from pydantic import ConfigDict, Field
 
 from graphquilt.home import Node, Port, Role
 from graphquilt.settings import Frozen
 
 REPORT_PATH: Final = "/report"
+PERMIT_PATH: Final = "/permit"
 _TIMEOUT_SECONDS = 1.5
 
 DiskState = Literal["empty", "sound", "suspect"]
+Permission = Literal["found", "resume"]
+"""What an operator may allow a catalog member that has no quorum to do."""
 
 
 class NodeReport(Frozen):
+    """During an upgrade it comes from another version, so new fields have defaults and others are ignored."""
+
+    model_config = ConfigDict(extra="ignore")
+
+    name: str | None = None
     pgid: int
     data_dir: str
     waiting: dict[Role, str]
     """What each role that is not ready is waiting for."""
     catalog_disk: DiskState | None
+    heartbeats: dict[str, int] = Field(default_factory=dict)
+    """The highest count that this node has witnessed from each catalog member."""
+    store_catalog: str = ""
+    """The identity of the catalog that its store belongs to, once it has been written to."""
+    credentials_expire: datetime | None = None
+
+    def is_from(self, name: str) -> bool:
+        return self.name in (name, None)
 
 
 def ask(nodes: Sequence[Node], tls: ssl.SSLContext) -> dict[str, NodeReport]:
-    """The reports of those that answer promptly, by name."""
+    """The reports of those that answer promptly, by name. An answer from the wrong node is no answer."""
+    return genuine(ask_addresses(nodes, tls))
+
+
+def genuine(answers: Mapping[str, NodeReport]) -> dict[str, NodeReport]:
+    return {name: report for name, report in answers.items() if report.is_from(name)}
+
+
+def ask_addresses(nodes: Sequence[Node], tls: ssl.SSLContext) -> dict[str, NodeReport]:
+    """Whatever answers at each node's address."""
     with ThreadPoolExecutor(max_workers=128) as pool:
         reports = pool.map(lambda node: _ask_one(node, tls), nodes)
     return {node.name: report for node, report in zip(nodes, reports, strict=True) if report}

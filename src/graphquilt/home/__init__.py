@@ -2,6 +2,7 @@
 
 graphquilt.toml     settings; optional
 cluster.toml        present only if the installation is a cluster
+may-found-catalog   lets a new cluster start its first catalog, and is then removed
 credentials/        of a node, or of a reader
 nodes/NAME/         all of a node's state, unless `node --data-dir` puts it elsewhere
 catalog.sqlite      the embedded default's catalog
@@ -12,7 +13,7 @@ indexes/            what readers built to search large types; safe to delete
 
 import os
 from collections.abc import Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Final
@@ -23,6 +24,7 @@ from graphquilt.home.credentials import Credentials
 from graphquilt.home.description import ClusterDescription, Node, Port, Role
 from graphquilt.paths import local_path
 from graphquilt.storage.catalog import Catalog
+from graphquilt.storage.durable import sync_folder
 from graphquilt.storage.ownership import catalog_identity
 
 if TYPE_CHECKING:
@@ -41,6 +43,7 @@ class Home:
             raise UsageError(f"{self.path} is a file, and a home is a folder")
         self.description_file = self.path / "cluster.toml"
         self.embedded_catalog_file = self.path / "catalog.sqlite"
+        self.founding_token = self.path / "may-found-catalog"
         self._blobs_folder = self.path / "blobs"
         self.credentials = Credentials(self.path / "credentials")
 
@@ -59,6 +62,12 @@ class Home:
         if self.cluster is None:
             raise UsageError(f"{self.path} holds no cluster: make one with `cluster up` or `cluster init`")
         return self.cluster
+
+    def spend_founding_token(self) -> None:
+        """In a home that is read-only it stays. The members then refuse it on their witnesses' word."""
+        with suppress(OSError):
+            self.founding_token.unlink()
+            sync_folder(self.path)
 
     @property
     def log_file(self) -> Path | None:

@@ -1,6 +1,6 @@
-"""Makes a cluster's credentials."""
+"""Makes and renews a cluster's credentials."""
 
-import os
+import secrets
 from datetime import UTC, datetime, timedelta
 from ipaddress import ip_address
 from pathlib import Path
@@ -11,12 +11,20 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from graphquilt.errors import UsageError
 from graphquilt.home.credentials import NODE, READER, Credentials
+from graphquilt.storage.durable import replace_file
 
 _LIFETIME = timedelta(days=3650)
 _CLOCK_SKEW = timedelta(days=1)
 _CLIENT = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH])
 _CLIENT_AND_SERVER = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH, ExtendedKeyUsageOID.SERVER_AUTH])
+
+
+class _Keys(NamedTuple):
+    ca: ec.EllipticCurvePrivateKey
+    node: ec.EllipticCurvePrivateKey
+    reader: ec.EllipticCurvePrivateKey
 
 
 class _Identity(NamedTuple):
@@ -28,51 +36,74 @@ class _Identity(NamedTuple):
         return self.certificate.public_bytes(serialization.Encoding.PEM)
 
     def write(self, certificate: Path, key: Path) -> None:
-        write_private(certificate, self.pem)
+        replace_file(certificate, self.pem)
         form = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-        write_private(key, self.key.private_bytes(*form))
+        replace_file(key, self.key.private_bytes(*form))
 
 
 def create_credentials(credentials: Credentials) -> None:
     """Those of the nodes and, inside them, those of the readers."""
-    reader = credentials.reader
     credentials.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    reader.folder.mkdir(mode=0o700, exist_ok=True)
+    credentials.reader.folder.mkdir(mode=0o700, exist_ok=True)
+    _certify(credentials, _Keys(_new_key(), _new_key(), _new_key()), earlier_reader_cas=[])
+
+
+def renew_credentials(credentials: Credentials) -> None:
+    """New dates for the same keys, so that old and new credentials trust each other meanwhile."""
+    if not credentials.is_node:
+        raise UsageError(f"{credentials.folder} does not hold a node's credentials")
+    _, *reader_cas = x509.load_pem_x509_certificates(credentials.ca_with_readers.read_bytes())
+    keys = _Keys(*map(_read_key, (credentials.ca_key, credentials.key, credentials.reader.key)))
+    _certify(credentials, keys, [ca for ca in reader_cas if ca.not_valid_after_utc > datetime.now(UTC)])
+
+
+def _certify(credentials: Credentials, keys: _Keys, earlier_reader_cas: list[x509.Certificate]) -> None:
     authority = x509.BasicConstraints(ca=True, path_length=0)
-    node_ca, reader_ca = _issue(f"{NODE}-ca", None, authority), _issue(f"{READER}-ca", None, authority)
+    node_ca = _issue(f"{NODE}-ca", keys.ca, None, authority)
+    # Its key is dropped here, so nobody can make it vouch for a node's name. TLS finds a CA by its name.
+    reader_ca = _issue(f"{READER}-ca-{secrets.token_hex(4)}", _new_key(), None, authority)
+    earlier = b"".join(ca.public_bytes(serialization.Encoding.PEM) for ca in earlier_reader_cas)
+    replace_file(credentials.ca_with_readers, node_ca.pem + reader_ca.pem + earlier)
 
-    node_ca.write(credentials.ca, credentials.ca_key)
+    reader = credentials.reader
+    _issue(READER, keys.reader, reader_ca, _CLIENT).write(reader.cert, reader.key)
+    replace_file(reader.ca, node_ca.pem)
+
     name = x509.SubjectAlternativeName([x509.DNSName(NODE)])  # For clients that insist on checking one.
-    _issue(NODE, node_ca, _CLIENT_AND_SERVER, name).write(credentials.cert, credentials.key)
-    write_private(credentials.ca_with_readers, node_ca.pem + reader_ca.pem)
-
-    # The key of the readers' CA is dropped here, so nobody can make it vouch for a node's name.
-    _issue(READER, reader_ca, _CLIENT).write(reader.cert, reader.key)
-    write_private(reader.ca, node_ca.pem)
+    _issue(NODE, keys.node, node_ca, _CLIENT_AND_SERVER, name).write(credentials.cert, credentials.key)
+    # Last, because it is this file's date that is reported.
+    node_ca.write(credentials.ca, credentials.ca_key)
 
 
 def issue_for_host(credentials: Credentials, host: str, certificate: Path, key: Path) -> None:
     """A node's certificate that also names its host, as etcd's peers demand of each other."""
-    ca_key = serialization.load_pem_private_key(credentials.ca_key.read_bytes(), password=None)
-    assert isinstance(ca_key, ec.EllipticCurvePrivateKey)
-    node_ca = _Identity(x509.load_pem_x509_certificate(credentials.ca.read_bytes()), ca_key)
+    node_ca = _Identity(
+        x509.load_pem_x509_certificate(credentials.ca.read_bytes()), _read_key(credentials.ca_key)
+    )
     try:
         name: x509.GeneralName = x509.IPAddress(ip_address(host))
     except ValueError:
         name = x509.DNSName(host)
-    _issue(NODE, node_ca, _CLIENT_AND_SERVER, x509.SubjectAlternativeName([name])).write(certificate, key)
+    names = x509.SubjectAlternativeName([name])
+    _issue(NODE, _new_key(), node_ca, _CLIENT_AND_SERVER, names).write(certificate, key)
 
 
-def write_private(path: Path, content: bytes) -> None:
-    """Readable by its owner alone, and on disk before a power cut can matter."""
-    with open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
+def _new_key() -> ec.EllipticCurvePrivateKey:
+    return ec.generate_private_key(ec.SECP256R1())
 
 
-def _issue(common_name: str, issuer: _Identity | None, *extensions: x509.ExtensionType) -> _Identity:
-    key = ec.generate_private_key(ec.SECP256R1())
+def _read_key(path: Path) -> ec.EllipticCurvePrivateKey:
+    key = serialization.load_pem_private_key(path.read_bytes(), password=None)
+    assert isinstance(key, ec.EllipticCurvePrivateKey)
+    return key
+
+
+def _issue(
+    common_name: str,
+    key: ec.EllipticCurvePrivateKey,
+    issuer: _Identity | None,
+    *extensions: x509.ExtensionType,
+) -> _Identity:
     subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
     now = datetime.now(UTC)
     builder = (

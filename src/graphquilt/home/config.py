@@ -19,6 +19,7 @@ class Config(Frozen):
     run: RunSettings = Field(default_factory=RunSettings.model_construct)
     input: InputSettings = Field(default_factory=InputSettings.model_construct)
     keep_runs: int = Field(default=3, ge=1, description="Published runs that retention keeps.")
+    catalog_quota_mib: int = Field(default=8192, ge=1, description="The most that etcd may hold.")
     checks: CheckSettings = Field(default_factory=CheckSettings.model_construct)
     deadline: Seconds | None = Field(default=None, description="How long a run may take before it fails.")
 

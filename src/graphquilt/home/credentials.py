@@ -2,6 +2,7 @@
 
 import ssl
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Final
 
@@ -44,6 +45,11 @@ class Credentials:
     @property
     def reader(self) -> "Credentials":
         return Credentials(self.folder / "reader")
+
+    def expiry(self) -> datetime:
+        """The CA and the certificates beside it are always issued together, so its date is theirs too."""
+        dates = (ssl.cert_time_to_seconds(str(ca["notAfter"])) for ca in self.client_context().get_ca_certs())
+        return datetime.fromtimestamp(min(dates), UTC)
 
     def client_context(self) -> ssl.SSLContext:
         context = self._context(ssl.PROTOCOL_TLS_CLIENT, self.ca)

@@ -7,8 +7,9 @@ from pydantic import ValidationError
 
 from graphquilt.errors import UsageError
 from graphquilt.home import ClusterDescription, Home
-from graphquilt.home.authority import create_credentials, write_private
+from graphquilt.home.authority import create_credentials
 from graphquilt.home.config import describe_mistakes
+from graphquilt.storage.durable import replace_file
 
 
 def create_cluster(home: Home, nodes: Iterable[Mapping[str, object]]) -> None:
@@ -19,10 +20,11 @@ def create_cluster(home: Home, nodes: Iterable[Mapping[str, object]]) -> None:
         raise UsageError(describe_mistakes(error)) from error
     _require_unused(home)
     create_credentials(home.credentials)
+    replace_file(
+        home.founding_token, b"This cluster may start its first catalog. The file is then removed.\n"
+    )
     # Last and atomically: it is this file that makes the folder a cluster.
-    draft = home.description_file.with_suffix(".new")
-    write_private(draft, description.to_toml().encode())
-    draft.replace(home.description_file)
+    replace_file(home.description_file, description.to_toml().encode())
     home.cluster = description
 
 

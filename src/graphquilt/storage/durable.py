@@ -37,14 +37,25 @@ def write_checked(path: Path, text: str) -> None:
     replace_file(path, _with_checksum(text.encode()))
 
 
+def overwrite_checked(path: Path, text: str) -> None:
+    """Like `write_checked`, for a short text that changes often: it costs a single write of one sector."""
+    if not path.exists():
+        return write_checked(path, text)
+    descriptor = os.open(path, os.O_WRONLY | os.O_DSYNC)
+    try:
+        os.pwrite(descriptor, _with_checksum(text.encode()), 0)
+    finally:
+        os.close(descriptor)
+
+
 def read_checked(path: Path) -> str | None:
-    """What `write_checked` wrote, or None if the file is missing or corrupt."""
+    """The text that was last written, or None if the file is missing or corrupt."""
     try:
         content = path.read_bytes()
     except FileNotFoundError:
         return None
     line = content.partition(b"\n")[0]
-    return line.decode() if content == _with_checksum(line) else None
+    return line.decode() if content.startswith(_with_checksum(line)) else None
 
 
 def _with_checksum(line: bytes) -> bytes:

@@ -86,8 +86,7 @@ class _Handler(BaseHTTPRequestHandler):
 
     def __init__(self, connection: ssl.SSLSocket, disk: Disk, stamp: Stamp, metrics: StoreMetrics) -> None:
         self._disk, self._stamp, self._metrics = disk, stamp, metrics
-        subject: Any = (connection.getpeercert() or {}).get("subject", ())
-        self._role = dict(pair for group in subject for pair in group).get("commonName")
+        self._role = wire.common_name(connection)
         self._unread = 0
         self._replying = False
         super().__init__(connection, connection.getpeername(), server=None)  # type: ignore[arg-type]

@@ -7,9 +7,11 @@ it landed.
 
 import json
 import resource
+import ssl
 import struct
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from typing import Any
 
 WRITER = "graphquilt-node"
 READER = "graphquilt-reader"
@@ -47,6 +49,12 @@ def parts(chunk: memoryview) -> Iterator[memoryview]:
         start = at + LENGTH.size
         at = start + LENGTH.unpack_from(chunk, at)[0]
         yield chunk[start:at]
+
+
+def common_name(connection: ssl.SSLSocket) -> str | None:
+    """That of the other side's certificate, which is its role."""
+    subject: Any = (connection.getpeercert() or {}).get("subject", ())
+    return dict(pair for group in subject for pair in group).get("commonName")
 
 
 def allow_many_sockets() -> None:

@@ -1,11 +1,13 @@
 """The calls that administer one etcd member, through its JSON gateway."""
 
-from typing import Any, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import httpx
 
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Node, Port
+
+_MAINTENANCE_SECONDS: Final = 300
 
 
 class Identity(NamedTuple):
@@ -23,6 +25,12 @@ class Progress(NamedTuple):
     is_learner: bool
     committed: int
     applied: int
+
+
+class Usage(NamedTuple):
+    file_bytes: int
+    """The size of the database's file, which is what the quota limits."""
+    live_bytes: int
 
 
 class Admin:
@@ -56,10 +64,30 @@ class Admin:
     def remove(self, identity: Identity) -> None:
         self._call("cluster/member/remove", ID=identity.id)
 
-    def _call(self, method: str, /, **request: object) -> dict[str, Any]:
+    def space_alarms(self) -> list[dict[str, Any]]:
+        alarms = self._call("maintenance/alarm", action="GET").get("alarms", [])
+        return [alarm for alarm in alarms if alarm.get("alarm") == "NOSPACE"]
+
+    def clear_alarm(self, alarm: dict[str, Any]) -> None:
+        self._call("maintenance/alarm", action="DEACTIVATE", **alarm)
+
+    def usage(self) -> Usage:
+        status = self._call("maintenance/status")
+        return Usage(int(status["dbSize"]), int(status["dbSizeInUse"]))
+
+    def compact(self) -> None:
+        """Drop every revision but the latest."""
+        revision = self._call("maintenance/status")["header"]["revision"]
+        self._call("kv/compaction", _MAINTENANCE_SECONDS, revision=revision, physical=True)
+
+    def defragment(self) -> None:
+        """Shrink this member's file to what is in use."""
+        self._call("maintenance/defragment", _MAINTENANCE_SECONDS)
+
+    def _call(self, method: str, seconds: float | None = None, /, **request: object) -> dict[str, Any]:
         url = f"{self.node.url(Port.CATALOG)}/v3/{method}"
         try:
-            response = self._http.post(url, json=request)
+            response = self._http.post(url, json=request, timeout=seconds or self._http.timeout)
         except httpx.HTTPError as error:
             raise UnavailableError(f"{self.node.name} did not answer {method}: {error!r}") from error
         if response.is_success:

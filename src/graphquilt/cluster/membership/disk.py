@@ -4,25 +4,28 @@ Each identity that the member takes lives in one of two slots, with a folder and
 that a new identity can catch up while the old one is still there to fall back on.
 """
 
-import os
 import shutil
 from pathlib import Path
 from typing import Final
 
+from graphquilt.cluster.membership.rules import Count
 from graphquilt.cluster.reports import DiskState
 from graphquilt.home import Port
-from graphquilt.home.authority import write_private
+from graphquilt.storage.durable import overwrite_checked, read_checked, replace_file, sync_folder
 
 SLOTS: Final = {"a": Port.CATALOG_PEER_A, "b": Port.CATALOG_PEER_B}
 
 
 class MemberDisk:
-    """The seal names the slot in use and the change time of a witness file, which no copy can preserve."""
+    """The seal names the slot in use and the change time of an empty file, which no file copy preserves.
+
+    A snapshot of the whole volume does preserve it. That is told by the count of heartbeats in the slot.
+    """
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self._seal = folder / "seal"
-        self._witness = folder / "witness"
+        self._empty_file = folder / "witness"
 
     def slot(self) -> str | None:
         """The sealed slot, if it has a log. Without one, etcd would start blank under the old identity."""
@@ -39,35 +42,37 @@ class MemberDisk:
 
     def seal(self, slot: str) -> None:
         """Make this slot the one to resume from, and drop the other."""
-        write_private(self._witness, b"")
-        draft = self._seal.with_suffix(".new")
-        write_private(draft, self._imprint(slot).encode())
-        draft.replace(self._seal)
+        replace_file(self._empty_file, b"")
+        replace_file(self._seal, self._imprint(slot).encode())
         for folder in (self.folder / slot, self.folder, self.folder.parent, self.folder.parent.parent):
-            _sync(folder)
+            sync_folder(folder)
         for other in SLOTS.keys() - {slot}:
             self.wipe(other)
+
+    def break_seal(self) -> None:
+        """From now on the disk is suspect, like a copy."""
+        self._empty_file.unlink(missing_ok=True)
+        sync_folder(self.folder)
+
+    def count(self, slot: str) -> Count:
+        heartbeats, witnessed = (read_checked(self.folder / slot / "heartbeats") or "0 0").split()
+        return Count(int(heartbeats), witnessed == "1")
+
+    def record(self, slot: str, count: Count) -> None:
+        overwrite_checked(self.folder / slot / "heartbeats", f"{count.heartbeats} {count.witnessed:d}")
 
     def wipe(self, slot: str) -> None:
         if self._read_seal().partition(" ")[0] == slot:
             self._seal.unlink()
-            _sync(self.folder)
+            sync_folder(self.folder)
         if (self.folder / slot).exists():
             shutil.rmtree(self.folder / slot)
 
     def _imprint(self, slot: str) -> str:
-        return f"{slot} {self._witness.stat().st_ctime_ns}"
+        return f"{slot} {self._empty_file.stat().st_ctime_ns}"
 
     def _read_seal(self) -> str:
         try:
             return self._seal.read_text(errors="replace")
         except FileNotFoundError:
             return ""
-
-
-def _sync(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

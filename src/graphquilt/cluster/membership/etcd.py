@@ -7,7 +7,7 @@ from pathlib import Path
 
 from graphquilt.cluster.membership.disk import SLOTS
 from graphquilt.errors import UsageError
-from graphquilt.home import Credentials, Node, Port
+from graphquilt.home import Home, Node, Port
 from graphquilt.home.authority import issue_for_host
 
 _TUNING = {
@@ -15,7 +15,6 @@ _TUNING = {
     "log-level": "error",
     "pre-vote": "true",  # A member that was cut off does not unseat the leader when it returns.
     "auto-compaction-retention": "10m",
-    "quota-backend-bytes": 8 << 30,
     "snapshot-count": 20_000,  # Bounds the log that is held in memory.
     "max-txn-ops": 1024,
     "max-request-bytes": 8 << 20,
@@ -33,9 +32,10 @@ def find_etcd() -> str:
 
 
 def etcd_command(
-    node: Node, credentials: Credentials, folder: Path, slot: str, peers: Mapping[str, str], *, found: bool
+    home: Home, node: Node, folder: Path, slot: str, peers: Mapping[str, str], *, found: bool
 ) -> list[str]:
     """`peers` gives the other members' URLs. It and `found` matter only if the slot is empty."""
+    credentials = home.credentials
     folder.mkdir(parents=True, exist_ok=True)
     certificate, key = folder / "host.pem", folder / "host.key"
     issue_for_host(credentials, node.host, certificate, key)
@@ -58,6 +58,7 @@ def etcd_command(
         "peer-trusted-ca-file": credentials.ca,
         "peer-cert-file": certificate,
         "peer-key-file": key,
+        "quota-backend-bytes": home.config.catalog_quota_mib << 20,
         **_TUNING,
     }
     return [find_etcd(), *(f"--{flag}={value}" for flag, value in flags.items())]

@@ -15,7 +15,10 @@ from graphquilt.cluster import processes, reports
 from graphquilt.cluster.membership.admin import Admin, Identity
 from graphquilt.cluster.membership.disk import SLOTS, MemberDisk
 from graphquilt.cluster.membership.etcd import etcd_command, find_etcd
-from graphquilt.cluster.membership.rules import Start, start_without_quorum
+from graphquilt.cluster.membership.heartbeat import Heart
+from graphquilt.cluster.membership.quota import make_room
+from graphquilt.cluster.membership.rules import Count, Start
+from graphquilt.cluster.membership.starting import OTHERS, Starter
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port
@@ -27,9 +30,12 @@ _ELECTION_SECONDS = 3.0
 _TIMEOUT_SECONDS = 2.0
 _POLL_SECONDS = 0.05
 _WATCH_SECONDS = 1.0
+_ALARM_SECONDS = 5.0
+_PERMISSION_SECONDS = 10.0
+"""An operator's permission is for the state that the operator saw, so it soon lapses."""
 
-_OTHERS = "the other catalog members"
 _CATCHING_UP = "its copy to catch up"
+_ROOM = "room: its data fills the quota, so raise catalog_quota_mib"
 
 Process = subprocess.Popen[bytes]
 
@@ -38,13 +44,15 @@ class Member:
     def __init__(self, home: Home, node: Node, folder: Path) -> None:
         find_etcd()
         self.disk = MemberDisk(folder)
-        self._node = node
-        self._members = home.require_cluster().having("catalog")
-        self._others = [member for member in self._members if member != node]
-        self._credentials = home.credentials
+        self._home, self._node = home, node
+        self._others = [member for member in home.require_cluster().having("catalog") if member != node]
         self._tls = home.credentials.client_context()
         self._http = httpx.Client(verify=self._tls, timeout=_TIMEOUT_SECONDS, trust_env=False)
-        self._waiting_for: str | None = _OTHERS
+        self._starter = Starter(home, node, self.disk, self._tls)
+        self._heart = Heart(node.name, self.disk, self._starter.witnesses, self._http)
+        self._waiting_for: str | None = OTHERS
+        self._permission: reports.Permission | None = None
+        self._permitted_until = 0.0
 
     def run(self) -> None:
         try:
@@ -52,10 +60,13 @@ class Member:
         except UnavailableError as error:
             log.warning("the catalog member will start again: %s", error)
         finally:
-            self._waiting_for = _OTHERS
+            self._waiting_for = OTHERS
 
     def waiting_for(self) -> str | None:
         return self._waiting_for
+
+    def permit(self, permission: reports.Permission) -> None:
+        self._permission, self._permitted_until = permission, time.monotonic() + _PERMISSION_SECONDS
 
     def metrics(self) -> list[Metric]:
         try:
@@ -71,7 +82,8 @@ class Member:
                 if self._is_sealed(leader.node) and self._learner_place_is_free(leader):
                     return self._rejoin(leader)
             else:
-                start = start_without_quorum(self._node.name, self._disks())
+                permission = self._permission if time.monotonic() < self._permitted_until else None
+                start, self._waiting_for = self._starter.decide(permission)
                 if start is Start.FOUND:
                     return self._found()
                 if start is Start.RESUME and time.monotonic() - began > _ELECTION_SECONDS:
@@ -80,7 +92,7 @@ class Member:
 
     def _found(self) -> None:
         """Alone. The others join as they would after a wipe, once its disk is sealed."""
-        log.info("founding the catalog, since no member has any data")
+        log.info("founding the catalog, as was requested")
         self.disk.wipe("a")
         with self._etcd("a", {}, found=True) as etcd:
             for _ in _while_running(etcd):
@@ -88,23 +100,24 @@ class Member:
                     if self._admin(self._node).progress().is_leader:
                         break
             crash_point("member-founded")
-            self.disk.seal("a")
-            self._watch(etcd)
+            self._seal("a", self._starter.highest_count())
+            self._watch(etcd, "a")
 
     def _resume(self) -> None:
         if (slot := self.disk.slot()) is None:
             return
         if self.disk.state() == "suspect":
             log.warning("most catalog disks are restored copies: whatever they all lack is lost")
-            self.disk.seal(slot)
+            self._seal(slot, self._starter.highest_count())
         log.info("resuming the catalog member from its disk, since the others have no quorum")
         with self._etcd(slot, {}) as etcd:
-            self._watch(etcd)
+            self._watch(etcd, slot)
 
     def _rejoin(self, leader: Admin) -> None:
         """The old identity goes last. Until then, it can still make up a quorum if another member fails."""
         log.info("joining the catalog as a new member", extra={"disk": self.disk.state()})
         self._waiting_for = _CATCHING_UP
+        heartbeats = self._starter.highest_count()
         old = [identity for identity in leader.identities() if self._is_mine(identity)]
         taken = {identity.peer_url for identity in old}
         slot = next(slot for slot, port in SLOTS.items() if self._node.url(port) not in taken)
@@ -119,10 +132,10 @@ class Member:
             for identity in old:
                 leader.remove(identity)
             crash_point("member-removed")
-            self.disk.seal(slot)
+            self._seal(slot, heartbeats)
             crash_point("member-sealed")
             self._promote(etcd, leader, new)
-            self._watch(etcd)
+            self._watch(etcd, slot)
 
     def _catch_up(self, etcd: Process, leader: Admin) -> None:
         target = leader.progress().committed
@@ -142,19 +155,37 @@ class Member:
                 if "in sync with leader" not in str(error):
                     raise
 
-    def _watch(self, etcd: Process) -> None:
+    def _seal(self, slot: str, heartbeats: int) -> None:
+        """The count goes on from the last disk's, or the witnesses would take this one for older."""
+        self.disk.record(slot, Count(heartbeats))
+        self.disk.seal(slot)
+
+    def _watch(self, etcd: Process, slot: str) -> None:
+        self._home.spend_founding_token()
+        with self._heart.beating(slot):
+            if self._await_quorum(etcd):
+                self._serve(etcd)
+
+    def _await_quorum(self, etcd: Process) -> bool:
         self._waiting_for = "a quorum"
         for _ in self._while_sound(etcd, _POLL_SECONDS):
             me = self._admin(self._node)
             with suppress(UnavailableError):
                 if me.progress().is_learner and self._is_listed_as_learner():
-                    return  # It crashed just short of its promotion, and was resumed.
+                    return False  # It crashed just short of its promotion, and was resumed.
                 me.confirm()
                 break
+        return True
+
+    def _serve(self, etcd: Process) -> None:
         self._waiting_for = None
         log.info("the catalog member is ready")
+        me, quota, due = self._admin(self._node), self._home.config.catalog_quota_mib << 20, 0.0
         for _ in self._while_sound(etcd, _WATCH_SECONDS):
-            pass
+            if time.monotonic() > due:
+                with suppress(UnavailableError):
+                    self._waiting_for = None if make_room(me, quota) else _ROOM
+                due = time.monotonic() + _ALARM_SECONDS
 
     def _while_sound(self, etcd: Process, pause: float) -> Iterator[None]:
         for _ in _while_running(etcd, pause):
@@ -189,12 +220,6 @@ class Member:
             leader.remove(learner)
         return True
 
-    def _disks(self) -> dict[str, reports.DiskState | None]:
-        answers = reports.ask(self._others, self._tls)
-        disks = {name: report.catalog_disk for name, report in answers.items()}
-        disks[self._node.name] = self.disk.state()
-        return {member.name: disks.get(member.name) for member in self._members}
-
     def _is_mine(self, identity: Identity) -> bool:
         return identity.node == self._node.name or identity.peer_url in _peer_urls(self._node)
 
@@ -204,7 +229,7 @@ class Member:
     def _etcd(
         self, slot: str, peers: Mapping[str, str], *, found: bool = False
     ) -> AbstractContextManager[Process]:
-        command = etcd_command(self._node, self._credentials, self.disk.folder, slot, peers, found=found)
+        command = etcd_command(self._home, self._node, self.disk.folder, slot, peers, found=found)
         # etcd also takes settings, and a proxy, from the environment. Ours must be the only ones.
         return processes.child(command, env={})
 

@@ -7,21 +7,27 @@ import logging
 import os
 import resource
 import threading
+import time
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import Protocol
 
 from prometheus_client import PROCESS_COLLECTOR, Metric
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
-from graphquilt.cluster import metrics, processes
+from graphquilt.cluster import metrics, processes, reports
+from graphquilt.cluster.membership.witnesses import Witness
 from graphquilt.cluster.reports import NodeReport
 from graphquilt.cluster.supervisor.endpoint import Endpoint
 from graphquilt.cluster.supervisor.roles import PythonRole
 from graphquilt.errors import UsageError
 from graphquilt.home import Home, Node, Role
+from graphquilt.storage.ownership import Stamp
 
 log = logging.getLogger(__name__)
+
+_TOKEN_POLL_SECONDS = 10
 
 
 class Service(Protocol):
@@ -40,7 +46,7 @@ def supervise(home: Home, name: str, data_dir: Path) -> None:
     node = home.require_cluster().node(name)
     if not home.credentials.is_node:
         raise UsageError(f"{home.credentials.folder} does not hold a node's credentials")
-    if "coordinator" in node.roles:
+    if "coordinator" in node.roles or "catalog" in node.roles:
         _ = home.config  # A mistake in it is named now, and not on the night that this node is elected.
     processes.claim(home, name)
     if os.getpgrp() != os.getpid():
@@ -56,36 +62,54 @@ def supervise(home: Home, name: str, data_dir: Path) -> None:
 
 class Supervisor:
     def __init__(self, home: Home, node: Node, data_dir: Path) -> None:
-        self._data_dir = data_dir
+        self._home, self._node, self._data_dir = home, node, data_dir
+        self._credentials_expire = home.credentials.expiry()  # Of those that the roles are about to load.
+        self.witness = Witness(home.require_cluster(), data_dir)
         self._starts = dict.fromkeys(node.roles, 0)
         self._services: dict[Role, Service] = {
             role: PythonRole(home, node, role, data_dir) for role in node.roles if role != "catalog"
         }
-        self._member, self.gateway = None, None
+        self.member, self.gateway = None, None
         if "catalog" in node.roles:
             # Imported here to spare the other nodes, which are nearly all, an HTTP client.
             from graphquilt.cluster.gateway import Gateway
             from graphquilt.cluster.membership.member import Member
 
-            self._services["catalog"] = self._member = Member(home, node, data_dir / "catalog")
+            self._services["catalog"] = self.member = Member(home, node, data_dir / "catalog")
             self.gateway = Gateway(node, home.credentials)
 
     def start(self) -> None:
         for role in self._services:
             threading.Thread(target=self._keep_running, args=(role,), name=role, daemon=True).start()
+        threading.Thread(target=self._spend_founding_token, name="token", daemon=True).start()
 
     def report(self) -> NodeReport:
         reasons = {role: service.waiting_for() for role, service in self._services.items()}
+        heartbeats, owner = {}, None
+        with suppress(OSError):  # A node whose disk has failed still reports.
+            heartbeats, owner = (
+                self.witness.counts(),
+                Stamp(self._data_dir / "store", self._node.name).owner(),
+            )
         return NodeReport(
+            name=self._node.name,
             pgid=os.getpgrp(),
             data_dir=str(self._data_dir),
             waiting={role: reason for role, reason in reasons.items() if reason},
-            catalog_disk=self._member.disk.state() if self._member else None,
+            catalog_disk=self.member.disk.state() if self.member else None,
+            heartbeats=heartbeats,
+            store_catalog=owner.catalog if owner else "",
+            credentials_expire=self._credentials_expire,
         )
 
     def collect(self) -> list[Metric]:
         """As a Prometheus collector."""
-        by_role: dict[str, list[Metric]] = {"supervisor": list(PROCESS_COLLECTOR.collect())}
+        expiry = GaugeMetricFamily(
+            "graphquilt_credentials_expiry_timestamp_seconds",
+            "When the certificates that this node has loaded expire.",
+            self._credentials_expire.timestamp(),
+        )
+        by_role: dict[str, list[Metric]] = {"supervisor": [*PROCESS_COLLECTOR.collect(), expiry]}
         for role, service in self._services.items():
             by_role[role] = [
                 GaugeMetricFamily(metrics.READY_NAME, metrics.READY_HELP, service.waiting_for() is None),
@@ -93,6 +117,15 @@ class Supervisor:
                 *(family for family in service.metrics() if family.name != metrics.READY_NAME),
             ]
         return metrics.merge(by_role)
+
+    def _spend_founding_token(self) -> None:
+        """Each machine has its own copy of the home, and none of them may keep the token once it is used."""
+        members, tls = self._home.require_cluster().having("catalog"), self._home.credentials.client_context()
+        while self._home.founding_token.exists():
+            time.sleep(_TOKEN_POLL_SECONDS)
+            if any(report.catalog_disk != "empty" for report in reports.ask(members, tls).values()):
+                self._home.spend_founding_token()
+                return
 
     def _keep_running(self, role: Role) -> None:
         for _ in processes.attempts():

@@ -1,5 +1,6 @@
-"""The supervisor's port: /metrics, /report and, on a catalog node, the readers' gateway."""
+"""The supervisor's port: /metrics, /report, catalog members' heartbeats and the readers' gateway."""
 
+import ssl
 from contextlib import suppress
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
@@ -7,10 +8,14 @@ from socketserver import ThreadingTCPServer
 from typing import TYPE_CHECKING, Any
 
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, generate_latest
+from pydantic import TypeAdapter
 
-from graphquilt.cluster.reports import REPORT_PATH
+from graphquilt.cluster.membership.witnesses import HEARTBEAT_PATH, Heartbeat
+from graphquilt.cluster.reports import PERMIT_PATH, REPORT_PATH, Permission
 from graphquilt.errors import GraphquiltError
 from graphquilt.home import Credentials, Node, Port
+from graphquilt.home.credentials import NODE
+from graphquilt.storage.wire import common_name
 
 if TYPE_CHECKING:
     from graphquilt.cluster.supervisor import Supervisor
@@ -25,7 +30,7 @@ class Endpoint(ThreadingTCPServer):
     request_queue_size = 1024
 
     def __init__(self, node: Node, credentials: Credentials, supervisor: "Supervisor") -> None:
-        self.supervisor = supervisor
+        self.supervisor, self.name = supervisor, node.name
         self._tls = credentials.server_context(admit_readers=True)
         address = node.listen, node.port_of(Port.SUPERVISOR)
         try:
@@ -42,6 +47,7 @@ class Endpoint(ThreadingTCPServer):
 
 class _Handler(BaseHTTPRequestHandler):
     server: Endpoint
+    connection: ssl.SSLSocket
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
 
@@ -56,12 +62,32 @@ class _Handler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         gateway, length = self.server.supervisor.gateway, self.headers.get("Content-Length", "")
-        if gateway is None:
-            self.send_error(HTTPStatus.NOT_FOUND)
-        elif not length.isdecimal() or len(length) > 9 or int(length) > _MAX_REQUEST_BYTES:
+        route, _, addressee = self.path.rpartition("/")
+        if not length.isdecimal() or len(length) > 9 or int(length) > _MAX_REQUEST_BYTES:
             self.send_error(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, "request is too large")
-        else:
+        elif route in (HEARTBEAT_PATH, PERMIT_PATH):
+            self._send(*self._obey(route, addressee, self.rfile.read(int(length))))
+        elif gateway:
             self._send(*gateway.forward(self.path, self.rfile.read(int(length))))
+        else:
+            self.send_error(HTTPStatus.NOT_FOUND)
+
+    def _obey(self, route: str, addressee: str, body: bytes) -> tuple[int, bytes]:
+        supervisor = self.server.supervisor
+        if common_name(self.connection) != NODE:
+            return HTTPStatus.FORBIDDEN, b"this needs a node's certificate"
+        if addressee != self.server.name:
+            return HTTPStatus.MISDIRECTED_REQUEST, b"this address leads to another node"
+        try:
+            if route == HEARTBEAT_PATH:
+                heard = supervisor.witness.hear(Heartbeat.model_validate_json(body))
+                return HTTPStatus.OK, heard.model_dump_json().encode()
+            if supervisor.member is None:
+                return HTTPStatus.NOT_FOUND, b"this node is no catalog member"
+            supervisor.member.permit(TypeAdapter(Permission).validate_python(body.decode()))
+        except ValueError as error:
+            return HTTPStatus.BAD_REQUEST, str(error).encode()
+        return HTTPStatus.OK, b""
 
     def log_message(self, format: str, *args: object) -> None:
         """Scrapes are not news."""

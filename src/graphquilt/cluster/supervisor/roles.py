@@ -13,6 +13,7 @@ from prometheus_client import Metric
 
 from graphquilt.cluster import metrics, processes
 from graphquilt.home import DATA_DIR_VARIABLE, Home, Node, Port, Role
+from graphquilt.storage.ownership import Stamp, WrongOwnerError
 
 log = logging.getLogger(__name__)
 
@@ -21,7 +22,7 @@ _TIMEOUT_SECONDS = 0.4
 
 class PythonRole:
     def __init__(self, home: Home, node: Node, role: Role, data_dir: Path) -> None:
-        self._node, self._role = node, role
+        self._node, self._role, self._data_dir = node, role, data_dir
         self._command = [sys.executable, "-m", f"{__package__}.child", role, str(home.path), node.name]
         self._env = {**os.environ, DATA_DIR_VARIABLE: str(data_dir)}
         self._pipe: Connection | None = None
@@ -38,7 +39,7 @@ class PythonRole:
 
     def waiting_for(self) -> str | None:
         if self._role == "store":
-            return None if self._is_listening(Port.STORE) else "its port to open"
+            return None if self._is_listening(Port.STORE) else self._why_the_store_is_closed()
         if any(family.name == metrics.READY_NAME and family.samples[0].value for family in self.metrics()):
             return None
         return "a coordinator to join" if self._role == "worker" else "the election"
@@ -46,6 +47,13 @@ class PythonRole:
     def metrics(self) -> list[Metric]:
         with self._pipe_lock:
             return metrics.scrape(self._pipe, _TIMEOUT_SECONDS) if self._pipe else []
+
+    def _why_the_store_is_closed(self) -> str:
+        try:
+            Stamp(self._data_dir / "store", self._node.name).check()
+        except (WrongOwnerError, OSError) as error:
+            return f"a disk of its own: {error}"
+        return "its port to open"
 
     def _is_listening(self, service: Port) -> bool:
         with socket.socket() as probe:

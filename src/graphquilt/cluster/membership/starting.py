@@ -1,0 +1,95 @@
+"""A member that finds no quorum gathers the evidence for the rules here, and says what it waits for."""
+
+import logging
+import ssl
+from collections.abc import Mapping
+from typing import Final, NamedTuple
+
+from graphquilt.cluster import reports
+from graphquilt.cluster.membership.disk import MemberDisk
+from graphquilt.cluster.membership.rules import Age, Start, age_of_disk, majority_of, start_without_quorum
+from graphquilt.cluster.membership.witnesses import store_witnesses
+from graphquilt.cluster.reports import DiskState, NodeReport, Permission
+from graphquilt.home import Home, Node
+
+log = logging.getLogger(__name__)
+
+OTHERS: Final = "the other catalog members"
+_NO_DATA: Final = (
+    "its data: every member's disk is empty. Mount their volumes, "
+    "or start a new catalog with `graphquilt cluster found`"
+)
+
+
+class Decision(NamedTuple):
+    start: Start
+    waiting_for: str = OTHERS
+
+
+class Starter:
+    def __init__(self, home: Home, node: Node, disk: MemberDisk, tls: ssl.SSLContext) -> None:
+        self._home, self._node, self._disk, self._tls = home, node, disk, tls
+        self._members = home.require_cluster().having("catalog")
+        self._stores = store_witnesses(home.require_cluster())
+        self.witnesses = [member for member in self._members if member != node] + self._stores
+
+    def decide(self, permission: Permission | None) -> Decision:
+        answers = reports.ask(self.witnesses, self._tls)
+        age = self._check_age(answers)
+        known = {name: report.catalog_disk for name, report in answers.items()}
+        known[self._node.name] = self._disk.state()
+        disks = {member.name: known.get(member.name) for member in self._members}
+        if all(state == "empty" for state in disks.values()):
+            return self._decide_on_founding(disks, answers, permission)
+        silent = ", ".join(name for name, state in disks.items() if state is None)
+        if permission == "resume" and self._disk.slot():
+            disks = {name: state or "empty" for name, state in disks.items()}
+        start = start_without_quorum(self._node.name, disks, age)
+        return Decision(start, self._why_it_waits(silent, age) if start is Start.WAIT else OTHERS)
+
+    def highest_count(self) -> int:
+        """Of this member's heartbeats, as far as its disk and the witnesses that answer remember."""
+        slot = self._disk.slot()
+        own = self._disk.count(slot).heartbeats if slot else 0
+        return max([own, *self._remembered(reports.ask(self.witnesses, self._tls))])
+
+    def _check_age(self, answers: Mapping[str, NodeReport]) -> Age:
+        """An old disk loses its seal, so that it stays suspect when the witness who knew is gone."""
+        if (slot := self._disk.slot()) is None:
+            return Age.UNKNOWN
+        age = age_of_disk(self._disk.count(slot), self._remembered(answers), len(self.witnesses))
+        if age is Age.OLD and self._disk.state() == "sound":
+            log.warning("this catalog disk is older than the one that its witnesses last heard from")
+            self._disk.break_seal()
+        return age
+
+    def _remembered(self, answers: Mapping[str, NodeReport]) -> list[int]:
+        name = self._node.name
+        return [report.heartbeats[name] for report in answers.values() if name in report.heartbeats]
+
+    def _decide_on_founding(
+        self,
+        disks: Mapping[str, DiskState | None],
+        answers: Mapping[str, NodeReport],
+        asked: Permission | None,
+    ) -> Decision:
+        start = start_without_quorum(self._node.name, disks)
+        if asked == "found":
+            return Decision(start)
+        # A copy of the token may outlive its use, so it is believed only where no catalog has ever been.
+        used = any(report.heartbeats or report.store_catalog for report in answers.values())
+        if used or not self._home.founding_token.exists():
+            return Decision(Start.WAIT, _NO_DATA)
+        silent = [node.name for node in self._stores if node.name not in answers]
+        if silent and len(self._stores) - len(silent) < majority_of(len(self._stores)):
+            return Decision(Start.WAIT, f"{', '.join(silent)} to confirm that this cluster is new")
+        return Decision(start)
+
+    def _why_it_waits(self, silent: str, age: Age) -> str:
+        state = self._disk.state()
+        if not silent:
+            return OTHERS
+        if state == "empty" or (state == "sound" and age is Age.CURRENT):
+            return f"{OTHERS}: no answer from {silent}"
+        doubt = "is an old copy" if state == "suspect" else "may be an old copy"
+        return f"{silent}, since its own disk {doubt}; `graphquilt cluster resume` goes on without {silent}"

@@ -1,0 +1,71 @@
+"""What `cluster status` warns of, and the renewal of credentials."""
+
+from contextlib import closing
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import httpx
+import pytest
+from typer.testing import CliRunner
+
+from graphquilt.cli import app
+from graphquilt.cluster.concerns import concerns
+from graphquilt.cluster.health import cluster_status
+from graphquilt.cluster.reports import NodeReport
+from graphquilt.home import Home, Port, authority
+from graphquilt.home.setup import create_reader
+from tests.local_cluster import LocalCluster
+
+
+def report(name: str, **fields: object) -> NodeReport:
+    return NodeReport(name=name, pgid=1, data_dir="", waiting={}, catalog_disk=None, **fields)
+
+
+def test_a_wrong_address_and_a_store_of_another_catalog_are_named(idle_cluster: LocalCluster) -> None:
+    answers = {"store-0": report("store-0", store_catalog="ours"), "store-1": report("store-1")}
+    assert concerns(idle_cluster.home, answers, "ours") == []
+
+    answers |= {"store-1": answers["store-0"], "store-2": report("store-2", store_catalog="theirs")}
+    address, catalog = concerns(idle_cluster.home, answers, "ours")
+    assert address.startswith("store-1's address leads to store-0")
+    assert catalog.startswith("another catalog owns store-2,")
+
+
+def test_credentials_are_renewed_one_machine_at_a_time(
+    idle_cluster: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster, home = idle_cluster, idle_cluster.home
+    with monkeypatch.context() as patch:
+        patch.setattr(authority, "_LIFETIME", timedelta(days=30))
+        authority.create_credentials(home.credentials)
+    names = [*cluster.names("catalog"), *cluster.names("store")]
+    cluster.start(*names)
+    cluster.wait_until_ready(*names)
+    create_reader(home, old_reader := Home(tmp_path / "old"))
+    with closing(home.blobs()) as blobs:
+        ref = blobs.put_sections("test", [b"data"])
+
+    def can_read(reader: Home) -> bool:
+        with closing(reader.catalog()) as catalog, closing(reader.blobs()) as blobs:
+            return bool(catalog.get("identity")) and blobs.audit([ref], deep=True) == [2]
+
+    def days_left() -> int:
+        with httpx.Client(verify=old_reader.credentials.client_context(), trust_env=False) as http:
+            lines = http.get(f"{cluster.description.node('store-0').url(Port.SUPERVISOR)}/metrics").text
+        (line,) = (line for line in lines.splitlines() if line.startswith("graphquilt_credentials_expiry"))
+        return (datetime.fromtimestamp(float(line.split()[-1]), UTC) - datetime.now(UTC)).days
+
+    assert days_left() == 29
+    assert CliRunner().invoke(app, ["cluster", "renew", "--home", str(home.path)]).exit_code == 0
+    for name in names:
+        (warning,) = cluster_status(home).warnings
+        assert warning.startswith(f"the credentials of {name}")
+        cluster.kill(name)
+        cluster.start(name)
+        cluster.wait_until_ready(name)
+        assert can_read(old_reader)
+
+    assert cluster_status(home).warnings == []
+    assert days_left() > 3600
+    create_reader(home, new_reader := Home(tmp_path / "new"))
+    assert can_read(new_reader)
