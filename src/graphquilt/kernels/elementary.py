@@ -1,0 +1,59 @@
+"""Logarithms and powers with the same bits on every processor.
+
+NumPy's and the C library's differ in the last bit from one processor to another. These use only addition,
+multiplication and division, which every processor rounds alike. They are good to about twelve digits.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from graphquilt.kernels.columns import F64
+from graphquilt.kernels.compiling import inline, kernel
+
+_LN_2 = 0.6931471805599453
+
+
+@inline
+def log_of(value: float) -> float:
+    """The natural logarithm of a positive number, by the series of the inverse hyperbolic tangent."""
+    mantissa, exponent = math.frexp(value)
+    if mantissa < 0.7:
+        mantissa, exponent = 2 * mantissa, exponent - 1
+    z, series = (mantissa - 1) / (mantissa + 1), 0.0
+    for odd in range(15, 0, -2):
+        series = series * z * z + 1 / odd
+    return 2 * z * series + exponent * _LN_2
+
+
+@inline
+def exp_of(value: float) -> float:
+    exponent = math.floor(value / _LN_2 + 0.5)
+    rest, series = value - exponent * _LN_2, 1.0
+    for term in range(11, 0, -1):
+        series = series * rest / term + 1
+    return math.ldexp(series, exponent)
+
+
+@kernel("void(f8[::1], b1)")
+def _apply(values: F64, logarithm: bool) -> None:
+    for i in range(len(values)):
+        values[i] = log_of(values[i]) if logarithm else exp_of(values[i])
+
+
+def log(values: ArrayLike) -> F64:
+    result = np.array(values, np.float64, order="C")
+    _apply(result.reshape(-1), True)
+    return result
+
+
+def exp(values: ArrayLike) -> F64:
+    result = np.array(values, np.float64, order="C")
+    _apply(result.reshape(-1), False)
+    return result
+
+
+def power(bases: ArrayLike, exponents: ArrayLike) -> F64:
+    """For positive bases."""
+    return exp(log(bases) * np.asarray(exponents, np.float64))
