@@ -188,6 +188,8 @@ def test_empty_machines_found_nothing_without_the_token(idle_cluster: LocalClust
     idle_cluster.home.founding_token.unlink()
     idle_cluster.start(*MEMBERS, *idle_cluster.names("store"))
     await_reason(idle_cluster, A, "every member's disk is empty")
+    with pytest.raises(UnavailableError, match="cluster found"):
+        idle_cluster.up()
 
 
 def test_a_full_catalog_makes_room_and_clears_its_alarm(idle_cluster: LocalCluster) -> None:

@@ -10,6 +10,7 @@ from typer.testing import CliRunner
 from graphquilt.cli import app
 from graphquilt.errors import UsageError
 from graphquilt.home import Home
+from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.orphans import NOTES_KEPT
 from graphquilt.runs.retention import tidy
@@ -72,6 +73,20 @@ def test_a_catalog_from_before_a_run_was_queued_spares_what_that_run_made(home: 
         Ledger(catalog).begin_space("run-1")
     tidy_up(home)
     assert home.blobs().spaces() == SPACES
+
+
+def test_deleting_the_unknown_spares_stored_graphs_and_snapshots_under_way(
+    home: Home, tmp_path: Path
+) -> None:
+    (tmp_path / "edges.csv").write_text("src,dst\n1,2\n")
+    with closing(home.catalog()) as catalog:
+        StoredGraphs(catalog, home.blobs()).upload(str(tmp_path / "edges.csv"), "store://known")
+        hold = Ledger(catalog).hold_space("run-2", {})
+        home.blobs().put_sections("run-2", [b"snapshot"])
+        known = home.blobs().spaces() - SPACES
+        adopt(home, "--delete-unknown")
+        hold.release()
+    assert len(known) == 2 and home.blobs().spaces() == known
 
 
 def test_the_notes_on_spaces_do_not_pile_up(home: Home) -> None:

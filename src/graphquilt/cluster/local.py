@@ -73,6 +73,10 @@ def _bring_up(home: Home, nodes: Sequence[Node]) -> list[str]:
         # Nothing is ready before the catalog is, and asking every node would only slow its start.
         asked = [node for node in pending if "catalog" in node.roles] or pending
         answers = reports.ask(asked, tls)
+        if answers and all(
+            report.waiting.get("catalog") == reports.NO_CATALOG for report in answers.values()
+        ):
+            raise UnavailableError(f"the catalog waits for {reports.NO_CATALOG}")
         ready |= {name for name, report in answers.items() if not report.waiting}
         waited = time.monotonic() - began
         if ready >= {node.name for node in pending} or (paused and waited > _PATIENCE_WITH_PAUSED_SECONDS):

@@ -15,6 +15,11 @@ from graphquilt.settings import Frozen
 
 REPORT_PATH: Final = "/report"
 PERMIT_PATH: Final = "/permit"
+NO_CATALOG: Final = (
+    "its data: every member's disk is empty. Mount their volumes, "
+    "or start a new catalog with `graphquilt cluster found`"
+)
+"""The one thing that a member waits for which no amount of waiting brings."""
 _TIMEOUT_SECONDS = 1.5
 
 DiskState = Literal["empty", "sound", "suspect"]

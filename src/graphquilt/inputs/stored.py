@@ -146,6 +146,10 @@ class StoredGraphs:
     def urls(self) -> list[str]:
         return sorted({SCHEME + key.split("/")[1] for key in self._catalog.scan(_KEYS)})
 
+    def spaces(self) -> set[str]:
+        """The spaces that hold the parts of all the stored graphs."""
+        return {entry.files.space for url in self.urls() for entry in self._entries(url)}
+
     def blobs(self, url: str) -> list[BlobRef]:
         """List the blobs of the parts stored so far, so that lost copies of them can be repaired."""
         entries = self._entries(url)

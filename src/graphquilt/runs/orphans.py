@@ -37,8 +37,7 @@ def unknown_spaces(ledger: Ledger, blobs: Blobs) -> list[str]:
     spaces = blobs.spaces()  # Read first, for the reason that `retention.tidy` gives.
     known = ledger.held_spaces()
     known |= {run.space for run, _ in ledger.all_stored()}
-    graphs = stored.StoredGraphs(ledger.catalog, blobs).urls()
-    spaces -= {stored.SPACE_PREFIX + url.removeprefix(stored.SCHEME) for url in graphs}
+    spaces -= stored.StoredGraphs(ledger.catalog, blobs).spaces()
     ours = (space for space in spaces if space.startswith((SPACE_PREFIX, stored.SPACE_PREFIX)))
     return sorted(space for space in ours if not any(_is_within(space, other) for other in known))
 

@@ -15,10 +15,6 @@ from graphquilt.home import Home, Node
 log = logging.getLogger(__name__)
 
 OTHERS: Final = "the other catalog members"
-_NO_DATA: Final = (
-    "its data: every member's disk is empty. Mount their volumes, "
-    "or start a new catalog with `graphquilt cluster found`"
-)
 
 
 class Decision(NamedTuple):
@@ -79,7 +75,7 @@ class Starter:
         # A copy of the token may outlive its use, so it is believed only where no catalog has ever been.
         used = any(report.heartbeats or report.store_catalog for report in answers.values())
         if used or not self._home.founding_token.exists():
-            return Decision(Start.WAIT, _NO_DATA)
+            return Decision(Start.WAIT, reports.NO_CATALOG)
         silent = [node.name for node in self._stores if node.name not in answers]
         if silent and len(self._stores) - len(silent) < majority_of(len(self._stores)):
             return Decision(Start.WAIT, f"{', '.join(silent)} to confirm that this cluster is new")
