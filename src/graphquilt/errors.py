@@ -12,6 +12,24 @@ GraphquiltError                 exit code 1
 """
 
 from collections.abc import Iterable
+from typing import Final
+
+LONGEST_MESSAGE: Final = 2000
+
+
+def brief(message: str) -> str:
+    """The message as valid UTF-8 that fits the catalog. It may quote input of any size and encoding."""
+    message = message.encode(errors="backslashreplace").decode()
+    if len(message) <= LONGEST_MESSAGE:
+        return message
+    gap = " [...] "
+    half = (LONGEST_MESSAGE - len(gap)) // 2
+    return message[:half] + gap + message[-half:]
+
+
+def describe(error: BaseException) -> str:
+    """For a person to read. An error that we did not raise on purpose is named by its type too."""
+    return brief(str(error) if isinstance(error, GraphquiltError) else f"{type(error).__name__}: {error}")
 
 _KEPT_AT_EACH_END = 500
 

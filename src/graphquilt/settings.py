@@ -11,9 +11,13 @@ MAX_NAME_BYTES: Final = 256
 
 
 class Frozen(BaseModel):
-    """Validated, immutable data that travels as JSON."""
+    """Validated, immutable data that travels as JSON.
 
-    model_config = ConfigDict(frozen=True, extra="forbid", allow_inf_nan=False)
+    A newer version may have added fields. They are kept, so that an older version can read a record and
+    write it back whole. Validate with `extra="forbid"` whatever a person wrote or a stranger sent.
+    """
+
+    model_config = ConfigDict(frozen=True, extra="allow", allow_inf_nan=False)
 
 
 class RunSettings(Frozen):

@@ -108,7 +108,7 @@ class Gateway:
 
     def forward(self, path: str, body: bytes) -> tuple[int, bytes]:
         try:
-            request = _ALLOWED[path].model_validate_json(body)
+            request = _ALLOWED[path].model_validate_json(body, extra="forbid")
         except (KeyError, ValidationError):
             return HTTPStatus.FORBIDDEN, b"permission denied: a reader may only read, and hold a run"
         if not isinstance(request, _Range):

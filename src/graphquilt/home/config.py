@@ -31,14 +31,14 @@ class Config(Frozen):
 
     def run_settings(self, flags: Mapping[str, object]) -> RunSettings:
         try:
-            return RunSettings.model_validate({**self.run.model_dump(), **flags})
+            return RunSettings.model_validate({**self.run.model_dump(), **flags}, extra="forbid")
         except ValidationError as error:
             raise UsageError(describe_mistakes(error)) from error
 
 
 def read_toml(path: Path, model: type[Model]) -> Model:
     try:
-        return model.model_validate(tomllib.loads(path.read_text(encoding="utf-8")))
+        return model.model_validate(tomllib.loads(path.read_text(encoding="utf-8")), extra="forbid")
     except ValidationError as error:
         raise UsageError(f"{path}: {describe_mistakes(error)}") from error
     except (OSError, UnicodeDecodeError, tomllib.TOMLDecodeError) as error:

@@ -23,6 +23,9 @@ CREATE INDEX IF NOT EXISTS leased ON entries (lease) WHERE lease IS NOT NULL;
 CREATE TABLE IF NOT EXISTS clock (id INTEGER PRIMARY KEY, revision INTEGER);
 """
 _TICK = "INSERT INTO clock VALUES (0, 1) ON CONFLICT DO UPDATE SET revision = revision + 1 RETURNING revision"
+_IS_LIVE = "(ends - monotonic() BETWEEN 0 AND seconds + 1)"
+"""The processes of a machine share its monotonic clock. That clock starts again at each boot, so a lease
+that would outlast its own length dates from an earlier one."""
 _LAST_CHARACTER = "\U0010ffff"
 
 
@@ -34,6 +37,7 @@ class SqliteCatalog:
         self._path.parent.mkdir(parents=True, exist_ok=True)
         self._lock = threading.Lock()
         self._db = sqlite3.connect(path, timeout=60, isolation_level=None, check_same_thread=False)
+        self._db.create_function("monotonic", 0, lambda: time.monotonic())
         # SQLite does not wait for its lock while it switches a new file to WAL, so openers take turns.
         with Path(f"{path}-open").open("a") as turn, self._errors():
             fcntl.flock(turn, fcntl.LOCK_EX)
@@ -73,13 +77,13 @@ class SqliteCatalog:
 
     def grant(self, seconds: int) -> int:
         with self._transaction() as db:
-            insert = "INSERT INTO leases (seconds, ends) VALUES (?, ?) RETURNING id"
-            return int(db.execute(insert, [seconds, time.time() + seconds]).fetchall()[0][0])
+            insert = "INSERT INTO leases (seconds, ends) VALUES (?1, monotonic() + ?1) RETURNING id"
+            return int(db.execute(insert, [seconds]).fetchall()[0][0])
 
     def renew(self, lease: int) -> bool:
         with self._transaction() as db:
-            update = "UPDATE leases SET ends = ? + seconds WHERE id = ?"
-            return db.execute(update, [time.time(), lease]).rowcount == 1
+            update = "UPDATE leases SET ends = monotonic() + seconds WHERE id = ?"
+            return db.execute(update, [lease]).rowcount == 1
 
     def revoke(self, lease: int) -> None:
         with self._transaction() as db:
@@ -91,17 +95,17 @@ class SqliteCatalog:
 
     def _between(self, first: str, last: str) -> dict[str, Entry]:
         """Takes no write lock: entries whose lease has ended are hidden, and the next write removes them."""
-        query = """SELECT key, value, revision FROM entries LEFT JOIN leases ON lease = leases.id
-                   WHERE key BETWEEN ? AND ? AND (lease IS NULL OR ends > ?) ORDER BY key"""
+        query = f"""SELECT key, value, revision FROM entries LEFT JOIN leases ON lease = leases.id
+                   WHERE key BETWEEN ? AND ? AND (lease IS NULL OR {_IS_LIVE}) ORDER BY key"""
         with self._lock, self._errors():
-            rows = self._db.execute(query, [first, last, time.time()])
+            rows = self._db.execute(query, [first, last])
             return {key: Entry(value, revision) for key, value, revision in rows}
 
     @contextmanager
     def _transaction(self) -> Iterator[sqlite3.Connection]:
         with self._lock, self._errors(), self._db:
             self._db.execute("BEGIN IMMEDIATE")
-            self._db.execute("DELETE FROM leases WHERE ends <= ?", [time.time()])
+            self._db.execute(f"DELETE FROM leases WHERE NOT {_IS_LIVE}")
             yield self._db
 
     @contextmanager
