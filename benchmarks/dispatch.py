@@ -33,6 +33,7 @@ from graphquilt.runs.driver import Driver
 from graphquilt.runs.ledger import Ledger, run_key
 from graphquilt.runs.orders import Done
 from graphquilt.runs.records import Cost, RunRecord
+from graphquilt.runs.worker_health import WorkerHealth
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import BlobRef
 
@@ -46,7 +47,7 @@ class Sleeper:
     def __init__(self, seconds: float) -> None:
         self._seconds = seconds
 
-    async def ask(self, order: bytes) -> bytes:
+    async def ask(self, order: bytes, expires: float) -> bytes:
         cost = Cost(started=time.time(), seconds=self._seconds, cpu_seconds=0)
         await asyncio.sleep(self._seconds)
         return Done(result=Result(blobs={"manifest": REF}, facts=FACTS), cost=cost).model_dump_json().encode()
@@ -63,7 +64,7 @@ def host_workers(address: str, names: range, seconds: float, folder: Path, tls: 
                     "host": "127.0.0.1",
                     "security": tls,
                 }
-                await stack.enter_async_context(working_for(address, Sleeper(seconds), **options))
+                await stack.enter_async_context(working_for(address, Sleeper(seconds), "1", **options))
             gc.freeze()
             await asyncio.Event().wait()
 
@@ -96,7 +97,7 @@ async def measure(home: Home, workers: int, tasks: int, seconds: float) -> None:
             await asyncio.sleep(0.1)
         collect_rarely()
         wall, cpu = time.monotonic(), time.process_time()
-        driver = Driver(submit(ledger), ledger, home.blobs(), engine, term)
+        driver = Driver(submit(ledger), ledger, home.blobs(), engine, term, WorkerHealth(workers))
         await driver.drive(SimpleNamespace(CODE_VERSION="1", plan=lambda _: plan))
         wall, cpu = time.monotonic() - wall, time.process_time() - cpu
         for process in multiprocessing.active_children():

@@ -45,6 +45,12 @@ class LocalCluster:
         """These nodes alone, without waiting for them."""
         self._started |= {local.start(self.home, name) for name in names}
 
+    def restart(self, *names: str) -> None:
+        """With the environment as it is now."""
+        self.kill(*names)
+        self.start(*names)
+        self.wait_until_ready(*names)
+
     def report(self, name: str) -> reports.NodeReport | None:
         return reports.ask([self.description.node(name)], self.home.credentials.client_context()).get(name)
 

@@ -31,6 +31,7 @@ def describe(error: BaseException) -> str:
     """For a person to read. An error that we did not raise on purpose is named by its type too."""
     return brief(str(error) if isinstance(error, GraphquiltError) else f"{type(error).__name__}: {error}")
 
+
 _KEPT_AT_EACH_END = 500
 
 

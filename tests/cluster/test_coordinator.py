@@ -4,12 +4,10 @@ import signal
 import socket
 import ssl
 from contextlib import closing, suppress
-from unittest.mock import Mock
 
 import psutil
 import pytest
 
-from graphquilt.cluster import coordinator
 from graphquilt.home import Port
 from graphquilt.runs.copies import verify
 from graphquilt.runs.ledger import Ledger
@@ -121,20 +119,6 @@ def test_the_scrub_mends_rot(cli, cluster, gate):
     cluster.corrupt("store-0", "*-train/*")
     assert not is_sound(cli)
     eventually(lambda: is_sound(cli))
-
-
-def test_a_cluster_that_is_never_idle_is_still_scrubbed(monkeypatch):
-    clock = Mock(monotonic=lambda: 0.0)
-    monkeypatch.setattr(coordinator, "time", clock)
-    ledger, blobs = Mock(queue=lambda: ["a run"]), Mock(repair=Mock(return_value=[]))
-    monkeypatch.setattr(coordinator, "Inventory", lambda *_: Mock(refs=list))
-    office = coordinator._Office(ledger, blobs, Mock(), Mock(), keep_runs=1)
-    scrubs = []
-    for hour in range(9):
-        clock.monotonic = lambda hour=hour: hour * 3600.0
-        office._scrub()
-        scrubs.append(blobs.repair.call_count)
-    assert scrubs == [0, 0, 0, 0, 1, 1, 1, 1, 2]
 
 
 def test_verify_names_the_stores_that_do_not_answer(cli, cluster, gate):

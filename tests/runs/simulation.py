@@ -19,6 +19,7 @@ from graphquilt.runs import events
 from graphquilt.runs.orders import Done, Order, Outcome, Trouble, read_roster, write_roster
 from graphquilt.runs.records import Cost, Receipt, RunRecord, TaskId
 from graphquilt.runs.schedule import Schedule
+from graphquilt.runs.worker_health import WorkerHealth
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import BlobRef
 from tests.runs import toy
@@ -64,7 +65,7 @@ def toy_run(blobs: MemoryBlobs, partitions: int) -> RunRecord:
 
 
 class Simulation:
-    def __init__(self, seed: int, *, faults: int, partitions: int = 10) -> None:
+    def __init__(self, seed: int, *, faults: int, partitions: int = 10, sick: bool = False) -> None:
         self.random = random.Random(seed)
         self.now = 0.0
         self.blobs = MemoryBlobs()
@@ -80,6 +81,7 @@ class Simulation:
         self._running: dict[str, dict[int, int]] = {name: {} for name in self._slots}
         self._paused_until = dict.fromkeys(self._slots, 0.0)
         self._slowness = dict.fromkeys(self._slots, 1.0)
+        self._sick = {"w0"} if sick else set()
         self._term = 0
         self._elect()
         self._tick()
@@ -156,6 +158,8 @@ class Simulation:
             self._after(self._paused_until[worker] - self.now + 0.01, partial(self._finish, start))
             return
         outcome = self._perform(order)  # Even for a worker that was given up: zombies write too.
+        if worker in self._sick:
+            outcome = Trouble(kind=self.random.choice(["crash", "usage", "unavailable"]), message="sick")
         if self._running.get(worker, {}).pop(attempt, None):
             self.troubles += isinstance(outcome, Trouble)
             self._tell(events.Reported(attempt, outcome))
@@ -177,9 +181,15 @@ class Simulation:
         self._unwritten: list[Receipt | events.Free] = []
         self._running = {name: {} for name in self._running}
         self.schedule = Schedule(
-            self.record, [*self.plan.values()], self.catalog.values(), self.now, PATIENCE
+            self.record,
+            [*self.plan.values()],
+            self.catalog.values(),
+            self.now,
+            PATIENCE,
+            (),
+            WorkerHealth(len(self._slots)),
         )
-        self._tell(*(events.Joined(name, self._slots[name]) for name in self._running))
+        self._tell(*(events.Joined(name, self._slots[name], "toy") for name in self._running))
 
     def _crash(self, worker: str | None = None) -> None:
         worker = worker or self.random.choice([*self._slots])
@@ -189,7 +199,7 @@ class Simulation:
 
     def _rejoin(self, worker: str) -> None:
         self._running[worker] = {}
-        self._tell(events.Joined(worker, self._slots[worker]))
+        self._tell(events.Joined(worker, self._slots[worker], "toy"))
 
     def _pause(self) -> None:
         self._paused_until[self.random.choice([*self._slots])] = self.now + self.random.uniform(0, 40)

@@ -1,14 +1,14 @@
 """Each race is written out as a list of events."""
 
-from graphquilt.dataflow.tasks import Output, Result, Step
+from graphquilt.dataflow.tasks import Output, Result
 from graphquilt.runs import schedule as limits
 from graphquilt.runs.events import (
+    Abort,
     Audit,
     Audited,
     End,
     Evict,
     Free,
-    Heard,
     Joined,
     Left,
     Reported,
@@ -19,53 +19,10 @@ from graphquilt.runs.events import (
     Ticked,
     WriteRoster,
 )
-from graphquilt.runs.orders import Done, Trouble
+from graphquilt.runs.orders import ORDER_SECONDS, Done
 from graphquilt.runs.records import Receipt, TaskId
-from graphquilt.runs.schedule import Schedule
-from graphquilt.storage.blobs import BlobRef
-from tests.runs.simulation import COST, MemoryBlobs, toy_run
-
-PATIENCE = 60
-
-
-def step(name, tasks, **options):
-    return Step(name, "index", tasks, lambda task: Result(), **options)
-
-
-def ref(step, number=0):
-    return BlobRef(f"run-0-{step}", f"{step}{number}", 1, 0, 1, 0)
-
-
-class Bench:
-    def __init__(self, *plan, workers=(("a", 1), ("b", 1))):
-        self.now, self.out = 0.0, []
-        self.schedule = Schedule(toy_run(MemoryBlobs(), 1), plan, [], self.now, PATIENCE)
-        self.tell(*(Joined(*worker) for worker in workers))
-
-    def tell(self, *news):
-        self.out += self.schedule.handle(news, self.now)
-
-    def all(self, kind):
-        return [instruction for instruction in self.out if isinstance(instruction, kind)]
-
-    def latest(self, step, number=0):
-        return [start for start in self.all(Start) if start.order.task[:2] == (step, number)][-1]
-
-    def finish(self, start, **fields):
-        result = Result(blobs={"out": ref(*start.order.task[:2])}, **fields)
-        self.tell(Reported(start.attempt, Done(result=result, cost=COST)))
-
-    def trouble(self, start, kind, *refs):
-        digests = tuple(ref.digest for ref in refs)
-        self.tell(Reported(start.attempt, Trouble(kind=kind, message="oh dear", digests=digests)))
-
-    def wait(self, seconds, silent=()):
-        for _ in range(int(seconds * 2)):
-            self.now += 0.5
-            self.tell(Heard([s.attempt for s in self.all(Start) if s.worker not in silent]), Ticked())
-
-    def started(self):
-        return [str(start.order.task) for start in self.all(Start)]
+from tests.runs.bench import PATIENCE, Bench, ref, step
+from tests.runs.simulation import COST
 
 
 def test_a_task_that_reads_its_own_number_does_not_wait_for_the_whole_step():
@@ -179,31 +136,6 @@ def test_a_duplicate_with_another_result_fails_the_run():
     assert "x/0/0" in end.reason
 
 
-def test_bad_input_is_not_retried():
-    bench = Bench(step("x", 1))
-    bench.trouble(bench.latest("x"), "usage")
-    assert (bench.all(End), len(bench.all(Start))) == ([End("failed", "oh dear", 2)], 1)
-
-
-def test_crashes_of_machines_are_not_held_against_a_task_as_its_own_are():
-    bench = Bench(step("x", 1))
-    for _ in range(3 * limits.MAX_CRASHES):
-        worker = bench.latest("x").worker
-        bench.tell(Left(worker), Joined(worker, 1))
-    for _ in range(limits.MAX_CRASHES):
-        assert not bench.all(End)
-        bench.trouble(bench.latest("x"), "crash")
-    assert [end.state for end in bench.all(End)] == ["failed"]
-
-
-def test_a_task_that_kills_whole_machines_does_not_loop():
-    bench = Bench(step("x", 1))
-    for _ in range(limits.MAX_WORKERS_LOST):
-        worker = bench.latest("x").worker
-        bench.tell(Left(worker), Joined(worker, 1))
-    assert [end.state for end in bench.all(End)] == ["failed"]
-
-
 def test_a_run_says_what_it_waits_for():
     assert Bench(step("x", 1), workers=[]).schedule.waiting_for == "waiting for a worker"
     bench = Bench(step("x", 1))
@@ -252,3 +184,82 @@ def test_nothing_is_published_while_a_kept_blob_lacks_a_copy():
     assert bench.all(Secure) == [Secure([ref("x")])] * 2
     bench.tell(Secured([], short_of_copies=0))
     assert [end.state for end in bench.all(End)] == ["published"]
+
+
+def test_a_run_that_waits_for_an_hour_gives_up_and_says_what_it_waited_for():
+    no_workers, no_storage = Bench(step("x", 1), workers=[]), Bench(step("x", 1))
+    no_workers.wait(limits.GIVE_UP_SECONDS)
+    while not no_storage.all(End):
+        no_storage.trouble(no_storage.latest("x"), "unavailable")
+        no_storage.wait(6)
+    assert "waiting for a worker" in no_workers.all(End)[0].reason
+    assert "oh dear" in no_storage.all(End)[0].reason
+    assert no_storage.now >= limits.GIVE_UP_SECONDS
+
+
+def test_the_coordinators_own_waits_have_the_same_bound():
+    bench = Bench(step("x", 1))
+    bench.finish(bench.latest("x"))
+    while not bench.all(End):
+        bench.now += 1
+        bench.tell(Ticked(held_up="waiting for a store"))
+    assert "waiting for a store" in bench.all(End)[0].reason
+
+
+def test_a_task_that_is_merely_long_is_left_to_finish():
+    bench = Bench(step("x", 1), workers=[(name, 1) for name in "abcd"])
+    bench.wait(2 * limits.GIVE_UP_SECONDS)
+    assert [start.worker for start in bench.all(Start)] == list("abc")
+    assert not bench.all(End) + bench.all(Abort)
+
+
+def test_attempts_that_never_end_are_aborted_once_a_third_has_finished():
+    bench = Bench(
+        step("x", 1), step("y", 1, reads_all=(Output("x", "out"),)), workers=[(name, 1) for name in "abc"]
+    )
+    bench.wait(120)
+    first, second, third = bench.all(Start)
+    bench.finish(third)
+    bench.wait(2 * limits.UNWANTED_SECONDS)
+    assert bench.all(Abort) == [Abort(first.attempt, "a"), Abort(second.attempt, "b")]
+
+
+def test_a_partition_is_not_called_saved_while_an_order_to_train_it_can_be_obeyed():
+    bench = Bench(
+        step("train", 1), step("y", 1, reads_all=(Output("train", "out"),)), workers=[("a", 1), ("b", 1)]
+    )
+    while len(bench.all(Start)) == 1:
+        bench.wait(0.5)
+    bench.finish(bench.all(Start)[0])
+    bench.finish(bench.latest("y"))
+    bench.wait(ORDER_SECONDS)
+    assert not bench.all(Receipt) + bench.all(Free) + bench.all(Secure)
+    bench.wait(1)
+    assert [receipt.task.step for receipt in bench.all(Receipt)] == ["train", "y"]
+
+
+def test_a_new_leader_waits_for_its_predecessors_orders_to_expire():
+    plan = step("x", 1), step("train", 1, reads_all=(Output("x", "out"),))
+    first = Bench(*plan)
+    first.finish(first.latest("x"))
+    second = Bench(*plan, receipts=first.all(Receipt))
+    second.finish(second.latest("train"))
+    assert not second.all(Receipt)
+    second.wait(ORDER_SECONDS + 1)
+    assert second.all(Receipt)
+
+
+def test_a_receipt_is_dated_by_the_coordinators_clock():
+    bench = Bench(step("x", 1))
+    bench.wait(5)
+    skewed = COST.model_copy(update={"started": 7200.0, "seconds": 2.0})
+    bench.tell(Reported(bench.latest("x").attempt, Done(result=Result(), cost=skewed)))
+    assert bench.all(Receipt)[0].cost.started == 3
+
+
+def test_workers_of_another_code_version_get_no_tasks_and_the_run_says_so():
+    bench = Bench(step("x", 1), workers=[])
+    bench.tell(Joined("a", 1, "next"))
+    assert bench.schedule.waiting_for == "waiting for a worker with code version toy, not next"
+    bench.tell(Joined("b", 1, "toy"))
+    assert [start.worker for start in bench.all(Start)] == ["b"]

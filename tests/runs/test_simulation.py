@@ -24,6 +24,11 @@ def test_faults_cost_time_and_never_the_answer(seed):
     assert set(simulation.schedule.backlog.kept()) <= simulation.blobs.data.keys()
 
 
+@pytest.mark.parametrize("seed", range(SEEDS // 3))
+def test_a_worker_that_fails_every_task_costs_time_and_never_the_answer(seed):
+    assert Simulation(seed, faults=seed % 10, sick=True).run() == calm_end(10)
+
+
 @pytest.mark.parametrize("seed", range(10))
 def test_a_calm_run_starts_each_task_once_and_frees_all_its_scratch(seed):
     simulation = Simulation(seed, faults=0)

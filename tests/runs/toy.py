@@ -16,7 +16,7 @@ from graphquilt.errors import BadInputError
 from graphquilt.pipeline.facts import Census, PartitionFacts, RunFacts
 from graphquilt.storage.blobs import BlobRef
 
-CODE_VERSION = "toy"
+CODE_VERSION = os.environ.get("TOY_VERSION", "toy")
 LEGS = 3
 
 
@@ -73,6 +73,8 @@ def _wait_for_file(variable: str) -> None:
 def _scatter(task: Task) -> Result:
     if os.environ.get("TOY_FAULT") == "bad input":
         raise BadInputError("edges/0.parquet, column src: has nulls")
+    if os.environ.get("TOY_FAULT") == "monstrous message":
+        raise BadInputError("the type " + "\udcff" * 3_000_000 + " has mixed ids")
     task.blobs.read_sections([(task.spec.snapshot.listing, 0)])
     previous = [task.spec.previous] if task.spec.previous else []
     return Result(blobs={"out": _mix(task, "scatter", previous)})
@@ -87,6 +89,9 @@ def _frame(task: Task) -> Result:
     _wait_for_file("TOY_FRAME_AFTER")
     if os.environ.get("TOY_FAULT") == "out of memory":
         os.kill(os.getpid(), signal.SIGKILL)
+    if os.environ.get("TOY_FAULT") == "hang" and not (flag := Path(os.environ["TOY_HUNG"])).exists():
+        flag.touch()
+        os.kill(os.getpid(), signal.SIGSTOP)
     return Result(blobs={"out": _mix(task, "frame", _all_of(task, "gather"))})
 
 

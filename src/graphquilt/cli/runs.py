@@ -216,6 +216,8 @@ def _announce(record: "RunRecord", home: Path) -> None:
         raise typer.Exit(record.exit_code)
     facts = record.facts
     typer.echo(f"{record.state} run {record.id}: {facts.nodes:,} nodes, digest {facts.digest[:16]}")
+    if record.restarted:
+        typer.echo(f"run {record.id} was {record.restarted}")
     if record.state == "held":
         typer.echo(f"To make it current: graphquilt promote {record.id} --home {home}", err=True)
         typer.echo(f"run {record.id} was {record.reason}", err=True)

@@ -14,7 +14,10 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
+from graphquilt.cluster.hangs import HangDetector, HungError
+
 _LONGEST_LINE: Final = 1 << 26
+_CLOSE_SECONDS: Final = 10.0
 _ENVIRONMENT: Final = {
     # A slot is one core.
     "OMP_NUM_THREADS": "1",
@@ -43,6 +46,8 @@ class Children:
 
     def __init__(self, home: Path, name: str) -> None:
         self.name = name
+        self.code_version = ""
+        """Of the pipeline that the nursery loaded. Known once `warm` has returned."""
         self._command = [sys.executable, "-m", "graphquilt.cluster.nursery", str(home), name]
         self._idle: list[_Child] = []
         self._start_nursery()
@@ -50,22 +55,21 @@ class Children:
     async def warm(self) -> None:
         self._idle.append(await self._take())
 
-    async def ask(self, order: bytes) -> bytes:
-        """If this is cancelled, the child is killed: nobody wants its answer."""
+    async def ask(self, order: bytes, expires: float) -> bytes:
+        """The child is killed if it hangs, or if this is cancelled, since nobody then wants its answer."""
         child = await self._take()
-        answer = b""
         try:
-            child.writer.write(order + b"\n")
-            with suppress(ConnectionError):
-                answer = await child.reader.readline()
-        except asyncio.CancelledError:
+            child.writer.write(b"%f %b\n" % (expires, order))
+            answer = await HangDetector(child.pid).guard(_read_line(child.reader))
+        except BaseException as error:
             with suppress(ProcessLookupError):
                 os.kill(child.pid, signal.SIGKILL)
+            child.writer.close()
+            if isinstance(error, HungError):
+                raise ChildDiedError(f"its process {error}, and was killed") from None
             raise
-        finally:
-            if not answer.endswith(b"\n"):
-                child.writer.close()
-        if not answer.endswith(b"\n"):
+        if not answer:
+            child.writer.close()
             raise ChildDiedError("its process died, most likely for lack of memory; try more partitions")
         self._idle.append(child)
         return answer
@@ -80,6 +84,9 @@ class Children:
         self._socket.close()
         if not self._has_forked:
             self._nursery.kill()  # It may still be loading, and has no children to see to.
+        with suppress(subprocess.TimeoutExpired):
+            self._nursery.wait(_CLOSE_SECONDS)
+        self._nursery.kill()
         self._nursery.wait()
 
     def _start_nursery(self) -> None:
@@ -89,6 +96,14 @@ class Children:
             self._nursery = subprocess.Popen(
                 self._command, stdin=theirs.fileno(), env=os.environ | _ENVIRONMENT
             )
+        self._nursery_hangs = HangDetector(self._nursery.pid)
+
+    def _replace_nursery(self) -> None:
+        self._nursery.kill()
+        with suppress(subprocess.TimeoutExpired):  # A process that is stuck in the kernel lingers.
+            self._nursery.wait(0.2)
+        self._socket.close()
+        self._start_nursery()
 
     async def _take(self) -> _Child:
         while self._idle:
@@ -96,17 +111,35 @@ class Children:
             if not child.reader.at_eof():
                 return child
             child.writer.close()
+        return await self._fork()
+
+    async def _fork(self) -> _Child:
         if self._nursery.poll() is not None:
-            self._socket.close()
-            self._start_nursery()
+            self._replace_nursery()
+        nursery = self._nursery
         ours, theirs = socket.socketpair()
         with theirs, suppress(ConnectionError):
             socket.send_fds(self._socket, [b"!"], [theirs.fileno()])
         reader, writer = await asyncio.open_unix_connection(sock=ours, limit=_LONGEST_LINE)
+        greeting = b""
         try:
-            pid = int(await reader.readline())
-        except (ValueError, ConnectionError):
-            writer.close()
-            raise ChildDiedError("no process could be started for it") from None
+            greeting = await self._nursery_hangs.guard(_read_line(reader))
+        except HungError as error:
+            if nursery is self._nursery:
+                self._replace_nursery()
+            raise ChildDiedError(f"the process that starts tasks {error}, and was killed") from None
+        finally:
+            if not greeting:
+                writer.close()
+        if not greeting:
+            raise ChildDiedError("no process could be started for it")
+        pid, self.code_version = greeting.decode().strip().split(" ", 1)
         self._has_forked = True
-        return _Child(pid, reader, writer)
+        return _Child(int(pid), reader, writer)
+
+
+async def _read_line(reader: asyncio.StreamReader) -> bytes:
+    """Empty if the other process ended first."""
+    with suppress(ConnectionError, asyncio.IncompleteReadError):
+        return await reader.readuntil()
+    return b""

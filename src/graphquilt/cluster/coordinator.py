@@ -7,25 +7,28 @@ import random
 import time
 from collections.abc import Callable
 from contextlib import closing, suppress
+from functools import partial
 from typing import Final
 
 import uvloop
 from prometheus_client import Counter, Gauge
 
-from graphquilt.cluster import dask_setup, election, metrics
+from graphquilt.cluster import dask_setup, election, metrics, reports
 from graphquilt.cluster.election import Term
 from graphquilt.cluster.engine import DaskEngine, dask_engine
 from graphquilt.cluster.run_metrics import REFRESH_SECONDS, RunMetrics
+from graphquilt.cluster.upgrades import Upgrades
 from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Home, Port
 from graphquilt.runs import retention
 from graphquilt.runs.copies import Inventory, short_of_copies
 from graphquilt.runs.driver import Driver
-from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.ledger import FAILING, LEADER, REASONS, SCRUB, Ledger
 from graphquilt.runs.pipelines import load_pipeline
-from graphquilt.runs.records import RunRecord
+from graphquilt.runs.records import RunRecord, State
 from graphquilt.runs.scribe import DeposedError
 from graphquilt.runs.watchdog import Watchdog
+from graphquilt.runs.worker_health import WorkerHealth
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 log = logging.getLogger(__name__)
@@ -39,11 +42,15 @@ FULL_CHECK_SHARE: Final = 0.01
 SCRUB_SECONDS: Final = 30.0
 SCRUB_OVERDUE_SECONDS: Final = 4 * 3600.0
 TIDY_SECONDS: Final = 60.0
+FAILING_SECONDS: Final = 1.0
+SET_ASIDE_SECONDS: Final = 60.0
+"""How long later runs go first, when a run can be neither driven nor marked as failed."""
 LONGEST_REST_SECONDS: Final = 2 * 3600.0
 """Of any chore, however long it took."""
 
 LEADING = Gauge("graphquilt_leading", "1 while this coordinator is the leader.")
 WORKERS = Gauge("graphquilt_workers", "Workers that have joined the leader.")
+WORKERS_FAILING = Gauge("graphquilt_workers_failing", "Workers that were rested, and have not recovered.")
 TASKS = Gauge("graphquilt_run_tasks", "Tasks of the run being driven.")
 TASKS_DONE = Gauge("graphquilt_run_tasks_done", "Those that have a receipt.")
 WAITING = Gauge("graphquilt_run_waiting", "1 while the run waits for machines.")
@@ -52,10 +59,20 @@ BLOBS_LOST = Gauge("graphquilt_blobs_lost", "Blobs of which the last repair foun
 
 
 def serve(home: Home, name: str) -> None:
-    load_pipeline()
+    metrics.announce(_code_version())
     collect_rarely()
     with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
         uvloop.run(_serve(home, name, Ledger(catalog), blobs))
+
+
+def _code_version() -> str:
+    return str(load_pipeline().CODE_VERSION)
+
+
+def _standby_versions(home: Home, name: str) -> set[str]:
+    others = [node for node in home.require_cluster().having("coordinator") if node.name != name]
+    answers = reports.ask(others, home.credentials.client_context()).values()
+    return {a.code_version for a in answers if a.code_version and "coordinator" not in a.waiting}
 
 
 def collect_rarely() -> None:
@@ -73,9 +90,12 @@ async def _serve(home: Home, name: str, ledger: Ledger, blobs: Blobs) -> None:
         async with dask_engine(host=node.listen, port=port, protocol="tls", security=tls) as engine:
             term = await _win_election(ledger, name, node.url(Port.SCHEDULER, "tls"))
             log.info("elected", extra={"fence": term.fence})
+            standbys = partial(_standby_versions, home, name)
+            upgrades = Upgrades(ledger, term.fence, _code_version(), engine.code_versions, standbys)
+            health = WorkerHealth(machines=len(home.require_cluster().having("worker")))
             try:
                 with LEADING.track_inprogress():
-                    await _Office(ledger, blobs, engine, term, home.config.keep_runs).hold()
+                    await _Office(ledger, blobs, engine, term, home.config.keep_runs, health, upgrades).hold()
             except* DeposedError:
                 log.warning("stepping down")
             finally:
@@ -85,6 +105,8 @@ async def _serve(home: Home, name: str, ledger: Ledger, blobs: Blobs) -> None:
 
 async def _win_election(ledger: Ledger, name: str, address: str) -> Term:
     def campaign() -> Term | None:
+        if not election.may_stand(ledger.catalog, _code_version()):
+            return None
         # We have the port, so a leader of our name is an earlier life of ours.
         return election.campaign(
             ledger.catalog, name, address, seconds=LEASE_SECONDS, is_dead=lambda leader: leader.name == name
@@ -102,14 +124,26 @@ async def _win_election(ledger: Ledger, name: str, address: str) -> Term:
 class _Office:
     """All that a leader does in one term."""
 
-    def __init__(self, ledger: Ledger, blobs: Blobs, engine: DaskEngine, term: Term, keep_runs: int) -> None:
+    def __init__(
+        self,
+        ledger: Ledger,
+        blobs: Blobs,
+        engine: DaskEngine,
+        term: Term,
+        keep_runs: int,
+        health: WorkerHealth,
+        upgrades: Upgrades,
+    ) -> None:
         self._ledger, self._blobs, self._engine, self._term = ledger, blobs, engine, term
-        self._keep_runs = keep_runs
+        self._keep_runs, self._health, self._upgrades = keep_runs, health, upgrades
+        self._set_aside: dict[str, float] = {}
+        """Until when, by the run's space."""
+        self._failing: dict[str, str] | None = None
         self._driver: Driver | None = None
         self._inventory = Inventory(ledger, blobs)
         self._lasting: list[BlobRef] = []
         self._full_check_due = 0.0
-        self._scrubbed_at = time.monotonic()
+        self._scrub_counted_until = time.monotonic()
         self._run_ended = asyncio.Event()
         self._untidy = True
 
@@ -121,6 +155,7 @@ class _Office:
             group.create_task(_repeat(self._repair, REPAIR_SECONDS, share=0.2))
             group.create_task(_repeat(self._scrub, SCRUB_SECONDS, share=0.02))
             group.create_task(_repeat(self._tidy, TIDY_SECONDS, share=0.02, sooner=self._run_ended))
+            group.create_task(_repeat(self._name_failing_workers, FAILING_SECONDS, share=1))
             while self._term.alive:
                 self._measure()
                 await asyncio.sleep(POLL_SECONDS)
@@ -129,17 +164,33 @@ class _Office:
     async def _drive_runs(self) -> None:
         while True:
             run = await self._next_run()
-            self._driver = Driver(run, self._ledger, self._blobs, self._engine, self._term)
-            watchdog = Watchdog(self._ledger, self._term.fence)
-            RUNS_ENDED.labels(await watchdog.guard(run, self._driver.drive(load_pipeline()))).inc()
+            try:
+                state = await Watchdog(self._ledger, self._term.fence).guard(run, self._drive(run))
+                RUNS_ENDED.labels(state).inc()
+            except* DeposedError:
+                raise
+            except* Exception:
+                log.exception("setting a run aside", extra={"run": run.id})
+                self._set_aside[run.space] = time.monotonic() + SET_ASIDE_SECONDS
             self._driver, self._untidy = None, True
             self._run_ended.set()
+
+    async def _drive(self, run: RunRecord) -> State:
+        driver = self._driver = Driver(run, self._ledger, self._blobs, self._engine, self._term, self._health)
+        if gave_up := await self._upgrades.wait_for_our_turn(run):
+            return await driver.fail(gave_up)
+        async with asyncio.TaskGroup() as group:
+            watch = group.create_task(self._upgrades.watch(run))
+            state = await driver.drive(load_pipeline())
+            watch.cancel()
+        return state
 
     async def _next_run(self) -> RunRecord:
         while True:
             with suppress(UnavailableError):
-                if queue := await asyncio.to_thread(self._ledger.queue):
-                    return queue[0]
+                for run in await asyncio.to_thread(self._ledger.queue):
+                    if self._set_aside.get(run.space, 0) <= time.monotonic():
+                        return run
             await asyncio.sleep(POLL_SECONDS / 2)
 
     async def _measure_runs(self) -> None:
@@ -147,9 +198,17 @@ class _Office:
         with runs.registered():
             await _repeat(runs.refresh, REFRESH_SECONDS, share=0.1)
 
+    def _name_failing_workers(self) -> None:
+        """For `cluster status`. The key goes with the lease, as a new leader starts with no suspicions."""
+        if (failing := self._health.failing()) != self._failing:
+            put = {FAILING: REASONS.dump_json(failing)}
+            self._ledger.catalog.commit(expect={LEADER: self._term.fence}, put=put, lease=self._term.lease.id)
+            self._failing = failing
+
     def _measure(self) -> None:
         progress = self._driver.progress if self._driver else None
         WORKERS.set(self._engine.workers)
+        WORKERS_FAILING.set(len(self._failing or ()))
         TASKS.set(sum(step.tasks for step in progress.steps) if progress else 0)
         TASKS_DONE.set(sum(step.done for step in progress.steps) if progress else 0)
         WAITING.set(bool(progress and progress.waiting_for))
@@ -179,12 +238,20 @@ class _Office:
 
     def _scrub(self) -> None:
         """Between runs, which need the disks; but rot must not pile up where runs never stop."""
-        if self._ledger.queue() and time.monotonic() < self._scrubbed_at + SCRUB_OVERDUE_SECONDS:
+        entry = self._ledger.catalog.get(SCRUB)
+        unscrubbed = (float(entry.value) if entry else 0) + time.monotonic() - self._scrub_counted_until
+        self._note_unscrubbed(unscrubbed)
+        if self._ledger.queue() and unscrubbed < SCRUB_OVERDUE_SECONDS:
             return
         lost = set(self._blobs.repair(self._wanted(), deep=True))
-        self._scrubbed_at = time.monotonic()
+        self._note_unscrubbed(0)
         if lost and (lost := lost.intersection(self._wanted())):
             log.error("the scrub found blobs with no sound copy", extra={"blobs": len(lost)})
+
+    def _note_unscrubbed(self, seconds: float) -> None:
+        """In the catalog, or leaders that each last an hour would never find a scrub overdue."""
+        self._ledger.catalog.commit(expect={LEADER: self._term.fence}, put={SCRUB: b"%f" % seconds})
+        self._scrub_counted_until = time.monotonic()
 
     def _tidy(self) -> None:
         """A run is disturbed only for what its predecessor left behind."""
@@ -206,6 +273,8 @@ async def _repeat(
         except GraphquiltError as error:
             log.warning("chore put off", extra={"chore": chore.__name__, "reason": str(error)})
             began = time.monotonic()
+        except Exception:  # The next leader would meet it too, so it must not end this one.
+            log.exception("chore failed", extra={"chore": chore.__name__})
         rest = min(max(seconds, (time.monotonic() - began) / share), LONGEST_REST_SECONDS)
         with suppress(TimeoutError):
             async with asyncio.timeout(rest):

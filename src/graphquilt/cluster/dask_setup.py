@@ -1,18 +1,26 @@
 """How Dask is set up on both sides. It moves orders and outcomes; the decisions are the schedule's."""
 
+import functools
 import logging
+import sys
+import time
 import warnings
 from typing import Final
 
 import dask
+import distributed.metrics
 from distributed.batched import BatchedSend
 from distributed.comm.core import Comm, CommClosedError
 from distributed.security import Security
+from tornado.ioloop import IOLoop
 
 from graphquilt.home import Credentials
 
 TOPIC: Final = "graphquilt"
 """Of the events in which workers say which attempts are still under way."""
+ABORT: Final = "abort-attempt"
+"""The message that tells a worker to kill an attempt."""
+_EPOCH: Final = time.time() - time.monotonic()
 
 _CONFIG: Final[dict[str, object]] = {
     "scheduler.work-stealing": False,
@@ -58,7 +66,26 @@ class PromptSend(BatchedSend):
             self.stopped.set()
 
 
+def steady_time() -> float:
+    """Looks like the wall clock, and runs like the monotonic one."""
+    return _EPOCH + time.monotonic()
+
+
+@functools.cache
+def _use_steady_time() -> None:
+    """Dask and Tornado time heartbeats, timeouts and pauses by the wall clock, and have no setting for it.
+
+    A step back would stop a worker's heartbeats for as long, and a step forward would end its timeouts.
+    """
+    wall_time = distributed.metrics.time
+    for name, module in list(sys.modules.items()):
+        if name.startswith("distributed.") and vars(module).get("time") is wall_time:
+            vars(module)["time"] = steady_time
+    IOLoop.time = lambda self: steady_time()  # type: ignore[method-assign]
+
+
 def configure() -> None:
+    _use_steady_time()
     dask.config.set({f"distributed.{key}": value for key, value in _CONFIG.items()})
     # Dask logs every lost peer at length, and to us that is routine.
     logger = logging.getLogger("distributed")

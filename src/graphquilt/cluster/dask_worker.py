@@ -12,7 +12,8 @@ from tornado.ioloop import PeriodicCallback
 
 from graphquilt.cluster import dask_setup
 from graphquilt.cluster.children import ChildDiedError, Children
-from graphquilt.runs.orders import ORDER_SECONDS, Trouble
+from graphquilt.errors import describe
+from graphquilt.runs.orders import LATE, ORDER_SECONDS, Trouble
 
 PULSE_SECONDS: Final = 0.6
 JOIN_SECONDS: Final = 20.0
@@ -20,9 +21,14 @@ CLOSE_SECONDS: Final = 3.0
 
 
 class TaskWorker(Worker):
-    def __init__(self, address: str, children: Children, **options: Any) -> None:
-        super().__init__(address, dashboard=False, memory_limit=0, extensions={}, **options)
-        self.children = children
+    def __init__(self, address: str, children: Children, code_version: str, **options: Any) -> None:
+        about = {"code_version": lambda _: code_version}
+        super().__init__(
+            address, dashboard=False, memory_limit=0, extensions={}, startup_information=about, **options
+        )
+        self._children = children
+        self._asking: dict[int, asyncio.Task[bytes]] = {}
+        self.stream_handlers[dask_setup.ABORT] = self._abort
         self._unanswered_since: float | None = None
         self._clock_offset: float | None = None
         self._running_at_last_pulse: set[int] = set()
@@ -39,10 +45,34 @@ class TaskWorker(Worker):
         self._unanswered_since = self._unanswered_since or time.monotonic()
         await super().heartbeat()
 
-    def is_late(self, attempt: int) -> bool:
-        """Whether its order lay in a socket while this machine was paused or cut off."""
+    async def answer(self, attempt: int, order: bytes) -> bytes:
+        """Always an outcome. Dask would keep an exception to itself, and the attempt would seem silent."""
+        expires = self._expiry(attempt)
+        if time.monotonic() > expires:
+            return LATE.model_dump_json().encode()
+        asking = self._asking[attempt] = asyncio.create_task(self._children.ask(order, expires))
+        try:
+            await asyncio.wait([asking])
+        finally:
+            self._asking.pop(attempt).cancel()
+        if asking.cancelled():
+            trouble = Trouble(kind="aborted", message="the coordinator no longer wanted it")
+        elif error := asking.exception():
+            message = str(error) if isinstance(error, ChildDiedError) else describe(error)
+            trouble = Trouble(kind="crash", message=message)
+        else:
+            return asking.result()
+        return trouble.model_dump_json().encode()
+
+    def _abort(self, attempt: int) -> None:
+        if asking := self._asking.get(attempt):
+            asking.cancel()
+
+    def _expiry(self, attempt: int) -> float:
+        """By our monotonic clock. The order may have lain in a socket while this machine was paused."""
         sent: float = (self.state.tasks[task_key(attempt)].annotations or {})["sent"]
-        return self._clock_offset is not None and time.time() + self._clock_offset - sent > ORDER_SECONDS
+        offset = self.scheduler_delay if self._clock_offset is None else self._clock_offset
+        return time.monotonic() + ORDER_SECONDS - (dask_setup.steady_time() + offset - sent)
 
     def _update_latency(self, latency: float) -> None:
         """Dask calls this for each answer of the scheduler's, and swallows the failures."""
@@ -70,24 +100,19 @@ def task_key(attempt: int) -> tuple[str, int]:
 async def perform(attempt: int, order: bytes) -> None:
     """The one function that Dask runs."""
     worker = cast(TaskWorker, get_worker())
-    if worker.is_late(attempt):
-        late = Trouble(kind="unavailable", message="waiting for a worker that answers promptly")
-        outcome = late.model_dump_json().encode()
-    else:
-        try:
-            outcome = await worker.children.ask(order)
-        except ChildDiedError as error:
-            outcome = Trouble(kind="crash", message=str(error)).model_dump_json().encode()
+    outcome = await worker.answer(attempt, order)
     worker.state.tasks[task_key(attempt)].metadata["outcome"] = outcome
 
 
 @asynccontextmanager
 async def working_for(
-    address: str, children: Children, *, name: str, slots: int, folder: Path, **listen: Any
+    address: str, children: Children, code_version: str, *, name: str, slots: int, folder: Path, **listen: Any
 ) -> AsyncIterator[TaskWorker]:
     """Leaving the block kills the tasks that are still running."""
     dask_setup.configure()
-    worker = TaskWorker(address, children, name=name, nthreads=slots, local_directory=str(folder), **listen)
+    worker = TaskWorker(
+        address, children, code_version, name=name, nthreads=slots, local_directory=str(folder), **listen
+    )
     try:
         await asyncio.wait_for(worker, JOIN_SECONDS)
         yield worker

@@ -3,13 +3,15 @@
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from graphquilt.errors import OutcomeUnknownError
 from graphquilt.runs.leases import Lease
-from graphquilt.runs.ledger import LEADER
+from graphquilt.runs.ledger import LEADER, PREFERRED
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import ABSENT, Catalog
+
+PREFERRED_SECONDS: Final = 10
 
 
 class _Claim(Frozen):
@@ -42,6 +44,16 @@ def leader(catalog: Catalog) -> Leader | None:
         return None
     claim = _Claim.model_validate_json(entry.value)
     return Leader(claim.name, claim.address, entry.revision)
+
+
+def prefer(catalog: Catalog, code_version: str) -> None:
+    """Keep coordinators of other versions out of the next election, but not for long: ours may be gone."""
+    catalog.commit(expect={}, put={PREFERRED: code_version.encode()}, lease=catalog.grant(PREFERRED_SECONDS))
+
+
+def may_stand(catalog: Catalog, code_version: str) -> bool:
+    entry = catalog.get(PREFERRED)
+    return entry is None or entry.value == code_version.encode()
 
 
 def campaign(

@@ -21,6 +21,7 @@ from graphquilt.runs.pipelines import load_pipeline
 from graphquilt.runs.records import RunRecord
 from graphquilt.runs.scribe import DeposedError
 from graphquilt.runs.watchdog import Watchdog
+from graphquilt.runs.worker_health import WorkerHealth
 from graphquilt.storage.blobs import Blobs
 
 LEASE_SECONDS: Final = 15
@@ -63,17 +64,24 @@ class Embedded:
                 term.lease.release()
 
     async def _drive(self, run: RunRecord, term: election.Term, workers: int) -> None:
-        name = self._children.name
+        name, pipeline = self._children.name, load_pipeline()
         folder = self._home.data_dir(name) / "dask"
         try:
             async with (
                 dask_engine() as engine,
-                working_for(engine.address, self._children, name=name, slots=workers, folder=folder),
+                working_for(
+                    engine.address,
+                    self._children,
+                    str(pipeline.CODE_VERSION),
+                    name=name,
+                    slots=workers,
+                    folder=folder,
+                ),
                 asyncio.TaskGroup() as group,
             ):
                 watch = group.create_task(_watch(term, engine))
-                driver = Driver(run, self._ledger, self._blobs, engine, term)
-                await Watchdog(self._ledger, term.fence).guard(run, driver.drive(load_pipeline()))
+                driver = Driver(run, self._ledger, self._blobs, engine, term, WorkerHealth())
+                await Watchdog(self._ledger, term.fence).guard(run, driver.drive(pipeline))
                 watch.cancel()
         finally:
             self._children.dismiss()

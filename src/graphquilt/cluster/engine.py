@@ -8,21 +8,22 @@ Tasks go straight onto the scheduler: a Dask client would build, pickle and orde
 
 import asyncio
 import logging
-import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable, Collection, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager
-from typing import Any, Final
+from typing import Any, Final, cast
 
 from dask.task_spec import Task
 from dask.typing import Key
 from distributed import Scheduler, SchedulerPlugin
-from distributed.scheduler import heartbeat_interval
+from distributed.scheduler import WorkerState, heartbeat_interval
+from pydantic import ValidationError
 
 from graphquilt.cluster import dask_setup
 from graphquilt.cluster.dask_worker import perform, task_key
+from graphquilt.errors import describe
 from graphquilt.runs import events
-from graphquilt.runs.orders import OUTCOME
+from graphquilt.runs.orders import OUTCOME, Outcome, Trouble
 
 log = logging.getLogger(__name__)
 
@@ -71,15 +72,26 @@ class DaskEngine(SchedulerPlugin):
     def workers(self) -> int:
         return len(self._names)
 
+    def code_versions(self) -> Counter[str]:
+        """How many workers have each."""
+        return Counter(_joined(self._scheduler.workers[address]).code_version for address in self._names)
+
     @contextmanager
     def listening(self, listener: Callable[[events.Event], None]) -> Iterator[None]:
         self._listener = listener
-        for address, name in self._names.items():
-            listener(events.Joined(name, self._scheduler.workers[address].nthreads))
+        for address in self._names:
+            listener(_joined(self._scheduler.workers[address]))
         try:
             yield
         finally:
             self._listener = None
+            for worker, keys in self._running.items():
+                for key in keys:
+                    self.abort(cast(tuple[str, int], key)[1], worker)
+
+    def abort(self, attempt: int, worker: str) -> None:
+        if address := self._scheduler.aliases.get(worker):
+            self._scheduler.worker_send(address, {"op": dask_setup.ABORT, "attempt": attempt})
 
     def submit(self, starts: Sequence[events.Start]) -> None:
         if keys := [self._add_task(start) for start in starts]:
@@ -92,7 +104,7 @@ class DaskEngine(SchedulerPlugin):
         task = self._scheduler.new_task(key, work, "released")
         task.priority = (start.attempt,)
         task.worker_restrictions = {self._scheduler.aliases[start.worker]}
-        task.annotations = {"sent": time.time()}
+        task.annotations = {"sent": dask_setup.steady_time()}
         self._running[start.worker].add(key)
         return key
 
@@ -106,12 +118,12 @@ class DaskEngine(SchedulerPlugin):
 
     async def watch(self) -> None:
         """Evict workers that miss their heartbeats, before a task is wasted on them."""
-        awake_since = checked = time.time()
+        awake_since = checked = dask_setup.steady_time()
         while True:
             await asyncio.sleep(1)
-            if time.time() - checked > 3:
-                awake_since = time.time()  # The silence was our own.
-            checked = time.time()
+            before, checked = checked, dask_setup.steady_time()
+            if checked - before > 3:
+                awake_since = checked  # The silence was our own.
             limit = SILENT_HEARTBEATS * heartbeat_interval(self.workers) + GRACE_SECONDS
             workers = self._scheduler.workers.values()
             silent = [str(w.name) for w in workers if checked - max(w.last_seen, awake_since) > limit]
@@ -123,7 +135,7 @@ class DaskEngine(SchedulerPlugin):
         state = scheduler.workers[worker]
         self._names[worker] = str(state.name)
         scheduler.stream_comms[worker] = dask_setup.PromptSend(interval=0)  # type: ignore[no-untyped-call]
-        self._tell(events.Joined(str(state.name), state.nthreads))
+        self._tell(_joined(state))
 
     def remove_worker(self, scheduler: Scheduler, worker: str, **_: Any) -> None:
         if name := self._names.pop(worker, None):
@@ -141,7 +153,7 @@ class DaskEngine(SchedulerPlugin):
         if len(self._finished[name]) >= _FORGET_TASKS:
             # Not from inside a transition.
             asyncio.get_running_loop().call_soon(self._forget, self._finished.pop(name))
-        self._tell(events.Reported(attempt, OUTCOME.validate_json(details["metadata"]["outcome"])))
+        self._tell(events.Reported(attempt, _outcome(details["metadata"]["outcome"])))
 
     def log_event(self, topic: str, msg: Any) -> None:
         if topic == dask_setup.TOPIC:
@@ -150,6 +162,17 @@ class DaskEngine(SchedulerPlugin):
     def _tell(self, event: events.Event) -> None:
         if self._listener:
             self._listener(event)
+
+
+def _joined(worker: WorkerState) -> events.Joined:
+    return events.Joined(str(worker.name), worker.nthreads, str(worker.extra.get("code_version", "unknown")))
+
+
+def _outcome(answer: bytes) -> Outcome:
+    try:
+        return OUTCOME.validate_json(answer)
+    except ValidationError as error:
+        return Trouble(kind="crash", message=f"its answer cannot be read: {describe(error)}")
 
 
 @asynccontextmanager

@@ -3,12 +3,13 @@
 import threading
 from collections.abc import Sequence
 from contextlib import closing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from graphquilt.cluster import election, processes, reports
 from graphquilt.cluster.concerns import concerns
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port, Role
+from graphquilt.runs.ledger import Ledger
 from graphquilt.settings import Frozen
 from graphquilt.storage.ownership import IDENTITY_KEY
 
@@ -25,11 +26,25 @@ class NodeStatus(Frozen):
     paused: bool
     ready: bool
     waiting: dict[Role, str]
+    failing: str | None
+    """The latest failure of a worker that the leader has rested, until it succeeds again."""
+    version: str | None
+    code_version: str | None
+    """Of the pipeline. A run's coordinator and workers must share it."""
     pgid: int | None
     data_dir: str
     metrics_url: str
 
     def summary(self) -> str:
+        notes = [
+            self._state(),
+            self.version and f"version {self.version}",
+            self.code_version and f"code version {self.code_version}",
+            self.failing and f"rested because it keeps failing: {self.failing}",
+        ]
+        return "; ".join(filter(None, notes))
+
+    def _state(self) -> str:
         if not self.up or self.paused:
             return "paused" if self.paused else "down"
         if self.ready:
@@ -49,6 +64,7 @@ class _CatalogView:
     leader: str | None = None
     identity: str | None = None
     """Empty if the catalog has never written to a store."""
+    failing: dict[str, str] = field(default_factory=dict)
 
 
 def cluster_status(home: Home) -> ClusterStatus:
@@ -75,6 +91,9 @@ def cluster_status(home: Home) -> ClusterStatus:
             paused=node.name in paused,
             ready=report is not None and not report.waiting,
             waiting=report.waiting if report else {},
+            failing=known.failing.get(node.name),
+            version=report.version if report else None,
+            code_version=report.code_version if report else None,
             pgid=pgid,
             data_dir=report.data_dir if report else str(home.data_dir(node.name)),
             metrics_url=f"{node.url(Port.SUPERVISOR)}/metrics",
@@ -95,6 +114,7 @@ def _ask_catalog(home: Home, members: Sequence[Node]) -> _CatalogView:
             view.leader = leader.name if leader else None
             identity = catalog.get(IDENTITY_KEY)
             view.identity = identity.value.decode() if identity else ""
+            view.failing = Ledger(catalog).failing_workers()
 
     reader = threading.Thread(target=read, daemon=True)
     reader.start()

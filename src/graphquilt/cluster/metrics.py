@@ -10,6 +10,18 @@ from prometheus_client.parser import text_string_to_metric_families
 READY_NAME: Final = "graphquilt_ready"
 READY_HELP: Final = "1 while the role is at its post; for a worker, once it has joined."
 READY: Final = Gauge(READY_NAME, READY_HELP)
+CODE_VERSION_NAME: Final = "graphquilt_code_version"
+_CODE_VERSION: Final = Gauge(CODE_VERSION_NAME, "1, with the version of the role's pipeline.", ["version"])
+
+
+def announce(code_version: str) -> None:
+    _CODE_VERSION.labels(code_version).set(1)
+
+
+def code_version(families: Iterable[Metric]) -> str | None:
+    """What a role has announced."""
+    samples = (sample for family in families if family.name == CODE_VERSION_NAME for sample in family.samples)
+    return next((sample.labels["version"] for sample in samples), None)
 
 
 def answer_scrapes(supervisor: Connection) -> None:

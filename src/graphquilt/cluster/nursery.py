@@ -11,7 +11,6 @@ from pathlib import Path
 
 from graphquilt import logs
 from graphquilt.home import Home
-from graphquilt.runs.orders import Order
 from graphquilt.runs.performer import Performer
 from graphquilt.runs.pipelines import Pipeline, load_pipeline
 
@@ -53,10 +52,10 @@ def _serve(line: socket.socket, home: Home, name: str, pipeline: Pipeline) -> No
     os.nice(19)
     with closing(home.blobs(here=name)) as blobs:
         performer = Performer(pipeline, blobs, home.data_dir(name) / "task-starts.jsonl")
-        line.sendall(b"%d\n" % os.getpid())
-        for order in line.makefile("rb"):
-            outcome = performer.perform(Order.model_validate_json(order))
-            line.sendall(outcome.model_dump_json().encode() + b"\n")
+        line.sendall(f"{os.getpid()} {pipeline.CODE_VERSION}\n".encode())
+        for request in line.makefile("rb"):
+            expires, order = request.split(b" ", 1)
+            line.sendall(performer.answer(order, float(expires)) + b"\n")
 
 
 if __name__ == "__main__":

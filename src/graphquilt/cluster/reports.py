@@ -8,7 +8,7 @@ from datetime import datetime
 from http.client import HTTPException, HTTPSConnection
 from typing import Final, Literal
 
-from pydantic import ConfigDict, Field
+from pydantic import Field, ValidationError
 
 from graphquilt.home import Node, Port, Role
 from graphquilt.settings import Frozen
@@ -28,13 +28,15 @@ Permission = Literal["found", "resume"]
 
 
 class NodeReport(Frozen):
-    """During an upgrade it comes from another version, so new fields have defaults and others are ignored."""
-
-    model_config = ConfigDict(extra="ignore")
+    """During an upgrade it comes from another version, so new fields have defaults."""
 
     name: str | None = None
     pgid: int
     data_dir: str
+    version: str | None = None
+    """The release that it runs."""
+    code_version: str | None = None
+    """Of the pipeline, on a worker or a coordinator."""
     waiting: dict[Role, str]
     """What each role that is not ready is waiting for."""
     catalog_disk: DiskState | None
@@ -72,5 +74,5 @@ def _ask_one(node: Node, tls: ssl.SSLContext) -> NodeReport | None:
         with closing(connection):
             connection.request("GET", REPORT_PATH)
             return NodeReport.model_validate_json(connection.getresponse().read())
-    except (OSError, HTTPException):
+    except (OSError, HTTPException, ValidationError):
         return None

@@ -43,6 +43,7 @@ class _Follower:
 
     async def follow(self) -> None:
         await self._children.warm()
+        metrics.announce(self._children.code_version)
         while True:
             leader = await self._next_leader(after=None)
             work = asyncio.create_task(self._work_for(leader))
@@ -78,6 +79,7 @@ class _Follower:
             async with working_for(
                 leader.address,
                 self._children,
+                self._children.code_version,
                 name=node.name,
                 slots=node.slots or len(os.sched_getaffinity(0)),
                 folder=self._home.data_dir(node.name) / "dask",

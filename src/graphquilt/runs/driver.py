@@ -11,7 +11,7 @@ from typing import Any, Final, Protocol, TypeVar
 from graphquilt import logs
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Stage, Step
-from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
+from graphquilt.errors import GraphquiltError, UnavailableError, describe
 from graphquilt.runs import events
 from graphquilt.runs.copies import short_of_copies
 from graphquilt.runs.events import End, Event, Instruction
@@ -20,7 +20,8 @@ from graphquilt.runs.orders import write_roster
 from graphquilt.runs.pipelines import Pipeline
 from graphquilt.runs.records import Incident, Progress, Receipt, RunRecord, State
 from graphquilt.runs.schedule import Schedule
-from graphquilt.runs.scribe import Scribe, Tally
+from graphquilt.runs.scribe import DeposedError, Scribe, Tally
+from graphquilt.runs.worker_health import WorkerHealth
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 T = TypeVar("T")
@@ -33,15 +34,22 @@ FREEING_SHARE: Final = 0.02
 """Of a core. A round of freeing costs a request to each storage node, however few blobs it frees."""
 FREEING_AT_MOST_SECONDS: Final = 3.0
 RETRY_SECONDS: Final = 0.5
+TRIES: Final = 3
+"""At driving a run, when an error that nobody expected stops the driver."""
 PATIENCE_SECONDS: Final = 900.0
 """How long both machines that hold a saved partition may be away before it is trained again."""
 
 
 class Engine(Protocol):
     def listening(self, listener: Callable[[Event], None]) -> AbstractContextManager[None]:
-        """Send it all news of workers and attempts, starting with the workers that are already there."""
+        """Send it all news of workers and attempts, starting with the workers that are already there.
+
+        Attempts that are still under way when the block ends are aborted.
+        """
 
     def submit(self, starts: Sequence[events.Start]) -> None: ...
+
+    def abort(self, attempt: int, worker: str) -> None: ...
 
     async def evict(self, worker: str) -> None: ...
 
@@ -62,10 +70,13 @@ class Term(Protocol):
 class Driver:
     """Takes one run to its end. Raises `DeposedError`, perhaps in a group, if the term ends first."""
 
-    def __init__(self, run: RunRecord, ledger: Ledger, blobs: Blobs, engine: Engine, term: Term) -> None:
+    def __init__(
+        self, run: RunRecord, ledger: Ledger, blobs: Blobs, engine: Engine, term: Term, health: WorkerHealth
+    ) -> None:
         self.run = run
         self.progress = Progress()
         self._ledger, self._blobs, self._engine, self._term = ledger, blobs, engine, term
+        self._health = health
         self._scribe = Scribe(ledger, run, term.fence)
         self._schedule: Schedule | None = None
         self._stages: dict[str, Stage] = {}
@@ -76,40 +87,69 @@ class Driver:
         self._held_up: dict[object, str] = {}
         self._group = asyncio.TaskGroup()
         self._chores: set[asyncio.Task[None]] = set()
+        self._timeline_offset = 0.0
+        """What turns a time of our monotonic clock into one on the run's timeline."""
 
     def stored(self) -> list[BlobRef]:
         """The blobs that the run still needs."""
         return self._schedule.backlog.stored() if self._schedule else []
 
     async def drive(self, pipeline: Pipeline) -> State:
+        """An unexpected error ends the run, and not the coordinator, whose successor would meet it too."""
         with logs.context(run=self.run.id):
             log.info("driving")
-            try:
-                plan = self._plan(pipeline)
-            except Exception as error:  # Or the run would block the queue, and end every coordinator in turn.
-                log.exception("cannot plan")
-                end = End("failed", str(error), error.exit_code if isinstance(error, GraphquiltError) else 1)
-            else:
-                end = await self._follow(plan)
-            state = await self._persist(lambda: self._scribe.conclude(end))
-            log.info(state, extra={"reason": end.reason})
+            failures: list[BaseException] = []
+            while len(failures) < TRIES:
+                try:
+                    return await self._conclude(await self._find_end(pipeline))
+                except Exception as error:
+                    if any(isinstance(cause, DeposedError) for cause in _causes(error)):
+                        raise
+                    log.exception("cannot drive the run")
+                    failures.append(_causes(error)[0])
+                await asyncio.sleep(RETRY_SECONDS)
+            return await self._conclude(End("failed", f"the coordinator failed: {describe(failures[-1])}", 1))
+
+    async def fail(self, error: GraphquiltError) -> State:
+        return await self._conclude(End("failed", str(error), error.exit_code))
+
+    async def _conclude(self, end: End) -> State:
+        state = await self._persist(lambda: self._scribe.conclude(end))
+        log.info(state, extra={"reason": end.reason})
         return state
 
-    def _plan(self, pipeline: Pipeline) -> list[Step]:
+    async def _find_end(self, pipeline: Pipeline) -> End:
+        try:
+            plan = pipeline.plan(self.run.spec)
+        except GraphquiltError as error:
+            return End("failed", str(error), error.exit_code)
         if (version := str(pipeline.CODE_VERSION)) != self.run.code_version:
-            raise UsageError(f"it was begun by code version {self.run.code_version}, and this is {version}")
-        return pipeline.plan(self.run.spec)
+            partitions = pipeline.layout(self.run.spec).partitions
+            if (run := await self._persist(lambda: self._scribe.restart(version, partitions))) is None:
+                return End("cancelled")
+            log.warning("restarted", extra={"reason": run.restarted})
+            self.run = run
+        return await self._follow(plan)
+
+    def _timeline_so_far(self, receipts: Sequence[Receipt]) -> float:
+        costs = [self.run.snapshot_cost, *(receipt.cost for receipt in receipts)]
+        incidents = [incident.time for incident in self._ledger.history(self.run)]
+        return max([cost.started + cost.seconds for cost in costs] + incidents)
 
     async def _follow(self, plan: list[Step]) -> End:
+        self._news, self._unwritten, self._unfreed, self._group = [], [], set(), asyncio.TaskGroup()
         receipts = await self._persist(lambda: self._ledger.receipts(self.run))
+        self._timeline_offset = (
+            await self._persist(lambda: self._timeline_so_far(receipts)) - time.monotonic()
+        )
         self._stages = {step.name: step.stage for step in plan}
         tally = Tally(plan)
         tally.add(receipts)
         patience = PATIENCE_SECONDS if self._blobs.copies > 1 else 0
         schedule = self._schedule = Schedule(
-            self.run, plan, receipts, time.time(), patience, self._blobs.nodes
+            self.run, plan, receipts, time.monotonic(), patience, self._blobs.nodes, self._health
         )
-        self._unwritten.append(Incident(time.time(), "coordinator", self._term.name))
+        self._carry_out(Incident(time.monotonic(), "coordinator", self._term.name))
         ended = asyncio.Event()
         with self._engine.listening(self._hear):
             async with self._group:
@@ -134,7 +174,7 @@ class Driver:
 
     async def _tick(self) -> None:
         while True:
-            self._hear(events.Ticked())
+            self._hear(events.Ticked(next(iter(self._held_up.values()), None)))
             await asyncio.sleep(TICK_SECONDS)
 
     async def _react(self, schedule: Schedule) -> End:
@@ -144,7 +184,7 @@ class Driver:
             if not self._term.alive:
                 continue  # A successor may have saved the very partitions that we would start.
             news, self._news = self._news, []
-            instructions = schedule.handle(news, time.time())
+            instructions = schedule.handle(news, time.monotonic())
             self._engine.submit([start for start in instructions if isinstance(start, events.Start)])
             for instruction in instructions:
                 if isinstance(instruction, End):
@@ -153,8 +193,15 @@ class Driver:
 
     def _carry_out(self, instruction: Instruction) -> None:
         match instruction:
-            case Receipt() | Incident() | events.Free():
+            case Receipt(cost=cost):
+                cost = cost.model_copy(update={"started": round(cost.started + self._timeline_offset, 4)})
+                self._unwritten.append(instruction.model_copy(update={"cost": cost}))
+            case Incident():
+                self._unwritten.append(instruction._replace(time=instruction.time + self._timeline_offset))
+            case events.Free():
                 self._unwritten.append(instruction)
+            case events.Abort(attempt, worker):
+                self._engine.abort(attempt, worker)
             case events.Evict(worker):
                 self._spawn(self._engine.evict(worker))
             case events.WriteRoster(step, results):
@@ -188,8 +235,7 @@ class Driver:
             progress = None
             if last or time.monotonic() >= progress_due:
                 progress_due = time.monotonic() + PROGRESS_SECONDS
-                waiting_for = next(iter(self._held_up.values()), schedule.waiting_for)
-                progress = tally.progress(None if last else waiting_for)
+                progress = tally.progress(None if last else schedule.waiting_for)
             await self._write(items, None if progress == self.progress else progress)
             if last:
                 return
@@ -243,3 +289,10 @@ class Driver:
                     await asyncio.sleep(RETRY_SECONDS)
         finally:
             self._held_up.pop(job, None)
+
+
+def _causes(error: BaseException) -> list[BaseException]:
+    """The error itself, or the members of a group."""
+    if isinstance(error, BaseExceptionGroup):
+        return [cause for member in error.exceptions for cause in _causes(member)]
+    return [error]

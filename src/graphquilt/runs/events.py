@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import NamedTuple, TypeAlias
 
 from graphquilt.dataflow.tasks import Result
+from graphquilt.errors import brief
 from graphquilt.runs.orders import Order, Outcome
 from graphquilt.runs.records import Incident, Receipt, State
 from graphquilt.storage.blobs import BlobRef
@@ -12,6 +13,7 @@ from graphquilt.storage.blobs import BlobRef
 class Joined(NamedTuple):
     worker: str
     slots: int
+    code_version: str
 
 
 class Left(NamedTuple):
@@ -47,6 +49,9 @@ class Secured(NamedTuple):
 class Ticked(NamedTuple):
     """Time has passed."""
 
+    held_up: str | None = None
+    """What the coordinator's own reads and writes are waiting for."""
+
 
 Event: TypeAlias = Joined | Left | Heard | Reported | RosterWritten | Audited | Secured | Ticked
 
@@ -55,6 +60,13 @@ class Start(NamedTuple):
     attempt: int
     worker: str
     order: Order
+
+
+class Abort(NamedTuple):
+    """Kill the attempt's process. It then reports, as any attempt does."""
+
+    attempt: int
+    worker: str
 
 
 class Evict(NamedTuple):
@@ -91,6 +103,11 @@ class End:
     exit_code: int = 0
     manifest: Result | None = None
 
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "reason", self.reason and brief(self.reason))
 
-Instruction: TypeAlias = Start | Evict | Receipt | Incident | Free | WriteRoster | Audit | Secure | End
+
+Instruction: TypeAlias = (
+    Start | Abort | Evict | Receipt | Incident | Free | WriteRoster | Audit | Secure | End
+)
 """A receipt or an incident is an instruction to record it."""

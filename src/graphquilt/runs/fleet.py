@@ -1,7 +1,9 @@
 """The workers as the schedule sees them: their slots, and the attempts that fill them."""
 
 import itertools
+import math
 from collections import Counter
+from collections.abc import Container
 from dataclasses import dataclass, field
 
 from graphquilt.runs.records import TaskId
@@ -17,6 +19,10 @@ class Attempt:
     heard: float
     silent: bool = False
     """It is no longer counted on, though its result is still welcome."""
+    abort_at: float = math.inf
+    """Set once another attempt has finished the task."""
+    outrun: bool = False
+    """That other attempt began later."""
 
 
 @dataclass
@@ -41,6 +47,12 @@ class Fleet:
 
     def __len__(self) -> int:
         return len(self._workers)
+
+    def __contains__(self, name: str) -> bool:
+        return name in self._workers
+
+    def names(self) -> set[str]:
+        return set(self._workers)
 
     def join(self, name: str, slots: int) -> None:
         self._workers.setdefault(name, _Worker(0))
@@ -71,18 +83,21 @@ class Fleet:
     def idle(self) -> list[str]:
         return [name for names in self._idle.values() for name in names]
 
-    def pick(self, avoiding: str | None = None) -> str | None:
+    def pick(self, avoiding: Container[str] = ()) -> str | None:
         """The worker with most free slots, and of those a warm one."""
         names = (name for rank in sorted(self._idle, reverse=True) for name in self._idle[rank])
-        return next((name for name in names if name != avoiding), None)
+        return next((name for name in names if name not in avoiding), None)
 
     def share(self, name: str, rivals: int) -> int:
         """How many of this worker's slots one task may take, if `rivals` tasks want slots."""
         in_all = sum(free * len(names) for (free, _), names in self._idle.items())
         return max(1, min(in_all // rivals, self._workers[name].free))
 
+    def attempts_at(self, task: TaskId) -> list[Attempt]:
+        return self._by_task.get(task, [])
+
     def counted_on(self, task: TaskId) -> list[Attempt]:
-        return [attempt for attempt in self._by_task.get(task, ()) if not attempt.silent]
+        return [attempt for attempt in self.attempts_at(task) if not attempt.silent]
 
     def begin(self, task: TaskId, name: str, threads: int, now: float) -> Attempt:
         attempt = Attempt(next(self._ids), task, name, threads, started=now, heard=now)

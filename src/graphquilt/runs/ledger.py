@@ -8,6 +8,9 @@ rollback                       what `order` was at the last rollback
 past/ID                        a PastRun, once the record is gone
 queue/ID                       present while the run's state is "running"
 leader                         the coordinator; its revision fences all that the coordinator writes
+preferred                      for a few seconds, the code version that the next leader should have
+failing                        the workers that the leader has rested, and why
+scrub                          the seconds that leaders have counted since the last scrub
 progress/SPACE                 the Progress
 clock/SPACE                    the seconds that count towards the run's deadline
 receipts/SPACE/STEP/TASK/LEG   a Receipt
@@ -21,7 +24,7 @@ from collections.abc import Mapping
 from contextlib import suppress
 from typing import Any, Final, NamedTuple
 
-from pydantic import TypeAdapter
+from pydantic import TypeAdapter, ValidationError
 
 from graphquilt.errors import OutcomeUnknownError, UsageError
 from graphquilt.runs.leases import Lease
@@ -36,12 +39,16 @@ ROLLBACK: Final = "rollback"
 LEADER: Final = "leader"
 BEGUN: Final = b"begun"
 FREED: Final = b"freed"
+PREFERRED: Final = "preferred"
+FAILING: Final = "failing"
+SCRUB: Final = "scrub"
 HOLD_SECONDS: Final = 120
 HOLD_TRIES: Final = 3
 SUCCESSION_LENGTH: Final = 100
 FORGOTTEN: Final = "~"
 """Marks the ID under which a forgotten run waits for retention."""
 INCIDENTS: Final = TypeAdapter(list[Incident])
+REASONS: Final = TypeAdapter(dict[str, str])
 
 
 def run_key(run_id: str) -> str:
@@ -170,13 +177,20 @@ class Ledger:
         return {key.removeprefix(past_key("")): PastRun.model_validate_json(e.value) for key, e in entries}
 
     def unfinished(self) -> list[Stored]:
-        """The runs that have not ended, oldest first."""
-        found = (self.stored(key.removeprefix(queue_key(""))) for key in self.catalog.scan(queue_key("")))
+        """The runs that have not ended, oldest first. One that this version cannot read holds up no other."""
+        found = []
+        for key in self.catalog.scan(queue_key("")):
+            with suppress(ValidationError):
+                found.append(self.stored(key.removeprefix(queue_key(""))))
         running = [stored for stored in found if stored and stored.record.state == "running"]
         return sorted(running, key=lambda stored: stored.record.order)
 
     def queue(self) -> list[RunRecord]:
         return [stored.record for stored in self.unfinished()]
+
+    def failing_workers(self) -> dict[str, str]:
+        entry = self.catalog.get(FAILING)
+        return REASONS.validate_json(entry.value) if entry else {}
 
     def seconds_used(self, run: RunRecord) -> float:
         """Of its deadline."""

@@ -2,12 +2,12 @@
 
 import zlib
 from collections.abc import Sequence
-from typing import Final, Literal, TypeAlias
+from typing import Annotated, Final, Literal, TypeAlias
 
-from pydantic import TypeAdapter
+from pydantic import BeforeValidator, TypeAdapter
 
 from graphquilt.dataflow.tasks import Result, RunSpec
-from graphquilt.errors import BlobLostError
+from graphquilt.errors import BlobLostError, brief
 from graphquilt.runs.records import Cost, TaskId
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -41,11 +41,13 @@ class Done(Frozen):
 
 
 class Trouble(Frozen):
-    kind: Literal["usage", "broken promise", "unavailable", "lost", "crash"]
-    message: str
+    kind: Literal["usage", "broken promise", "unavailable", "lost", "crash", "aborted"]
+    message: Annotated[str, BeforeValidator(brief)]
     digests: tuple[str, ...] = ()
     """Of the blobs that could not be read."""
 
+
+LATE: Final = Trouble(kind="unavailable", message="waiting for a worker that answers promptly")
 
 Outcome: TypeAlias = Done | Trouble
 OUTCOME: Final = TypeAdapter[Outcome](Outcome)

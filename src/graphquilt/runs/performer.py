@@ -13,14 +13,16 @@ from typing import Final
 from graphquilt import logs
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Result, RunSpec, Step, Task
-from graphquilt.errors import BlobLostError, BrokenPromiseError, UnavailableError, UsageError
-from graphquilt.runs.orders import Done, Order, Outcome, Trouble, read_roster
+from graphquilt.errors import BlobLostError, BrokenPromiseError, UnavailableError, UsageError, describe
+from graphquilt.runs.orders import LATE, Done, Order, Outcome, Trouble, read_roster
 from graphquilt.runs.pipelines import Pipeline
-from graphquilt.runs.records import Cost
+from graphquilt.runs.records import PARTITION_STEP, Cost
 from graphquilt.storage.blobs import Blobs
 
 log = logging.getLogger(__name__)
 
+LONGEST_OUTCOME_BYTES: Final = 1 << 20
+"""A result goes into the catalog, which refuses large values."""
 _ROSTERS_CACHED: Final = 8
 _STARTS_FILE_BYTES: Final = 64 << 20
 
@@ -32,12 +34,28 @@ class Performer:
         self._spec: RunSpec | None = None
         self._steps: dict[str, Step] = {}
 
-    def perform(self, order: Order) -> Outcome:
+    def answer(self, order: bytes, expires: float) -> bytes:
+        """From JSON to JSON, whatever goes wrong. `expires` is by this machine's monotonic clock."""
+        try:
+            outcome = self._perform(Order.model_validate_json(order), expires).model_dump_json().encode()
+            if len(outcome) > LONGEST_OUTCOME_BYTES:
+                raise ValueError(
+                    f"its result has {len(outcome):,} bytes, and may have {LONGEST_OUTCOME_BYTES:,}"
+                )
+        except Exception as error:
+            log.exception("task failed")
+            return Trouble(kind="crash", message=describe(error)).model_dump_json().encode()
+        return outcome
+
+    def _perform(self, order: Order, expires: float) -> Outcome:
+        # The start is dated before the check, so a pause between the two cannot make it a late start.
+        started, began, cpu = time.time(), time.monotonic(), time.process_time()
+        if order.task.step == PARTITION_STEP and began > expires:
+            return LATE
         with suppress(OSError):
             Path("/proc/self/clear_refs").write_text("5")  # Resets the peak of resident memory.
-        started, cpu = time.time(), time.process_time()
         try:
-            result = self._run(order)
+            result = self._run(order, started)
         except UsageError as error:
             return Trouble(kind="usage", message=str(error))
         except BrokenPromiseError as error:
@@ -48,17 +66,17 @@ class Performer:
             return Trouble(kind="lost", message=str(error), digests=error.digests)
         except Exception as error:
             log.exception("task failed", extra={"run": order.run_id, "task": str(order.task)})
-            return Trouble(kind="crash", message=f"{type(error).__name__}: {error}")
+            return Trouble(kind="crash", message=describe(error))
         crash_point("before-reporting")
         cost = Cost(
             started=round(started, 4),
-            seconds=round(time.time() - started, 4),
+            seconds=round(time.monotonic() - began, 4),
             cpu_seconds=round(time.process_time() - cpu, 4),
             peak_rss=resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024,
         )
         return Done(result=result, cost=cost)
 
-    def _run(self, order: Order) -> Result:
+    def _run(self, order: Order, started: float) -> Result:
         if (version := str(self._pipeline.CODE_VERSION)) != order.code_version:
             raise UnavailableError(
                 f"waiting for a worker with code version {order.code_version}, not {version}"
@@ -68,7 +86,7 @@ class Performer:
             self._spec = order.spec
         step = self._steps[order.task.step]
         with logs.context(run=order.run_id, stage=step.stage, task=str(order.task)):
-            self._note_start(order)
+            self._note_start(order, started)
             task = Task(
                 spec=order.spec,
                 index=order.task.number,
@@ -81,9 +99,9 @@ class Performer:
             )
             return step.work(task)
 
-    def _note_start(self, order: Order) -> None:
+    def _note_start(self, order: Order, started: float) -> None:
         """A witness that owes nothing to the coordinator. A full disk must not stop the task."""
-        line = {"time": time.time(), "run": order.run_id, **order.task._asdict()}
+        line = {"time": started, "run": order.run_id, **order.task._asdict()}
         with suppress(OSError), self._starts_file.open("a") as file:
             file.write(json.dumps(line) + "\n")
             if file.tell() > _STARTS_FILE_BYTES:

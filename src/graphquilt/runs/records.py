@@ -1,4 +1,8 @@
-"""What the catalog remembers about runs. Times are seconds since the epoch."""
+"""What the catalog remembers about runs.
+
+Times are seconds since the epoch. Those of receipts and incidents are on the run's own timeline, which begins
+at its snapshot and is advanced by each leader's monotonic clock, so no machine's wall clock can distort them.
+"""
 
 from typing import Final, Literal, NamedTuple, TypeAlias
 
@@ -89,6 +93,9 @@ class RunRecord(Frozen):
     """Holds the snapshot, and prefixes the run's other spaces. Unlike an ID, it is never used again."""
     spec: RunSpec
     code_version: str
+    """Of every task that has a receipt."""
+    restarted: str | None = None
+    """Says so if it was started again under another code version."""
     partitions: int
     continues: str | None = None
     """The ID of the run whose manifest is `spec.previous`."""

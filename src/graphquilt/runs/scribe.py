@@ -7,7 +7,7 @@ from typing import Any, Final, cast
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Result, Step
-from graphquilt.errors import GraphquiltError, RefusedError
+from graphquilt.errors import GraphquiltError, RefusedError, brief
 from graphquilt.pipeline.facts import RunFacts
 from graphquilt.runs import promotion
 from graphquilt.runs.events import End
@@ -25,6 +25,8 @@ from graphquilt.runs.records import Incident, Progress, Receipt, RunRecord, Stat
 
 KEYS_A_COMMIT: Final = 100
 INCIDENTS_A_KEY: Final = 1000
+NO_VERSION: Final = "none"
+"""A run's code version while its receipts are being deleted, so that nobody resumes from a part of them."""
 
 
 class DeposedError(GraphquiltError):
@@ -58,7 +60,7 @@ class Tally:
             )
 
     def progress(self, waiting_for: str | None) -> Progress:
-        return Progress(steps=tuple(self._steps.values()), waiting_for=waiting_for)
+        return Progress(steps=tuple(self._steps.values()), waiting_for=waiting_for and brief(waiting_for))
 
 
 class Scribe:
@@ -92,7 +94,8 @@ class Scribe:
         Returns the state in which the run ended, which need not be `end`'s.
         """
         while (stored := self._ours()) and stored.record.state == "running":
-            fields: dict[str, Any] = {"state": end.state, "reason": end.reason, "exit_code": end.exit_code}
+            reason = end.reason or stored.record.restarted
+            fields: dict[str, Any] = {"state": end.state, "reason": reason, "exit_code": end.exit_code}
             expect = {LEADER: self._fence}
             if end.manifest:
                 current, expect[CURRENT] = self._ledger.pointer()
@@ -101,10 +104,26 @@ class Scribe:
             if self._ledger.change(stored, expect=expect, ended=time.time(), **fields):
                 crash_point("after-publication")
                 return cast(State, fields["state"])
-            leader = self._ledger.catalog.get(LEADER)
-            if leader is None or leader.revision != self._fence:
-                raise DeposedError
+            self._check_fence()
         return stored.record.state if stored else end.state
+
+    def say_waiting(self, reason: str) -> None:
+        self.write([], [], self._ledger.progress(self._run).model_copy(update={"waiting_for": reason}))
+
+    def restart(self, code_version: str, partitions: int) -> RunRecord | None:
+        """Drop the run's work and keep its snapshot, for another code version. None if it has ended."""
+        while (stored := self._ours()) and (run := stored.record).state == "running":
+            if run.code_version == code_version:
+                return run
+            fields: dict[str, Any] = {"code_version": code_version, "partitions": partitions}
+            if run.code_version == NO_VERSION:
+                self._delete([progress_key(run), *self._ledger.catalog.scan(receipts_prefix(run))])
+            else:
+                note = f"started again from its snapshot with code version {code_version}"
+                fields = {"code_version": NO_VERSION, "restarted": f"{note} in place of {run.code_version}"}
+            if not self._ledger.change(stored, expect={LEADER: self._fence}, **fields):
+                self._check_fence()
+        return None
 
     def _completed(self, run: RunRecord, result: Result, current: RunRecord | None) -> dict[str, Any]:
         """The changes to the record of a run whose vectors are all there."""
@@ -115,12 +134,29 @@ class Scribe:
         if (reason := promotion.reason_to_hold(run, current, concerns)) is None:
             return fields | {"make_current": True}
         exit_code = RefusedError.exit_code if concerns else 0
-        return fields | {"state": "held", "reason": reason, "concerns": concerns, "exit_code": exit_code}
+        return fields | {
+            "state": "held",
+            "reason": brief(reason),
+            "concerns": concerns,
+            "exit_code": exit_code,
+        }
 
     def _ours(self) -> Stored | None:
         """Once a run has failed on bad input, its ID may pass to another run, which has another space."""
         stored = self._ledger.stored(self._run.id)
         return stored if stored and stored.record.space == self._run.space else None
+
+    def _check_fence(self) -> None:
+        leader = self._ledger.catalog.get(LEADER)
+        if leader is None or leader.revision != self._fence:
+            raise DeposedError
+
+    def _delete(self, keys: Sequence[str]) -> None:
+        """By name, because deleting a prefix cannot be fenced."""
+        for at in range(0, len(keys), KEYS_A_COMMIT):
+            batch = keys[at : at + KEYS_A_COMMIT]
+            if self._ledger.catalog.commit(expect={LEADER: self._fence}, delete=batch) is None:
+                raise DeposedError
 
     def _commit(self, put: Mapping[str, bytes]) -> None:
         if self._ledger.catalog.commit(expect={LEADER: self._fence}, put=put) is None:

@@ -86,7 +86,9 @@ def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
     return RunStatus(
         run_id=run.id,
         state=run.state,
-        reason=(why_queued(ledger, run) or progress.waiting_for) if run.state == "running" else run.reason,
+        reason=(why_queued(ledger, run) or progress.waiting_for or run.restarted)
+        if run.state == "running"
+        else run.reason,
         current=current is not None and current.id == run.id,
         concerns=concerns(ledger, run),
         census=promotion.census(ledger, run),
@@ -107,7 +109,7 @@ def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
 
 
 def elapsed(run: RunRecord) -> float:
-    return (run.ended or time.time()) - run.snapshot_cost.started
+    return max(0.0, (run.ended or time.time()) - run.snapshot_cost.started)
 
 
 def stages(run: RunRecord, progress: Progress) -> list[StageStatus]:

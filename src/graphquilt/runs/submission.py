@@ -119,9 +119,9 @@ class Submitter:
             raise _SnapshotLostError
         holds.callback(hold.release)
         self._patiently(lambda: self._ledger.begin_space(space))
-        started, cpu = time.time(), time.process_time()
+        started, began, cpu = time.time(), time.monotonic(), time.process_time()
         snapshot = self._patiently(lambda: self._snapshot(request.source, space))
-        cost = Cost(started=started, seconds=time.time() - started, cpu_seconds=time.process_time() - cpu)
+        cost = Cost(started=started, seconds=time.monotonic() - began, cpu_seconds=time.process_time() - cpu)
         crash_point("before-submission")
         spec = RunSpec(snapshot=snapshot, settings=settings)
         while not (stored := self._patiently(lambda: self._ledger.stored(request.run_id))):

@@ -155,7 +155,7 @@ class Disk:
         """Remove what writers that crashed have left behind."""
         for draft in self._incoming.glob("*"):
             with suppress(OSError):
-                if time.time() - draft.stat().st_mtime >= older_than:
+                if not older_than or time.time() - draft.stat().st_mtime >= older_than:
                     draft.unlink()
 
     def _path(self, space: str, digest: str) -> str:

@@ -10,6 +10,7 @@ import threading
 import time
 from collections.abc import Iterable
 from contextlib import suppress
+from importlib.metadata import version
 from pathlib import Path
 from typing import Protocol
 
@@ -65,6 +66,7 @@ class Supervisor:
         self._home, self._node, self._data_dir = home, node, data_dir
         self._credentials_expire = home.credentials.expiry()  # Of those that the roles are about to load.
         self.witness = Witness(home.require_cluster(), data_dir)
+        self._version = version("graphquilt")
         self._starts = dict.fromkeys(node.roles, 0)
         self._services: dict[Role, Service] = {
             role: PythonRole(home, node, role, data_dir) for role in node.roles if role != "catalog"
@@ -91,10 +93,13 @@ class Supervisor:
                 self.witness.counts(),
                 Stamp(self._data_dir / "store", self._node.name).owner(),
             )
+        roles = [service for service in self._services.values() if isinstance(service, PythonRole)]
         return NodeReport(
             name=self._node.name,
             pgid=os.getpgrp(),
             data_dir=str(self._data_dir),
+            version=self._version,
+            code_version=next((role.code_version for role in roles if role.code_version), None),
             waiting={role: reason for role, reason in reasons.items() if reason},
             catalog_disk=self.member.disk.state() if self.member else None,
             heartbeats=heartbeats,

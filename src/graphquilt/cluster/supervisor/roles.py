@@ -27,6 +27,8 @@ class PythonRole:
         self._env = {**os.environ, DATA_DIR_VARIABLE: str(data_dir)}
         self._pipe: Connection | None = None
         self._pipe_lock = threading.Lock()
+        self.code_version: str | None = None
+        """As of the latest scrape. Only workers and coordinators have one."""
 
     def run(self) -> None:
         ours, theirs = Pipe()
@@ -46,7 +48,9 @@ class PythonRole:
 
     def metrics(self) -> list[Metric]:
         with self._pipe_lock:
-            return metrics.scrape(self._pipe, _TIMEOUT_SECONDS) if self._pipe else []
+            families = metrics.scrape(self._pipe, _TIMEOUT_SECONDS) if self._pipe else []
+        self.code_version = metrics.code_version(families) or self.code_version
+        return families
 
     def _why_the_store_is_closed(self) -> str:
         try:

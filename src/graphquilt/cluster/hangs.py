@@ -1,0 +1,77 @@
+"""Telling a process that hangs from one that is slow.
+
+How long a task has run says nothing, since some take an hour and a starved machine stretches any of them.
+A process hangs if it neither uses a processor nor waits for one.
+"""
+
+import asyncio
+import time
+from collections.abc import Awaitable
+from contextlib import suppress
+from typing import Final, NamedTuple, TypeVar
+
+import psutil
+
+T = TypeVar("T")
+
+LOOK_SECONDS: Final = 1.0
+IDLE_SECONDS: Final = 300.0
+"""Several times as long as any request to storage waits for an answer."""
+STOPPED_SECONDS: Final = 10.0
+"""For a process that a signal has stopped, while its worker runs on."""
+PROGRESS_CPU_SECONDS: Final = 0.1
+"""Less than this may be the timers of its libraries' threads."""
+
+
+class HungError(Exception):
+    pass
+
+
+class Sample(NamedTuple):
+    cpu_seconds: float
+    runnable: bool
+    """One of its threads is on a processor or in the queue for one."""
+    stopped: bool
+
+
+class HangDetector:
+    """Of one process."""
+
+    def __init__(self, pid: int) -> None:
+        self._pid = pid
+        self._looked: float | None = None
+        self._cpu_seconds = self._idle_seconds = self._stopped_seconds = 0.0
+
+    async def guard(self, answer: Awaitable[T]) -> T:
+        """Awaits the process's answer, or raises `HungError`."""
+        waiting = asyncio.ensure_future(answer)
+        try:
+            while not (await asyncio.wait([waiting], timeout=LOOK_SECONDS))[0]:
+                with suppress(psutil.Error):  # It has just ended, which `answer` will tell.
+                    self.judge(_sample(self._pid), time.monotonic())
+        finally:
+            waiting.cancel()
+        self._idle_seconds = self._stopped_seconds = 0.0
+        return waiting.result()
+
+    def judge(self, sample: Sample, now: float) -> None:
+        # Time in which we could not look does not count, for the whole machine may have been paused.
+        passed = 0 if self._looked is None else min(now - self._looked, 2 * LOOK_SECONDS)
+        self._looked = now
+        if sample.runnable or sample.cpu_seconds >= self._cpu_seconds + PROGRESS_CPU_SECONDS:
+            self._cpu_seconds, self._idle_seconds, self._stopped_seconds = sample.cpu_seconds, 0.0, 0.0
+            return
+        self._idle_seconds += passed
+        self._stopped_seconds = self._stopped_seconds + passed if sample.stopped else 0.0
+        if self._stopped_seconds >= STOPPED_SECONDS:
+            raise HungError(f"was stopped by a signal for {STOPPED_SECONDS:g} s")
+        if self._idle_seconds >= IDLE_SECONDS:
+            raise HungError(f"did nothing for {IDLE_SECONDS:g} s")
+
+
+def _sample(pid: int) -> Sample:
+    process = psutil.Process(pid)
+    states = {psutil.Process(thread.id).status() for thread in process.threads()}
+    cpu = process.cpu_times()
+    stopped = not states.isdisjoint({psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP})
+    return Sample(cpu.user + cpu.system, psutil.STATUS_RUNNING in states, stopped)

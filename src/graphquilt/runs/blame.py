@@ -1,0 +1,145 @@
+"""Whose fault a failure is: the machine's, or the task's and its input's.
+
+One failure cannot tell, so the task is tried on other machines. If it succeeds there, the first machine
+gets a strike. If it fails there too, the run fails.
+"""
+
+from collections import Counter
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from typing import Final
+
+from graphquilt.errors import GraphquiltError, UsageError
+from graphquilt.runs.fleet import Attempt, Fleet
+from graphquilt.runs.orders import Trouble
+from graphquilt.runs.records import TaskId
+from graphquilt.runs.worker_health import WorkerHealth
+
+MACHINES_TO_TRY: Final = 4
+SECOND_MACHINE_SECONDS: Final = 60.0
+"""How long a task that has failed on the only worker that is up waits for another to join."""
+MAX_CRASHES: Final = 4
+"""Of one task's own process."""
+MAX_WORKERS_LOST: Final = 20
+"""Under one task. Too many for bad luck, so the task is what kills them."""
+
+
+@dataclass
+class _Failures:
+    """Those of one task."""
+
+    since: float
+    workers: set[str] = field(default_factory=set)
+    """Every worker on which it went wrong in any way."""
+    errors: dict[str, Trouble] = field(default_factory=dict)
+    """The latest crash or complaint of bad input on each worker."""
+    crashes: int = 0
+    lost: Counter[str] = field(default_factory=Counter)
+    """How often each worker died under it."""
+
+
+class Blame:
+    def __init__(self, fleet: Fleet, health: WorkerHealth) -> None:
+        self._fleet, self._health = fleet, health
+        self._failures: dict[TaskId, _Failures] = {}
+        self._successes: Counter[str] = Counter()
+        self._held_up: dict[str, tuple[TaskId, int]] = {}
+        """The task at which each worker was last held up, and the successes of its step at that time."""
+        self._suspects: set[str] = set()
+        """The workers whose latest attempt failed."""
+        self._resting: list[str] = []
+
+    def succeeded(self, attempt: Attempt, now: float) -> None:
+        task = attempt.task
+        self._successes[task.step] += 1
+        self._suspects.discard(attempt.worker)
+        self._held_up.pop(attempt.worker, None)
+        if failures := self._failures.pop(task, None):
+            for worker, trouble in failures.errors.items():
+                self._health.strike(worker, task.step, f"task {task}: {trouble.message}", now)
+        self._health.succeeded(attempt.worker, task.step)
+
+    def failed(self, attempt: Attempt, trouble: Trouble, now: float) -> GraphquiltError | None:
+        """Returns the error that ends the run, once the task or its input is known to be at fault."""
+        failures = self._note(attempt, now)
+        failures.errors[attempt.worker] = trouble
+        failures.crashes += trouble.kind == "crash"
+        if self._fleet.counted_on(attempt.task) or not self._tried_enough(
+            failures.errors, now - failures.since
+        ):
+            return None
+        complaints = [error for error in failures.errors.values() if error.kind == "usage"]
+        where = f" (on {', '.join(failures.errors)})" if self._health.machines > 1 else ""
+        if 2 * len(complaints) > len(failures.errors):
+            return UsageError(complaints[-1].message + where)
+        if failures.crashes >= MAX_CRASHES:
+            times = f"{failures.crashes} times{where}"
+            return GraphquiltError(f"task {attempt.task} failed {times}: {trouble.message}")
+        return None
+
+    def held_up(self, attempt: Attempt, trouble: Trouble, now: float) -> None:
+        """Storage that is out of reach is the worker's fault only if others succeed in the meantime."""
+        task, worker = attempt.task, attempt.worker
+        self._note(attempt, now)
+        earlier_task, successes = self._held_up.get(worker, (task, 0))
+        if earlier_task != task and earlier_task.step == task.step and successes < self._successes[task.step]:
+            self._health.strike(worker, task.step, f"task {task}: {trouble.message}", now)
+        self._held_up[worker] = (task, self._successes[task.step])
+
+    def outrun(self, attempt: Attempt, now: float) -> None:
+        reason = f"task {attempt.task} did not end, though a later attempt elsewhere did"
+        self._health.strike(attempt.worker, None, reason, now)
+
+    def worker_lost(self, worker: str, attempts: list[Attempt], now: float) -> GraphquiltError | None:
+        """Returns the error that ends the run, once a task is known to kill machines."""
+        if attempts:
+            self._health.strike(worker, None, f"it went down during task {attempts[0].task}", now)
+        for attempt in attempts:
+            failures = self._note(attempt, now)
+            failures.lost[worker] += 1
+            lost = failures.lost
+            if lost.total() >= MAX_WORKERS_LOST and self._tried_enough(lost, now - failures.since):
+                return GraphquiltError(f"{lost.total()} workers died while they ran task {attempt.task}")
+        return None
+
+    def to_rest(self, now: float) -> list[str]:
+        """Never more than half of the workers, since a failing machine is better than none."""
+        present = [worker for worker in self._health.resting(now) if worker in self._fleet]
+        self._resting = present[: len(self._fleet) // 2]
+        return self._resting
+
+    def place(self, task: TaskId) -> str | None:
+        """The worker that should try the task next, or None if that worker is busy for now."""
+        failures = self._failures.get(task)
+        if failures is None:
+            return self._fleet.pick()
+        if not failures.errors:
+            return self._fleet.pick(avoiding=failures.workers) or self._fleet.pick()
+        # A sick machine fails fast and so is always idle. It is worth waiting for a healthy one.
+        untried = self._untried(failures.errors)
+        healthy = {w for w in untried if w not in self._suspects and not self._health.has_strikes(w)}
+        if wanted := healthy or untried:
+            return self._fleet.pick(avoiding=self._fleet.names() - wanted)
+        return self._fleet.pick()
+
+    def place_racer(self, task: TaskId) -> str | None:
+        """A task that keeps failing is not raced: idle workers are the likeliest to be sick."""
+        avoiding = {attempt.worker for attempt in self._fleet.counted_on(task)}
+        if (failures := self._failures.get(task)) is None:
+            return self._fleet.pick(avoiding)
+        return self._fleet.pick(avoiding | failures.workers) if len(failures.errors) < 2 else None
+
+    def _note(self, attempt: Attempt, now: float) -> _Failures:
+        failures = self._failures.setdefault(attempt.task, _Failures(since=now))
+        failures.workers.add(attempt.worker)
+        self._suspects.add(attempt.worker)
+        return failures
+
+    def _untried(self, tried: Collection[str]) -> set[str]:
+        return self._fleet.names().difference(tried, self._resting)
+
+    def _tried_enough(self, tried: Collection[str], seconds: float) -> bool:
+        if len(tried) >= MACHINES_TO_TRY:
+            return True
+        has_second_opinion = len(tried) >= min(2, self._health.machines)
+        return not self._untried(tried) and (has_second_opinion or seconds >= SECOND_MACHINE_SECONDS)

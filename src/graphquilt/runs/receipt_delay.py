@@ -1,0 +1,46 @@
+"""A partition is called saved only once no order to train it can still be obeyed.
+
+A paused worker may hold such an order in its socket, and would start a saved partition when it wakes.
+Orders expire, so the receipt waits for that. The partition's readers do not wait.
+"""
+
+from typing import Final
+
+from graphquilt.runs.events import Free, Start
+from graphquilt.runs.orders import ORDER_SECONDS
+from graphquilt.runs.records import PARTITION_STEP, Receipt
+
+EXPIRED_SECONDS: Final = ORDER_SECONDS + 0.5
+
+
+class ReceiptDelay:
+    """Receipts, and the freeing that depends on them, keep their order. So one that waits delays the rest."""
+
+    def __init__(self, now: float, *, resumed: bool) -> None:
+        self._waiting: list[Receipt | Free] = []
+        self._until = now
+        self._predecessors_orders_expire = now + EXPIRED_SECONDS if resumed else now
+        self._expiries: dict[int, dict[int, float]] = {}
+        """By partition and by attempt, for each order that has had no answer."""
+
+    def __bool__(self) -> bool:
+        return bool(self._waiting)
+
+    def ordered(self, start: Start, now: float) -> None:
+        if (task := start.order.task).step == PARTITION_STEP:
+            self._expiries.setdefault(task.number, {})[start.attempt] = now + EXPIRED_SECONDS
+
+    def answered(self, partition: int, attempt: int) -> None:
+        self._expiries.get(partition, {}).pop(attempt, None)
+
+    def add(self, item: Receipt | Free) -> None:
+        if isinstance(item, Receipt) and item.task.step == PARTITION_STEP and not item.result.unfinished:
+            expiries = self._expiries.pop(item.task.number, {}).values()
+            self._until = max(self._until, self._predecessors_orders_expire, *expiries)
+        self._waiting.append(item)
+
+    def release(self, now: float) -> list[Receipt | Free]:
+        if now < self._until:
+            return []
+        released, self._waiting = self._waiting, []
+        return released

@@ -1,0 +1,61 @@
+"""A fleet dials a leader that is too busy to answer. Exits 0 if all of it joins, and nobody hangs up."""
+
+import asyncio
+import os
+import socket
+import sys
+import threading
+import time
+from pathlib import Path
+
+from distributed.comm.tcp import TLSConnector
+from distributed.security import Security
+
+from graphquilt.cluster.dask_worker import working_for
+from graphquilt.cluster.engine import dask_engine
+
+WORKERS = 64
+BUSY_SECONDS = 4
+"""On 1,000 machines, a queue of three seconds was enough to keep every worker out."""
+
+dialled, abandoned = [], []
+connect = TLSConnector.connect
+
+
+async def counting_connect(self, address, **options):
+    dialled.append(address)
+    try:
+        return await connect(self, address, **options)
+    except BaseException:
+        abandoned.append(address)
+        raise
+
+
+async def work(address, tls, folder):
+    async def one(name):
+        options = {"name": name, "slots": 1, "folder": folder, "host": "127.0.0.1", "security": tls}
+        async with working_for(address, None, "toy", **options):
+            await asyncio.Event().wait()
+
+    await asyncio.gather(*(one(str(number)) for number in range(WORKERS)))
+
+
+async def lead(folder):
+    tls = Security.temporary()
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        port = probe.getsockname()[1]
+    async with dask_engine(host="127.0.0.1", port=port, protocol="tls", security=tls) as engine:
+        fleet = threading.Thread(target=asyncio.run, args=[work(engine.address, tls, folder)], daemon=True)
+        fleet.start()
+        while len(dialled) < WORKERS and fleet.is_alive():
+            time.sleep(0.05)  # This blocks the leader's loop, as a crowd of handshakes would.
+        time.sleep(BUSY_SECONDS)
+        while engine.workers < WORKERS and fleet.is_alive():
+            await asyncio.sleep(0.05)
+        print(f"{engine.workers} workers joined, and {len(abandoned)} handshakes were abandoned", flush=True)
+        os._exit(engine.workers < WORKERS or bool(abandoned))
+
+
+if __name__ == "__main__":
+    TLSConnector.connect = counting_connect
+    asyncio.run(lead(Path(sys.argv[1])))

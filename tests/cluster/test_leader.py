@@ -1,0 +1,152 @@
+"""A leader's duties, in this process: no error in one of them may end it, or block the queue."""
+
+import asyncio
+import os
+import subprocess
+import sys
+from collections import Counter
+from contextlib import closing, contextmanager, suppress
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from graphquilt.cluster import coordinator, worker
+from graphquilt.cluster.election import campaign
+from graphquilt.runs import driver
+from graphquilt.runs.ledger import Ledger, queue_key, run_key
+from graphquilt.runs.scribe import NO_VERSION, DeposedError, Scribe
+from graphquilt.runs.worker_health import WorkerHealth
+from graphquilt.storage.folder import FolderBlobs
+from graphquilt.storage.sqlite import SqliteCatalog
+from tests.runs import toy
+from tests.runs.commands import toy_environment
+from tests.runs.simulation import MemoryBlobs, Simulation, toy_run
+
+
+@pytest.fixture
+def ledger(tmp_path):
+    with closing(SqliteCatalog(tmp_path / "catalog")) as catalog:
+        yield Ledger(catalog)
+
+
+@pytest.fixture
+def elect(ledger):
+    terms = []
+
+    def elect():
+        terms.append(campaign(ledger.catalog, "one", "", seconds=600, is_dead=lambda _: True))
+        return terms[-1]
+
+    yield elect
+    for term in terms:
+        term.lease.release()
+
+
+def queue(ledger, order):
+    run = toy_run(MemoryBlobs(), 1).model_copy(
+        update={"id": f"r{order}", "order": order, "space": f"run-{order}"}
+    )
+    put = {run_key(run.id): run.model_dump_json().encode(), queue_key(run.id): b"1"}
+    ledger.catalog.commit(expect={}, put=put)
+    return run
+
+
+def office(ledger, blobs, term, engine=None):
+    upgrades = AsyncMock(wait_for_our_turn=AsyncMock(return_value=None))
+    return coordinator._Office(ledger, blobs, engine, term, 1, WorkerHealth(), upgrades)
+
+
+async def until(condition, duty):
+    task = asyncio.create_task(duty)
+    while not condition():
+        assert not task.done(), task.exception()
+        await asyncio.sleep(0.01)
+    task.cancel()
+    with suppress(asyncio.CancelledError):
+        await task
+
+
+def test_a_chore_that_raises_is_tried_again():
+    chore = Mock(side_effect=UnicodeError, __name__="chore")
+    asyncio.run(until(lambda: chore.call_count > 2, coordinator._repeat(chore, 0.01, share=1)))
+
+
+def test_runs_that_break_the_coordinator_hold_up_no_later_run(ledger, elect, tmp_path, monkeypatch):
+    """The first cannot be read, the second cannot be marked as failed, and the third breaks its driver."""
+    conclude = Scribe.conclude
+
+    def conclude_unless_second(self, end):
+        return conclude(self, end) if self._run.id != "r2" else 1 / 0
+
+    @contextmanager
+    def listening(listener):
+        raise RuntimeError("\udcff" * 10_000_000)
+        yield
+
+    monkeypatch.setattr(Scribe, "conclude", conclude_unless_second)
+    monkeypatch.setattr(coordinator, "load_pipeline", lambda: toy)
+    monkeypatch.setattr(driver, "RETRY_SECONDS", 0)
+    for module in (driver, coordinator):
+        monkeypatch.setattr(module, "log", Mock())
+    ledger.catalog.commit(expect={}, put={run_key("r1"): b"{}", queue_key("r1"): b"1"})
+    queue(ledger, 2)
+    queue(ledger, 3)
+    leader = office(ledger, FolderBlobs(tmp_path / "blobs"), elect(), Mock(listening=listening))
+    asyncio.run(until(lambda: ledger.run("r3").state == "failed", leader._drive_runs()))
+    assert ledger.run("r3").reason.startswith("the coordinator failed: RuntimeError")
+
+
+def test_a_restart_that_is_interrupted_leaves_receipts_that_nobody_resumes_from(ledger, elect, monkeypatch):
+    run, simulation = queue(ledger, 1), Simulation(0, faults=0)
+    simulation.run()
+    first = Scribe(ledger, run, elect().fence)
+    first.write([*simulation.catalog.values()], [], None)
+    scan, successors = ledger.catalog.scan, []
+    with monkeypatch.context() as patch, pytest.raises(DeposedError):
+        patch.setattr(ledger.catalog, "scan", lambda prefix: successors.append(elect()) or scan(prefix))
+        first.restart("next", 1)
+    assert ledger.receipts(run)
+    assert ledger.run(run.id).code_version == NO_VERSION
+    restarted = Scribe(ledger, run, successors[-1].fence).restart("next", 1)
+    assert restarted.restarted.endswith("next in place of toy")
+    assert not ledger.receipts(run)
+
+
+def test_a_cluster_that_is_never_idle_is_still_scrubbed(ledger, elect, monkeypatch):
+    """Even though no leader lasts as long as a scrub may be put off."""
+    clock, blobs, scrubs = Mock(), Mock(repair=Mock(return_value=[])), []
+    monkeypatch.setattr(coordinator, "time", clock)
+    monkeypatch.setattr(coordinator, "Inventory", lambda *_: Mock(refs=list))
+    queue(ledger, 1)
+    for _ in range(8):
+        clock.monotonic = lambda: 0.0
+        leader = office(ledger, blobs, elect())
+        clock.monotonic = lambda: 3600.0
+        leader._scrub()
+        scrubs.append(blobs.repair.call_count)
+    assert scrubs == [0, 0, 0, 1, 1, 1, 1, 2]
+
+
+def test_a_fleet_waits_for_a_busy_new_leader_and_abandons_no_handshake(tmp_path):
+    """Abandoned handshakes stay in the leader's queue, and with hundreds of workers it never catches up."""
+    subprocess.run(
+        [sys.executable, "-m", "tests.cluster.joining_fleet", tmp_path],
+        check=True,
+        env=os.environ | toy_environment(),
+    )
+
+
+def test_a_large_fleet_spreads_its_joins(monkeypatch):
+    cluster = Mock(having=lambda role: [Mock()] * 1000)
+    follower = worker._Follower(Mock(require_cluster=lambda: cluster), "w", Mock(), Mock())
+    sleep = AsyncMock(side_effect=InterruptedError)
+    monkeypatch.setattr(worker, "asyncio", Mock(sleep=sleep))
+
+    async def join_all():
+        for _ in range(1000):
+            with suppress(InterruptedError):
+                await follower._work_for(Mock())
+
+    asyncio.run(join_all())
+    seconds = Counter(int(call.args[0]) for call in sleep.call_args_list)
+    assert max(seconds.values()) < 3 * worker.FLEET_JOINS_A_SECOND

@@ -1,0 +1,161 @@
+"""Machines that are up and yet fail, hang, or tell the wrong time."""
+
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+import time
+from contextlib import closing
+from unittest.mock import Mock
+
+import pytest
+
+from graphquilt.cluster import hangs
+from graphquilt.cluster.children import ChildDiedError, Children
+from graphquilt.cluster.hangs import HangDetector, HungError, Sample
+from graphquilt.cluster.health import cluster_status
+from graphquilt.errors import LONGEST_MESSAGE
+from graphquilt.runs.orders import LATE, OUTCOME, Order
+from graphquilt.runs.performer import Performer
+from graphquilt.runs.records import TaskId
+from tests.local_cluster import eventually
+from tests.runs import toy
+from tests.runs.commands import Commands, toy_environment
+from tests.runs.simulation import MemoryBlobs, Simulation, toy_run
+
+DIGEST = Simulation(0, faults=0).run().manifest.facts["digest"]
+STEPPED_CLOCK = """
+import os, time
+real, folder = time.time, os.environ["CLOCK_STEPS"]
+command = open("/proc/self/cmdline").read().split("\\0")
+steps = {"coordinator": -7200, "worker": -3600, "graphquilt.cluster.nursery": 7200}
+step = sum(seconds for word, seconds in steps.items() if word in command)
+time.time = lambda: real() + (step if os.path.exists(folder + "/stepped") else 0)
+"""
+
+
+@pytest.fixture
+def cli(idle_cluster, tmp_path, monkeypatch):
+    for name, value in toy_environment().items():
+        monkeypatch.setenv(name, value)
+    return Commands(tmp_path, idle_cluster.home)
+
+
+def watch(samples):
+    detector = HangDetector(0)
+    for second, sample in enumerate(samples):
+        detector.judge(sample, second)
+
+
+def order(step):
+    run = toy_run(MemoryBlobs(), 1)
+    inputs = {"every": {}, "rosters": {}, "own": {}, "last_leg": None}
+    about = {"run_id": run.id, "code_version": "toy", "spec": run.spec, "space": run.space}
+    return Order(task=TaskId(step, 0), threads=1, **about, **inputs).model_dump_json().encode()
+
+
+def test_a_long_task_and_a_starved_one_are_not_taken_for_hung():
+    watch(Sample(second * 0.001, runnable=False, stopped=False) for second in range(20_000))
+    watch(Sample(1.0, runnable=True, stopped=False) for _ in range(20_000))
+
+
+def test_a_task_that_neither_runs_nor_wants_to_is_hung():
+    with pytest.raises(HungError, match="did nothing"):
+        watch(Sample(1.0, runnable=False, stopped=False) for _ in range(int(hangs.IDLE_SECONDS) + 1))
+
+
+def test_a_pause_of_the_whole_machine_does_not_count_as_a_hang():
+    detector = HangDetector(0)
+    for now in (0, 3600, 7200):
+        detector.judge(Sample(1.0, runnable=False, stopped=True), now)
+
+
+def test_a_hung_task_is_killed_and_tried_again_when_embedded(tmp_path):
+    cli = Commands(tmp_path)
+    cli.run("a", TOY_FAULT="hang", TOY_HUNG=tmp_path / "hung")
+    assert cli.starts("a")[TaskId("frame", 0)] == 2
+    assert cli.status()["digest"] == DIGEST
+
+
+def test_a_hung_nursery_is_replaced(tmp_path, monkeypatch):
+    for name, value in toy_environment().items():
+        monkeypatch.setenv(name, value)
+    monkeypatch.setattr(hangs, "STOPPED_SECONDS", 1)
+
+    async def ask_twice(children):
+        children._nursery.send_signal(signal.SIGSTOP)
+        with pytest.raises(ChildDiedError, match="stopped by a signal"):
+            await children.warm()
+        await children.warm()
+        children.dismiss()
+
+    with closing(Children(tmp_path, "local")) as children:
+        asyncio.run(ask_twice(children))
+    assert children.code_version == "toy"
+
+
+def test_a_task_process_that_wakes_to_an_expired_order_does_not_start_the_partition(tmp_path):
+    starts = tmp_path / "starts"
+    answer = Performer(toy, Mock(), starts).answer(order("train"), expires=time.monotonic() - 1)
+    assert OUTCOME.validate_json(answer) == LATE
+    assert not starts.exists()
+
+
+@pytest.mark.parametrize("fact", ["\udcff", "t" * 9_000_000], ids=["surrogate", "huge"])
+def test_a_result_that_the_catalog_could_not_hold_is_a_failure_of_its_task(tmp_path, fact):
+    step = toy.Step("x", "index", 1, lambda task: toy.Result(facts={"type": fact}))
+    performer = Performer(Mock(CODE_VERSION="toy", plan=lambda _: [step]), Mock(), tmp_path / "starts")
+    assert OUTCOME.validate_json(performer.answer(order("x"), expires=0)).kind == "crash"
+
+
+def test_bad_input_is_blamed_if_workers_agree_and_a_worker_if_they_do_not(cli, idle_cluster, monkeypatch):
+    def failing():
+        return [node.name for node in cluster_status(cli.home).nodes if node.failing]
+
+    with monkeypatch.context() as patch:
+        patch.setenv("TOY_FAULT", "monstrous message")
+        idle_cluster.up()
+    leader = idle_cluster.leader()
+    assert "has mixed ids" in cli.run("bad", expect=2)
+    assert len(cli.status("bad")["reason"]) <= LONGEST_MESSAGE
+    assert not failing()
+    idle_cluster.restart("worker-1")
+    for run_id in "abc":
+        cli.run(run_id, "--fresh")
+        assert cli.status()["digest"] == DIGEST
+    eventually(lambda: failing() == ["worker-0"])
+    assert "keeps failing" in cli.call("cluster", "status")
+    assert idle_cluster.leader() == leader
+
+
+def test_stepped_clocks_change_neither_the_run_nor_its_times(cli, idle_cluster, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(STEPPED_CLOCK)
+    monkeypatch.setenv("PYTHONPATH", f"{tmp_path}{os.pathsep}{os.environ['PYTHONPATH']}")
+    monkeypatch.setenv("CLOCK_STEPS", str(tmp_path))
+    monkeypatch.setenv("TOY_STITCH_AFTER", str(tmp_path / "stepped"))
+    idle_cluster.up()
+    client = cli.start_run("a")
+    eventually(lambda: cli.receipted("a", "train"))
+    (tmp_path / "stepped").touch()
+    cli.finish(client)
+    idle_cluster.kill(idle_cluster.leader())
+    cli.run("b", "--fresh")
+    for status in map(cli.status, "ab"):
+        assert status["digest"] == DIGEST
+        assert 0 <= status["steps"][0]["started"] - status["started"] < 1800
+        assert all(0 <= stage["seconds"] < 1800 for stage in status["stages"])
+
+
+def test_dask_and_tornado_do_not_follow_the_wall_clock():
+    check = """
+import time, distributed.worker, distributed.scheduler, distributed.comm.core
+from tornado.ioloop import IOLoop
+from graphquilt.cluster import dask_setup
+dask_setup.configure()
+time.time = lambda: 0.0
+for module in (distributed.worker, distributed.scheduler, distributed.comm.core):
+    assert module.time is dask_setup.steady_time
+assert IOLoop().time() > 0
+"""
+    subprocess.run([sys.executable, "-c", check], check=True)

@@ -1,0 +1,109 @@
+"""The runbook's steps for an upgrade, and the choice of a code version behind them."""
+
+import json
+from collections import Counter
+
+import pytest
+
+from graphquilt.cluster import upgrades
+from graphquilt.cluster.health import cluster_status
+from graphquilt.cluster.upgrades import Choice, choose
+from graphquilt.runs.records import RunRecord
+from tests.local_cluster import eventually
+from tests.runs.commands import Commands, toy_environment
+from tests.runs.simulation import MemoryBlobs, Simulation, toy_run
+
+DIGEST = Simulation(0, faults=0).run().manifest.facts["digest"]
+TRAIN_LEGS = 20
+
+
+@pytest.fixture
+def gate(tmp_path):
+    """The toy's stitching waits until this file exists."""
+    return tmp_path / "go"
+
+
+@pytest.fixture
+def cli(idle_cluster, tmp_path, gate, monkeypatch):
+    for name, value in {**toy_environment(), "TOY_STITCH_AFTER": str(gate)}.items():
+        monkeypatch.setenv(name, value)
+    return Commands(tmp_path, idle_cluster.home)
+
+
+def run_until_saved(cli):
+    client = cli.start_run("a")
+    eventually(lambda: len(cli.receipted("a", "train")) == TRAIN_LEGS)
+    return client
+
+
+@pytest.mark.parametrize(
+    ("own", "standbys", "old", "new", "begun", "choice"),
+    [
+        ("new", {"old"}, 600, 0, True, Choice("old", upgrades.HAND_OVER_SECONDS)),
+        ("old", {"new"}, 250, 350, True, Choice("old", 0)),
+        ("old", {"new"}, 1, 599, True, Choice("new", upgrades.RESTART_SECONDS)),
+        ("new", {"old"}, 1, 599, True, Choice("new", upgrades.RESTART_SECONDS)),
+        ("new", set(), 599, 1, True, Choice("new", upgrades.RESTART_ON_FEW_SECONDS)),
+        ("new", set(), 0, 600, False, Choice("new", 0)),
+        ("new", set(), 600, 0, True, None),
+    ],
+)
+def test_the_version_that_carries_out_a_run_of_the_old_one(own, standbys, old, new, begun, choice):
+    assert choose("old", own, standbys, Counter(old=old, new=new), begun=begun) == choice
+
+
+def test_fields_that_a_newer_version_adds_survive_a_rewrite_by_this_one():
+    newer = json.loads(toy_run(MemoryBlobs(), 1).model_dump_json())
+    newer["priority"], newer["spec"]["settings"]["dimension"] = 7, 256
+    changed = RunRecord.model_validate_json(json.dumps(newer)).model_copy(update={"state": "failed"})
+    assert json.loads(changed.model_dump_json()) == newer | {"state": "failed"}
+
+
+def test_an_upgraded_coordinator_gives_way_to_one_that_can_finish_the_run(cli, cluster, gate, monkeypatch):
+    client, old = run_until_saved(cli), cluster.leader()
+    [upgraded] = set(cluster.names("coordinator")) - {old}
+    with monkeypatch.context() as patch:
+        patch.setenv("TOY_VERSION", "next")
+        cluster.restart(upgraded)
+    cluster.kill(old)
+    eventually(lambda: "one code version" in (cli.status("a")["reason"] or ""))
+    gate.touch()
+    cluster.start(old)
+    cli.finish(client)
+    assert (cli.status()["digest"], cli.status()["reason"]) == (DIGEST, None)
+    assert {count for task, count in cli.starts("a").items() if task.step == "train"} == {1}
+
+
+def test_upgrading_every_machine_in_turn_loses_no_run(cli, cluster, gate, monkeypatch):
+    under_way, queued = run_until_saved(cli), cli.start_run("b", "--fresh")
+    eventually(lambda: '"b"' in cli.call("runs", "--json"))
+    monkeypatch.setenv("TOY_VERSION", "next")
+    leader = cluster.leader()
+    standbys = [name for name in cluster.names("coordinator") if name != leader]
+    for name in (
+        *cluster.names("catalog"),
+        *cluster.names("store"),
+        *standbys,
+        *cluster.names("worker"),
+        leader,
+    ):
+        cluster.restart(name)
+    nodes = cluster_status(cli.home).nodes
+    assert all(node.version for node in nodes)
+    assert {node.code_version for node in nodes} == {"next", None}
+    gate.touch()
+    assert "started again" in cli.finish(under_way)
+    cli.finish(queued)
+    cli.run("newer-client", "--fresh", TOY_VERSION="after-next")
+    cli.run("older-client", "--fresh", TOY_VERSION="toy")
+    for status in map(cli.status, ("b", "newer-client", "older-client")):
+        assert (status["state"], status["digest"]) == ("published", DIGEST)
+        assert "code version next in place of" in status["reason"]
+
+
+def test_an_embedded_run_that_is_resumed_after_an_upgrade_starts_again(tmp_path):
+    cli = Commands(tmp_path)
+    cli.run("a", expect=-9, GRAPHQUILT_CRASH_AT="before-publication")
+    assert "started again" in cli.run("a", TOY_VERSION="next")
+    assert set(cli.starts("a").values()) == {2}
+    assert cli.status()["digest"] == DIGEST

@@ -1,0 +1,60 @@
+"""Tells a schedule of events by hand, and collects its instructions."""
+
+from graphquilt.dataflow.tasks import Result, Step
+from graphquilt.runs.events import (
+    Heard,
+    Joined,
+    Reported,
+    Start,
+    Ticked,
+)
+from graphquilt.runs.orders import Done, Trouble
+from graphquilt.runs.schedule import Schedule
+from graphquilt.runs.worker_health import WorkerHealth
+from graphquilt.storage.blobs import BlobRef
+from tests.runs.simulation import COST, MemoryBlobs, toy_run
+
+PATIENCE = 60
+
+
+def step(name, tasks, **options):
+    return Step(name, "index", tasks, lambda task: Result(), **options)
+
+
+def ref(step, number=0):
+    return BlobRef(f"run-0-{step}", f"{step}{number}", 1, 0, 1, 0)
+
+
+class Bench:
+    def __init__(self, *plan, workers=(("a", 1), ("b", 1)), health=None, receipts=()):
+        self.now, self.out = 0.0, []
+        self.health = health or WorkerHealth(len(workers))
+        self.schedule = Schedule(
+            toy_run(MemoryBlobs(), 1), plan, receipts, self.now, PATIENCE, (), self.health
+        )
+        self.tell(*(Joined(*worker, "toy") for worker in workers))
+
+    def tell(self, *news):
+        self.out += self.schedule.handle(news, self.now)
+
+    def all(self, kind):
+        return [instruction for instruction in self.out if isinstance(instruction, kind)]
+
+    def latest(self, step, number=0):
+        return [start for start in self.all(Start) if start.order.task[:2] == (step, number)][-1]
+
+    def finish(self, start, **fields):
+        result = Result(blobs={"out": ref(*start.order.task[:2])}, **fields)
+        self.tell(Reported(start.attempt, Done(result=result, cost=COST)))
+
+    def trouble(self, start, kind, *refs):
+        digests = tuple(ref.digest for ref in refs)
+        self.tell(Reported(start.attempt, Trouble(kind=kind, message="oh dear", digests=digests)))
+
+    def wait(self, seconds, silent=()):
+        for _ in range(int(seconds * 2)):
+            self.now += 0.5
+            self.tell(Heard([s.attempt for s in self.all(Start) if s.worker not in silent]), Ticked())
+
+    def started(self):
+        return [str(start.order.task) for start in self.all(Start)]

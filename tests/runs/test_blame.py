@@ -1,0 +1,116 @@
+"""Whether a failure is held against the machine, or against the task and its input."""
+
+import pytest
+
+from graphquilt.runs import blame, worker_health
+from graphquilt.runs.events import End, Joined, Left, Start
+from graphquilt.runs.worker_health import WorkerHealth
+from tests.runs.bench import Bench, step
+
+
+def fleet(names):
+    return [(name, 1) for name in names]
+
+
+def play(bench, fails, kind="crash", seconds=10):
+    """An attempt for which `fails` is true does so at once. Any other takes so many seconds."""
+    began = {}
+    while not (bench.all(End) or bench.schedule.backlog.is_empty()):
+        for start in bench.all(Start):
+            if start.attempt in bench.schedule.fleet.attempts:
+                if fails(start):
+                    bench.trouble(start, kind)
+                elif bench.now >= began.setdefault(start.attempt, bench.now) + seconds:
+                    bench.finish(start)
+        bench.wait(0.5)
+    return bench
+
+
+def workers_tried(bench):
+    return [start.worker for start in bench.all(Start)]
+
+
+@pytest.mark.parametrize("kind", ["crash", "usage", "unavailable"])
+def test_a_sick_worker_is_rested_and_named_and_the_run_goes_on(kind):
+    bench = play(Bench(step("x", 30), workers=fleet("abc")), lambda start: start.worker == "a", kind)
+    assert not bench.all(End)
+    [(name, reason)] = bench.health.failing().items()
+    assert name == "a"
+    assert "oh dear" in reason
+
+
+@pytest.mark.parametrize("kind", ["crash", "usage"])
+def test_a_failed_task_waits_for_a_healthy_worker_however_many_sick_ones_are_idle(kind):
+    bench = play(Bench(step("x", 9), workers=fleet("abcdefgh")), lambda start: start.worker != "h", kind)
+    assert not bench.all(End)
+
+
+def test_a_worker_is_remembered_from_run_to_run_and_recovers_by_succeeding():
+    health = WorkerHealth(2)
+    for _ in range(worker_health.STRIKES_TO_REST):
+        play(Bench(step("x", 1), health=health), lambda start: start.worker == "a", "usage")
+    assert list(health.failing()) == ["a"]
+    bench = Bench(step("x", 2), health=health)
+    assert workers_tried(bench) == ["b"]
+    play(bench, lambda start: False, seconds=2 * worker_health.FIRST_REST_SECONDS)
+    assert not health.failing()
+
+
+def test_the_last_worker_is_never_rested():
+    health = WorkerHealth(2)
+    for _ in range(worker_health.STRIKES_TO_REST):
+        health.strike("a", "x", "oh dear", 0)
+    assert workers_tried(Bench(step("x", 1), workers=fleet("a"), health=health)) == ["a"]
+
+
+def test_bad_input_is_blamed_once_other_machines_agree():
+    bench = play(Bench(step("x", 1), workers=fleet("abcdefgh")), lambda start: True, "usage")
+    assert bench.all(End) == [End("failed", "oh dear (on a, b, c, d)", 2)]
+    assert not bench.health.has_strikes("a")
+
+
+def test_bad_input_is_not_retried_where_there_is_one_machine():
+    bench = play(Bench(step("x", 1), workers=fleet("a")), lambda start: True, "usage")
+    assert (bench.all(End), workers_tried(bench)) == ([End("failed", "oh dear", 2)], ["a"])
+
+
+def test_the_first_worker_to_join_a_leader_cannot_fail_the_run_alone():
+    bench = Bench(step("x", 1), workers=fleet("a"), health=WorkerHealth(3))
+    bench.trouble(bench.latest("x"), "usage")
+    assert "failed on a: oh dear" in bench.schedule.waiting_for
+    play(bench, lambda start: True, "usage")
+    assert bench.now >= blame.SECOND_MACHINE_SECONDS
+
+
+def test_an_outage_of_storage_is_held_against_no_worker():
+    bench = Bench(step("x", 30), workers=fleet("abc"))
+    play(bench, lambda start: bench.now < 60, "unavailable", seconds=1)
+    assert not any(map(bench.health.has_strikes, "abc"))
+
+
+def test_crashes_of_machines_are_not_held_against_a_task_as_its_own_are():
+    bench = Bench(step("x", 1))
+    for _ in range(3 * blame.MAX_CRASHES):
+        worker = bench.latest("x").worker
+        bench.tell(Left(worker), Joined(worker, 1, "toy"))
+    earlier = len(bench.all(Start)) - 1
+    play(bench, lambda start: True)
+    assert len(bench.all(Start)) - earlier >= blame.MAX_CRASHES
+    assert [(end.state, end.exit_code) for end in bench.all(End)] == [("failed", 1)]
+
+
+def test_a_task_that_kills_whole_machines_does_not_loop():
+    bench = Bench(step("x", 1))
+    for _ in range(blame.MAX_WORKERS_LOST):
+        worker = bench.latest("x").worker
+        bench.tell(Left(worker), Joined(worker, 1, "toy"))
+    assert [end.state for end in bench.all(End)] == ["failed"]
+
+
+def test_one_machine_that_dies_under_every_task_does_not_fail_the_run():
+    bench = Bench(step("x", 2))
+    while bench.now < 2 * worker_health.LONGEST_REST_SECONDS:
+        bench.tell(Left("a"), Joined("a", 1, "toy"))
+        bench.wait(1)
+    assert not bench.all(End)
+    assert "went down" in bench.health.failing()["a"]
