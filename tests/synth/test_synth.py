@@ -1,3 +1,4 @@
+import hashlib
 from collections import Counter, defaultdict
 
 import numpy as np
@@ -7,6 +8,8 @@ import pytest
 from graphquilt.errors import UsageError
 from graphquilt.synth import Recipe, write_graph, write_truth
 from graphquilt.synth import edges as synth_edges
+from graphquilt.synth.drift import original_ranks
+from graphquilt.synth.randomness import KeyedRandom
 
 
 class Graph:
@@ -17,6 +20,9 @@ class Graph:
         self.nodes = self._rows(root / "nodes", "type", "id")
         labels = self._rows(root / "truth/labels.parquet", "type", "id", "community", "department")
         self.labels = {row[:2]: row[2:] for row in labels}
+        self.truth = {
+            (row["type"], row["id"]): row for row in pq.read_table(root / "truth/labels.parquet").to_pylist()
+        }
         self.rings = {
             row[:2]: row[2] for row in self._rows(root / "truth/rings.parquet", "type", "id", "ring")
         }
@@ -96,20 +102,62 @@ def test_a_night_changes_a_few_percent_and_leaves_most_nodes_alone(tmp_path):
     assert 0.015 < (Counter(after.edges) - Counter(before.edges)).total() / len(after.edges) < 0.06
     stayed = set(before.nodes) & set(after.nodes)
     assert 0.98 < len(stayed) / len(after.nodes) < 0.997
-    assert all(before.labels[node] == after.labels[node] for node in stayed)
+    assert {node for node, row in after.truth.items() if row["arrived"] == 4} == set(after.nodes) - stayed
+    assert all(
+        before.labels[node] == after.labels[node] for node in stayed if after.truth[node]["moved"] != 4
+    )
     assert (
         np.mean([sorted(before.neighbours[node]) == sorted(after.neighbours[node]) for node in stayed]) > 0.7
     )
 
 
-def test_the_recipe_alone_decides_the_graph(tmp_path, monkeypatch):
-    whole = Graph(tmp_path / "whole", edges=8000)
+@pytest.fixture(scope="module")
+def month_later(tmp_path_factory):
+    return Graph(tmp_path_factory.mktemp("later"), edges=200_000, night=30)
+
+
+def test_night_zero_is_the_graph_that_published_scores_were_measured_on(market):
+    rows = repr((market.edges, market.held_out, market.labels, market.rings))
+    assert hashlib.sha256(rows.encode()).hexdigest()[:16] == "c570c6a040ef3502"
+
+
+def test_shoppers_tastes_move_and_the_truth_follows(market, month_later):
+    stayed = [node for node in market.nodes if node in month_later.labels and node[0] == "shopper"]
+    assert 0.2 < np.mean([month_later.truth[node]["moved"] > 0 for node in stayed]) < 0.3
+    left = {node for node in stayed if market.labels[node] != month_later.labels[node]}
+    assert 0.06 < len(left) / len(stayed) < 0.11
+    for edges in (month_later.edges, month_later.held_out):
+        theirs = [(src, month_later.labels[dst]) for src, dst in edges if src in left]
+        assert np.mean([month_later.labels[src] == target for src, target in theirs]) > 0.45
+        assert np.mean([market.labels[src] == target for src, target in theirs]) < 0.05
+
+
+def test_products_rise_and_fade(market, month_later):
+    stayed = [node for node in market.nodes if node in month_later.labels and node[0] == "product"]
+    before, after = (np.array([len(g.neighbours[node]) for node in stayed]) for g in (market, month_later))
+    change = (after / before)[before >= 30]
+    assert (change > 1.5).mean() > 0.01
+    assert (change < 1 / 1.5).mean() > 0.01
+    assert not set(month_later.held_out) & set(month_later.edges)
+
+
+def test_every_rank_has_one_holder_on_every_night():
+    ranks, sizes = np.arange(1000), np.full(1000, 1000)
+    rankings = KeyedRandom.of(0, "ranking", np.zeros_like(ranks))
+    one, other = (original_ranks(ranks, sizes, rankings, np.full(1000, night)) for night in (29, 30))
+    assert sorted(one) == sorted(other) == list(ranks)
+    assert 0 < (one != other).mean() < 0.05 < 0.3 < (other != ranks).mean()
+
+
+@pytest.mark.parametrize("night", [0, 9])
+def test_the_recipe_alone_decides_the_graph(tmp_path, monkeypatch, night):
+    whole = Graph(tmp_path / "whole", edges=8000, night=night)
     monkeypatch.setattr(synth_edges, "EDGES_PER_SHARD", 1000)
-    assert sorted(Graph(tmp_path / "sharded", edges=8000).edges) == sorted(whole.edges)
-    assert Graph(tmp_path / "reseeded", edges=8000, seed=1).edges != whole.edges
-    write_graph(tmp_path / "serial", Recipe(edges=8000), threads=1)
+    assert sorted(Graph(tmp_path / "sharded", edges=8000, night=night).edges) == sorted(whole.edges)
+    assert Graph(tmp_path / "reseeded", edges=8000, night=night, seed=1).edges != whole.edges
+    write_graph(tmp_path / "serial", Recipe(edges=8000, night=night), threads=1)
     assert contents(tmp_path / "serial") == contents(tmp_path / "sharded")
-    write_truth(tmp_path / "only", Recipe(edges=8000))
+    write_truth(tmp_path / "only", Recipe(edges=8000, night=night))
     assert contents(tmp_path / "only/truth") == contents(tmp_path / "serial/truth")
 
 

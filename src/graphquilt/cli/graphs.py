@@ -22,7 +22,7 @@ def synth(
     out: Annotated[str, Argument(help="A new folder, or store://NAME.")],
     edges: Annotated[float, Option(help="About how many, such as 300e6.")] = 2e6,
     seed: int = 0,
-    night: Annotated[int, Option(help="The same graph after so many nights of churn.")] = 0,
+    night: Annotated[int, Option(help="The same market after so many nights of change.")] = 0,
     hub_share: Annotated[float, Option(help="The share of all edges that one node has.")] = 0.1,
     hub_type: Annotated[str, Option(help="shopper, product, term or seller.")] = "product",
     hub_end: Annotated[str, Option(help="src or dst.")] = "dst",

@@ -7,6 +7,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from graphquilt.synth.drift import RESAMPLE_RATE
 from graphquilt.synth.population import RING_SLOTS, Market, Population
 from graphquilt.synth.randomness import Ints, KeyedRandom
 from graphquilt.synth.recipe import NodeType
@@ -35,9 +36,6 @@ RELATIONS: Final = (
 # of the scopes, and the last scope takes what remains.
 NICHE, COMMUNITY, SECOND_INTEREST, DEPARTMENT, ANYWHERE, BESTSELLER = range(6)
 SCOPE_THRESHOLDS: Final = np.cumsum([0.38, 0.22, 0.16, 0.14, 0.05])
-
-RESAMPLE_RATE = 0.03
-"""Each night, this share of the nodes has half of its edges drawn again."""
 
 
 @dataclass(frozen=True)
@@ -99,15 +97,18 @@ def _ordinary(market: Market, relation: Relation, shard: Shard) -> Edges:
     owner = np.repeat(np.arange(len(slots)), degree)
     ordinal = np.arange(len(owner)) - (np.cumsum(degree) - degree)[owner]
     redrawn = np.stack([nodes.last_night(half, RESAMPLE_RATE / 2, recipe.night) for half in ("even", "odd")])
-    random = nodes[owner].fork(relation.name, redrawn[ordinal & 1, owner] << 32 | ordinal)
+    history = source.history(slots)
+    # An edge dates from the night on which its source arrived, or last redrew that half of its edges.
+    nights = np.maximum(redrawn, history.arrived)[ordinal & 1, owner]
+    random = nodes[owner].fork(relation.name, nights << 32 | ordinal)
 
     scope = np.searchsorted(SCOPE_THRESHOLDS, random.uniform("reach"))
-    home = source.community(slots)
-    own_taste = source.taste(slots, home)[owner] + 0.12 * (random.uniform("whim") - 0.5)
+    home = source.community(history.taste_slots)
+    own_taste = source.taste(history.taste_slots, home)[owner] + 0.12 * (random.uniform("whim") - 0.5)
     taste = np.where(scope == NICHE, own_taste, random.uniform("taste"))
     second = nodes.below("second interest", market.communities)
-    dst = target.pick(_community(market, scope, home[owner], second[owner], random), taste, random)
-    dst[scope == BESTSELLER] = target.bestseller(random[scope == BESTSELLER])
+    dst = target.pick(_community(market, scope, home[owner], second[owner], random), taste, random, nights)
+    dst[scope == BESTSELLER] = target.bestseller(random[scope == BESTSELLER], nights[scope == BESTSELLER])
     # People come back to what they like best, so a weight says something about an edge.
     weight = 1 + random.zipf("visits", np.where(scope == NICHE, 4, 2))
     return Edges(relation.name, source, target, slots[owner], dst, weight.astype(np.float32))

@@ -2,15 +2,17 @@
 
 The nodes of each type occupy numbered *slots*. A node's community, niche and popularity are computed from its
 slot, so nothing is stored per node, and memory grows only with the number of communities. On any night the
-node in a slot may leave the market, and a new node with a new id then takes the slot.
+node in a slot may leave the market, and a new node with a new id then takes the slot. A shopper whose
+taste moves keeps its slot and its id, but from then on has the community and niche of another slot.
 """
 
 import math
 from dataclasses import dataclass
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 
+from graphquilt.synth import drift
 from graphquilt.synth.randomness import Floats, Ints, KeyedRandom
 from graphquilt.synth.recipe import NodeType, Recipe
 
@@ -21,13 +23,18 @@ NICHES = 12
 """A taste is a position on a circle. Each community divides that circle into this many niches, and assigns
 its members to them in turn."""
 TYPE_SHARES: Final[dict[NodeType, float]] = {"shopper": 0.70, "product": 0.24, "term": 0.05, "seller": 0.01}
-NIGHTLY_TURNOVER: Final[dict[NodeType, float]] = {
-    "shopper": 0.01,
-    "product": 0.003,
-    "term": 0.003,
-    "seller": 0.003,
-}
 RING_SLOTS: Final[dict[NodeType, int]] = {"shopper": 12, "product": 6, "term": 0, "seller": 1}
+
+
+class History(NamedTuple):
+    """What has happened to the nodes that are in some slots tonight."""
+
+    arrived: Ints
+    """The night on which each node arrived, which is 0 for those that were there from the start."""
+    moved: Ints
+    """The last night on which its taste moved, or 0 if it never has."""
+    taste_slots: Ints
+    """The slot whose community and niche it has tonight. This is its own unless it has moved."""
 
 
 @dataclass(frozen=True)
@@ -66,25 +73,63 @@ class Population:
         niches = np.minimum(self.starts[community + 1] - self.starts[community], NICHES)
         return np.asarray(((slots - self.starts[community]) % niches + 0.5) / niches)
 
-    def pick(self, community: Ints, taste: Floats, random: KeyedRandom) -> Ints:
-        """Draw a member from the niche that holds this taste. Popularity in a niche follows Zipf's law."""
-        first = self.starts[community]
-        size = self.starts[community + 1] - first
+    def pick(self, community: Ints, taste: Floats, random: KeyedRandom, nights: Ints) -> Ints:
+        """Draw a member from the niche that holds this taste, by its popularity on the given night."""
+        size = self.starts[community + 1] - self.starts[community]
         niches = np.minimum(size, NICHES)
         niche = np.floor(taste * niches).astype(np.int64) % niches
-        return np.asarray(first + niche + niches * random.zipf("rank", (size - niche - 1) // niches + 1))
+        first, niche_size = self.starts[community] + niche, (size - niche - 1) // niches + 1
+        ranks = self._original_ranks(random.zipf("rank", niche_size), niche_size, first, nights)
+        return np.asarray(first + niches * ranks)
 
-    def bestseller(self, random: KeyedRandom) -> Ints:
-        return _shuffled(random.zipf("fame", self.members), self.members)
+    def bestseller(self, random: KeyedRandom, nights: Ints) -> Ints:
+        """Draw a member by a ranking of the whole market, which is independent of those in the niches."""
+        sizes = np.full(len(nights), self.members)
+        ranks = self._original_ranks(random.zipf("fame", sizes), sizes, sizes, nights)
+        return _shuffled(ranks, self.members)
+
+    def _original_ranks(self, ranks: Ints, sizes: Ints, rankings: Ints, nights: Ints) -> Ints:
+        """A niche's ranking is numbered by its first slot, and the market's by the number of members."""
+        if self.type != "product":
+            return ranks
+        return drift.original_ranks(
+            ranks, sizes, KeyedRandom.of(self.recipe.seed, "ranking", rankings), nights
+        )
 
     def ring_slot(self, ring: Ints, position: Ints) -> Ints:
         return self.members + ring * RING_SLOTS[self.type] + position
 
     def ids(self, slots: Ints) -> Ints:
         """Return the ids of tonight's nodes. They do not reveal the communities, and are never reused."""
-        random = KeyedRandom.of(self.recipe.seed, f"{self.type} seat", slots)
-        arrived = random.last_night("arrival", NIGHTLY_TURNOVER[self.type], self.recipe.night)
-        return _shuffled(slots, self.slots) + arrived * (slots < self.members) * self.slots
+        arrived = self._last_night(slots, "arrival", drift.TURNOVER[self.type])
+        return _shuffled(slots, self.slots) + arrived * self.slots
+
+    def history(self, slots: Ints) -> History:
+        """Only shoppers move. Drawing a slot to imitate keeps the communities at their expected sizes."""
+        arrived = self._last_night(slots, "arrival", drift.TURNOVER[self.type])
+        moved, taste_slots = np.zeros_like(slots), slots.copy()
+        if self.type != "shopper":
+            return History(arrived, moved, taste_slots)
+
+        night = self._last_night(slots, "community move", drift.COMMUNITY_MOVE_RATE)
+        far = night > arrived
+        moved[far] = night[far]
+        taste_slots[far] = self._random(slots[far]).fork("move", night[far]).below("slot", self.members)
+
+        night = self._last_night(slots, "niche move", drift.NICHE_MOVE_RATE)
+        near = night > np.maximum(arrived, moved)
+        moved[near] = night[near]
+        community = self.community(taste_slots[near])
+        first, size = self.starts[community], np.diff(self.starts)[community]
+        taste_slots[near] = first + self._random(slots[near]).fork("move", night[near]).below("slot", size)
+        return History(arrived, moved, taste_slots)
+
+    def _random(self, slots: Ints) -> KeyedRandom:
+        return KeyedRandom.of(self.recipe.seed, f"{self.type} seat", slots)
+
+    def _last_night(self, slots: Ints, event: str, probability: float) -> Ints:
+        """Nothing ever happens to the nodes of rings, or to the extras."""
+        return self._random(slots).last_night(event, probability, self.recipe.night) * (slots < self.members)
 
 
 def _shuffled(numbers: Ints, count: int) -> Ints:

@@ -156,13 +156,16 @@ def _labels(market: Market, shard: Shard) -> pa.Table:
     tables = []
     for population in market.populations.values():
         slots = shard.share(population.slots)
-        community = population.community(slots).astype(np.int32)
+        history = population.history(slots)
+        community = population.community(history.taste_slots).astype(np.int32)
         columns = {
             "type": constant_label(population.type, len(slots)),
             "id": population.ids(slots),
             "community": community,
             "department": community // market.department_size,
         }
+        if market.recipe.night:
+            columns |= {"arrived": history.arrived.astype(np.int32), "moved": history.moved.astype(np.int32)}
         tables.append(pa.table(columns))
     return _concatenated(tables)
 
