@@ -1,0 +1,42 @@
+# A market that drifts
+
+**Problem.** The generator's nights replaced nodes and redrew edges, but always from the same distribution. So a
+continued run that learned nothing about old nodes would have looked as good as a fresh one. The table below shows it:
+without drift, vectors frozen on night 0 score .231 on night 30, and fresh ones .233.
+
+**Constraints.** Night 0 had to keep its bytes, because published scores were measured on it. And any file must still be
+computable alone, with no table of nodes.
+
+**Tastes.** A shopper who moves takes the community and niche of a randomly drawn slot, which keeps the communities at
+their expected sizes. The move takes effect at once, so that a node always has one true label. At first a move redrew
+all the shopper's edges, and only 68.6% of nodes kept their edges over a night, where the tests ask for 70%. Now only
+the edges that depend on taste change, which gave 69.4%. We then lowered the rate at which nodes redraw half their edges
+from 3% to 2.5%, which gave 70.3%. A night changes 2.5% of the edges, where it changed 2.3% before.
+
+**Popularity.** Each night pairs up the ranks within every niche and swaps 2% of the pairs. A swap could move all the
+edges of both products at once, but then a product would jump instead of rising, and we expected too many shoppers to
+change every night. Instead an edge uses the ranks of the night on which it was drawn. That changes no extra edges.
+
+**The rates** are our judgement, and are not fitted to a retailer's data. In a month about a quarter of the shoppers
+change their niche, one in twelve their community, and nearly half the ranks change hands.
+
+**Result.** Recall@20 over the whole catalogue on each night's held-out edges, by the protocol of the LightGCN paper.
+The graph is `synth --edges 4e6`, the runs have the default settings of commit 037be7c, and each figure is from a single
+run and about 22,000 sources. "Old nodes" counts only the edges whose ends both existed on night 0, since frozen vectors
+can only miss the others. "With popularity" adds 0.1 × ln(1 + that night's degree) to each cosine.
+
+| Night | Vectors | All edges | Old nodes | Old nodes, with popularity |
+|---|---|---|---|---|
+| 0 | fresh | .234 | .234 | .255 |
+| 10 | frozen on night 0 | .194 | .219 | .241 |
+| 10 | fresh | .229 | .233 | .249 |
+| 30 | frozen on night 0 | .139 | .189 | .221 |
+| 30 | fresh | .226 | .227 | .242 |
+| 30, without drift | frozen on night 0 | .168 | .231 | .261 |
+| 30, without drift | fresh | .235 | .233 | .252 |
+
+So on old nodes, frozen vectors fall 6% behind fresh ones in ten nights and 17% in thirty. We did not measure how much
+of that comes from tastes and how much from popularity.
+
+**Cost.** The generator replays every night, so its time grows with `--night`. At 4 M edges night 0 takes 3.7 CPU
+seconds and night 30 takes 11, against 7 without drift.
