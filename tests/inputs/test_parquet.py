@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from graphquilt.errors import BadInputError, BlobLostError
-from graphquilt.inputs import columns, parquet, sources
+from graphquilt.inputs import parquet, schema, sources
 from graphquilt.inputs.files import SECTION_BYTES
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.splits import read_split
@@ -119,7 +119,7 @@ def test_no_flipped_byte_gives_an_error_other_than_bad_input(graph, read):
 def test_labels_that_point_outside_their_dictionary_are_refused():
     labels = pa.DictionaryArray.from_arrays(np.array([0, 9], np.int32), pa.array(["a"]), safe=False)
     with pytest.raises(ValueError, match="damaged"):
-        columns.checked_labels(pa.chunked_array([labels]))
+        schema.checked_labels(pa.chunked_array([labels]))
 
 
 def test_a_graph_needs_files_and_rows(graph, read):

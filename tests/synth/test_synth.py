@@ -9,7 +9,7 @@ from graphquilt.errors import UsageError
 from graphquilt.synth import Recipe, write_graph, write_truth
 from graphquilt.synth import edges as synth_edges
 from graphquilt.synth.drift import original_ranks
-from graphquilt.synth.randomness import KeyedRandom
+from graphquilt.synth.keyed_random import KeyedRandom
 
 
 class Graph:

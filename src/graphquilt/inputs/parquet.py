@@ -6,8 +6,8 @@ from contextlib import suppress
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from graphquilt.inputs.columns import as_bad_input
 from graphquilt.inputs.files import Block, Metadata, RangeFile, ReadRange
+from graphquilt.inputs.schema import as_bad_input
 
 FOOTER_PROBE_BYTES = 1 << 16
 """Arrow reads this much of a file's end, however short the footer is."""

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from graphquilt.errors import BadInputError, UsageError
-from graphquilt.inputs import columns, parquet, sources, splitting, stored, text
+from graphquilt.inputs import parquet, schema, sources, splitting, stored, text
 from graphquilt.inputs.files import InputFile, Metadata, is_text
 from graphquilt.inputs.sources import SourceFile
 from graphquilt.inputs.splits import Piece, Snapshot, Split, TextFormat
@@ -111,7 +111,7 @@ def _read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
 
 def _bind(
     source: str, files: Sequence[SourceFile], all_metadata: Sequence[Metadata], settings: InputSettings
-) -> dict[int, columns.Binding]:
+) -> dict[int, schema.Binding]:
     """Bind the columns of each file that has rows.
 
     Empty files are not checked, because writers give the columns of an empty table arbitrary types.
@@ -119,23 +119,22 @@ def _bind(
     filled = [index for index, metadata in enumerate(all_metadata) if metadata.rows]
     if not filled:
         raise BadInputError(f"{source}: no rows in any of its {len(files)} file(s), such as {files[0].name}")
-    implied = columns.implied_labels([(files[at].holds, all_metadata[at]) for at in filled], settings)
+    implied = schema.implied_labels([(files[at].holds, all_metadata[at]) for at in filled], settings)
     return {
-        at: columns.bind(files[at].name, files[at].holds, all_metadata[at], settings, implied)
-        for at in filled
+        at: schema.bind(files[at].name, files[at].holds, all_metadata[at], settings, implied) for at in filled
     }
 
 
 def _splits(
     files: Sequence[InputFile],
     all_metadata: Sequence[Metadata],
-    bindings: dict[int, columns.Binding],
+    bindings: dict[int, schema.Binding],
     settings: InputSettings,
 ) -> list[Split]:
     all_integers = all(
         all_metadata[at].columns[binding.columns[ids]] == "integer"
         for at, binding in bindings.items()
-        for ids in columns.IDS[files[at].holds]
+        for ids in schema.IDS[files[at].holds]
     )
     integer_ids = all_integers if settings.csv_ids == "auto" else settings.csv_ids == "int"
 

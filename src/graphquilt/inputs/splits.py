@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from graphquilt.inputs import columns, parquet, text
+from graphquilt.inputs import parquet, schema, text
 from graphquilt.inputs.files import InputFile
 from graphquilt.settings import Column, Frozen, Label
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -39,7 +39,7 @@ class Piece(Frozen):
     """Consecutive rows of one file, with all that is needed to read them."""
 
     file: InputFile
-    binding: columns.Binding
+    binding: schema.Binding
     blocks: tuple[int, int]
     """The index of the first block, and the index after that of the last."""
     span: tuple[int, int]
@@ -83,27 +83,27 @@ def _read_piece(blobs: Blobs, piece: Piece) -> Rows:
     decode = _text_decoder(blobs, piece, piece.text) if piece.text else _parquet_decoder(blobs, piece)
 
     def read(column: Column, check: Callable[[pa.ChunkedArray], T]) -> T:
-        with columns.as_bad_input(name, binding.columns[column]):
+        with schema.as_bad_input(name, binding.columns[column]):
             return check(decode(column))
 
     def labels(label: Label) -> pa.DictionaryArray:
         if label in binding.constants:
-            return columns.constant_label(binding.constants[label], piece.rows)
-        return read(label, columns.checked_labels)
+            return schema.constant_label(binding.constants[label], piece.rows)
+        return read(label, schema.checked_labels)
 
     def end(types: Label, ids: Column) -> tuple[str, pa.DictionaryArray, pa.Array]:
-        return binding.columns[ids], labels(types), read(ids, columns.checked_ids)
+        return binding.columns[ids], labels(types), read(ids, schema.checked_ids)
 
     if piece.file.holds == "nodes":
         return Rows(name, (end("type", "id"),), None, None)
-    weights = read("weight", columns.checked_weights) if "weight" in binding.columns else None
+    weights = read("weight", schema.checked_weights) if "weight" in binding.columns else None
     return Rows(name, (end("src_type", "src"), end("dst_type", "dst")), labels("relation"), weights)
 
 
 def _parquet_decoder(blobs: Blobs, piece: Piece) -> Callable[[Column], pa.ChunkedArray]:
     file, names = piece.file, piece.binding.columns
-    labels = [names[label] for label in columns.LABELS[file.holds] if label in names]
-    with columns.as_bad_input(file.name):
+    labels = [names[label] for label in schema.LABELS[file.holds] if label in names]
+    with schema.as_bad_input(file.name):
         groups = parquet.open_groups(file.reader(blobs), file.size, piece.span, piece.tail_bytes, labels)
     return lambda column: parquet.read_column(
         groups, names[column], range(*piece.blocks), piece.skip, piece.rows
@@ -116,7 +116,7 @@ def _text_decoder(blobs: Blobs, piece: Piece, form: TextFormat) -> Callable[[Col
 
     def decode(column: Column) -> pa.ChunkedArray:
         values = table[piece.binding.columns[column]].cast(pa.large_string())
-        is_id = column in columns.IDS[piece.file.holds]
+        is_id = column in schema.IDS[piece.file.holds]
         return values.cast(pa.int64()) if is_id and form.integer_ids else values
 
     return decode

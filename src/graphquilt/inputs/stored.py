@@ -15,7 +15,7 @@ from typing import NamedTuple, TypeAlias
 from pydantic import TypeAdapter
 
 from graphquilt.errors import BadInputError, OutcomeUnknownError, UsageError
-from graphquilt.inputs import columns, parquet, sources
+from graphquilt.inputs import parquet, schema, sources
 from graphquilt.inputs.files import InputFile, Metadata, is_text
 from graphquilt.inputs.sources import SourceFile
 from graphquilt.settings import Frozen, InputSettings
@@ -72,9 +72,7 @@ def _copy(files: Sequence[SourceFile], put: sources.Put | None) -> list[StoredFi
     all_metadata = [None if is_text(f.name) else parquet.read_metadata(f.name, f.size, f.read) for f in files]
     for file, metadata in zip(files, all_metadata, strict=True):
         if metadata and metadata.rows:
-            columns.refuse_partition_columns(
-                file.name, file.holds, metadata, InputSettings.model_validate({})
-            )
+            schema.refuse_partition_columns(file.name, file.holds, metadata, InputSettings.model_validate({}))
     return [StoredFile(*pair) for pair in zip(sources.copy_files(files, put), all_metadata, strict=True)]
 
 

@@ -12,8 +12,8 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from graphquilt.errors import BadInputError
-from graphquilt.inputs.columns import IDS, as_bad_input
 from graphquilt.inputs.files import Block, FileKind, Metadata, ReadRange
+from graphquilt.inputs.schema import IDS, as_bad_input
 from graphquilt.settings import InputSettings
 
 BLOCK_BYTES = 1 << 21

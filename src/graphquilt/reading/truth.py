@@ -16,7 +16,7 @@ import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 
 from graphquilt.errors import BadInputError
-from graphquilt.inputs.columns import as_bad_input
+from graphquilt.inputs.schema import as_bad_input
 from graphquilt.kernels.columns import I32, I64
 from graphquilt.kernels.keys import Keys
 from graphquilt.paths import local_path

@@ -8,8 +8,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from graphquilt.synth.drift import RESAMPLE_RATE
+from graphquilt.synth.keyed_random import Ints, KeyedRandom
 from graphquilt.synth.population import RING_SLOTS, Market, Population
-from graphquilt.synth.randomness import Ints, KeyedRandom
 from graphquilt.synth.recipe import NodeType
 
 EDGES_PER_SHARD = 1_000_000

@@ -13,7 +13,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from graphquilt.synth import drift
-from graphquilt.synth.randomness import Floats, Ints, KeyedRandom
+from graphquilt.synth.keyed_random import Floats, Ints, KeyedRandom
 from graphquilt.synth.recipe import NodeType, Recipe
 
 EDGES_PER_NODE = 19

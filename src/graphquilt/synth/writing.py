@@ -11,8 +11,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphquilt.errors import UsageError
-from graphquilt.inputs.columns import constant_label
 from graphquilt.inputs.files import FileKind
+from graphquilt.inputs.schema import constant_label
 from graphquilt.inputs.sources import SourceFile
 from graphquilt.inputs.stored import Copy, Part, StoredFile, StoredGraphs
 from graphquilt.paths import local_path
