@@ -28,6 +28,9 @@ class RunSettings(Frozen):
         None, ge=1, le=65_000, description="By default, chosen from the graph's size and `task_memory_gib`."
     )
     task_memory_gib: float = Field(2.0, gt=0, description="Memory that one task may use.")
+    nodes_per_landmark: int | None = Field(
+        None, ge=1, description="Forces this share of landmarks. By default, it depends on the graph's size."
+    )
     max_alignment_error: float = Field(
         0.85, ge=0, description="The gate's threshold: 0 is a perfect fit, 1 is what shuffled anchors score."
     )

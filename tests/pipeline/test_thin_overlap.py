@@ -51,3 +51,10 @@ def test_a_sparse_region_and_a_rare_type_beside_a_dense_region_have_landmarks_an
     on_chain, on_islands = np.arange(12_000, 15_000, 7), np.r_[15_000:18_000:7, 18_000:18_012]
     assert (abs(nearest(vectors, on_chain) - on_chain) <= 10).all()
     assert (nearest(vectors, on_islands) // 6 == on_islands // 6).all()
+
+
+@pytest.mark.parametrize("shards", [1, 4])
+def test_the_share_of_landmarks_can_be_forced_on_a_small_graph(tmp_path, shards):
+    edges = edge_table(*communities(8000))
+    done = embed(tmp_path, edges, shards=shards, until="number", nodes_per_landmark=200)
+    assert 40 <= sum(done.facts("number", "landmarks")) < 40 + shards

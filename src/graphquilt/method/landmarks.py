@@ -10,6 +10,8 @@ from graphquilt.method import handles
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.training import PAIRS, Model, make_sampler, share_of_training, train
 
+MOST_LANDMARKS = 1 << 23
+"""The limit for a graph of any size, since one machine must hold their links and their vectors."""
 LINKS = 32
 """The most links that a landmark keeps."""
 MOST_COOCCURRENCES = 1024
@@ -20,9 +22,16 @@ _PARTNERS = 3
 _PAIRS_PER_LANDMARK = 150
 
 
-def quota(nodes: int, shards: int) -> int:
-    """For a shard of so many nodes: one in 200, but up to 16,000 in all if that is no more than a quarter."""
-    return max(nodes // 200, min(16_000 // shards, nodes // 4 + 256 // shards))
+def quota(nodes: int, shards: int, nodes_per_landmark: int | None = None) -> int:
+    """How many landmarks a shard of so many nodes should have.
+
+    Unless a share is forced, it is one node in 200. A small graph gets more, since they cost little there:
+    up to 16,000 in all, if that is no more than about a quarter of its nodes.
+    """
+    if nodes_per_landmark:
+        return -(-nodes // nodes_per_landmark)
+    wanted = max(nodes // 200, min(16_000 // shards, nodes // 4 + 256 // shards))
+    return min(wanted, MOST_LANDMARKS // shards)
 
 
 def choose(degrees: I64, types: I32, quota: int) -> Mask:

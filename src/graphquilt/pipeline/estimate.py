@@ -9,8 +9,9 @@ from typing import Final, NamedTuple
 
 from graphquilt.dataflow.tasks import Stage
 from graphquilt.inputs.splitting import split_rows
+from graphquilt.method.landmarks import MOST_LANDMARKS, quota
 from graphquilt.pipeline import rates
-from graphquilt.pipeline.layout import MOST_LANDMARKS, layout_for
+from graphquilt.pipeline.layout import layout_for
 from graphquilt.pipeline.rates import Rate
 from graphquilt.settings import RunSettings
 from graphquilt.storage.placement import COPIES
@@ -37,17 +38,15 @@ class Job:
     splits: int
     shards: int
     partitions: int
+    landmarks: int
 
     @classmethod
     def of(cls, nodes: int, edges: int, settings: RunSettings, *, listed: bool = True) -> "Job":
         """Nodes that are `listed` in files of their own are rows of the input too."""
         rows = edges + nodes * listed
         splits = math.ceil(rows / split_rows(rows))
-        return cls(nodes, edges, splits, *layout_for(edges, nodes * listed, settings))
-
-    @property
-    def landmarks(self) -> float:
-        return min(max(self.nodes / 200, min(16_000, self.nodes / 4)), MOST_LANDMARKS)
+        shards, partitions = layout_for(edges, nodes * listed, settings)
+        return cls(nodes, edges, splits, shards, partitions, quota(nodes, 1, settings.nodes_per_landmark))
 
     def width(self, over: str) -> int:
         return {"splits": self.splits, "shards": self.shards, "partitions": self.partitions, "one": 1}[over]
@@ -86,7 +85,7 @@ class Estimate(NamedTuple):
 def _largeness(rate: Rate, job: Job) -> tuple[float, float]:
     """From 0 for the reference's tasks to 1 for large ones, and a task's size over a large one's."""
     if rate.grows_with == "landmarks":
-        size, small, large = job.landmarks, rates.LANDMARKS, float(MOST_LANDMARKS)
+        size, small, large = float(job.landmarks), rates.LANDMARKS, float(MOST_LANDMARKS)
     else:
         size = (job.edges + job.nodes) / job.width(rate.tasks)
         small, large = rates.SMALL_TASK_ROWS, rates.LARGE_TASK_ROWS

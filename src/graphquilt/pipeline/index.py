@@ -18,7 +18,7 @@ from graphquilt.method.arcs import neighbourhoods, sample_hubs
 from graphquilt.pipeline.common import Graph, Nodes, ShardSize, is_landmark, locate
 from graphquilt.pipeline.facts import Census
 from graphquilt.pipeline.history import History, find_in_last_run
-from graphquilt.pipeline.layout import MOST_LANDMARKS, layout
+from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.parse import Labels, SplitEdges, SplitKeys, SplitLabels, TypeCodes
 from graphquilt.settings import Frozen
 
@@ -50,7 +50,7 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, type_codes: Typ
 
     # Nodes are ranked by a hash, so any run of ranks is a fair sample, whatever the order of the input.
     order = np.argsort(hashes(derive("rank"), keys.words + keys.types), kind="stable")
-    quota = min(landmarks.quota(len(keys), shards), MOST_LANDMARKS // shards)
+    quota = landmarks.quota(len(keys), shards, task.spec.settings.nodes_per_landmark)
     chosen = landmarks.choose(degrees[order], keys.types[order], quota)
     order = np.concatenate([order[chosen], order[~chosen]])
     keys = keys.take(order)

@@ -6,9 +6,6 @@ from graphquilt.dataflow.planning import Per
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.settings import RunSettings
 
-MOST_LANDMARKS = 1 << 23
-"""However large the graph: one machine must hold their links and their vectors."""
-
 _BYTES_PER_ROW = 400
 """The most memory that any task takes for each input row of its share, measured with slack."""
 _BYTES_PER_NODE = 4000
