@@ -28,13 +28,11 @@ def test_the_census_counts_nodes_by_type_and_edges_by_relation(tmp_path):
 def test_relations_whose_names_have_one_checksum_stay_apart(tmp_path):
     twin = next(f"r{n}" for n in range(10**6) if zlib.crc32(b"r%d" % n) % 512 == zlib.crc32(b"common") % 512)
 
-    def digest(rare):
+    def vectors(rare):
         relations = np.where(np.arange(EDGES.shape[1]) % 10, "common", rare)
-        return embed(tmp_path / rare, edge_table(*EDGES, relation=relations)).facts(
-            "write_manifest", "digest"
-        )
+        return embed(tmp_path / rare, edge_table(*EDGES, relation=relations)).published().vectors.tobytes()
 
-    assert digest(twin) == digest("rare") != digest("common")
+    assert vectors(twin) == vectors("rare") != vectors("common")
 
 
 @pytest.mark.parametrize(("column", "what"), [("relation", "relations"), ("src_type", "types")])

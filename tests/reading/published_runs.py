@@ -12,8 +12,18 @@ from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.home import Home
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.kernels.keys import Keys
+from graphquilt.method.bias import TEMPERATURE
+from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.facts import RunFacts
-from graphquilt.pipeline.published import Manifest, NodeType, bucket_count, buckets_of, write_shard
+from graphquilt.pipeline.published import (
+    Manifest,
+    NodeRows,
+    NodeType,
+    Shard,
+    bucket_count,
+    buckets_of,
+    write_shard,
+)
 from graphquilt.runs.ledger import Ledger, Stored
 from graphquilt.runs.records import Cost, RunRecord
 from graphquilt.settings import DIMENSION, RunSettings
@@ -35,6 +45,29 @@ def random_nodes(seed=0, **ids_by_type) -> Nodes:
     }
 
 
+RELATIONS = ("bought", "viewed")
+
+
+def degree_of(places, relation=None):
+    """The degrees that `publish` gives to the nodes at these places in `nodes`. They have a heavy tail."""
+    bought, viewed = np.asarray(places) % 3, 5000 // (1 + np.asarray(places) % 997) - 5
+    return {"bought": bought, "viewed": viewed, None: bought + viewed}[relation]
+
+
+def base_bias_of(places):
+    return (np.asarray(places) % 7 / -100).astype(np.float32)
+
+
+def bias_of(places, relation=None):
+    return TEMPERATURE * np.log1p(degree_of(places, relation)) + base_bias_of(places)
+
+
+def _degrees(places) -> Degrees:
+    counts = np.stack([degree_of(places, relation) for relation in RELATIONS], axis=1).astype(np.int64)
+    nodes, relations = (each.astype(np.int32) for each in counts.nonzero())
+    return Degrees.count(nodes, relations, counts[nodes, relations], len(places))
+
+
 def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> RunRecord:
     """A node's partition is its place in `nodes`, modulo 4."""
     names, space = list(nodes), f"run-{run_id}"
@@ -50,13 +83,19 @@ def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> R
         for shard in range(shards):
             rows = np.flatnonzero(places == shard).astype(np.int32)
             buckets = buckets_of(keys.take(rows), names, shards, bucket_count(len(rows)))
-            written.append(
-                write_shard(
-                    blobs, space, len(written), keys.take(rows), buckets, rows % 4, rows, vectors[rows]
-                )
+            some = NodeRows(
+                keys.take(rows), rows % 4, rows, vectors[rows], base_bias_of(rows), _degrees(rows)
             )
+            written.append(Shard(**write_shard(blobs, space, shard, some, buckets)._asdict()))
         nothing = blobs.put_sections(space, [b"", b"", b""])
-        manifest = Manifest(types=types, shards=written, partitions=(), preview=nothing)
+        manifest = Manifest(
+            types=types,
+            relations=RELATIONS,
+            temperature=TEMPERATURE,
+            shards=written,
+            partitions=(),
+            preview=nothing,
+        )
         snapshot = Snapshot(
             source="graph", fingerprint="", edge_rows=0, node_rows=0, splits=0, listing=nothing
         )

@@ -113,7 +113,9 @@ def write_shuffle(task: Task, shuffle: Shuffle[Any]) -> BlobRef:
     """As one section for each receiver."""
     pieces = []
     for column, array in _checked(shuffle.rows):
-        bounds = bounds_of(shuffle.rows.lengths)[shuffle.bounds] if column.ragged else shuffle.bounds
+        bounds = shuffle.bounds
+        if column.ragged_by:
+            bounds = bounds_of(getattr(shuffle.rows, column.ragged_by))[bounds]
         if bounds[-1] != len(array):
             raise ValueError(f"column {column.name} has {len(array)} rows, and its bounds say {bounds[-1]}")
         pieces.append((_as_integers(column, array), bounds * column.width))

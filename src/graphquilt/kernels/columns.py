@@ -35,8 +35,14 @@ class Width(NamedTuple):
     values: int
 
 
+class RaggedBy(NamedTuple):
+    """Marks a column that has several values for each row. Another column of the record says how many."""
+
+    lengths: str
+
+
 _Array = TypeVar("_Array")
-Ragged: TypeAlias = Annotated[_Array, "ragged"]
+Ragged: TypeAlias = Annotated[_Array, RaggedBy("lengths")]
 """A column that has `lengths[i]` values for row i, where `lengths` is another column of the record."""
 Weights: TypeAlias = Annotated[F32, "rounded"]
 """A column of edge weights. It is rounded to within 2% when it is stored, which saves most of its bits."""
@@ -48,7 +54,7 @@ class Column(NamedTuple):
     name: str
     dtype: np.dtype[Any]
     row_shape: tuple[int, ...]
-    ragged: bool
+    ragged_by: str | None
     rounded: bool
 
     @property
@@ -103,5 +109,6 @@ def _read_annotations(record: type[Columns]) -> list[Column]:
                 f"{record.__name__}.{name} must be one of F32, I32, I64, U8 and Mask, not {array}"
             )
         shape = tuple(mark.values for mark in marks if isinstance(mark, Width))
-        columns.append(Column(name, np.dtype(_DTYPES[array]), shape, "ragged" in marks, "rounded" in marks))
+        ragged_by = next((mark.lengths for mark in marks if isinstance(mark, RaggedBy)), None)
+        columns.append(Column(name, np.dtype(_DTYPES[array]), shape, ragged_by, "rounded" in marks))
     return columns

@@ -15,11 +15,12 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import handles, landmarks
 from graphquilt.method.arcs import neighbourhoods, sample_hubs
+from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Graph, Nodes, ShardSize, is_landmark, locate
 from graphquilt.pipeline.facts import Census
 from graphquilt.pipeline.history import History, find_in_last_run
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.parse import Labels, SplitEdges, SplitKeys, SplitLabels, TypeCodes
+from graphquilt.pipeline.parse import LabelCodes, Labels, SplitEdges, SplitKeys, SplitLabels
 from graphquilt.settings import Frozen
 
 
@@ -29,8 +30,9 @@ class NodeCounts(Frozen):
 
 class Numbered(Outputs):
     keys: Keys
-    """The shard's nodes in order of rank, as are `nodes` and `history`."""
+    """The shard's nodes in order of rank, as are `nodes`, `degrees` and `history`."""
     nodes: Nodes
+    degrees: Degrees
     history: History
     replies: Shuffle[Nodes]
     """For each split, the handle of each key that it sent."""
@@ -39,14 +41,15 @@ class Numbered(Outputs):
 
 
 @step("index", per="shard")
-def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, type_codes: TypeCodes) -> Numbered:
+def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCodes) -> Numbered:
     """Rank the shard's nodes, landmarks first, and tell each split the handles of the keys that it sent."""
-    first_code_of_split = np.repeat(bounds_of(type_codes.lengths)[:-1], np.diff(sent.bounds))
-    types = type_codes.codes.take(first_code_of_split + sent.rows.types)
+    first_code_of_split = np.repeat(bounds_of(codes.type_counts)[:-1], np.diff(sent.bounds))
+    types = codes.types.take(first_code_of_split + sent.rows.types)
     keys = Keys(types, sent.rows.words, sent.rows.lengths, sent.rows.text)
     firsts, node_of_key = keys.distinct()
     keys, shards = keys.take(firsts), layout(task.spec).shards
-    degrees = np.bincount(node_of_key, sent.rows.degrees, len(keys)).astype(np.int64)
+    by_relation = _add_degrees(sent, codes, node_of_key, len(keys))
+    degrees = by_relation.of()
 
     # Nodes are ranked by a hash, so any run of ranks is a fair sample, whatever the order of the input.
     order = np.argsort(hashes(derive("rank"), keys.words + keys.types), kind="stable")
@@ -58,11 +61,21 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, type_codes: Typ
     return Numbered(
         keys=keys,
         nodes=Nodes(nodes),
+        degrees=by_relation.take(order),
         history=find_in_last_run(task, keys, labels.types),
         replies=Shuffle(Nodes(nodes.take(inverse(order)).take(node_of_key)), sent.bounds),
         by_type=NodeCounts(by_type_code=np.bincount(keys.types, minlength=len(labels.types)).tolist()),
         size=ShardSize(nodes=len(keys), landmarks=int(chosen.sum())),
     )
+
+
+def _add_degrees(sent: Shuffle[SplitKeys], codes: LabelCodes, node_of_key: I32, nodes: int) -> Degrees:
+    """Each node's degrees in the whole graph, from those that the splits counted."""
+    counts = sent.rows.relation_counts
+    entries_of_split = np.diff(bounds_of(counts)[sent.bounds])
+    first_code_of_split = np.repeat(bounds_of(codes.relation_counts)[:-1], entries_of_split)
+    relations = codes.relations.take(first_code_of_split + sent.rows.relations)
+    return Degrees.count(node_of_key.repeat(counts), relations, sent.rows.edge_counts, nodes)
 
 
 @step("index", per="run")

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from typing import Annotated
 
 import numpy as np
 import pyarrow as pa
@@ -9,9 +10,10 @@ import pyarrow as pa
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.errors import BadInputError
 from graphquilt.inputs.splits import Rows, read_split
-from graphquilt.kernels.columns import F32, I32, I64, Columns, Ragged, Weights
+from graphquilt.kernels.columns import F32, I32, I64, Columns, RaggedBy, Weights
 from graphquilt.kernels.grouping import group, inverse
 from graphquilt.kernels.keys import Keys
+from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import Frozen
 
@@ -37,10 +39,11 @@ class SplitLabels(Frozen):
 
 
 class SplitKeys(Keys):
-    """The distinct keys of one split."""
+    """The distinct keys of one split, with the columns of their `Degrees` among the split's edges."""
 
-    degrees: I64
-    """How many of the split's edges each key has."""
+    relation_counts: I64
+    relations: Annotated[I32, RaggedBy("relation_counts")]
+    edge_counts: Annotated[I64, RaggedBy("relation_counts")]
 
 
 class SplitEdges(Columns):
@@ -77,13 +80,19 @@ def parse(task: Task) -> Parsed:
     # A self-loop or an edge of weight zero shows that its nodes exist, and nothing more.
     useful = np.flatnonzero((sources != targets) & (weights > 0))
     kept = SplitEdges(sources, targets, relations, weights).take(useful)
-    degrees = np.bincount(kept.sources, minlength=len(keys)) + np.bincount(kept.targets, minlength=len(keys))
     counts = np.bincount(kept.relations, minlength=len(relation_names)).tolist()
     return Parsed(
         labels=SplitLabels(types=types, edges_by_relation=dict(zip(relation_names, counts, strict=True))),
-        keys=Shuffle(SplitKeys(keys.types, keys.words, keys.lengths, keys.text, degrees), bounds),
+        keys=Shuffle(_with_degrees(keys, kept), bounds),
         edges=kept,
     )
+
+
+def _with_degrees(keys: Keys, edges: SplitEdges) -> SplitKeys:
+    """The degrees travel with the keys, so counting them needs no exchange of its own."""
+    ends = np.concatenate([edges.sources, edges.targets])
+    degrees = Degrees.count(ends, np.tile(edges.relations, 2), np.ones(len(ends), np.int64), len(keys))
+    return SplitKeys(**vars(keys), **vars(degrees))
 
 
 class Labels(Frozen):
@@ -93,17 +102,25 @@ class Labels(Frozen):
     """For each type, whether its ids are strings."""
     edges_by_relation: dict[str, int]
 
+    @property
+    def relations_with_edges(self) -> list[str]:
+        """The relations by which degrees are counted. A name that no edge uses must not change a digest."""
+        return [name for name, edges in self.edges_by_relation.items() if edges]
 
-class TypeCodes(Columns):
-    """For each split, the code of each of its types."""
 
-    lengths: I64
-    codes: Ragged[I32]
+class LabelCodes(Columns):
+    """For each split, the code of each of its types and of each of its relations."""
+
+    type_counts: I64
+    types: Annotated[I32, RaggedBy("type_counts")]
+    relation_counts: I64
+    relations: Annotated[I32, RaggedBy("relation_counts")]
+    """Positions in `Labels.relations_with_edges`, or -1 for a relation that is not there."""
 
 
 class Listed(Outputs):
     labels: Labels
-    type_codes: TypeCodes
+    codes: LabelCodes
 
 
 @step("index", per="run")
@@ -113,16 +130,21 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
     for split in splits:
         edges.update(split.edges_by_relation)
     _check_count("relations", len(edges), MOST_RELATIONS)
-    code_of = {use.name: code for code, use in enumerate(types)}
-    return Listed(
-        labels=Labels(
-            types={use.name: use.textual for use in types}, edges_by_relation=dict(sorted(edges.items()))
-        ),
-        type_codes=TypeCodes(
-            lengths=np.array([len(split.types) for split in splits], np.int64),
-            codes=np.array([code_of[use.name] for split in splits for use in split.types], np.int32),
-        ),
+    labels = Labels(
+        types={use.name: use.textual for use in types}, edges_by_relation=dict(sorted(edges.items()))
     )
+    codes = LabelCodes(
+        *_codes(labels.types, [[use.name for use in split.types] for split in splits]),
+        *_codes(labels.relations_with_edges, [list(split.edges_by_relation) for split in splits]),
+    )
+    return Listed(labels, codes)
+
+
+def _codes(names: Iterable[str], names_by_split: list[list[str]]) -> tuple[I64, I32]:
+    """How many names each split has, and the position of each of those in `names`."""
+    code_of = {name: code for code, name in enumerate(names)}
+    codes = [code_of.get(name, -1) for some in names_by_split for name in some]
+    return np.array([len(some) for some in names_by_split], np.int64), np.array(codes, np.int32)
 
 
 def _types_in(split: list[Rows]) -> list[TypeUse]:

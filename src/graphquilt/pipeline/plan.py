@@ -18,7 +18,7 @@ from graphquilt.pipeline.train import train
 
 __all__ = ["CODE_VERSION", "layout", "plan"]
 
-CODE_VERSION = "11"
+CODE_VERSION = "12"
 """Raise this whenever the bytes of any task change, since a run cannot be resumed across versions."""
 
 
@@ -26,7 +26,7 @@ def plan(spec: RunSpec) -> list[Step]:
     # Index: give every node a number, and bring its edges to its shard.
     parsed = parse()
     listed = list_labels(every(parsed.labels))
-    numbered = number(parsed.keys, listed.labels, listed.type_codes)
+    numbered = number(parsed.keys, listed.labels, listed.codes)
     sizes, history = every(numbered.size), numbered.history
     counts = census(listed.labels, total(numbered.by_type))
     arcs = route(parsed.edges, numbered.replies, parsed.labels, listed.labels)
@@ -61,9 +61,19 @@ def plan(spec: RunSpec) -> list[Step]:
     vectors = stitch(neighbours, coarse) if spec.settings.stitches else trained.vectors
     whitening = fit_whitening(vectors)
 
-    # Publish: write each node's vector under its key, and then the manifest that names it all.
-    published = publish(numbered.keys, own(addresses), vectors, whitening, listed.labels, history)
-    shards = every(published.keys), every(published.vectors), total(published.summary)
+    # Publish: write each node's vector and degrees under its key, and then the manifest that names it all.
+    published = publish(
+        numbered.keys, numbered.degrees, own(addresses), vectors, whitening, listed.labels, history
+    )
+    shards = every(published.keys), every(published.vectors), every(published.degrees)
     statistics = [total(packed.size)]  # Each of these is recorded in the manifest, under its type's name.
-    manifest = write_manifest(*shards, trained.vectors, trained.preview, listed.labels, counts, *statistics)
+    manifest = write_manifest(
+        *shards,
+        total(published.summary),
+        trained.vectors,
+        trained.preview,
+        listed.labels,
+        counts,
+        *statistics,
+    )
     return build(manifest, {"split": spec.snapshot.splits, **layout(spec).tasks})

@@ -11,6 +11,8 @@ from graphquilt.kernels import quantization
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import lengths, row_dots, unit
 from graphquilt.method import smoothing
+from graphquilt.method.bias import TEMPERATURE
+from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Vectors
 from graphquilt.pipeline.facts import Census, RunFacts
 from graphquilt.pipeline.history import History, last_published_sample
@@ -18,6 +20,7 @@ from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.parse import Labels
 from graphquilt.pipeline.published import (
     Manifest,
+    NodeRows,
     NodeType,
     Shard,
     bucket_count,
@@ -44,6 +47,7 @@ class Likeness(Facts):
 class Published(Outputs):
     keys: Kept[BlobRef]
     vectors: Kept[BlobRef]
+    degrees: Kept[BlobRef]
     summary: Likeness
 
 
@@ -51,6 +55,7 @@ class Published(Outputs):
 def publish(
     task: Task,
     keys: Keys,
+    degrees: Degrees,
     addresses: Table[Addresses],
     stitched: Table[Vectors],
     whitening: Whitening,
@@ -61,14 +66,16 @@ def publish(
     at = addresses.read()
     vectors = unit(quantization.decode(stitched.gather(at.partitions, at.rows).codes))
     vectors = smoothing.whiten(vectors, whitening.transform)
-    sound = int((np.abs(lengths(vectors) - 1) < 1e-3).sum())
+    base_bias = np.zeros(len(keys), np.float32)  # The trainer does not supply one yet.
+    sound = int(((np.abs(lengths(vectors) - 1) < 1e-3) & np.isfinite(base_bias)).sum())
     if sound != len(keys):
         raise BrokenPromiseError(f"shard {task.index} has {sound} sound vectors for {len(keys)} nodes")
     buckets = buckets_of(keys, list(labels.types), layout(task.spec).shards, bucket_count(len(keys)))
-    shard = write_shard(task.blobs, task.space, task.index, keys, buckets, at.partitions, at.rows, vectors)
+    nodes = NodeRows(keys, at.partitions, at.rows, vectors, base_bias, degrees)
+    shard = write_shard(task.blobs, task.space, task.index, nodes, buckets)
     returning, before = last_published_sample(task, history, _DRIFT_SAMPLE)
     cosines = float(row_dots(vectors[returning], before).sum(dtype=np.float64))
-    return Published(shard.keys, shard.vectors, Likeness(compared=len(before), sum_of_cosines=cosines))
+    return Published(*shard, Likeness(compared=len(before), sum_of_cosines=cosines))
 
 
 class Finished(Outputs):
@@ -82,6 +89,7 @@ def write_manifest(
     task: Task,
     keys: Sequence[BlobRef],
     vectors: Sequence[BlobRef],
+    degrees: Sequence[BlobRef],
     likeness: Likeness,
     saved: Table[Vectors],
     previews: Table[Preview],
@@ -98,15 +106,17 @@ def write_manifest(
         types=tuple(
             NodeType(name=n, textual=text, nodes=census.nodes[n]) for n, text in labels.types.items()
         ),
-        shards=tuple(Shard(keys=k, vectors=v) for k, v in zip(keys, vectors, strict=True)),
+        relations=tuple(labels.relations_with_edges),
+        temperature=TEMPERATURE,
+        shards=tuple(
+            Shard(keys=k, vectors=v, degrees=d) for k, v, d in zip(keys, vectors, degrees, strict=True)
+        ),
         partitions=tuple(saved.parts),
         preview=_merge_previews(task, previews),
         statistics={type(each).__name__: each.model_dump(mode="json") for each in statistics},
     )
-    content = [
-        *labels.types.items(),
-        *((shard.keys.digest, shard.vectors.digest) for shard in manifest.shards),
-    ]
+    digests = [blob.digest for blob in (*keys, *vectors, *degrees)]
+    content = [*labels.types.items(), manifest.relations, manifest.temperature, digests]
     facts = RunFacts(
         nodes=nodes,
         edges=task.spec.snapshot.edge_rows,

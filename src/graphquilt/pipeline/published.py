@@ -7,16 +7,18 @@ So a lookup reads one bucket of keys and one row of vectors, and nobody needs a 
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Self
+from typing import NamedTuple, Self
 
 import numpy as np
 from pydantic import Field, JsonValue
 
+from graphquilt.kernels import bitpack
 from graphquilt.kernels.columns import F32, I32, I64, U8
 from graphquilt.kernels.grouping import bounds_of, group
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
 from graphquilt.kernels.quantization import WIDTH_8, decode, encode
+from graphquilt.method.degrees import Degrees
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 
@@ -46,11 +48,17 @@ class Shard(Frozen):
     """Two sections for each bucket: its entries, and the text of its string ids."""
     vectors: BlobRef
     """A table of 16-bit codes."""
+    degrees: BlobRef | None = None
+    """One section for each bucket: its nodes' base biases and degrees. Runs of version 0.1 have none."""
 
 
 class Manifest(Frozen):
     types: tuple[NodeType, ...]
     """`Keys.types` are places in this list."""
+    relations: tuple[str, ...] = ()
+    """`Degrees.relations` are places in this list."""
+    temperature: float | None = None
+    """What `method.bias` needs besides the shards' data. Runs of version 0.1 have no bias, and so none."""
     shards: tuple[Shard, ...]
     partitions: tuple[BlobRef, ...]
     """The saved partitions: aligned but not yet stitched. The next night starts from them."""
@@ -94,29 +102,58 @@ class Entries:
     """Each node's row in its shard's table of vectors."""
 
 
-def write_shard(
-    blobs: Blobs,
-    space: str,
-    place: int,
-    keys: Keys,
-    buckets: I32,
-    partitions: I32,
-    partition_rows: I32,
-    vectors: F32,
-) -> Shard:
-    """`buckets` come from `buckets_of`."""
-    order, bounds = group(buckets, bucket_count(len(keys)))
-    keys, entries = keys.take(order), np.empty(len(keys), _ENTRY)
+class NodeRows(NamedTuple):
+    """Everything that is published about the nodes of one shard, in any order."""
+
+    keys: Keys
+    partitions: I32
+    partition_rows: I32
+    vectors: F32
+    base_bias: F32
+    degrees: Degrees
+
+
+class ShardBlobs(NamedTuple):
+    keys: BlobRef
+    vectors: BlobRef
+    degrees: BlobRef
+
+
+def write_shard(blobs: Blobs, space: str, place: int, nodes: NodeRows, buckets: I32) -> ShardBlobs:
+    """Write the nodes in the order of their `buckets`, which come from `buckets_of`."""
+    order, bounds = group(buckets, bucket_count(len(buckets)))
+    keys, entries = nodes.keys.take(order), np.empty(len(order), _ENTRY)
     entries["word"], entries["type"], entries["length"] = keys.words, keys.types, keys.lengths
-    entries["partition"], entries["partition_row"] = partitions[order], partition_rows[order]
+    entries["partition"], entries["partition_row"] = nodes.partitions[order], nodes.partition_rows[order]
     entries["row"] = np.arange(len(keys))
     texts = np.split(keys.text, bounds_of(keys.lengths)[bounds[1:-1]])
     buckets_bytes = np.split(entries.view(np.uint8), bounds[1:-1] * _ENTRY.itemsize)
     sections = [part for pair in zip(buckets_bytes, texts, strict=True) for part in pair]
-    return Shard(
+    degrees = _pack_degrees(nodes.base_bias[order], nodes.degrees.take(order), bounds)
+    return ShardBlobs(
         keys=blobs.put_sections(space, sections, place),
-        vectors=blobs.put_table(space, encode(vectors, bits=16)[order], place),
+        vectors=blobs.put_table(space, encode(nodes.vectors, bits=16)[order], place),
+        degrees=blobs.put_sections(space, degrees, place),
     )
+
+
+def _pack_degrees(base_bias: F32, degrees: Degrees, bounds: I64) -> list[I64]:
+    entry_bounds = bounds_of(degrees.relation_counts)[bounds]
+    return bitpack.pack(
+        [
+            (base_bias.view(np.int32), bounds),
+            (degrees.relation_counts, bounds),
+            (degrees.relations, entry_bounds),
+            (degrees.edge_counts, entry_bounds),
+        ]
+    )
+
+
+def read_degrees(blobs: Blobs, wanted: Sequence[tuple[BlobRef, int]]) -> tuple[F32, Degrees]:
+    """The base biases and the degrees of the nodes in these buckets, in the order of `read_buckets`."""
+    packed = bitpack.Unpacker(blobs.read_sections(wanted))
+    base_bias = packed.next(np.int32).view(np.float32)
+    return base_bias, Degrees(packed.next(np.int64), packed.next(np.int32), packed.next(np.int64))
 
 
 def bucket_count(nodes: int) -> int:

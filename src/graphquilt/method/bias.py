@@ -1,0 +1,18 @@
+"""The bias that turns a cosine into a recommender's score.
+
+Training draws negatives in proportion to their popularity, so a cosine says how well a target fits a source
+with popularity divided out. Adding the target's bias puts the popularity back.
+"""
+
+import numpy as np
+
+from graphquilt.kernels.columns import F32, I64
+from graphquilt.kernels.elementary import log
+
+TEMPERATURE = 0.13
+"""A cosine that is higher by this much makes an edge e times as likely."""
+
+
+def bias(degrees: I64, base_bias: F32, temperature: float = TEMPERATURE) -> F32:
+    """Each node's bias, given its degree overall or in one relation. Every processor gives the same bits."""
+    return (temperature * log(1 + degrees) + base_bias).astype(np.float32)
