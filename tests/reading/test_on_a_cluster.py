@@ -6,11 +6,11 @@ import numpy as np
 import pyarrow.parquet as pq
 
 import graphquilt
+from graphquilt.export.writers import export
 from graphquilt.home import Home
 from graphquilt.home.setup import create_reader
-from graphquilt.reading.export import export
 from graphquilt.runs.ledger import Ledger
-from tests.reading.published_runs import publish, random_nodes
+from tests.published_runs import publish, random_nodes
 
 
 def test_a_reader_carries_on_without_a_storage_node_or_the_catalog(cluster, tmp_path):

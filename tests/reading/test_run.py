@@ -11,7 +11,7 @@ from graphquilt.home import Home
 from graphquilt.reading import pin, shards
 from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.folder import FolderBlobs
-from tests.reading.published_runs import publish, random_nodes
+from tests.published_runs import publish, random_nodes
 
 NODES = random_nodes(
     product=[*range(5000), -(2**63), 2**63 - 1],

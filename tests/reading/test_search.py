@@ -8,7 +8,7 @@ import graphquilt
 from graphquilt import UnknownNodeError, UsageError
 from graphquilt.cli import app
 from graphquilt.reading import search
-from tests.reading.published_runs import publish, random_nodes, unit
+from tests.published_runs import publish, random_nodes, unit
 
 NODES = random_nodes(product=[*range(3000)], term=[f"{n}" for n in range(400)], seller=[17, -5])
 

@@ -21,7 +21,7 @@ from graphquilt.runs.scribe import Scribe
 from graphquilt.runs.status import status
 from graphquilt.runs.submission import Request, Submitter
 from graphquilt.runs.watchdog import Watchdog
-from tests.reading.published_runs import publish, random_nodes
+from tests.published_runs import publish, random_nodes
 from tests.runs.test_catalog_races import before_next_commit
 
 FULL = Census(nodes={"shopper": 100}, edges={"bought": 1000})

@@ -5,7 +5,7 @@ import signal
 import pytest
 
 import graphquilt
-from graphquilt.reading.report import report
+from graphquilt.report.page import report
 from graphquilt.runs.pipelines import PIPELINE_VARIABLE
 from tests.local_cluster import eventually
 from tests.runs.commands import Commands

@@ -9,7 +9,7 @@ from typing import Annotated
 
 import typer
 
-from graphquilt.cli import adopt, cluster, demo, graphs, plan, reading, runs
+from graphquilt.cli import adopt, cluster, demo, evaluate, export, graphs, plan, report, runs, similar
 from graphquilt.errors import GraphquiltError, UsageError
 
 _BAD_PATH = FileNotFoundError, FileExistsError, NotADirectoryError, IsADirectoryError, PermissionError
@@ -47,10 +47,10 @@ app.command()(runs.promote)
 app.command()(runs.rollback)
 app.command()(runs.verify)
 app.command()(adopt.adopt)
-app.command()(reading.export)
-app.command()(reading.similar)
-app.command()(reading.evaluate)
-app.command()(reading.report)
+app.command()(export.export)
+app.command()(similar.similar)
+app.command()(evaluate.evaluate)
+app.command()(report.report)
 app.command()(graphs.synth)
 app.command()(graphs.upload)
 app.command()(graphs.graphs)

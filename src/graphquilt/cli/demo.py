@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 import graphquilt
-from graphquilt.cli import graphs, reading, runs
+from graphquilt.cli import evaluate, graphs, report, runs
 
 if TYPE_CHECKING:
     from graphquilt.reading.run import Run
@@ -30,13 +30,13 @@ def demo(
         _heading(f"2. Cut it into {PARTITIONS} partitions, train each alone, align, stitch and publish")
         runs.run(str(graph), home, run_id="demo", partitions=PARTITIONS)
         _heading("3. Score the vectors against what was planted")
-        reading.evaluate(graph, home)
+        evaluate.evaluate(graph, home)
         _heading("4. Look at some neighbours. The run never saw the communities or the rings")
         with graphquilt.open(home) as run:
             _show_neighbours(run, graph / "truth")
         if keep:
             _heading("5. Write the report")
-            reading.report(home, folder / "report.html", truth=str(graph))
+            report.report(home, folder / "report.html", truth=str(graph))
         else:
             typer.echo("\nTo explore the run and see its report, repeat this with --keep FOLDER.")
 

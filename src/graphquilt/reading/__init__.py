@@ -1,1 +1,1 @@
-"""Open a published run: look up, search, export, evaluate, report."""
+"""Reading a published run: looking nodes up by id, scanning them, and searching among them."""

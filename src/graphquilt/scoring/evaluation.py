@@ -13,9 +13,10 @@ from numpy.typing import NDArray
 from graphquilt.errors import BadInputError
 from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.keys import Keys
-from graphquilt.reading import scores, shards
+from graphquilt.reading import shards
 from graphquilt.reading.run import Run
-from graphquilt.reading.truth import ENDS, Truth, encoded, integers
+from graphquilt.scoring import measures
+from graphquilt.scoring.truth import ENDS, Truth, encoded, integers
 from graphquilt.settings import Frozen
 
 NODE_SAMPLE: Final = 400_000
@@ -27,7 +28,7 @@ DEGREE_BANDS: Final = 0, 1, 3, 6, 11, 31, 101
 MEANINGS: Final = {
     "community": "nodes nearest to their own community's centroid",
     "department": "nodes nearest to their own department's centroid",
-    "link": f"mean reciprocal rank of a held-out edge among {scores.RIVALS} rivals (chance 0.05)",
+    "link": f"mean reciprocal rank of a held-out edge among {measures.RIVALS} rivals (chance 0.05)",
     "fine_link": "held-out edges that beat a rival from the same community (chance 0.5)",
     "seam_link": "link, where the two ends lie in different partitions",
     "seam_label": "nodes nearer to kin than to a stranger, both in other partitions (chance 0.5)",
@@ -79,8 +80,8 @@ def evaluate(run: Run, graph: str | os.PathLike[str]) -> Evaluation:
     truth = Truth(Path(graph), run.manifest.type_names)
     sample = _draw(run, truth)
     vectors = sample.vectors[sample.labelled]
-    classified = {level: scores.classified(vectors, labels) for level, labels in sample.labels.items()}
-    ranks = scores.reciprocal_ranks(sample.vectors, sample.sources, sample.targets, sample.kinds)
+    classified = {level: measures.classified(vectors, labels) for level, labels in sample.labels.items()}
+    ranks = measures.reciprocal_ranks(sample.vectors, sample.sources, sample.targets, sample.kinds)
     outcomes: dict[str, NDArray[Any]] = {level: right for level, (_, right) in classified.items()}
     outcomes |= {
         "link": ranks,
@@ -126,9 +127,9 @@ def _draw(run: Run, truth: Truth) -> Sample:
 
 def _fine_link(sample: Sample, communities: I64) -> Mask:
     community = communities[sample.targets]
-    rivals = sample.targets[scores.next_in_group(sample.kinds << 32 | community + 1)]
+    rivals = sample.targets[measures.next_in_group(sample.kinds << 32 | community + 1)]
     fair = (community >= 0) & (rivals != sample.targets)
-    return scores.nearer(sample.vectors, sample.sources[fair], sample.targets[fair], rivals[fair])
+    return measures.nearer(sample.vectors, sample.sources[fair], sample.targets[fair], rivals[fair])
 
 
 def _seam_label(sample: Sample) -> Mask:
@@ -136,9 +137,9 @@ def _seam_label(sample: Sample) -> Mask:
     departments = sample.labels.get("department", np.empty(0, np.int64))
     labels = departments if (departments >= 0).any() else sample.labels["community"]
     nodes, labels = sample.labelled[labels >= 0], labels[labels >= 0]
-    kin, strangers, owner = nodes[scores.next_in_group(labels)], nodes[::-1], sample.partitions
+    kin, strangers, owner = nodes[measures.next_in_group(labels)], nodes[::-1], sample.partitions
     fair = (labels != labels[::-1]) & (owner[kin] != owner[nodes]) & (owner[strangers] != owner[nodes])
-    return scores.nearer(sample.vectors, nodes[fair], kin[fair], strangers[fair])
+    return measures.nearer(sample.vectors, nodes[fair], kin[fair], strangers[fair])
 
 
 def _by_degree(node_degrees: I64, right: Mask, source_degrees: I64, ranks: NDArray[Any]) -> list[DegreeBand]:

@@ -7,10 +7,10 @@ import pytest
 from graphquilt.dataflow.tasks import Result
 from graphquilt.home import Home
 from graphquilt.pipeline.facts import PartitionFacts, RunFacts
-from graphquilt.reading.report import report
+from graphquilt.report.page import report
 from graphquilt.runs.ledger import INCIDENTS, history_prefix, progress_key, receipts_prefix
 from graphquilt.runs.records import Cost, Incident, Progress, Receipt, StepProgress, TaskId
-from tests.reading.published_runs import publish, random_nodes
+from tests.published_runs import publish, random_nodes
 
 HOSTILE = '<script>alert("$^")</script>'
 UNPUBLISHED = {"manifest": None, "facts": None}

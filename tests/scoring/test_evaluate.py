@@ -13,10 +13,10 @@ from typer.testing import CliRunner
 import graphquilt
 from graphquilt.cli import app
 from graphquilt.errors import BadInputError
-from graphquilt.reading.evaluate import MEANINGS, evaluate
-from graphquilt.reading.export import export
+from graphquilt.export.writers import export
+from graphquilt.scoring.evaluation import MEANINGS, evaluate
 from graphquilt.synth import Recipe, write_graph
-from tests.reading.published_runs import publish, random_nodes, unit
+from tests.published_runs import publish, random_nodes, unit
 
 REFEREE = Path(__file__).parents[2] / "benchmarks/referee/score.py"
 

@@ -11,11 +11,11 @@ import pytest
 
 import graphquilt
 from graphquilt import UnavailableError, UsageError
+from graphquilt.export import writers as exporter
+from graphquilt.export.writers import export
 from graphquilt.inputs import s3
-from graphquilt.reading import export as exporter
 from graphquilt.reading import shards
-from graphquilt.reading.export import export
-from tests.reading.published_runs import publish, random_nodes
+from tests.published_runs import publish, random_nodes
 
 NODES = random_nodes(product=[*range(600), -(2**63), 2**63 - 1], seller=[17])
 TEXT = random_nodes(product=[1, 2], term=["007", "a b/c", "é\n%20"])

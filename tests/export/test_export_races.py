@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 
 from graphquilt.errors import UsageError
+from graphquilt.export.destinations import CLAIM, SUCCESS, WRITING, Bucket, Claim, Folder, exporting
 from graphquilt.inputs import s3
-from graphquilt.reading.destinations import CLAIM, SUCCESS, WRITING, Bucket, Claim, Folder, exporting
 
 
 def claim(run, parts=1):

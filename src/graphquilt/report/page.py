@@ -11,14 +11,14 @@ import matplotlib as mpl
 
 from graphquilt.home import Home
 from graphquilt.pipeline.published import read_preview
-from graphquilt.reading import charts
-from graphquilt.reading.evaluate import MEANINGS, RING_MEANING, evaluate
 from graphquilt.reading.pin import connected
 from graphquilt.reading.run import Run
+from graphquilt.report import charts
 from graphquilt.runs import promotion
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import Incident, RunRecord
 from graphquilt.runs.status import RunStatus, status
+from graphquilt.scoring.evaluation import MEANINGS, RING_MEANING, evaluate
 
 _MOST_INCIDENTS = 200
 

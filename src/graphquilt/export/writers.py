@@ -15,9 +15,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphquilt.errors import UsageError
+from graphquilt.export.destinations import Claim, Destination, exporting
 from graphquilt.pipeline.published import NodeType
 from graphquilt.reading import shards
-from graphquilt.reading.destinations import Claim, Destination, exporting
 from graphquilt.reading.run import Run
 from graphquilt.settings import DIMENSION
 

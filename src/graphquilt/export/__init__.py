@@ -1,0 +1,1 @@
+"""Writing a published run as files that other tools can read."""
