@@ -136,13 +136,15 @@ def holds(*keys: bytes, value: bytes = b"1") -> dict:
 
 
 def test_readers_can_take_only_so_many_holds(cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(gateway, "MAX_HOLDS", 2)
+    with closing(cluster.home.catalog()) as catalog:
+        monkeypatch.setattr(gateway, "MAX_HOLDS", len(catalog.scan("holds/")) + 2)
     door = gateway.Gateway(cluster.description.node("catalog-0"), cluster.home.credentials)
-    assert json.loads(door.forward("/v3/lease/grant", b'{"TTL": 3600, "ID": 7}')[1])["TTL"] == "600"
-    requests = (json.dumps(holds(b"holds/run-%d/7" % number)).encode() for number in range(3))
-    assert [door.forward("/v3/kv/txn", request)[0] for request in requests] == [200, 200, 429]
-    door.forward("/v3/lease/revoke", b'{"ID": 7}')
-    door._http.close()
+    with closing(door._http):
+        _, granted = door.forward("/v3/lease/grant", b'{"TTL": 3600, "ID": 7}')
+        requests = (json.dumps(holds(b"holds/run-%d/7" % number)).encode() for number in range(3))
+        statuses = [door.forward("/v3/kv/txn", request)[0] for request in requests]
+        door.forward("/v3/lease/revoke", b'{"ID": 7}')
+    assert (json.loads(granted)["TTL"], statuses) == ("600", [200, 200, 429])
 
 
 def test_a_key_that_is_not_text_does_not_stop_a_scan(cluster: LocalCluster) -> None:
