@@ -25,7 +25,7 @@ from graphquilt.cluster.coordinator import collect_rarely
 from graphquilt.cluster.dask_worker import working_for
 from graphquilt.cluster.election import campaign
 from graphquilt.cluster.engine import dask_engine
-from graphquilt.dataflow.tasks import Result, RunSpec, Step
+from graphquilt.dataflow.tasks import Output, Result, RunSpec, Step
 from graphquilt.home import Home
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.pipeline.facts import RunFacts
@@ -84,7 +84,7 @@ def submit(ledger: Ledger) -> RunRecord:
 async def measure(home: Home, workers: int, tasks: int, seconds: float) -> None:
     names = [f"step-{number}" for number in range(STEPS)]
     plan = [Step(names[0], "index", tasks, print)]
-    plan += [Step(name, "index", tasks, print, (before,)) for before, name in pairwise(names)]
+    plan += [Step(name, "index", tasks, print, (Output(before),)) for before, name in pairwise(names)]
     ledger, tls = Ledger(home.catalog()), Security.temporary()
     term = campaign(ledger.catalog, "bench", "", seconds=600, is_dead=bool)
     with socket.create_server(("127.0.0.1", 0)) as probe:
@@ -98,10 +98,11 @@ async def measure(home: Home, workers: int, tasks: int, seconds: float) -> None:
         collect_rarely()
         wall, cpu = time.monotonic(), time.process_time()
         driver = Driver(submit(ledger), ledger, home.blobs(), engine, term, WorkerHealth(workers))
-        await driver.drive(SimpleNamespace(CODE_VERSION="1", plan=lambda _: plan))
+        state = await driver.drive(SimpleNamespace(CODE_VERSION="1", plan=lambda _: plan))
         wall, cpu = time.monotonic() - wall, time.process_time() - cpu
         for process in multiprocessing.active_children():
             process.kill()
+    assert state == "published", ledger.run("a").reason
     ideal = STEPS * seconds * -(-tasks // workers)
     print(f"{wall:.2f} s against an ideal {ideal:.2f} s: {1000 * (wall - ideal) / STEPS:.0f} ms lost a step")
     print(
