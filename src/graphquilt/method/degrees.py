@@ -1,5 +1,6 @@
 """Exact degrees by relation. They are sparse, since a node has only a few of the graph's relations."""
 
+from collections.abc import Sequence
 from typing import Annotated, Self
 
 import numpy as np
@@ -17,10 +18,12 @@ class Degrees(Columns):
     edge_counts: Annotated[I64, RaggedBy("relation_counts")]
 
     @classmethod
-    def count(cls, nodes: I32, relations: I32, edge_counts: I64, node_count: int) -> Self:
-        """Add up rows that each say that one node has so many more edges of one relation."""
-        by_relation, _ = group(relations, int(relations.max(initial=0)) + 1)
-        return cls(*_add_up(by_relation, nodes, relations, edge_counts, node_count))
+    def count(cls, ends: Sequence[I32], relations: I32, edge_counts: I64, node_count: int) -> Self:
+        """Add up rows of edges. Each row gives a positive count to its node in every column of `ends`."""
+        by_relation = group(relations, int(relations.max(initial=0)) + 1)
+        nodes, relations, sums = _add_up(np.stack(ends), edge_counts, *by_relation, node_count)
+        order, bounds = group(nodes, node_count)
+        return cls(np.diff(bounds), relations.take(order), sums.take(order))
 
     def of(self, relation: int | None = None) -> I64:
         """Each node's degree in the relation with this code, or in all relations together."""
@@ -33,28 +36,23 @@ class Degrees(Columns):
         return type(self)(counts, self.relations.take(entries), self.edge_counts.take(entries))
 
 
-@kernel("Tuple((i8[::1], i4[::1], i8[::1]))(i4[::1], i4[::1], i4[::1], i8[::1], i8)")
-def _add_up(
-    order: I32, nodes: I32, relations: I32, edge_counts: I64, node_count: int
-) -> tuple[I64, I32, I64]:
-    """The rows are visited in order of relation, so a node only has to remember the last one that it saw.
+@kernel("Tuple((i4[::1], i4[::1], i8[::1]))(i4[:, ::1], i8[::1], i4[::1], i8[::1], i8)")
+def _add_up(ends: I32, edge_counts: I64, order: I32, bounds: I64, node_count: int) -> tuple[I32, I32, I64]:
+    """Every distinct pair of a node and a relation, with its count, in order of relation.
 
-    The first pass counts each node's relations, and the second fills them in.
+    The rows order[bounds[r]:bounds[r + 1]] are those of relation r. Taking one relation at a time needs only
+    one counter for each node, however many relations there are.
     """
-    state = np.full((node_count, 2), -1, np.int32)  # The last relation, and the place of its entry.
-    for row in order:
-        node = nodes[row]
-        state[node, 1] += state[node, 0] != relations[row]
-        state[node, 0] = relations[row]
-    relation_counts, entries = np.empty(node_count, np.int64), 0
-    for node in range(node_count):
-        relation_counts[node] = state[node, 1] + 1
-        state[node, 0], state[node, 1] = -1, entries - 1
-        entries += relation_counts[node]
-    distinct, sums = np.empty(entries, np.int32), np.zeros(entries, np.int64)
-    for row in order:
-        node = nodes[row]
-        state[node, 1] += state[node, 0] != relations[row]
-        state[node, 0] = distinct[state[node, 1]] = relations[row]
-        sums[state[node, 1]] += edge_counts[row]
-    return relation_counts, distinct, sums
+    nodes, relations = np.empty(ends.size + 1, np.int32), np.empty(ends.size, np.int32)
+    sums, counters, found = np.empty(ends.size, np.int64), np.zeros(node_count, np.int64), 0
+    for relation in range(len(bounds) - 1):
+        first = found
+        for nodes_at_end in ends:
+            for row in order[bounds[relation] : bounds[relation + 1]]:
+                node = nodes[found] = nodes_at_end[row]
+                found += counters[node] == 0  # A branch here would be mispredicted about half of the time.
+                counters[node] += edge_counts[row]
+        for pair in range(first, found):
+            relations[pair], sums[pair] = relation, counters[nodes[pair]]
+            counters[nodes[pair]] = 0
+    return nodes[:found], relations[:found], sums[:found]

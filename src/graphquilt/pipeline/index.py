@@ -75,7 +75,7 @@ def _add_degrees(sent: Shuffle[SplitKeys], codes: LabelCodes, node_of_key: I32, 
     entries_of_split = np.diff(bounds_of(counts)[sent.bounds])
     first_code_of_split = np.repeat(bounds_of(codes.relation_counts)[:-1], entries_of_split)
     relations = codes.relations.take(first_code_of_split + sent.rows.relations)
-    return Degrees.count(node_of_key.repeat(counts), relations, sent.rows.edge_counts, nodes)
+    return Degrees.count([node_of_key.repeat(counts)], relations, sent.rows.edge_counts, nodes)
 
 
 @step("index", per="run")

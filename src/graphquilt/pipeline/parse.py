@@ -90,8 +90,8 @@ def parse(task: Task) -> Parsed:
 
 def _with_degrees(keys: Keys, edges: SplitEdges) -> SplitKeys:
     """The degrees travel with the keys, so counting them needs no exchange of its own."""
-    ends = np.concatenate([edges.sources, edges.targets])
-    degrees = Degrees.count(ends, np.tile(edges.relations, 2), np.ones(len(ends), np.int64), len(keys))
+    ones = np.ones(len(edges.relations), np.int64)
+    degrees = Degrees.count([edges.sources, edges.targets], edges.relations, ones, len(keys))
     return SplitKeys(**vars(keys), **vars(degrees))
 
 
