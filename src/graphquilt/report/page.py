@@ -9,6 +9,7 @@ from typing import NamedTuple
 import jinja2
 import matplotlib as mpl
 
+from graphquilt.evaluation.scores import MEANINGS, RING_MEANING, evaluate
 from graphquilt.home import Home
 from graphquilt.pipeline.published import read_preview
 from graphquilt.reading.pin import connected
@@ -18,7 +19,6 @@ from graphquilt.runs import promotion
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import Incident, RunRecord
 from graphquilt.runs.status import RunStatus, status
-from graphquilt.scoring.evaluation import MEANINGS, RING_MEANING, evaluate
 
 _MOST_INCIDENTS = 200
 

@@ -11,12 +11,12 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from graphquilt.errors import BadInputError
+from graphquilt.evaluation import measures
+from graphquilt.evaluation.truth import ENDS, Truth, encoded, integers
 from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.reading import shards
 from graphquilt.reading.run import Run
-from graphquilt.scoring import measures
-from graphquilt.scoring.truth import ENDS, Truth, encoded, integers
 from graphquilt.settings import Frozen
 
 NODE_SAMPLE: Final = 400_000
