@@ -1,20 +1,31 @@
 """`cancel`, `promote`, deadlines and Ctrl-C, through the real command line."""
 
 import signal
+from contextlib import closing
 
+import psutil
 import pytest
 
 import graphquilt
 from graphquilt.report.page import report
+from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipelines import PIPELINE_VARIABLE
 from tests.local_cluster import eventually
-from tests.runs.commands import Commands
+from tests.runs.commands import Commands, toy_environment
 from tests.runs.test_embedded import KILLED, stop_before_stitching
+from tests.runs.toy import STUCK_SEED
 
 
 @pytest.fixture
 def cli(tmp_path):
     return Commands(tmp_path)
+
+
+def is_running(pid):
+    try:
+        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
 
 
 def test_cancel_ends_an_embedded_run_and_one_that_waits_for_its_turn(cli):
@@ -52,6 +63,33 @@ def test_ctrl_c_says_what_becomes_of_an_embedded_run(cli):
     said = cli.finish(process, expect=130)
     assert "has stopped" in said
     assert "graphquilt cancel a" in said
+
+
+def test_a_stuck_run_on_a_cluster_outlasts_ctrl_c_and_cancel_frees_the_queue(
+    idle_cluster, tmp_path, monkeypatch
+):
+    (pids := tmp_path / "pids").mkdir()
+    for name, value in {**toy_environment(), "TOY_STUCK_PIDS": str(pids)}.items():
+        monkeypatch.setenv(name, value)
+    idle_cluster.up()
+    cli = Commands(tmp_path, idle_cluster.home)
+    client = cli.start_run("stuck", "--seed", STUCK_SEED)
+    eventually(lambda: any(pids.iterdir()))
+    spaces = {path.name[:20] for path in cli.home.path.glob("nodes/*/store/run-*")}
+    client.send_signal(signal.SIGINT)
+    assert "goes on" in cli.finish(client, expect=130)
+    waiting = cli.start_run("next")
+    eventually(lambda: '"next"' in cli.call("runs", "--json"))
+    assert "cancel stuck" in cli.status("next")["reason"]
+    cli.call("cancel", "stuck")
+    eventually(lambda: cli.current() == "next")
+    cli.finish(waiting)
+    eventually(lambda: not any(is_running(int(file.name)) for file in pids.iterdir()))
+    with closing(cli.home.catalog()) as catalog:  # Evicting their workers would have stopped them too.
+        ledger = Ledger(catalog)
+        assert "worker lost" not in {incident.kind for incident in ledger.history(ledger.run("next"))}
+    [space] = spaces
+    eventually(lambda: not list(cli.home.path.glob(f"nodes/*/store/{space}*/*")))
 
 
 def test_exit_codes_tell_a_run_that_a_check_held_from_one_held_on_purpose(cli):

@@ -18,6 +18,7 @@ from graphquilt.storage.blobs import BlobRef
 
 CODE_VERSION = os.environ.get("TOY_VERSION", "toy")
 LEGS = 3
+STUCK_SEED = 13
 
 
 def layout(spec: RunSpec) -> SimpleNamespace:
@@ -117,6 +118,9 @@ def _train(task: Task) -> Result:
 
 
 def _stitch(task: Task) -> Result:
+    if (folder := os.environ.get("TOY_STUCK_PIDS")) and task.spec.settings.seed == STUCK_SEED:
+        Path(folder, str(os.getpid())).touch()
+        signal.pause()
     _wait_for_file("TOY_STITCH_AFTER")
     return Result(
         blobs={"out": _mix(task, "stitch", [task.own["pack"].blobs["out"], *_all_of(task, "train")])}

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable, Coroutine, Sequence
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 from functools import partial
 from typing import Any, Final, Protocol, TypeVar
 
@@ -239,8 +239,9 @@ class Driver:
             await self._write(items, None if progress == self.progress else progress)
             if last:
                 return
-            await asyncio.wait([waiter := asyncio.create_task(ended.wait())], timeout=COMMIT_SECONDS)
-            waiter.cancel()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(COMMIT_SECONDS):
+                    await ended.wait()
 
     async def _write(self, items: list[Receipt | Incident | events.Free], progress: Progress | None) -> None:
         receipts = [item for item in items if isinstance(item, Receipt)]
