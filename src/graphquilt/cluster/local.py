@@ -8,7 +8,7 @@ import socket
 import sys
 import tempfile
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from itertools import islice
 from pathlib import Path
@@ -73,9 +73,8 @@ def _bring_up(home: Home, nodes: Sequence[Node]) -> list[str]:
         # Nothing is ready before the catalog is, and asking every node would only slow its start.
         asked = [node for node in pending if "catalog" in node.roles] or pending
         answers = reports.ask(asked, tls)
-        if answers and all(
-            report.waiting.get("catalog") == reports.NO_CATALOG for report in answers.values()
-        ):
+        # Not before every supervisor holds its lock, or `cluster down` would miss those still starting.
+        if _has_no_catalog(answers) and all(processes.supervisor_pid(home, node.name) for node in nodes):
             raise UnavailableError(f"the catalog waits for {reports.NO_CATALOG}")
         ready |= {name for name, report in answers.items() if not report.waiting}
         waited = time.monotonic() - began
@@ -86,6 +85,10 @@ def _bring_up(home: Home, nodes: Sequence[Node]) -> list[str]:
             why = answers[late].waiting if late in answers else "no answer"
             raise UnavailableError(f"{late} is not ready ({why}): see {log_file(home, late)}")
         time.sleep(0.2)
+
+
+def _has_no_catalog(answers: Mapping[str, reports.NodeReport]) -> bool:
+    return {report.waiting.get("catalog") for report in answers.values()} == {reports.NO_CATALOG}
 
 
 def down(home: Home) -> None:
