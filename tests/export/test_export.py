@@ -8,14 +8,16 @@ import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
+from typer.testing import CliRunner
 
 import graphquilt
 from graphquilt import UnavailableError, UsageError
+from graphquilt.cli import app
 from graphquilt.export import writers as exporter
 from graphquilt.export.writers import export
 from graphquilt.inputs import s3
 from graphquilt.reading import shards
-from tests.published_runs import publish, random_nodes
+from tests.published_runs import bias_of, degree_of, publish, random_nodes
 
 NODES = random_nodes(product=[*range(600), -(2**63), 2**63 - 1], seller=[17])
 TEXT = random_nodes(product=[1, 2], term=["007", "a b/c", "é\n%20"])
@@ -72,8 +74,17 @@ def test_other_tools_read_the_folder(opened, out, reader):
 def test_the_columns_are_the_documented_ones(opened, out):
     export(opened(NODES), out, types=["seller"])
     table = pq.read_table(out)
-    assert table.schema.types == [pa.string(), pa.int64(), pa.list_(pa.float32(), 128), pa.int32()]
-    assert table.drop_columns("vector").to_pylist() == [{"type": "seller", "id": 17, "partition": 2}]
+    vector = pa.list_(pa.float32(), 128)
+    assert table.schema.types == [pa.string(), pa.int64(), vector, pa.int32(), pa.float32(), pa.int64()]
+    assert table.drop_columns("vector").to_pylist() == [
+        {
+            "type": "seller",
+            "id": 17,
+            "partition": 2,
+            "bias": pytest.approx(bias_of(602)),
+            "degree": degree_of(602),
+        }
+    ]
     assert sorted(path.name for path in out.iterdir()) == ["_EXPORT", "_SUCCESS", "seller"]
 
 
@@ -122,6 +133,47 @@ def test_word2vec_text_has_one_word_for_each_node(opened, out):
     assert_holds([{"type": t, "id": i, "vector": v} for t, i, v in words], {"term": TEXT["term"]})
 
 
+def read_biases(out, format):
+    """The ids, biases and degrees of the products in an export."""
+    if format == "parquet":
+        return pq.read_table(out, columns=["id", "bias", "degree"]).columns
+    if format == "npy":
+        return [np.load(out / f"product/{name}.npy") for name in ("ids", "biases", "degrees")]
+    words, biases, degrees = pl.read_csv(out / "biases.tsv", separator="\t")
+    assert words.to_list() == [line.split()[0] for line in (out / "vectors.txt").read_text().splitlines()[1:]]
+    return [int(word.removeprefix("product/")) for word in words], biases, degrees
+
+
+@pytest.mark.parametrize("format", ["parquet", "npy", "word2vec"])
+def test_every_format_carries_the_bias_and_the_degree(opened, tmp_path, out, format):
+    opened(random_nodes(product=[*range(600)]))
+    for relation in ("bought", None, "viewed"):
+        options = [
+            f"--home={tmp_path}/home",
+            f"--format={format}",
+            *(["--relation", relation] if relation else []),
+        ]
+        assert "exported 600 vectors" in CliRunner().invoke(app, ["export", str(out), *options]).stdout
+        ids, biases, degrees = read_biases(out, format)
+        assert np.array_equal(degrees, degree_of(ids, relation))
+        np.testing.assert_allclose(biases, bias_of(ids, relation), atol=1e-6)
+
+
+def test_an_unknown_relation_leaves_the_older_export_alone(opened, out, monkeypatch):
+    export(run := opened(NODES), out)
+    monkeypatch.chdir(out)  # A folder that cannot be renamed is cleared first.
+    before = contents(out)
+    with pytest.raises(UsageError, match="no edges of the relation 'sold'"):
+        export(run, out, relation="sold")
+    assert contents(out) == before
+
+
+def test_parts_for_two_relations_do_not_mix(opened, out):
+    export(run := opened(NODES), out, relation="bought", part=(0, 2))
+    with pytest.raises(UsageError, match="another export"):
+        export(run, out, relation="viewed", part=(1, 2))
+
+
 @pytest.mark.parametrize("in_place", [False, True])
 def test_a_new_export_leaves_nothing_of_the_older(opened, out, monkeypatch, in_place):
     export(opened(NODES), out)
@@ -148,10 +200,10 @@ def test_a_failed_export_leaves_the_older_one_whole(opened, out, monkeypatch):
     export(opened(TEXT), out)
     before, batches = contents(out.parent), shards.batches
 
-    def failing(blobs, manifest, shard, types):
+    def failing(blobs, manifest, shard, *others):
         if shard == 3:
             raise UnavailableError("storage is down")
-        return batches(blobs, manifest, shard, types)
+        return batches(blobs, manifest, shard, *others)
 
     monkeypatch.setattr(shards, "batches", failing)
     with pytest.raises(UnavailableError):

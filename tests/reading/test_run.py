@@ -11,7 +11,7 @@ from graphquilt.home import Home
 from graphquilt.reading import pin, shards
 from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.folder import FolderBlobs
-from tests.published_runs import publish, random_nodes
+from tests.published_runs import bias_of, degree_of, publish, random_nodes
 
 NODES = random_nodes(
     product=[*range(5000), -(2**63), 2**63 - 1],
@@ -100,6 +100,25 @@ def test_find_tells_known_ids_from_unknown(run):
     assert found.known.tolist() == [True, False, False, True]
     assert found.partitions.tolist() == [1, 2]
     np.testing.assert_allclose(found.vectors, NODES["product"][1][[5, 2]], atol=1e-4)
+
+
+@pytest.mark.parametrize("relation", [None, "bought", "viewed"])
+def test_lookups_and_scans_carry_the_bias_and_the_degree(run, monkeypatch, relation):
+    monkeypatch.setattr(shards, "_BUCKETS_AT_ONCE", 3)
+    ids = np.arange(4999, -1, -7)
+    found = run.find("product", [9000, *ids], relation)
+    assert np.array_equal(found.degrees, degree_of(ids, relation))
+    np.testing.assert_allclose(found.biases, bias_of(ids, relation), atol=1e-6)
+    assert np.array_equal(run.biases("product", ids, relation), found.biases)
+    assert np.array_equal(run.degrees("product", ids, relation), found.degrees)
+    terms = pa.Table.from_batches(run.scan("term", relation))
+    assert np.array_equal(terms["bias"], run.biases("term", terms["id"], relation))
+    assert np.array_equal(terms["degree"], run.degrees("term", terms["id"], relation))
+
+
+def test_an_unknown_relation_is_named(run):
+    with pytest.raises(UsageError, match="relation 'sold'; it has 'bought', 'viewed'"):
+        run.biases("product", [1], "sold")
 
 
 def test_a_lookup_is_two_reads_of_only_what_it_needs(run, monkeypatch):

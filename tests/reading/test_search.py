@@ -7,8 +7,8 @@ from typer.testing import CliRunner
 import graphquilt
 from graphquilt import UnknownNodeError, UsageError
 from graphquilt.cli import app
-from graphquilt.reading import search
-from tests.published_runs import publish, random_nodes, unit
+from graphquilt.reading import approximate, search
+from tests.published_runs import bias_of, degree_of, publish, random_nodes, unit
 
 NODES = random_nodes(product=[*range(3000)], term=[f"{n}" for n in range(400)], seller=[17, -5])
 
@@ -56,12 +56,45 @@ def test_an_index_finds_what_exact_search_does(run, tmp_path, among):
     assert np.mean([len({n.id for n in a} & {n.id for n in b}) for a, b in pairs]) >= 9.5
 
 
+@pytest.mark.parametrize("how", ["in memory", "by a scan", "by an index"])
+def test_the_bias_acts_inside_the_search(run, monkeypatch, how):
+    monkeypatch.setattr(search, "SMALL_TYPE", 10**6 if how == "in memory" else 100)
+    queries, products = run.vectors("term", map(str, range(40))), np.arange(3000)
+    cosines = queries @ run.vectors("product", products).T
+    for ranking in ({"relation": "bought"}, {}, {"with_bias": True}, {"relation": "viewed"}):
+        relation = ranking.get("relation")
+        scores = cosines + bias_of(products, relation) if ranking else cosines
+        results = run.nearest(queries, "product", exact=how == "by a scan", **ranking)
+        _, ids, *found = np.array(results, object).transpose(2, 0, 1)
+        ids, rows = ids.astype(int), np.arange(len(queries))[:, None]
+        expected = cosines[rows, ids], scores[rows, ids], bias_of(ids, relation), degree_of(ids, relation)
+        np.testing.assert_allclose(np.array(found, float), expected, atol=1e-5)
+        assert (np.diff(found[1]) <= 0).all()
+        recall = np.mean(scores[rows, ids] >= np.sort(scores)[:, [-10]] - 1e-6)
+        assert recall >= (0.95 if how == "by an index" else 1)
+
+
+@pytest.mark.parametrize("ranking", [{}, {"with_bias": True}])
+def test_no_queries_give_no_results(run, ranking):
+    assert run.nearest(np.empty((0, 128)), "product", **ranking) == []
+
+
+@pytest.mark.parametrize(
+    ("option", "ranking"),
+    [("--with-bias", {"with_bias": True}), ("--relation=bought", {"relation": "bought"})],
+)
+def test_the_command_ranks_as_a_recommender_when_asked(run, tmp_path, option, ranking):
+    result = CliRunner().invoke(app, ["similar", "product", "17", "--json", f"--home={tmp_path}", option])
+    assert json.loads(result.stdout) == [other._asdict() for other in run.similar("product", 17, **ranking)]
+    assert run.similar("product", 17, **ranking) != run.similar("product", 17)
+
+
 @pytest.mark.usefixtures("large")
 def test_an_index_is_built_once_for_each_run(run, tmp_path, monkeypatch):
     (tmp_path / "indexes/run-long-gone").mkdir(parents=True)
     found = run.similar("term", "17")
     with monkeypatch.context() as patch, graphquilt.open(tmp_path) as second:
-        patch.delattr(search, "build_index")
+        patch.delattr(approximate, "build_index")
         assert second.similar("term", "17") == found
     publish(tmp_path, random_nodes(1, term=[*range(200)]), "night-2")
     with graphquilt.open(tmp_path) as newer:

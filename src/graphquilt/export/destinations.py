@@ -36,8 +36,11 @@ _EVICTION_TRIES: Final = 10
 
 
 class Claim(Frozen):
+    """What `_EXPORT` holds. Two exports with equal claims write exactly the same files."""
+
     run_id: str
     digest: str
+    relation: str | None = None
     parts: int
     files: tuple[str, ...]
 

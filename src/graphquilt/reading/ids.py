@@ -1,4 +1,4 @@
-"""The ids that callers pass, as Arrow arrays of a node type's kind. Nothing is coerced: 17 is not "17"."""
+"""Turning the ids that callers pass into Arrow arrays. Nothing is coerced, so 17 never matches "17"."""
 
 from collections.abc import Iterable
 from typing import Any, TypeAlias
@@ -32,7 +32,7 @@ def id_array(kind: NodeType, ids: Ids) -> pa.Array:
 
 
 def listed(ids: Ids) -> Any:
-    """Something that can be indexed by position, and read twice."""
+    """Put the ids in a container that can be indexed by position and read more than once."""
     if isinstance(ids, str | bytes) or not isinstance(ids, Iterable):
         raise UsageError(f"expected a list of ids, found {ids!r}; for a single node, pass [{ids!r}]")
     if isinstance(ids, pa.ChunkedArray):
@@ -41,6 +41,7 @@ def listed(ids: Ids) -> Any:
 
 
 def unknown(run_id: str, kind: NodeType, first: object, count: int) -> UnknownNodeError:
+    """The error for `count` unknown ids. It names the first, and says if that is the wrong kind of id."""
     if isinstance(first, pa.Scalar):
         first = first.as_py()
     elif isinstance(first, np.generic):

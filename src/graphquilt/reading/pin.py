@@ -14,7 +14,7 @@ from graphquilt.storage.blobs import Blobs
 
 _CHECK_SECONDS = 10
 _LATE_LOOKUP_SECONDS = 0.1
-"""Someone waits for a lookup, and asking twice costs little. Neither is true of a scan."""
+"""A lookup asks the other copy after this long, because its caller is waiting and the request is small."""
 
 
 @contextmanager
@@ -24,14 +24,14 @@ def connected(home: Home) -> Iterator[tuple[Ledger, Blobs]]:
 
 
 class Pin:
-    """Keeps retention off a complete run until it is closed. Reads themselves never need the catalog."""
+    """Stops retention from deleting a run until it is closed. The reads themselves never use the catalog."""
 
     def __init__(self, home: str | os.PathLike[str], run_id: str | None) -> None:
         self.home = Home(home)
         self.closed = threading.Event()
         with ExitStack() as stack:
             self.ledger, self.blobs = stack.enter_context(connected(self.home))
-            self.prompt_blobs = stack.enter_context(closing(self.home.blobs(late=_LATE_LOOKUP_SECONDS)))
+            self.lookup_blobs = stack.enter_context(closing(self.home.blobs(late=_LATE_LOOKUP_SECONDS)))
             self.record, self._hold = _hold_published(self.ledger, run_id)
             self._connections = stack.pop_all()
         self._changing = threading.Lock()
@@ -44,7 +44,7 @@ class Pin:
             self._connections.close()
 
     def _keep_holding(self) -> None:
-        """A reader that was paused or cut off beyond its lease takes a new one, if the run is left."""
+        """If the lease ran out while this reader was paused or cut off, take a new one if the run exists."""
         while not self.closed.wait(_CHECK_SECONDS):
             with self._changing, suppress(UnavailableError, UsageError):
                 if not self.closed.is_set() and not self._hold.alive:
@@ -59,5 +59,5 @@ def _hold_published(ledger: Ledger, run_id: str | None) -> tuple[RunRecord, Leas
             raise UsageError("no run has been published yet; `graphquilt runs` lists those that were started")
         if not record.has_vectors:
             raise UsageError(f"run {record.id} is {record.state}: only a published or held run has vectors")
-        with suppress(UsageError):  # Retention took it between the two calls: look again.
+        with suppress(UsageError):  # Retention deleted it between the two calls, so look again.
             return record, ledger.hold(record.id)

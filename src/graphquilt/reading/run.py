@@ -12,26 +12,35 @@ import pyarrow as pa
 from numpy.typing import ArrayLike
 
 from graphquilt.errors import UnknownNodeError, UsageError
-from graphquilt.kernels.columns import F32, I32, Mask
+from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
 from graphquilt.pipeline.published import Manifest, NodeType
-from graphquilt.reading import search, shards
+from graphquilt.reading import approximate, search, shards
 from graphquilt.reading.ids import Id, Ids, id_array, listed, unknown
 from graphquilt.reading.pin import Pin
 from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import Blobs
 
+_MOST_NAMES_IN_AN_ERROR = 20
+
 
 class Found(NamedTuple):
+    """The answer to a lookup. In a run that has no bias, `biases` and `degrees` are None."""
+
     known: Mask
-    """For each id asked for. The other fields have a row for each known one."""
+    """Whether each id is in the run. The other fields have a row only for each id that is."""
     vectors: F32
     partitions: I32
+    biases: F32 | None
+    degrees: I64 | None
 
 
 class Run:
-    """It stays on its run while newer ones are published, and is safe to share between threads."""
+    """A reader of one run. It stays on that run while newer ones are published, and threads may share it.
+
+    Wherever a method takes a `relation`, biases and degrees are for that relation, and otherwise for all.
+    """
 
     def __init__(self, home: str | os.PathLike[str], run_id: str | None = None) -> None:
         self._pin = Pin(home, run_id)
@@ -41,80 +50,161 @@ class Run:
         self.id, self.digest = record.id, record.facts.digest
         self.manifest = Manifest.read(self.blobs, record.manifest)
         self.types = {kind.name: kind for kind in self.manifest.types}
-        self._small_types: dict[str, list[pa.RecordBatch]] = {}
-        self._indexes: dict[str, search.TypeIndex] = {}
+        self.relations = self.manifest.relations
+        self.has_bias = self.manifest.temperature is not None
+        self._small_types: dict[tuple[str, str | None], list[pa.RecordBatch]] = {}
+        self._indexes: dict[str, approximate.TypeIndex] = {}
         self._indexing = threading.Lock()
 
     def vectors(self, type: str, ids: Ids) -> F32:
-        """Unit vectors, as (len(ids), 128). Raises `UnknownNodeError` if the run lacks any of the nodes.
+        """The nodes' unit vectors, of shape (len(ids), 128). An unknown id raises `UnknownNodeError`.
 
         >>> run.vectors("product", [17, 42])
         """
-        ids = listed(ids)
-        known, vectors, _ = self.find(type, ids)
-        if len(missing := np.flatnonzero(~known)):
-            raise unknown(self.id, self.kind(type), ids[int(missing[0])], len(missing))
-        return vectors
+        places = self._locate_all(type, ids, None)
+        return shards.gather(self._open_pin().lookup_blobs, self.manifest, places.shards, places.rows)
 
-    def find(self, type: str, ids: Ids) -> Found:
-        """Like `vectors`, for ids of which some may be unknown."""
-        asked = id_array(self.kind(type), listed(ids))
+    def biases(self, type: str, ids: Ids, relation: str | None = None) -> F32:
+        """What to add to each node's cosine with a source in order to rank it as a recommendation.
+
+        >>> run.vectors("product", [17, 42]) @ shopper + run.biases("product", [17, 42], "bought")
+        """
+        return self._locate_all(type, ids, self.bias_formula(relation, required=True)).biases
+
+    def degrees(self, type: str, ids: Ids, relation: str | None = None) -> I64:
+        """How many of the input's edges each node has, not counting self-loops or edges of weight zero."""
+        return self._locate_all(type, ids, self.bias_formula(relation, required=True)).degrees
+
+    def find(self, type: str, ids: Ids, relation: str | None = None) -> Found:
+        """Everything that the run holds about these nodes. Unknown ids are reported and raise nothing."""
+        formula = self.bias_formula(relation)
+        known, places = self._locate(type, listed(ids), formula)
+        vectors = shards.gather(self._open_pin().lookup_blobs, self.manifest, places.shards, places.rows)
+        biases, degrees = (places.biases, places.degrees) if formula else (None, None)
+        return Found(known, vectors, places.partitions, biases, degrees)
+
+    def _locate(self, type: str, ids: Ids, formula: shards.BiasFormula | None) -> tuple[Mask, shards.Places]:
+        """Whether each id is known, and the places of those that are."""
+        asked = id_array(self.kind(type), ids)
         known = asked.is_valid().to_numpy(zero_copy_only=False, writable=True)
         if asked.null_count:
             asked = asked.drop_null()
         types = np.full(len(asked), self.manifest.type_names.index(type), np.int32)
-        blobs = self._open_pin().prompt_blobs
-        places = shards.find(blobs, self.manifest, Keys.of(types, asked))
+        places = shards.find(self._open_pin().lookup_blobs, self.manifest, Keys.of(types, asked), formula)
         there = places.rows >= 0
         known[known.copy()] = there
-        vectors = shards.gather(blobs, self.manifest, places.shards[there], places.rows[there])
-        return Found(known, vectors, places.partitions[there])
+        return known, shards.Places._make(column[there] for column in places)
 
-    def scan(self, type: str | None = None) -> Iterator[pa.RecordBatch]:
-        """Every node, or those of one type: batches of type, id, vector and partition, each of one type."""
-        types = self.type_numbers([] if type is None else [type])
+    def _locate_all(self, type: str, ids: Ids, formula: shards.BiasFormula | None) -> shards.Places:
+        ids = listed(ids)
+        known, places = self._locate(type, ids, formula)
+        if len(missing := np.flatnonzero(~known)):
+            raise unknown(self.id, self.kind(type), ids[int(missing[0])], len(missing))
+        return places
+
+    def scan(self, type: str | None = None, relation: str | None = None) -> Iterator[pa.RecordBatch]:
+        """Every node, or those of one type, in batches that each hold one type. See `shards.schema`."""
+        types, formula = self.type_numbers([] if type is None else [type]), self.bias_formula(relation)
         return (
             batch
             for shard in range(len(self.manifest.shards))
-            for _, batch in shards.batches(self.blobs, self.manifest, shard, types)
+            for _, batch in shards.batches(self.blobs, self.manifest, shard, types, formula)
         )
 
     def similar(
-        self, type: str, id: Id, among: str | None = None, k: int = 10, *, exact: bool = False
+        self,
+        type: str,
+        id: Id,
+        among: str | None = None,
+        k: int = 10,
+        *,
+        with_bias: bool = False,
+        relation: str | None = None,
+        exact: bool = False,
     ) -> list[search.Neighbour]:
-        """The k nodes nearest to this one, itself aside, among a type: by default its own. See `nearest`.
+        """The k other nodes that are nearest to this one, by default among its own type. See `nearest`.
 
         >>> run.similar("product", 17, among="term")
+        >>> run.similar("shopper", 5, among="product", relation="bought")
         """
-        [found] = self.nearest(self.vectors(type, [id]), type if among is None else among, k + 1, exact=exact)
+        query, among = self.vectors(type, [id]), type if among is None else among
+        [found] = self.nearest(query, among, k + 1, with_bias=with_bias, relation=relation, exact=exact)
         return [other for other in found if (other.type, other.id) != (type, id)][:k]
 
     def nearest(
-        self, vectors: ArrayLike, among: str, k: int = 10, *, exact: bool = False
+        self,
+        vectors: ArrayLike,
+        among: str,
+        k: int = 10,
+        *,
+        with_bias: bool = False,
+        relation: str | None = None,
+        exact: bool = False,
     ) -> list[list[search.Neighbour]]:
-        """For each vector, the k nodes of a type with the highest cosine, best first.
+        """For each vector, the k nodes of the type `among` that have the highest cosine, best first.
 
-        A small type is always searched exactly. For a large one, the first call builds an index in the home,
-        unless `exact` asks for a scan instead.
+        `with_bias` ranks as a recommender does, by the cosine plus each node's bias. So does a `relation`.
+
+        A small type is always searched exactly. The first search of a large type by each ranking builds an
+        index in the home, unless `exact` asks for a scan instead.
         """
         kind, queries = self.kind(among), np.array(vectors, np.float32, order="C", ndmin=2)
         if queries.shape[1:] != (DIMENSION,) or not np.isfinite(queries).all():
             raise UsageError(f"expected finite vectors of {DIMENSION} numbers, found shape {queries.shape}")
         if k < 1:
             raise UsageError(f"k must be at least 1, found {k}")
-        queries = unit(queries)
+        queries, with_bias = unit(queries), with_bias or relation is not None
+        self.bias_formula(relation, required=with_bias)
         if kind.nodes <= search.SMALL_TYPE:
-            if among not in self._small_types:
-                self._small_types[among] = list(self.scan(among))
-            return search.exact_nearest(self._small_types[among], kind, queries, k)
+            return search.exact_nearest(
+                self._in_memory(among, relation), kind, queries, k, with_bias=with_bias
+            )
         if exact:
-            return search.exact_nearest(self.scan(among), kind, queries, k)
-        return self._index(kind).nearest(queries, k, partial(self.vectors, among))
+            return search.exact_nearest(self.scan(among, relation), kind, queries, k, with_bias=with_bias)
+        return [self._nearest_by_index(query, kind, k, with_bias, relation) for query in queries]
+
+    def _in_memory(self, type: str, relation: str | None) -> list[pa.RecordBatch]:
+        """The batches of a small type. Those of all relations share one copy of the vectors."""
+        if (type, relation) not in self._small_types:
+            batches = self.scan(type, relation)
+            if relation is not None:
+                batches = map(shards.with_biases_of, self._in_memory(type, None), batches)
+            self._small_types[type, relation] = list(batches)
+        return self._small_types[type, relation]
+
+    def _nearest_by_index(
+        self, query: F32, kind: NodeType, k: int, with_bias: bool, relation: str | None
+    ) -> list[search.Neighbour]:
+        ids = self._index(kind, with_bias, relation).candidates(query, k)
+        found = self.find(kind.name, ids, relation)
+        cosines = found.vectors @ query
+        columns = {"id": ids.to_numpy(), "cosine": cosines, "score": cosines}
+        if found.biases is not None and found.degrees is not None:
+            scores = cosines + found.biases if with_bias else cosines
+            columns |= {"score": scores, "bias": found.biases, "degree": found.degrees}
+        return search.ranked(kind, columns, k)
+
+    def _index(self, kind: NodeType, with_bias: bool, relation: str | None) -> approximate.TypeIndex:
+        name = f"type-{self.manifest.types.index(kind)}"
+        if with_bias:
+            name += "-bias" if relation is None else f"-bias-{self.relations.index(relation)}"
+        with self._indexing:
+            if name not in self._indexes:
+                root, ledger = self._pin.home.path / "indexes", self._pin.ledger
+                folder = root / self._pin.record.space / name
+                if not folder.exists():
+                    approximate.drop_indexes(
+                        root, {run.space for run in ledger.runs()} | ledger.held_spaces()
+                    )
+                    scan = partial(self.scan, kind.name, relation)
+                    approximate.build_index(folder, kind, scan, with_bias=with_bias)
+                self._indexes[name] = approximate.TypeIndex(folder, with_bias=with_bias)
+            return self._indexes[name]
 
     def fold_in(self, edges: Iterable[tuple[str, Id] | tuple[str, Id, float]]) -> F32:
-        """A vector for a node that is newer than the run: the weighted mean of its neighbours' vectors.
+        """Make a vector for a node that is newer than the run, as the weighted mean of its neighbours'.
 
-        Each edge is the other end's type and id, and optionally a weight. Ends that are new too are ignored.
+        Each edge is a neighbour's type and id, and optionally a weight. Unknown neighbours are ignored.
 
         >>> run.fold_in([("product", 17), ("product", 42, 5.0), ("term", "boots")])
         """
@@ -132,17 +222,22 @@ class Run:
             raise UnknownNodeError(f"no edge with any weight leads to a node that run {self.id} has")
         return (total / np.linalg.norm(total)).astype(np.float32)
 
-    def _index(self, kind: NodeType) -> search.TypeIndex:
-        with self._indexing:
-            if kind.name not in self._indexes:
-                root = self._pin.home.path / "indexes"
-                folder = root / self._pin.record.space / f"type-{self.manifest.types.index(kind)}"
-                if not folder.exists():
-                    ledger = self._pin.ledger
-                    search.drop_indexes(root, {run.space for run in ledger.runs()} | ledger.held_spaces())
-                    search.build_index(folder, kind, self.scan(kind.name))
-                self._indexes[kind.name] = search.TypeIndex(folder, kind)
-            return self._indexes[kind.name]
+    def bias_formula(self, relation: str | None, *, required: bool = False) -> shards.BiasFormula | None:
+        """A run that has no bias gives None, or an error if the bias is required or a relation is named."""
+        if self.manifest.temperature is None:
+            if required or relation is not None:
+                raise UsageError(
+                    f"run {self.id} has no biases or degrees, because an older version of graphquilt "
+                    "published it. Its vectors can still be read, and the next run will have both"
+                )
+            return None
+        if relation is None:
+            return shards.BiasFormula(self.manifest.temperature, None)
+        if relation not in self.relations:
+            names = ", ".join(map(repr, self.relations[:_MOST_NAMES_IN_AN_ERROR])) or "none"
+            more = " and more" if len(self.relations) > _MOST_NAMES_IN_AN_ERROR else ""
+            raise UsageError(f"run {self.id} has no edges of the relation {relation!r}; it has {names}{more}")
+        return shards.BiasFormula(self.manifest.temperature, self.relations.index(relation))
 
     def kind(self, type: str) -> NodeType:
         if type not in self.types:
@@ -151,7 +246,7 @@ class Run:
         return self.types[type]
 
     def type_numbers(self, types: list[str]) -> list[int]:
-        """Places in the manifest of these types; of all if none is named."""
+        """The positions of these types in the manifest, or of all types if none is named."""
         return sorted({self.manifest.types.index(self.kind(name)) for name in types or self.types})
 
     @property
@@ -164,7 +259,7 @@ class Run:
         return self._pin
 
     def close(self) -> None:
-        """Let retention have the run. This also happens when the reader is collected, or its process ends."""
+        """Allow retention to delete the run. Garbage collection and the end of the process do so too."""
         self._release()
 
     def __enter__(self) -> Self:
