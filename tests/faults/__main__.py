@@ -8,8 +8,9 @@ from typing import Annotated
 
 import typer
 
-from tests.faults import bugs, checker, history, nemesis, recorder
+from tests.faults import bugs, checker, clients, history, mishaps, nemesis, operators, recorder
 from tests.faults.history import Event
+from tests.faults.knowledge import History
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
@@ -21,20 +22,27 @@ def record(
     minutes: float = 10,
     edges: float = recorder.Load.edges,
     partitions: int = recorder.Load.partitions,
+    with_mishaps: Annotated[
+        bool, typer.Option("--mishaps", help="Add operators' commands, and make every other fault a mishap.")
+    ] = False,
     with_nemesis: Annotated[bool, typer.Option("--nemesis/--no-nemesis")] = True,
     home: Annotated[Path | None, typer.Option(help="With --no-nemesis: a cluster that is running.")] = None,
 ) -> None:
     """Record a cluster under load. With the nemesis it is a new local one, and the history is checked too."""
     if with_nemesis == (home is not None):
         raise typer.BadParameter("--home and --no-nemesis go together")
-    load = recorder.Load(seed, edges, partitions)
+    episodes = clients.EPISODES + (operators.EPISODES if with_mishaps else ())
+    load = recorder.Load(seed, edges, partitions, episodes)
     if home:
         print(f"wrote {recorder.record_remote(folder.resolve(), load, home, minutes * 60)}")
         return
     deadline = time.time() + minutes * 60
-    faults = itertools.takewhile(lambda _: time.time() < deadline, nemesis.draw(seed))
+    decks = [nemesis.draw_mishaps(seed), nemesis.draw(seed)] if with_mishaps else [nemesis.draw(seed)]
+    drawn = itertools.chain.from_iterable(zip(*decks, strict=True))
+    faults = itertools.takewhile(lambda _: time.time() < deadline, drawn)
     havoc = recorder.Havoc(faults, [nemesis.Fault("store", kind) for kind in ("corrupt", "empty")])
-    raise typer.Exit(_judge(history.load(recorder.record_local(folder.resolve(), load, havoc, {}))))
+    environment = mishaps.environment(folder.resolve()) if with_mishaps else {}
+    raise typer.Exit(_judge(history.load(recorder.record_local(folder.resolve(), load, havoc, environment))))
 
 
 @app.command()
@@ -69,7 +77,7 @@ def check(
 
 def _judge(events: list[Event]) -> int:
     violations = checker.check(events)
-    spells = [seconds for seconds, _ in checker.leaderless_spells(checker.History(events))]
+    spells = [seconds for seconds, _ in checker.leaderless_spells(History(events))]
     print("recorded:", dict(Counter(event.op for event in events)))
     print("runs:", len({event.sent["run"] for event in events if event.op == "run"}))
     print("calls that failed:", dict(Counter(event.op for event in events if not event.ok)))

@@ -1,11 +1,10 @@
 """The planted bugs: which promise each breaks, and a short trial in which it must."""
 
-import os
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from tests.faults import checker, history, recorder
+from tests.faults import checker, history, mishaps, recorder
 from tests.faults.nemesis import Fault
 
 
@@ -24,13 +23,23 @@ BUGS = {
     "unseeded": Bug("same_bits"),
     "no-gate": Bug("the_gate", "refuse"),
     "forgetful": Bug("saved_partitions_stay_saved", under_load=(Fault("leader", "kill", "stitch"),) * 3),
+    "no-cancel": Bug("cancelled_for_good", "cancel"),
+    "no-hold": Bug("held_until_promoted", "shrink"),
+    "rollback-undone": Bug("switches_stick", "roll_back"),
+    "rollback-by-age": Bug("rollbacks_avoid_rejected_runs", "roll_back"),
+    "eager-retention": Bug("retention", "crowd"),
+    "no-owner": Bug("strange_catalogs_delete_nothing", when_idle=(Fault("neighbour", "foreign"),)),
+    "founds-unasked": Bug("strange_catalogs_delete_nothing", when_idle=(Fault("everything", "blank"),)),
+    "blames-the-run": Bug("runs_finish_unaided", under_load=(Fault("worker", "sick"),)),
+    "waits-for-ever": Bug("sick_machines_stop_no_run", under_load=(Fault("worker", "hang"),)),
+    "one-version": Bug("runs_finish_unaided", under_load=(Fault("leader", "upgrade"),)),
+    "wall-clock": Bug("times_are_sane", under_load=(Fault("worker", "clock-behind"),)),
 }
 
 
 def trial(folder: Path, names: Sequence[str], seed: int, *, planted: bool = True) -> list[history.Event]:
     bugs = [BUGS[name] for name in names]
-    path = [str(Path(__file__).with_name("planted")), *filter(None, [os.environ.get("PYTHONPATH")])]
-    environment = {"PYTHONPATH": os.pathsep.join(path), "PLANTED_BUGS": " ".join(names) if planted else ""}
+    environment = mishaps.environment(folder) | {"PLANTED_BUGS": " ".join(names) if planted else ""}
     episodes = tuple(sorted({bug.episode for bug in bugs}))
     load = recorder.Load(seed, edges=5e5, partitions=8, episodes=episodes, repair_seconds=15)
     havoc = recorder.Havoc(

@@ -1,8 +1,4 @@
-"""Judge a history against each promise. This knows nothing of graphquilt but what it promises.
-
-A call takes effect at some moment between its start and its end, so one event is known to come before
-another only if it ended before the other began.
-"""
+"""Judge a history against each promise. This knows nothing of graphquilt but what it promises."""
 
 import math
 from collections import defaultdict
@@ -10,12 +6,14 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import groupby, permutations
 
-from tests.faults.history import Event, Json
+from tests.faults import mishap_rules, operator_rules
+from tests.faults.history import Event
+from tests.faults.knowledge import Findings, History
 
 TAKEOVER_SECONDS = 30
-KEEP_RUNS = 3
 READS = ("open", "lookup", "status", "export")
-OUTCOMES = ("published", "refused", "failed")
+OUTCOMES = ("published", "held", "refused", "failed")
+COMPLETE = ("published", "held")
 
 
 @dataclass(frozen=True)
@@ -25,73 +23,10 @@ class Violation:
     what: str
 
 
-Findings = Iterator[tuple[Event, str]]
-
-
-class History:
-    def __init__(self, events: Iterable[Event]) -> None:
-        self._events: dict[str, list[Event]] = defaultdict(list)
-        for event in sorted(events, key=lambda event: event.start):
-            self._events[event.op].append(event)
-        self.first_clients = {event.sent["run"]: event for event in reversed(self.all("run"))}
-        self._references = {event.sent["recipe"]: event.got for event in self.all("reference")}
-
-    def all(self, *ops: str) -> list[Event]:
-        return [event for op in ops for event in self._events[op]]
-
-    def answers(self, *ops: str) -> list[Event]:
-        return [event for event in self.all(*ops) if event.ok]
-
-    def reference(self, run: str) -> Json | None:
-        """What a calm run gave. There is none for a run that must be refused, or that nobody started."""
-        client = self.first_clients.get(run)
-        return self._references.get(client.sent["recipe"]) if client else None
-
-    def statuses(self, run: str) -> list[Event]:
-        return [event for event in self.answers("status") if event.got["run"] == run]
-
-    def sightings(self) -> list[Event]:
-        """Answers to the question of which run is current."""
-        return [event for event in self.answers("open", "status", "export") if not event.sent.get("run")]
-
-    def publications(self) -> dict[str, float]:
-        """When each run was first known to be published."""
-        moments = [(event.end, event.sent["run"]) for event in self.all("run") if event.got.get("exit") == 0]
-        for event in self.answers("open", "status", "export"):
-            if event.got.get("state", "published") == "published":
-                moments.append((event.end, event.got["run"]))
-        return {run: moment for moment, run in sorted(moments, reverse=True)}
-
-    def rightly_retired(self, status: Event) -> bool:
-        """A run may be forgotten once enough others may have been submitted after it."""
-        run = status.got["run"]
-        if status.got["state"] != "unknown":
-            return False
-        submitted = self.submissions()
-        began = self.first_clients[run].start
-        later = [
-            other
-            for other, client in self.first_clients.items()
-            if other != run and client.start < status.end and submitted[other] > began
-        ]
-        return len(later) >= KEEP_RUNS
-
-    def submissions(self) -> dict[str, float]:
-        """When each run was first known to have been submitted."""
-        moments = dict.fromkeys(self.first_clients, math.inf)
-        for event in self.answers("status"):
-            if event.got["state"] != "unknown" and event.got["run"] in moments:
-                moments[event.got["run"]] = min(moments[event.got["run"]], event.end)
-        return moments
-
-    def in_outage(self, event: Event) -> bool:
-        return any(event.overlaps(outage) for outage in self.all("outage"))
-
-
 def atomic_publication(history: History) -> Findings:
     """Whoever learns that a run is published, by any means, is never contradicted later."""
-    published = history.publications()
-    for event in history.sightings():
+    published = history.published
+    for event in history.sightings:
         if event.got.get("state", "published") != "published":
             yield event, f"the current run, {event.got['run']}, is {event.got['state']}"
     for event in history.answers("status"):
@@ -102,19 +37,19 @@ def atomic_publication(history: History) -> Findings:
     for run, client in history.first_clients.items():
         # Any run that was published before this one began has been replaced by it.
         replaced = {other for other, moment in published.items() if moment < client.start}
-        for event in history.sightings():
+        for event in history.unprompted_sightings:
             if event.start > published.get(run, math.inf) and event.got["run"] in replaced:
                 yield event, f"{run} was published, and the earlier {event.got['run']} is still current"
 
 
 def monotonic_publication(history: History) -> Findings:
-    """A run that was replaced does not come back, and an older snapshot does not replace a newer one."""
+    """Unless an operator asks, a replaced run does not come back, and no snapshot replaces a newer one."""
     first_seen: dict[str, float] = defaultdict(lambda: math.inf)
     last_seen: dict[str, Event] = {}
-    for event in sorted(history.sightings(), key=lambda event: event.start):
+    for event in history.unprompted_sightings:
         first_seen[event.got["run"]] = min(first_seen[event.got["run"]], event.end)
         last_seen[event.got["run"]] = event
-    submitted = history.submissions()
+    submitted = history.submitted
     for one, other in permutations(last_seen.keys() & submitted.keys(), 2):
         if first_seen[other] < last_seen[one].start:
             if submitted[one] < history.first_clients[other].start:
@@ -161,7 +96,7 @@ def saved_partitions_stay_saved(history: History) -> Findings:
         if event.sent["step"] == "train" and event.start > saved.get((run, number), math.inf):
             yield event, f"partition {number} of {run} was saved, and was started again"
     for event in history.answers("status"):
-        if event.got["state"] != "refused" and not history.rightly_retired(event):
+        if event.got["state"] not in ("refused", "cancelled") and not history.rightly_retired(event):
             kept = {partition["id"] for partition in event.got["partitions"] if partition["saved"]}
             for (run, number), moment in saved.items():
                 if run == event.got["run"] and moment < event.start and number not in kept:
@@ -170,9 +105,8 @@ def saved_partitions_stay_saved(history: History) -> Findings:
 
 def two_copies(history: History) -> Findings:
     """Copies may be short only between a storage node's fault and the repair, which needs nobody."""
-    excuses = [fault for fault in history.all("fault") if fault.sent["role"] == "store"] + history.all(
-        "outage"
-    )
+    faults = [fault for fault in history.all("fault") if "clock" not in fault.sent.get("kind", "")]
+    excuses = [fault for fault in faults if fault.sent["role"] == "store"] + history.all("outage")
     for event in history.all("verify"):
         if not event.got.get("sound") and not any(event.overlaps(excuse) for excuse in excuses):
             yield event, f"with every storage node well, verify failed: {event.got}"
@@ -184,13 +118,13 @@ def two_copies(history: History) -> Findings:
 def same_bits(history: History) -> Findings:
     for event in history.answers("status", "open"):
         run, digest = event.got["run"], event.got.get("digest")
-        published = event.got.get("state", "published") == "published"
-        if published and (calm := history.reference(run)) and digest != calm["digest"]:
+        complete = event.got.get("state", "published") in COMPLETE
+        if complete and (calm := history.reference(run)) and digest != calm["digest"]:
             yield event, f"{run} has the digest {digest}, and a calm run has {calm['digest']}"
 
 
 def the_gate(history: History) -> Findings:
-    published = history.publications()
+    published = history.published
     for run, client in history.first_clients.items():
         threshold = client.sent["threshold"]
         if history.reference(run) is None and run in published:
@@ -198,7 +132,7 @@ def the_gate(history: History) -> Findings:
         for event in history.statuses(run):
             partitions = event.got["partitions"]
             failing = [p for p in partitions if (p["alignment_error"] or 0) > threshold]
-            if any(p["saved"] or event.got["state"] == "published" for p in failing):
+            if any(p["saved"] or event.got["state"] in COMPLETE for p in failing):
                 yield event, f"{run} kept a partition whose error exceeds {threshold}"
             if event.got["state"] == "refused":
                 if not event.got["reason"]:
@@ -210,9 +144,9 @@ def the_gate(history: History) -> Findings:
 def runs_finish_unaided(history: History) -> Findings:
     for event in history.all("run"):
         run, code = event.sent["run"], event.got.get("exit")
-        expected = 0 if history.reference(run) else 3
+        expected = _exit_codes(history, run)
         excused = (code is None and event.sent["doomed"]) or (code == 1 and history.in_outage(event))
-        if code != expected and not excused:
+        if code not in expected and not excused:
             yield event, f"the client of {run} ended with {code}, not {expected}: {event.got}"
     for event in history.all("unattended"):
         if event.got.get("state") not in ("published", "unknown"):
@@ -225,14 +159,28 @@ def runs_finish_unaided(history: History) -> Findings:
             yield event, f"the cluster did not recover from {event.sent}: {event.got['error']}"
 
 
+def _exit_codes(history: History, run: str) -> list[int]:
+    """Whether it was right to cancel or hold the run is for other rules to say."""
+    sent = history.first_clients[run].sent
+    if history.statuses(run, "cancelled"):
+        return [1]
+    if history.reference(run) is None or sent.get("looks_wrong"):
+        return [3]
+    if history.statuses(run, "held") and operator_rules.may_be_out_of_order(history, run):
+        return [0, 3] if sent.get("no_promote") else [3]
+    return [0]
+
+
 def outcomes_are_final(history: History) -> Findings:
     """A deposed coordinator that could still commit would show here, by rewriting a run that has ended."""
     for run in history.first_clients:
         statuses = history.statuses(run)
-        ended = min((s for s in statuses if s.got["state"] in OUTCOMES), key=lambda s: s.end, default=None)
+        ended = min(history.statuses(run, *OUTCOMES), key=lambda s: s.end, default=None)
         for event in statuses:
             if ended and event.start > ended.end and not history.rightly_retired(event):
                 changed = [key for key, value in ended.got.items() if event.got.get(key) != value]
+                if (ended.got["state"], event.got["state"]) == ("held", "published"):
+                    changed = [key for key in changed if key not in ("state", "reason")]  # It was promoted.
                 if changed:
                     yield event, f"{run} had ended, and then its {', '.join(changed)} changed"
 
@@ -261,7 +209,7 @@ def leaderless_spells(history: History) -> Iterator[tuple[float, Event]]:
 
 def readers_are_served(history: History) -> Findings:
     """The loss of one machine may slow a reader down, and may not turn it away."""
-    for event in history.all(*READS):
+    for event in history.all(*READS, "runs"):
         run = event.sent.get("run")
         rightly = event.op == "export" and run and history.reference(run) is None
         if not (event.ok or rightly or history.in_outage(event)):
@@ -290,6 +238,16 @@ PROMISES: tuple[Callable[[History], Findings], ...] = (
     outcomes_are_final,
     takeover,
     readers_are_served,
+    operator_rules.cancelled_for_good,
+    operator_rules.held_until_promoted,
+    operator_rules.held_for_a_reason,
+    operator_rules.switches_stick,
+    operator_rules.rollbacks_avoid_rejected_runs,
+    operator_rules.commands_are_obeyed,
+    operator_rules.retention,
+    mishap_rules.sick_machines_stop_no_run,
+    mishap_rules.strange_catalogs_delete_nothing,
+    mishap_rules.times_are_sane,
     enough_evidence,
 )
 

@@ -95,6 +95,7 @@ class Clients:
         self._status(run)
         if code in (0, 3):
             readers.export(self._commands, self._recording, self._scratch / f"{run}-{id(client)}", run)
+        readers.list_runs(self._commands, self._recording)
 
     def _insist(self, run: str, recipe: Recipe) -> int | None:
         """A client may fail in an outage. Whether it had that excuse is for the checker to say."""
@@ -106,6 +107,7 @@ class Clients:
 
     def _submit(self, run: str, recipe: Recipe, kill_after: float | None = None) -> int | None:
         sent = {"recipe": recipe.name, "threshold": recipe.threshold, "doomed": kill_after is not None}
+        sent |= {"no_promote": recipe.no_promote, "looks_wrong": recipe.looks_wrong}
         with self._recording.call("run", run=run, **sent) as got:
             seconds = kill_after or self._patience
             code, _, errors = self._commands.attempt(*recipe.arguments(run), seconds=seconds)

@@ -22,9 +22,12 @@ class Commands:
     home: Path
     environment: Mapping[str, str] = field(default_factory=dict)
 
+    def line(self, *arguments: object) -> list[str]:
+        return [sys.executable, "-m", "graphquilt", *map(str, arguments), "--home", str(self.home)]
+
     def start(self, *arguments: object) -> subprocess.Popen[str]:
         return subprocess.Popen(
-            [sys.executable, "-m", "graphquilt", *map(str, arguments), "--home", str(self.home)],
+            self.line(*arguments),
             env={**os.environ, **self.environment},
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,

@@ -5,11 +5,15 @@ reference   recipe                        the calm run's digest, export and answ
 run         run, recipe, threshold, ...   exit, or killed
 status      run (None: the current one)   run, state, reason, digest, partitions, ...
 open        -                             run, digest
-lookup      run, probe                    answer
+runs        -                             the IDs of the runs
+lookup      run, probe, opened            answer
 export      run (None: the current one)   run, rows, nodes, vectors, unit
+cancel      run                           exit
+promote     run                           exit
+rollback    run (None: a plain one)       exit, and the run that it went to
 verify      run                           sound
 leaders     -                             names
-fault       kind, role, nodes             - (it lasts until the node is ready and copies are repaired)
+fault       kind, role, nodes             what a mishap saw (it lasts until all is ready and repaired)
 repair      -                             sound
 unattended  run (its client was killed)   the state in which it ended
 outage      -                             - (more is down than the promises allow)
@@ -23,12 +27,14 @@ import threading
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
 TASK_STARTS = "task-starts.jsonl"
+CLOCK_STEP = 30 * 24 * 3600
+"""By which the nemesis sets a clock wrong. No history is half as long, so it can be taken out again."""
 
 
 @dataclass(frozen=True)
@@ -85,4 +91,13 @@ def task_starts(folder: Path, skew: float = 0) -> list[Event]:
             except ValueError:
                 continue  # Torn by a crash.
             starts.append(Event("start", start["time"] - skew, start["time"] - skew, start))
+    return starts
+
+
+def local_task_starts(folder: Path) -> list[Event]:
+    """Those of a cluster that is being recorded now, by the true time even if a clock was stepped."""
+    starts, now = [], time.time()
+    for start in task_starts(folder):
+        moment = start.start - CLOCK_STEP * round((start.start - now) / CLOCK_STEP)
+        starts.append(replace(start, start=moment, end=moment))
     return starts

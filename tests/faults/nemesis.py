@@ -1,20 +1,17 @@
 """Faults for a local cluster: one machine at a time, or all at once. A seed fixes their order and kind."""
 
-import contextlib
-import os
 import random
 import shutil
-import signal
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-import psutil
-
+from tests.faults import mishaps
 from tests.faults.commands import Commands
-from tests.faults.history import TASK_STARTS, Json, Recording, task_starts
+from tests.faults.history import TASK_STARTS, Json, Recording, local_task_starts
 from tests.faults.repair import await_repair
+from tests.faults.signals import kill, paused, wait
 
 PROCESS_FAULTS = ("kill", "pause", "slow")
 DISK_FAULTS = ("empty", "old", "corrupt")
@@ -49,6 +46,15 @@ def draw(seed: int) -> Iterator[Fault]:
             yield Fault(role, kind, chance.choice(STAGES), chance.choice([0.2, 1, 3, 8, 15]))
 
 
+def draw_mishaps(seed: int) -> Iterator[Fault]:
+    """A deck of its own, so that a seed still gives the crashes that it always gave."""
+    chance = random.Random(f"mishaps {seed}")
+    deck = [(role, kind) for role, kinds in mishaps.KINDS.items() for kind in kinds]
+    while True:
+        for role, kind in chance.sample(deck, len(deck)):
+            yield Fault(role, kind, chance.choice(STAGES))
+
+
 class Nemesis:
     def __init__(
         self, commands: Commands, recording: Recording, scratch: Path, seed: int, repair_seconds: float
@@ -56,6 +62,7 @@ class Nemesis:
         self._commands, self._recording, self._scratch = commands, recording, scratch
         self._repair_seconds = repair_seconds
         self._chance = random.Random(f"nemesis {seed}")
+        self._mishaps = mishaps.Mishaps(commands, scratch)
         self._stages = {step["name"]: step["stage"] for step in commands.ask("status")["steps"]}
         self._data_dirs = [Path(node["data_dir"]) for node in commands.nodes() if "worker" in node["roles"]]
 
@@ -68,7 +75,10 @@ class Nemesis:
             op = "outage" if fault.role == "everything" else "fault"
             names = [node["name"] for node in victims]
             with self._recording.call(op, role=fault.role, kind=fault.kind, nodes=names) as got:
-                self._strike(fault, victims)
+                if fault.kind in mishaps.KINDS.get(fault.role, ()):
+                    got.update(self._mishaps.strike(fault.kind, victims))
+                else:
+                    self._strike(fault, victims)
                 self._commands.do("cluster", "up")
                 # Two copies outlast one loss, so the next waits for the repair.
                 harmed = fault.role == "store" and fault.kind in DISK_FAULTS
@@ -78,10 +88,14 @@ class Nemesis:
 
     def _choose(self, role: str) -> list[Json]:
         if role == "leader":
-            _wait(self._commands.leaders, LEADER_ABSENCE)
+            wait(self._commands.leaders, LEADER_ABSENCE)
         nodes = self._commands.nodes()
         if role == "everything":
             return nodes
+        if role in ("client", "neighbour"):
+            return []
+        if role == "two workers":
+            return self._chance.sample([node for node in nodes if "worker" in node["roles"]], 2)
         if role == "leader":
             return [
                 max((node for node in nodes if "coordinator" in node["roles"]), key=lambda n: n["leader"])
@@ -94,38 +108,38 @@ class Nemesis:
         delay = self._chance.uniform(0, 0.5 if stage else 4)
 
         def begun() -> bool:
-            starts = (start for folder in self._data_dirs for start in task_starts(folder))
+            starts = (start for folder in self._data_dirs for start in local_task_starts(folder))
             return any(s.start > since and self._stages.get(s.sent["step"]) == stage for s in starts)
 
         if stage:
-            _wait(begun, 30)
+            wait(begun, 30)
         time.sleep(delay / 10 if stage == "publish" else delay)
 
     def _strike(self, fault: Fault, victims: list[Json]) -> None:
         if fault.kind == "slow":
             deadline = time.time() + fault.seconds
             while time.time() < deadline:
-                with _paused(victims):
+                with paused(victims):
                     time.sleep(0.45)
                 time.sleep(0.05)
         elif fault.kind == "pause":
-            with _paused(victims):
+            with paused(victims):
                 self._stay_away(fault, victims)
         else:
-            _kill(victims)
+            kill(victims)
             if fault.kind in DISK_FAULTS:
                 self._spoil(victims[0], fault.kind)
             self._stay_away(fault, victims)
 
     def _stay_away(self, fault: Fault, victims: list[Json]) -> None:
         if fault.role == "leader":
-            _wait(lambda: set(self._commands.leaders()) - {victims[0]["name"]}, LEADER_ABSENCE)
+            wait(lambda: set(self._commands.leaders()) - {victims[0]["name"]}, LEADER_ABSENCE)
         time.sleep(fault.seconds)
 
     def _back_up(self, node: Json) -> None:
         """Once for each node, so that a later rollback goes further back."""
         if not (backup := self._scratch / f"backup-of-{node['name']}").exists():
-            with _paused([node]):
+            with paused([node]):
                 shutil.copytree(node["data_dir"], backup)
             time.sleep(3)
 
@@ -136,7 +150,7 @@ class Nemesis:
                 if path.name != TASK_STARTS:
                     _rot(path, random.Random(path.name))
             return
-        self._recording.add(task_starts(disk))
+        self._recording.add(local_task_starts(disk))
         shutil.rmtree(disk)
         if kind == "old":
             shutil.copytree(self._scratch / f"backup-of-{node['name']}", disk)
@@ -154,37 +168,3 @@ def _rot(path: Path, chance: random.Random) -> None:
                 data[chance.randrange(len(data))] ^= 1 << chance.randrange(8)
             file.seek(0)
             file.write(data)
-
-
-@contextlib.contextmanager
-def _paused(nodes: list[Json]) -> Iterator[None]:
-    _signal(nodes, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        _signal(nodes, signal.SIGCONT)
-
-
-def _kill(nodes: list[Json]) -> None:
-    _signal(nodes, signal.SIGSTOP)  # So that none sees another die.
-    _signal(nodes, signal.SIGKILL)
-    groups = {node["pgid"] for node in nodes}
-    _wait(lambda: not any(_lives_in(process, groups) for process in psutil.process_iter()), 30)
-
-
-def _lives_in(process: psutil.Process, groups: set[int]) -> bool:
-    try:
-        return os.getpgid(process.pid) in groups and process.status() != psutil.STATUS_ZOMBIE
-    except (ProcessLookupError, psutil.NoSuchProcess):
-        return False
-
-
-def _signal(nodes: list[Json], number: signal.Signals) -> None:
-    for node in nodes:
-        os.killpg(node["pgid"], number)
-
-
-def _wait(condition: Callable[[], object], seconds: float) -> None:
-    deadline = time.time() + seconds
-    while not condition() and time.time() < deadline:
-        time.sleep(0.03)

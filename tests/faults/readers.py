@@ -32,7 +32,13 @@ def status(commands: Commands, recording: Recording, run: str | None) -> Json:
             )
             got.update(run=reply["run_id"], progress=fingerprint(json.dumps(reply["steps"]).encode()))
             got["partitions"] = [{key: part[key] for key in PARTITION_FIELDS} for part in reply["partitions"]]
+            got["durations"] = {stage["name"]: stage["seconds"] for stage in reply["stages"]}
     return got
+
+
+def list_runs(commands: Commands, recording: Recording) -> None:
+    with recording.call("runs") as got:
+        got["runs"] = [run["run_id"] for run in commands.ask("runs")["runs"]]
 
 
 def verify(commands: Commands, recording: Recording, run: str | None) -> bool:
@@ -95,10 +101,11 @@ class Readers:
             self._stopping.wait(0.5)
             return
         with run:
-            deadline = time.time() + seconds
+            opened = time.time()
+            deadline = opened + seconds
             while True:
                 probe = chance.randrange(len(self._probes))
-                with self._recording.call("lookup", run=got["run"], probe=probe) as reply:
+                with self._recording.call("lookup", run=got["run"], probe=probe, opened=opened) as reply:
                     found = run.find(*self._probes[probe])
                     reply["answer"] = answer(found.known, found.vectors)
                 if time.time() > deadline or self._stopping.wait(0.1):

@@ -11,8 +11,9 @@ from pathlib import Path
 from tests.faults import readers, references
 from tests.faults.clients import EPISODES, Clients
 from tests.faults.commands import Commands
-from tests.faults.history import Recording, task_starts
+from tests.faults.history import Recording, local_task_starts
 from tests.faults.nemesis import Fault, Nemesis
+from tests.faults.operators import Operators
 from tests.faults.repair import await_repair
 
 HISTORY = "history.jsonl"
@@ -43,7 +44,7 @@ def record_local(folder: Path, load: Load, havoc: Havoc, environment: Mapping[st
         try:
             started = pool.submit(commands.do, "cluster", "up", "--workers", 4, "--stores", 3)
             try:
-                menu = references.prepare(scratch, load.seed, load.edges, load.partitions, recording)
+                menu = _prepare(scratch, load, recording)
             finally:
                 started.result()
             with _loaded(commands, recording, menu, scratch, load) as clients:
@@ -54,7 +55,7 @@ def record_local(folder: Path, load: Load, havoc: Havoc, environment: Mapping[st
                 nemesis.inflict(havoc.when_idle)
         finally:
             commands.do("cluster", "down")
-            recording.add(task_starts(commands.home / "nodes"))
+            recording.add(local_task_starts(commands.home / "nodes"))
             shutil.rmtree(commands.home / "nodes", ignore_errors=True)
     return recording.path
 
@@ -63,12 +64,17 @@ def record_remote(folder: Path, load: Load, home: Path, seconds: float) -> Path:
     """Any faults are somebody else's. The workers' records of task starts stay on their machines."""
     commands = Commands(home)
     with _session(folder) as (recording, scratch):
-        menu = references.prepare(scratch, load.seed, load.edges, load.partitions, recording)
+        menu = _prepare(scratch, load, recording)
         with _loaded(commands, recording, menu, scratch, load) as clients:
             print(f"reading and running from {time.time():.0f} for {seconds:.0f} s", flush=True)
             deadline = time.time() + seconds
             clients.work_until(lambda: time.time() > deadline, load.episodes)
     return recording.path
+
+
+def _prepare(scratch: Path, load: Load, recording: Recording) -> references.Menu:
+    shrinking = "shrink" in load.episodes
+    return references.prepare(scratch, load.seed, load.edges, load.partitions, recording, shrinking=shrinking)
 
 
 def _while_runs_end(faults: Iterable[Fault], clients: Clients) -> Iterator[Fault]:
@@ -92,7 +98,7 @@ def _session(folder: Path) -> Iterator[tuple[Recording, Path]]:
 def _loaded(
     commands: Commands, recording: Recording, menu: references.Menu, scratch: Path, load: Load
 ) -> Iterator[Clients]:
-    clients = Clients(commands, recording, menu, scratch, load.seed, load.patience)
+    clients = Operators(commands, recording, menu, scratch, load.seed, load.patience)
     clients.publish_once()
     with readers.Readers(commands, recording, menu.probes, scratch, clients.runs).reading():
         yield clients

@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from tests.faults.commands import Commands
+from tests.faults.commands import CommandError, Commands
 from tests.faults.history import Event, Json, Recording
 
 Node = tuple[str, int]
@@ -33,11 +33,15 @@ class Recipe:
     threshold: float = THRESHOLD
     continues: str | None = None
     """The recipe of the run that must be current when this one starts."""
+    no_promote: bool = False
+    looks_wrong: bool = False
+    """Beside the run that it continues, so that it must be held."""
 
     def arguments(self, run: str) -> list[object]:
         return [
             *("run", self.graph, "--run-id", run, "--seed", self.seed, "--partitions", self.partitions),
             *("--max-alignment-error", self.threshold, *([] if self.continues else ["--fresh"])),
+            *(["--no-promote"] if self.no_promote else []),
         ]
 
 
@@ -49,10 +53,14 @@ class Menu:
     next_night: Recipe
     other: Recipe
     hopeless: Recipe
+    shrunken: Recipe
     probes: list[Probe]
 
 
-def prepare(folder: Path, seed: int, edges: float, partitions: int, recording: Recording) -> Menu:
+def prepare(
+    folder: Path, seed: int, edges: float, partitions: int, recording: Recording, *, shrinking: bool
+) -> Menu:
+    """The shrunken night costs one more calm run, so its graph is made only if it will be used."""
     graphs = [
         _synthesise(folder / "first", edges, seed, night=0),
         _synthesise(folder / "next-night", edges, seed, night=1),
@@ -62,14 +70,17 @@ def prepare(folder: Path, seed: int, edges: float, partitions: int, recording: R
     next_night = Recipe("next-night", graphs[1], seed, partitions, continues=first.name)
     other = Recipe("other", graphs[2], seed + 1, partitions * 3 // 2)
     hopeless = replace(first, name="hopeless", threshold=IMPOSSIBLE_THRESHOLD)
+    shrunken = replace(next_night, name="shrunken", graph=folder / "shrunken", looks_wrong=True)
     nodes = {graph: _input_nodes(graph) for graph in graphs}
     probes = _choose_probes(sorted(set().union(*nodes.values())), random.Random(seed))
+    if shrinking:
+        nodes[shrunken.graph] = _input_nodes(_synthesise(shrunken.graph, edges / 2, seed, night=0))
     calm = Commands(folder / "calm")
-    for recipe in first, next_night, other:
+    for recipe in first, *([shrunken] if shrinking else []), next_night, other:
         got = _calm_run(calm, recipe, probes) | {"input": _summarise_nodes(sorted(nodes[recipe.graph]))}
         recording.add([Event("reference", 0, 0, {"recipe": recipe.name}, got)])
     shutil.rmtree(calm.home)
-    return Menu(first, next_night, other, hopeless, probes)
+    return Menu(first, next_night, other, hopeless, shrunken, probes)
 
 
 def summarise_export(folder: Path) -> Json:
@@ -112,8 +123,10 @@ def _choose_probes(nodes: list[Node], chance: random.Random) -> list[Probe]:
 
 def _calm_run(calm: Commands, recipe: Recipe, probes: list[Probe]) -> Json:
     export = calm.home / "export"
-    calm.do(*recipe.arguments(recipe.name))
-    calm.do("export", export)
+    code, _, errors = calm.attempt(*recipe.arguments(recipe.name))
+    if code != (3 if recipe.looks_wrong else 0):
+        raise CommandError(f"the calm run of {recipe.name} exited with {code}: {errors}")
+    calm.do("export", export, "--run", recipe.name)
     nodes, vectors = _read_export(export)
     rows = {node: row for row, node in enumerate(nodes)}
     answers = [
@@ -122,7 +135,8 @@ def _calm_run(calm: Commands, recipe: Recipe, probes: list[Probe]) -> Json:
         )
         for kind, ids in probes
     ]
-    return {"digest": calm.ask("status")["digest"], "export": _summarise(nodes, vectors), "answers": answers}
+    digest = calm.ask("status", "--run", recipe.name)["digest"]
+    return {"digest": digest, "export": _summarise(nodes, vectors), "answers": answers}
 
 
 def _read_export(folder: Path) -> tuple[list[Node], np.ndarray]:

@@ -18,7 +18,7 @@ def await_repair(commands: Commands, recording: Recording, seconds: float) -> bo
 def _complaint(commands: Commands) -> str | None:
     try:
         for run in reversed(commands.ask("runs")["runs"]):
-            if run["state"] in ("published", "running"):
+            if run["state"] in ("published", "held", "running"):
                 commands.do("verify", "--run", run["run_id"])
     except CommandError as error:
         return str(error)

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from tests.faults import bugs, checker, history, recorder
+from tests.faults import bugs, checker, history, mishaps, recorder
 from tests.faults.nemesis import Fault
 
 FAULTS = (
@@ -11,6 +11,12 @@ FAULTS = (
     Fault("worker", "kill", "train", seconds=1),
     Fault("catalog", "old", seconds=1),
     Fault("everything", "kill", "stitch", seconds=1),
+)
+MISHAPS = (
+    Fault("worker", "sick", "index"),
+    Fault("worker", "clock-ahead", "train"),
+    Fault("worker", "upgrade", "frame"),
+    Fault("neighbour", "foreign"),
 )
 
 
@@ -27,3 +33,13 @@ def test_planted_bugs_are_caught(tmp_path: Path) -> None:
     names = ["one-copy", "two-steps", "unseeded", "no-gate"]
 
     assert bugs.missed(bugs.trial(tmp_path, names, seed=0), names) == []
+
+
+def test_every_promise_is_kept_while_operators_act_and_machines_sicken(tmp_path: Path) -> None:
+    load = recorder.Load(seed=0, edges=2e5, partitions=4, episodes=("cancel", "hold", "roll_back"))
+    path = recorder.record_local(tmp_path, load, recorder.Havoc(MISHAPS), mishaps.environment(tmp_path))
+    events = history.load(path)
+
+    assert checker.check(events) == []
+    assert sum(event.op in ("fault", "outage") for event in events) == len(MISHAPS)
+    assert {"cancel", "promote", "rollback"} <= {event.op for event in events}

@@ -4,8 +4,9 @@ import os
 import secrets
 import sys
 import time
-from dataclasses import replace
 from importlib.machinery import PathFinder
+
+import stepped_clock
 
 
 def one_copy(replicated):
@@ -41,14 +42,16 @@ def publishes_in_two_steps(ledger):
 
 
 def training_with(settings):
-    def plant(module):
-        train = module.train
+    def plant(performer):
+        run = performer.Performer._run
 
-        def altered(task):
-            spec = task.spec.model_copy(update={"settings": task.spec.settings.model_copy(update=settings())})
-            return train(replace(task, spec=spec))
+        def altered(self, order, *rest):
+            if order.task.step == "train":
+                changed = order.spec.settings.model_copy(update=settings())
+                order = order.model_copy(update={"spec": order.spec.model_copy(update={"settings": changed})})
+            return run(self, order, *rest)
 
-        module.train = altered
+        performer.Performer._run = altered
 
     return plant
 
@@ -58,13 +61,97 @@ def forgets_receipts(schedule):
     schedule.Schedule.__init__ = lambda self, run, plan, _, *rest: begin(self, run, plan, [], *rest)
 
 
+def cancels_nothing(ledger):
+    ledger.Ledger.cancel = lambda self, run_id: self.run(run_id)
+
+
+def frees_nothing(retention):
+    retention.free_cancelled = lambda *_: None
+
+
+def never_holds(promotion):
+    promotion.reason_to_hold = lambda *_: None
+
+
+def forgets_rollbacks(ledger):
+    ledger.Ledger.last_rollback = lambda self: 0
+
+
+def rolls_back_by_age(ledger):
+    def before_current(self):
+        current = self.current()
+        return [run for run in self.runs() if run.state == "published" and run.order < current.order][-1]
+
+    ledger.Ledger.before_current = before_current
+
+
+def counts_runs_of_any_kind(retention):
+    retention._spared = lambda runs, _, succession, keep: {
+        *(run.id for run in runs[-keep:]),
+        *succession[-1:],
+    }
+
+
+def obeys_any_catalog(ownership):
+    ownership.Stamp.check = lambda *_: None
+
+
+def sweeps_the_unknown(orphans):
+    orphans._is_accounted_for = lambda *_: True
+
+
+def founds_unasked(starting):
+    decide = starting.Starter.decide
+    starting.Starter.decide = lambda self, permission: decide(self, permission or "found")
+
+
+def blames_the_run(blame):
+    blame.Blame.failed = lambda self, attempt, trouble, now: blame.GraphquiltError(trouble.message)
+
+
+def never_races(blame):
+    blame.Blame.place_racer = lambda *_: None
+
+
+def never_sees_a_hang(hangs):
+    hangs.HangDetector.judge = lambda *_: None
+
+
+def fails_other_versions(upgrades):
+    async def wait_for_our_turn(self, run):
+        return None if run.code_version == self._own else upgrades.GraphquiltError("another code version")
+
+    upgrades.Upgrades.wait_for_our_turn = wait_for_our_turn
+
+
+def trusts_workers_clocks(schedule):
+    on_done = schedule.Schedule._on_done
+
+    def timed_across_machines(self, attempt, done):
+        cost = done.cost.model_copy(update={"seconds": time.time() - done.cost.started})
+        on_done(self, attempt, done.model_copy(update={"cost": cost}))
+
+    schedule.Schedule._on_done = timed_across_machines
+
+
 BUGS = {
     "one-copy": {"storage.replicated": one_copy},
     "no-fencing": {"cluster.election": never_steps_down, "storage.etcd": commits_unfenced},
     "two-steps": {"runs.ledger": publishes_in_two_steps},
-    "unseeded": {"pipeline.train": training_with(lambda: {"seed": secrets.randbits(31)})},
-    "no-gate": {"pipeline.train": training_with(lambda: {"max_alignment_error": float("inf")})},
+    "unseeded": {"runs.performer": training_with(lambda: {"seed": secrets.randbits(31)})},
+    "no-gate": {"runs.performer": training_with(lambda: {"max_alignment_error": float("inf")})},
     "forgetful": {"runs.schedule": forgets_receipts},
+    "no-cancel": {"runs.ledger": cancels_nothing, "runs.retention": frees_nothing},
+    "no-hold": {"runs.promotion": never_holds},
+    "rollback-undone": {"runs.ledger": forgets_rollbacks},
+    "rollback-by-age": {"runs.ledger": rolls_back_by_age},
+    "eager-retention": {"runs.retention": counts_runs_of_any_kind},
+    "no-owner": {"storage.ownership": obeys_any_catalog, "runs.orphans": sweeps_the_unknown},
+    "founds-unasked": {"cluster.membership.starting": founds_unasked},
+    "blames-the-run": {"runs.blame": blames_the_run},
+    "waits-for-ever": {"runs.blame": never_races, "cluster.hangs": never_sees_a_hang},
+    "one-version": {"cluster.upgrades": fails_other_versions},
+    "wall-clock": {"runs.schedule": trusts_workers_clocks},
 }
 
 
@@ -91,3 +178,5 @@ class Planter:
 
 
 sys.meta_path.insert(0, Planter(os.environ.get("PLANTED_BUGS", "").split()))
+if clocks := os.environ.get("STEPPED_CLOCKS"):
+    stepped_clock.install(clocks)
