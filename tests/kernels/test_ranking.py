@@ -1,0 +1,34 @@
+import numpy as np
+import pytest
+
+from graphquilt.kernels.linalg import unit
+from graphquilt.kernels.ranking import Exclusions, count_better
+
+
+@pytest.mark.parametrize(("candidates", "asked"), [(0, 3), (5, 0), (1, 1), (127, 9), (1000, 203)])
+@pytest.mark.parametrize("query_length", [0, 1])
+def test_counts_match_scoring_every_candidate(candidates, asked, query_length):
+    rng = np.random.default_rng(candidates)
+    space = rng.normal(size=(3, 128))  # In few dimensions, cosines span their whole range.
+    vectors, queries = (unit((rng.normal(size=(n, 3)) @ space).astype("f4")) for n in (candidates, asked))
+    queries *= query_length
+    biases, bars = rng.normal(size=candidates).astype("f4"), rng.normal(2, 1, asked).astype("f4")
+    excluded = Exclusions(
+        list_of_query=rng.integers(0, 6, asked),
+        lists=rng.integers(0, 5, candidates),
+        rows=rng.integers(0, max(candidates, 1), candidates, np.int32),
+        target_rows=rng.integers(-1, candidates, asked, np.int32),
+    )
+
+    better = queries @ vectors.T + biases >= bars[:, None]
+    for query, (own_list, target) in enumerate(zip(excluded.list_of_query, excluded.target_rows, strict=True)):
+        better[query, excluded.rows[excluded.lists == own_list]] = False
+        better[query] &= np.arange(candidates) != target
+    found = count_better(queries, bars, vectors, biases, excluded, 20)
+    assert found.tolist() == better.sum(axis=1).clip(max=20).tolist()
+
+
+def test_a_target_loses_a_tie_so_collapsed_vectors_do_not_look_perfect():
+    vectors = unit(np.tile(np.random.default_rng(0).normal(size=128).astype("f4"), (50, 1)))
+    only_itself = Exclusions(np.zeros(1, "i8"), np.zeros(0, "i8"), np.zeros(0, "i4"), np.zeros(1, "i4"))
+    assert count_better(vectors[:1], np.ones(1, "f4"), vectors, np.zeros(50, "f4"), only_itself, 99) == [49]
