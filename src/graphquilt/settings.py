@@ -43,6 +43,12 @@ class RunSettings(Frozen):
     relation_weights: dict[str, NonNegativeFloat] = Field(
         default_factory=dict, description="Multiplies the weights of a relation's edges."
     )
+    holdout_share: float = Field(
+        0.002, ge=0, le=0.5, description="The share of edges kept out of training to score the run; 0 is off."
+    )
+    holdout_edges: int = Field(
+        4096, ge=1, le=100_000, description="On a large graph, the share is lowered to give about this many."
+    )
 
 
 class CheckSettings(Frozen):
@@ -56,6 +62,9 @@ class CheckSettings(Frozen):
     )
     max_drift: float = Field(
         0.5, ge=0, le=2, description="1 - the mean cosine between a node's vector and last night's."
+    )
+    max_recall_loss: float = Field(
+        0.1, ge=0, le=1, description="The share of last night's recall on held-out edges that may be lost."
     )
 
 

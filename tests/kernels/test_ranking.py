@@ -21,7 +21,9 @@ def test_counts_match_scoring_every_candidate(candidates, asked, query_length):
     )
 
     better = queries @ vectors.T + biases >= bars[:, None]
-    for query, (own_list, target) in enumerate(zip(excluded.list_of_query, excluded.target_rows, strict=True)):
+    for query, (own_list, target) in enumerate(
+        zip(excluded.list_of_query, excluded.target_rows, strict=True)
+    ):
         better[query, excluded.rows[excluded.lists == own_list]] = False
         better[query] &= np.arange(candidates) != target
     found = count_better(queries, bars, vectors, biases, excluded, 20)

@@ -23,8 +23,9 @@ PROCESSORS = {
 
 
 def digest(graph, scratch):
-    [found] = run(*prepare(graph, scratch, partitions=2, effort=0.2)).facts("write_manifest", "digest")
-    return found
+    """Of the vectors, and of the ranks behind the run's score."""
+    done = run(*prepare(graph, scratch, partitions=2, effort=0.2, holdout_share=0.05))
+    return done.facts("write_manifest", "digest")[0] + done.results["rank_targets"][0].blobs["result"].digest
 
 
 @pytest.mark.parametrize("processor", PROCESSORS)

@@ -32,7 +32,7 @@ def test_a_hub_swamps_no_task_and_lies_among_its_neighbours(with_hub):
     kind, done = with_hub
     work = done.facts("train", "work")
     assert max(work) <= 1.2 * np.median(work)
-    for output in ("parse.keys", "route.result", "collect.cooccurrences"):
+    for output in ("parse.keys", "route.arcs", "collect.cooccurrences"):
         step, blob = output.split(".")
         refs = [result.blobs[blob] for result in done.results[step]]
         pieces = [

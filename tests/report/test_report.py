@@ -6,7 +6,7 @@ import pytest
 
 from graphquilt.dataflow.tasks import Result
 from graphquilt.home import Home
-from graphquilt.pipeline.facts import PartitionFacts, RunFacts
+from graphquilt.pipeline.facts import Holdout, PartitionFacts, Recall, RunFacts
 from graphquilt.report.page import report
 from graphquilt.runs.ledger import INCIDENTS, history_prefix, progress_key, receipts_prefix
 from graphquilt.runs.records import Cost, Incident, Progress, Receipt, StepProgress, TaskId
@@ -75,3 +75,17 @@ def test_a_published_runs_page_is_escaped_and_needs_nothing_else(tmp_path):
     assert page.count("&lt;script") == 2
     assert "<script" not in page
     assert set(re.findall(r'(?:src|href)="(\w+)', page)) == {"data"}
+
+
+def test_the_page_shows_the_recall_on_held_out_edges_or_why_there_is_none(tmp_path):
+    figures = {"edges": 4000, "recall": 0.183, "popular_recall": 0.042, "standard_error": 0.006}
+    scored = Holdout(**figures, held_out=4000, seen_before=0, by_relation={HOSTILE: Recall(**figures)})
+    unscored = Holdout(edges=0, held_out=0, seen_before=0, note="it is off")
+    for home, holdout, texts in [
+        (tmp_path / "scored", scored, ("<b>0.183</b>", "<td>0.042", "by relation", "&lt;script")),
+        (tmp_path / "unscored", unscored, ("not scored on held-out edges: it is off",)),
+    ]:
+        facts = RunFacts(nodes=1, edges=0, partitions=4, digest="abc", drift=None, holdout=holdout)
+        publish(home, random_nodes(a=[1]), facts=facts)
+        page = report(home)
+        assert [text for text in texts if text not in page] == []

@@ -1,5 +1,9 @@
+from itertools import pairwise
+
+import numpy as np
 import pytest
 
+from graphquilt.pipeline.facts import Recall
 from graphquilt.runs.checks import Figures, concerns
 from graphquilt.settings import CheckSettings
 
@@ -48,3 +52,39 @@ def test_a_concern_names_the_figure_and_says_by_how_much(changes, concern):
 def test_the_limits_can_be_tightened():
     assert judge({"ignored_loss": 0}, nodes={"shopper": 100, "store": 3})
     assert judge({"max_shrink": 0.05}, edges={"bought": 800, "rated": 100})
+
+
+def scored(recall, edges):
+    error = (recall * (1 - recall) / max(edges, 1)) ** 0.5
+    return Figures(1000, holdout=Recall(edges=edges, recall=recall if edges else None, standard_error=error))
+
+
+def test_a_night_that_recommends_much_worse_raises_a_concern():
+    [found] = concerns(scored(0.15, 4000), scored(0.2, 4000), CheckSettings())
+    assert "recall on held-out edges fell from 0.200 to 0.150" in found
+    assert concerns(scored(0, 4000), scored(0.2, 4000), CheckSettings())
+    assert concerns(scored(0, 4000), scored(0.2, 4000), CheckSettings(max_recall_loss=1)) == []
+
+
+@pytest.mark.parametrize(
+    ("tonight", "last_night"),
+    [
+        (scored(0.19, 100_000), scored(0.2, 100_000)),
+        (scored(0.12, 200), scored(0.2, 200)),
+        (scored(0, 3), scored(1, 3)),
+        (scored(0, 0), scored(0.2, 4000)),
+        (scored(0.2, 4000), Figures(1000)),
+    ],
+    ids=["too small to matter", "within the noise", "too few edges", "no score tonight", "none last night"],
+)
+def test_a_fall_in_recall_that_proves_nothing_raises_no_concern(tonight, last_night):
+    assert concerns(tonight, last_night, CheckSettings()) == []
+
+
+@pytest.mark.parametrize(("recall", "edges"), [(0.02, 150), (0.15, 400), (0.15, 4000), (0.9, 150)])
+def test_sampling_noise_holds_a_sound_night_less_than_once_a_year(recall, edges):
+    nights = [
+        scored(hits / edges, edges) for hits in np.random.default_rng(0).binomial(edges, recall, 10_000)
+    ]
+    held = sum(bool(concerns(b, a, CheckSettings())) for a, b in pairwise(nights))
+    assert held < len(nights) / 365

@@ -10,7 +10,7 @@ from graphquilt.dataflow.tasks import Result
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Config, Home
 from graphquilt.inputs.snapshot import snapshot_blobs
-from graphquilt.pipeline.facts import Census, RunFacts
+from graphquilt.pipeline.facts import Census, Holdout, Recall, RunFacts
 from graphquilt.runs import submission
 from graphquilt.runs.events import End
 from graphquilt.runs.ledger import SUCCESSION, Ledger, space_key
@@ -54,9 +54,10 @@ class Nights:
         receipt = Receipt(task=TaskId(step, 0), result=Result(facts=facts), worker="w", cost=cost)
         self.scribe(run).write([receipt], [], Progress())
 
-    def complete(self, run, census=FULL, drift=0.01):
+    def complete(self, run, census=FULL, drift=0.01, holdout=None):
         drift = drift if run.continues else None
-        facts = RunFacts(nodes=100, edges=1000, partitions=1, digest=run.id, drift=drift, census=census)
+        figures = {"drift": drift, "census": census, "holdout": holdout}
+        facts = RunFacts(nodes=100, edges=1000, partitions=1, digest=run.id, **figures)
         manifest = self.blobs.put_sections(run.space_of("manifest"), [b"manifest"])
         result = Result(blobs={"manifest": manifest}, facts=facts.model_dump())
         return self.scribe(run).conclude(End("published", manifest=result))
@@ -324,3 +325,24 @@ def test_metrics_describe_the_current_run(nights):
     assert found.pop("current_run_age_seconds") >= 0
     sizes = {"current_run_nodes": 100, "current_run_edges": 1000, "current_run_drift": 0.01}
     assert found == {"runs_queued": 0, "runs_held": 1, **sizes}
+
+
+def scored(recall):
+    figures = {"edges": 4000, "recall": recall, "popular_recall": 0.05, "standard_error": 0.006}
+    return Holdout(**figures, held_out=4000, seen_before=0, by_relation={"bought": Recall(**figures)})
+
+
+def test_a_night_whose_recall_falls_is_held_and_the_current_runs_recall_is_a_metric(nights):
+    assert nights.complete(nights.submit("mon"), holdout=scored(0.2)) == "published"
+    assert nights.complete(nights.submit("tue"), holdout=scored(0.19)) == "published"
+    assert nights.complete(nights.submit("wed"), holdout=scored(0.1)) == "held"
+    held = status(nights.ledger, "wed").model_dump()
+    assert "recall on held-out edges fell from 0.190 to 0.100" in held["reason"]
+    assert (held["holdout"]["recall"], held["holdout"]["popular_recall"]) == (0.1, 0.05)
+    metrics = RunMetrics(nights.ledger)
+    metrics.refresh()
+    [recall] = (family for family in metrics.collect() if family.name.endswith("holdout_recall"))
+    assert [(*s.labels.values(), s.value) for s in recall.samples] == [
+        ("all", "all", 0.19),
+        ("relation", "bought", 0.19),
+    ]

@@ -15,6 +15,7 @@ from rich.table import Table
 from rich.text import Text
 
 from graphquilt.errors import UnavailableError, UsageError
+from graphquilt.pipeline.facts import Holdout
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import Progress, RunRecord
 from graphquilt.runs.status import RunStatus, StageStatus, concerns, seconds_left, stages, why_queued
@@ -68,6 +69,8 @@ def print_status(status: RunStatus) -> None:
             print(_warning(concern))
     if status.digest:
         print(f"{status.nodes:,} nodes, {status.edges:,} edges, digest {status.digest}")
+    if status.holdout:
+        print(_describe_holdout(status.holdout))
     allowed = status.settings.max_alignment_error
     worst = f"; worst alignment error {max(errors):.3f} of {allowed} allowed" if errors else ""
     print(f"{saved} of {len(status.partitions)} partition(s) saved{worst}\n")
@@ -80,6 +83,15 @@ def print_status(status: RunStatus) -> None:
     for stage in status.stages:
         if stage.note:
             print(f"\n{stage.name}: {stage.note}")
+
+
+def _describe_holdout(holdout: Holdout) -> str:
+    if not holdout.edges:
+        return f"not scored on held-out edges: {holdout.note}"
+    return (
+        f"Recall@20 on {holdout.edges:,} held-out edges: {holdout.recall:.3f} "
+        f"(standard error {holdout.standard_error:.3f}), and {holdout.popular_recall:.3f} by popularity alone"
+    )
 
 
 def print_table(rows: Sequence[Mapping[str, object]]) -> None:

@@ -9,10 +9,17 @@ from prometheus_client import REGISTRY, Metric
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
+from graphquilt.pipeline.facts import Holdout, Recall
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
 
 REFRESH_SECONDS: Final = 5.0
+_HOLDOUT_FIGURES: Final = {
+    "edges": "Held-out edges that the current run was scored on.",
+    "recall": "Its Recall@20 on those edges, over the whole catalogue.",
+    "popular_recall": "The Recall@20 of ranking by popularity alone.",
+    "standard_error": "The sampling error of its recall.",
+}
 
 
 class RunMetrics(Collector):
@@ -49,6 +56,20 @@ class RunMetrics(Collector):
         yield _gauge("current_run_edges", "Rows of edges of the current run.", run.facts.edges)
         if run.facts.drift is not None:
             yield _gauge("current_run_drift", "Its drift from the run that it continues.", run.facts.drift)
+        if run.facts.holdout is not None:
+            yield from _holdout_gauges(run.facts.holdout)
+
+
+def _holdout_gauges(holdout: Holdout) -> Iterator[Metric]:
+    """One gauge for each figure. Its series with by="all" is of the whole sample."""
+    breakdowns: dict[str, dict[str, Recall]] = {"all": {"all": holdout}, **holdout.breakdowns}
+    for figure, meaning in _HOLDOUT_FIGURES.items():
+        gauge = GaugeMetricFamily(f"graphquilt_current_run_holdout_{figure}", meaning, labels=("by", "group"))
+        for by, groups in breakdowns.items():
+            for group, recall in groups.items():
+                if (value := getattr(recall, figure)) is not None:
+                    gauge.add_metric((by, group), value)
+        yield gauge
 
 
 def _gauge(name: str, meaning: str, value: float) -> Metric:

@@ -34,11 +34,19 @@ def _take_texts(text: U8, starts: I64, lengths: I32) -> U8:
     return taken
 
 
-@kernel("i4[::1](i8[::1], i4[::1], i8[::1], i8)")
-def _place(type_seeds: I64, types: I32, words: I64, places: int) -> I32:
-    result = np.empty(len(words), np.int32)
+@kernel("i8[::1](i8[::1], i4[::1], i8[::1])")
+def _hash_keys(type_seeds: I64, types: I32, words: I64) -> I64:
+    result = np.empty(len(words), np.int64)
     for row in range(len(words)):
-        result[row] = below(mix(type_seeds[types[row]], words[row]), places)
+        result[row] = mix(type_seeds[types[row]], words[row])
+    return result
+
+
+@kernel("i4[::1](i8[::1], i8)")
+def _place(hashes: I64, places: int) -> I32:
+    result = np.empty(len(hashes), np.int32)
+    for row in range(len(hashes)):
+        result[row] = below(hashes[row], places)
     return result
 
 
@@ -97,7 +105,10 @@ class Keys(Columns):
         codes = Keys.joined([self, wanted]).distinct()[1][len(self) :]
         return np.where(codes < len(self), codes, np.int32(-1))
 
+    def hashes(self, type_names: Sequence[str]) -> I64:
+        """63 bits that depend only on the type's name and the id, and so are the same on every night."""
+        return _hash_keys(np.array([derive(name) for name in type_names], np.int64), self.types, self.words)
+
     def places(self, type_names: Sequence[str], count: int) -> I32:
         """Spread over `count` equal ranges of a hash. Finer ranges nest in coarser ones."""
-        seeds = np.array([derive(name) for name in type_names], np.int64)
-        return _place(seeds, self.types, self.words, count)
+        return _place(self.hashes(type_names), count)

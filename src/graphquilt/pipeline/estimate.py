@@ -11,7 +11,7 @@ from graphquilt.dataflow.tasks import Stage
 from graphquilt.inputs.splitting import split_rows
 from graphquilt.method.landmarks import MOST_LANDMARKS, quota
 from graphquilt.pipeline import rates
-from graphquilt.pipeline.layout import layout_for
+from graphquilt.pipeline.layout import MOST_SCORERS, layout_for
 from graphquilt.pipeline.rates import Rate
 from graphquilt.settings import RunSettings
 from graphquilt.storage.placement import COPIES
@@ -49,7 +49,8 @@ class Job:
         return cls(nodes, edges, splits, shards, partitions, quota(nodes, 1, settings.nodes_per_landmark))
 
     def width(self, over: str) -> int:
-        return {"splits": self.splits, "shards": self.shards, "partitions": self.partitions, "one": 1}[over]
+        widths = {"splits": self.splits, "shards": self.shards, "partitions": self.partitions, "one": 1}
+        return min(self.shards, MOST_SCORERS) if over == "scorers" else widths[over]
 
     def growth(self, of: str) -> float:
         """Against the reference run."""

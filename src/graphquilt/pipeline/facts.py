@@ -3,6 +3,7 @@
 from pydantic import AliasChoices, Field
 
 from graphquilt.dataflow.tasks import Facts
+from graphquilt.settings import Frozen
 
 
 class PartitionFacts(Facts):
@@ -28,6 +29,43 @@ class Census(Facts):
     """By relation. Self-loops and edges of weight zero do not count, since they teach nothing."""
 
 
+class Recall(Frozen):
+    """Recall@20 over the whole catalogue, on some of the edges that training did not see."""
+
+    edges: int
+    """Repeats count once. The figures below are None if there are no edges."""
+    recall: float | None = None
+    popular_recall: float | None = None
+    """The same, when every source is given the targets with the most edges of that relation."""
+    standard_error: float | None = None
+    """Of `recall`, from the choice of the sample."""
+
+
+class Holdout(Recall, Facts):
+    """The facts of the step "score": how well the run recommends."""
+
+    held_out: int
+    """The rows of the input that were kept out of training."""
+    seen_before: int
+    """Held-out edges that are not scored, because an earlier night may have trained on them."""
+    note: str | None = None
+    """Why there is no score."""
+    by_relation: dict[str, Recall] = Field(default_factory=dict)
+    by_source_degree: dict[str, Recall] = Field(default_factory=dict)
+    by_target_degree: dict[str, Recall] = Field(default_factory=dict)
+    by_seam: dict[str, Recall] = Field(default_factory=dict)
+    """Edges "within" one partition, and "across" two."""
+
+    @property
+    def breakdowns(self) -> dict[str, dict[str, Recall]]:
+        return {
+            "relation": self.by_relation,
+            "source_degree": self.by_source_degree,
+            "target_degree": self.by_target_degree,
+            "seam": self.by_seam,
+        }
+
+
 class RunFacts(Facts):
     """The facts of the last step, "manifest", whose blob "manifest" is what gets published."""
 
@@ -38,4 +76,5 @@ class RunFacts(Facts):
     drift: float | None
     """1 - the mean cosine between a node's vector and last night's, if the run continues one."""
     census: Census | None = None
-    """None for runs that were published before there was one."""
+    holdout: Holdout | None = None
+    """This and the census are None for runs that were published before there was one."""

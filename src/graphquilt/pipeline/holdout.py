@@ -9,6 +9,7 @@ otherwise. So no node loses all of its edges, and nothing depends on the order o
 """
 
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -80,7 +81,7 @@ class SampledEdges(Columns):
         identities = np.stack([self.tickets, self.sources, self.relations, self.targets], axis=1)
         _, firsts, places = np.unique(identities, axis=0, return_index=True, return_inverse=True)
         repeats = np.bincount(places, self.repeats, len(firsts)).astype(np.int64)
-        return SampledEdges(**vars(self.take(firsts)) | {"repeats": repeats})
+        return replace(self.take(firsts), repeats=repeats)
 
 
 class KnownTargets(Columns):

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
-from graphquilt.kernels.columns import I32, I64, Columns, Weights
+from graphquilt.kernels.columns import I32, I64, Columns, Mask, Weights
 from graphquilt.kernels.grouping import bounds_of, group, inverse, renumber
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.randomness import derive, hashes
@@ -19,6 +19,7 @@ from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Graph, Nodes, ShardSize, is_landmark, locate
 from graphquilt.pipeline.facts import Census
 from graphquilt.pipeline.history import History, find_in_last_run
+from graphquilt.pipeline.holdout import KnownTargets, Sample, SampledEdges, hold_out, spared_edges
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.parse import LabelCodes, Labels, SplitEdges, SplitKeys, SplitLabels
 from graphquilt.settings import Frozen
@@ -28,13 +29,18 @@ class NodeCounts(Frozen):
     by_type_code: list[int]
 
 
+class Replies(Nodes):
+    can_spare: Mask
+    """Whether the node has sampled edges that may be held out."""
+
+
 class Numbered(Outputs):
     keys: Keys
     """The shard's nodes in order of rank, as are `nodes`, `degrees` and `history`."""
     nodes: Nodes
     degrees: Degrees
     history: History
-    replies: Shuffle[Nodes]
+    replies: Shuffle[Replies]
     """For each split, the handle of each key that it sent."""
     by_type: NodeCounts
     size: ShardSize
@@ -50,6 +56,8 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
     keys, shards = keys.take(firsts), layout(task.spec).shards
     by_relation = _add_degrees(sent, codes, node_of_key, len(keys))
     degrees = by_relation.of()
+    spared = spared_edges(degrees, np.bincount(node_of_key, sent.rows.sampled_degrees).astype(np.int64))
+    degrees -= spared  # Not even a handle or the choice of landmarks may tell training of a held-out edge.
 
     # Nodes are ranked by a hash, so any run of ranks is a fair sample, whatever the order of the input.
     order = np.argsort(hashes(derive("rank"), keys.words + keys.types), kind="stable")
@@ -58,12 +66,13 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
     order = np.concatenate([order[chosen], order[~chosen]])
     keys = keys.take(order)
     nodes = handles.make(np.arange(len(keys)) * shards + task.index, keys.types, degrees[order])
+    replies = Replies(nodes.take(inverse(order)), spared > 0).take(node_of_key)
     return Numbered(
         keys=keys,
         nodes=Nodes(nodes),
         degrees=by_relation.take(order),
         history=find_in_last_run(task, keys, labels.types),
-        replies=Shuffle(Nodes(nodes.take(inverse(order)).take(node_of_key)), sent.bounds),
+        replies=Shuffle(replies, sent.bounds),
         by_type=NodeCounts(by_type_code=np.bincount(keys.types, minlength=len(labels.types)).tolist()),
         size=ShardSize(nodes=len(keys), landmarks=int(chosen.sum())),
     )
@@ -93,15 +102,30 @@ class RoutedArcs(Columns):
     weights: Weights
 
 
+class Routed(Outputs):
+    arcs: Shuffle[RoutedArcs]
+    sampled: SampledEdges
+    known: Shuffle[KnownTargets]
+
+
 @step("index", per="split")
 def route(
-    task: Task, edges: SplitEdges, replies: Shuffle[Nodes], own_labels: SplitLabels, labels: Labels
-) -> Shuffle[RoutedArcs]:
+    task: Task, edges: SplitEdges, sample: Sample, replies: Shuffle[Replies], own: SplitLabels, labels: Labels
+) -> Routed:
+    """Set the held-out edges aside, and send the others on to be trained."""
+    nodes, can_spare, scorers = replies.rows.handles, replies.rows.can_spare, layout(task.spec).scorers
+    code_of = {name: code for code, name in enumerate(labels.relations_with_edges)}
+    codes = np.array([code_of.get(name, -1) for name in own.edges_by_relation], np.int32)
+    edges = SplitEdges(edges.sources, edges.targets, codes.take(edges.relations), edges.weights)
+    holdout = hold_out(sample, edges.sources, edges.relations, edges.targets, nodes, can_spare, scorers)
+    arcs = _send_arcs(task, edges.take(np.flatnonzero(holdout.trained)), nodes)
+    return Routed(arcs, holdout.sampled, holdout.known)
+
+
+def _send_arcs(task: Task, edges: SplitEdges, nodes: I64) -> Shuffle[RoutedArcs]:
     """Send each edge, as an arc, to the shards of both its ends. A hub gets only a sample of its arcs."""
-    nodes, count = replies.rows.handles, layout(task.spec).shards
-    code_of = {name: code for code, name in enumerate(labels.edges_by_relation)}
-    codes = np.array([code_of[name] for name in own_labels.edges_by_relation], np.int32).take(edges.relations)
-    relations = np.concatenate([2 * codes, 2 * codes + 1])
+    count = layout(task.spec).shards
+    relations = np.concatenate([2 * edges.relations, 2 * edges.relations + 1])
     tails = np.concatenate([edges.sources, edges.targets])
     heads = np.concatenate([edges.targets, edges.sources])
     seed = derive(task.spec.settings.seed, "route", task.index)

@@ -16,6 +16,8 @@ _ENOUGH_SHARDS = 256
 """Fewer, because a shard's tasks are light and mostly exchange."""
 _MOST_PARTITIONS = 1 << 16
 """A bid names its partition in 16 bits."""
+MOST_SCORERS = 1024
+"""Every scorer reads every question, so more of them would spend more on reading than on ranking."""
 
 
 class Layout(NamedTuple):
@@ -24,8 +26,13 @@ class Layout(NamedTuple):
     partitions: int
 
     @property
+    def scorers(self) -> int:
+        """The tasks that rank held-out edges, each in an equal share of the shards."""
+        return min(self.shards, MOST_SCORERS)
+
+    @property
     def tasks(self) -> dict[Per, int]:
-        return {"shard": self.shards, "partition": self.partitions}
+        return {"shard": self.shards, "partition": self.partitions, "scorer": self.scorers}
 
 
 def layout(spec: RunSpec) -> Layout:

@@ -14,6 +14,7 @@ from graphquilt.kernels.columns import F32, I32, I64, Columns, RaggedBy, Weights
 from graphquilt.kernels.grouping import group, inverse
 from graphquilt.kernels.keys import Keys
 from graphquilt.method.degrees import Degrees
+from graphquilt.pipeline.holdout import Sample, sample_edges
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import Frozen
 
@@ -44,6 +45,8 @@ class SplitKeys(Keys):
     relation_counts: I64
     relations: Annotated[I32, RaggedBy("relation_counts")]
     edge_counts: Annotated[I64, RaggedBy("relation_counts")]
+    sampled_degrees: I64
+    """How many of those edges are in the `Sample` that may be held out."""
 
 
 class SplitEdges(Columns):
@@ -59,6 +62,7 @@ class Parsed(Outputs):
     labels: SplitLabels
     keys: Shuffle[SplitKeys]
     edges: SplitEdges
+    sample: Sample
 
 
 @step("index", per="split")
@@ -81,18 +85,21 @@ def parse(task: Task) -> Parsed:
     useful = np.flatnonzero((sources != targets) & (weights > 0))
     kept = SplitEdges(sources, targets, relations, weights).take(useful)
     counts = np.bincount(kept.relations, minlength=len(relation_names)).tolist()
+    sample = sample_edges(task.spec, keys, type_names, kept.sources, kept.targets)
     return Parsed(
         labels=SplitLabels(types=types, edges_by_relation=dict(zip(relation_names, counts, strict=True))),
-        keys=Shuffle(_with_degrees(keys, kept), bounds),
+        keys=Shuffle(_with_degrees(keys, kept, sample), bounds),
         edges=kept,
+        sample=sample,
     )
 
 
-def _with_degrees(keys: Keys, edges: SplitEdges) -> SplitKeys:
+def _with_degrees(keys: Keys, edges: SplitEdges, sample: Sample) -> SplitKeys:
     """The degrees travel with the keys, so counting them needs no exchange of its own."""
     ones = np.ones(len(edges.relations), np.int64)
     degrees = Degrees.count([edges.sources, edges.targets], edges.relations, ones, len(keys))
-    return SplitKeys(**vars(keys), **vars(degrees))
+    sampled = sample.degrees(edges.sources, edges.targets, len(keys))
+    return SplitKeys(**vars(keys), **vars(degrees), sampled_degrees=sampled)
 
 
 class Labels(Frozen):

@@ -13,12 +13,14 @@ from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.pack import pack
 from graphquilt.pipeline.parse import list_labels, parse
 from graphquilt.pipeline.publish import publish, write_manifest
+from graphquilt.pipeline.questions import choose_questions
+from graphquilt.pipeline.scoring import rank_targets, score
 from graphquilt.pipeline.stitch import address, find_neighbours, fit_whitening, stitch, stitch_halo
 from graphquilt.pipeline.train import train
 
 __all__ = ["CODE_VERSION", "layout", "plan"]
 
-CODE_VERSION = "12"
+CODE_VERSION = "13"
 """Raise this whenever the bytes of any task change, since a run cannot be resumed across versions."""
 
 
@@ -27,10 +29,11 @@ def plan(spec: RunSpec) -> list[Step]:
     parsed = parse()
     listed = list_labels(every(parsed.labels))
     numbered = number(parsed.keys, listed.labels, listed.codes)
-    sizes, history = every(numbered.size), numbered.history
-    counts = census(listed.labels, total(numbered.by_type))
-    arcs = route(parsed.edges, numbered.replies, parsed.labels, listed.labels)
-    collected = collect(arcs, numbered.nodes, sizes)
+    labels, sizes, history = listed.labels, every(numbered.size), numbered.history
+    counts = census(labels, total(numbered.by_type))
+    routed = route(parsed.edges, parsed.sample, numbered.replies, parsed.labels, labels)
+    chosen = choose_questions(joined(routed.sampled), labels)
+    collected = collect(routed.arcs, numbered.nodes, sizes)
 
     # Frame: embed the landmarks. Their vectors are the space into which every partition is rotated.
     linked = link(collected.cooccurrences, numbered.nodes, history, numbered.size)
@@ -61,19 +64,15 @@ def plan(spec: RunSpec) -> list[Step]:
     vectors = stitch(neighbours, coarse) if spec.settings.stitches else trained.vectors
     whitening = fit_whitening(vectors)
 
-    # Publish: write each node's vector and degrees under its key, and then the manifest that names it all.
+    # Publish: write each node's vector and degrees under its key, score them, and name it all in a manifest.
     published = publish(
-        numbered.keys, numbered.degrees, own(addresses), vectors, whitening, listed.labels, history
+        numbered.keys, numbered.degrees, own(addresses), vectors, whitening, labels, history, chosen.wanted
     )
     shards = every(published.keys), every(published.vectors), every(published.degrees)
+    asked = chosen.questions, joined(published.ends)
+    ranked = rank_targets(*asked, chosen.held_out_degrees, routed.known, published.listing, *shards[1:])
+    holdout = score(*asked, joined(ranked), chosen.size, labels), chosen.unseen
     statistics = [total(packed.size)]  # Each of these is recorded in the manifest, under its type's name.
-    manifest = write_manifest(
-        *shards,
-        total(published.summary),
-        trained.vectors,
-        trained.preview,
-        listed.labels,
-        counts,
-        *statistics,
-    )
+    contents = *shards, total(published.summary), trained.vectors, trained.preview, labels, counts
+    manifest = write_manifest(*contents, *holdout, *statistics)
     return build(manifest, {"split": spec.snapshot.splits, **layout(spec).tasks})

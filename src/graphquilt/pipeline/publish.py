@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from graphquilt.dataflow import Facts, Kept, Outputs, Table, Task, step
+from graphquilt.dataflow import Facts, Kept, Outputs, Shuffle, Table, Task, step
 from graphquilt.errors import BrokenPromiseError
 from graphquilt.kernels import quantization
 from graphquilt.kernels.keys import Keys
@@ -14,7 +14,7 @@ from graphquilt.method import smoothing
 from graphquilt.method.bias import TEMPERATURE
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Vectors
-from graphquilt.pipeline.facts import Census, RunFacts
+from graphquilt.pipeline.facts import Census, Holdout, RunFacts
 from graphquilt.pipeline.history import History, last_published_sample
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.parse import Labels
@@ -25,9 +25,12 @@ from graphquilt.pipeline.published import (
     Shard,
     bucket_count,
     buckets_of,
+    published_rows,
     write_preview,
     write_shard,
 )
+from graphquilt.pipeline.questions import Ends, WantedEnds
+from graphquilt.pipeline.scoring import Listing
 from graphquilt.pipeline.stitch import Addresses, Whitening
 from graphquilt.pipeline.train import Preview
 from graphquilt.settings import Frozen
@@ -49,6 +52,8 @@ class Published(Outputs):
     vectors: Kept[BlobRef]
     degrees: Kept[BlobRef]
     summary: Likeness
+    ends: Ends
+    listing: Table[Listing]
 
 
 @step("publish", per="shard")
@@ -61,6 +66,7 @@ def publish(
     whitening: Whitening,
     labels: Labels,
     history: History,
+    wanted: Shuffle[WantedEnds],
 ) -> Published:
     """Gather the vectors of the shard's nodes, check them, and write them in the published format."""
     at = addresses.read()
@@ -75,7 +81,12 @@ def publish(
     shard = write_shard(task.blobs, task.space, task.index, nodes, buckets)
     returning, before = last_published_sample(task, history, _DRIFT_SAMPLE)
     cosines = float(row_dots(vectors[returning], before).sum(dtype=np.float64))
-    return Published(*shard, Likeness(compared=len(before), sum_of_cosines=cosines))
+    return Published(
+        *shard,
+        summary=Likeness(compared=len(before), sum_of_cosines=cosines),
+        ends=Ends.of(nodes, wanted.rows),
+        listing=Table.write(task, Listing(keys.types, published_rows(buckets))),
+    )
 
 
 class Finished(Outputs):
@@ -95,6 +106,8 @@ def write_manifest(
     previews: Table[Preview],
     labels: Labels,
     census: Census,
+    holdout: Holdout,
+    unseen: BlobRef,
     *statistics: Frozen,
 ) -> Finished:
     """Write the one blob that names all the others. To publish the run is then to point at that blob."""
@@ -113,6 +126,7 @@ def write_manifest(
         ),
         partitions=tuple(saved.parts),
         preview=_merge_previews(task, previews),
+        unseen=unseen,
         statistics={type(each).__name__: each.model_dump(mode="json") for each in statistics},
     )
     digests = [blob.digest for blob in (*keys, *vectors, *degrees)]
@@ -124,6 +138,7 @@ def write_manifest(
         digest=hashlib.sha256(ascii(content).encode()).hexdigest(),
         drift=round(1 - likeness.sum_of_cosines / likeness.compared, 4) if likeness.compared else None,
         census=census,
+        holdout=holdout,
     )
     return Finished(manifest.write(task.blobs, task.space), manifest.preview, facts)
 

@@ -14,7 +14,7 @@ from pydantic import Field, JsonValue
 
 from graphquilt.kernels import bitpack
 from graphquilt.kernels.columns import F32, I32, I64, U8
-from graphquilt.kernels.grouping import bounds_of, group
+from graphquilt.kernels.grouping import bounds_of, group, inverse
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
 from graphquilt.kernels.quantization import WIDTH_8, decode, encode
@@ -64,6 +64,8 @@ class Manifest(Frozen):
     """The saved partitions: aligned but not yet stitched. The next night starts from them."""
     preview: BlobRef
     """A sample of nodes before and after alignment: see `read_preview`."""
+    unseen: BlobRef | None = None
+    """Which edges the next night may be scored on: see `questions.Unseen`. Runs of version 0.1 have none."""
     statistics: dict[str, JsonValue] = Field(default_factory=dict)
     """Figures about the graph and the run, which no reader needs."""
 
@@ -135,6 +137,11 @@ def write_shard(blobs: Blobs, space: str, place: int, nodes: NodeRows, buckets: 
         vectors=blobs.put_table(space, encode(nodes.vectors, bits=16)[order], place),
         degrees=blobs.put_sections(space, degrees, place),
     )
+
+
+def published_rows(buckets: I32) -> I32:
+    """The row that `write_shard` gives each node."""
+    return inverse(group(buckets, bucket_count(len(buckets)))[0])
 
 
 def _pack_degrees(base_bias: F32, degrees: Degrees, bounds: I64) -> list[I64]:

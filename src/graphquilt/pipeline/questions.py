@@ -71,7 +71,9 @@ class HeldOutDegrees(Columns):
 
     @classmethod
     def of(cls, held: SampledEdges) -> Self:
-        return cls(np.append(held.sources, held.targets), np.tile(held.relations, 2), np.tile(held.repeats, 2))
+        return cls(
+            np.append(held.sources, held.targets), np.tile(held.relations, 2), np.tile(held.repeats, 2)
+        )
 
     def sums(self) -> Iterator[I64]:
         """For each row, the node's held-out edges in all, and then those of that row's relation."""
@@ -122,7 +124,9 @@ def choose_questions(task: Task, sampled: SampledEdges, labels: Labels) -> Chose
     degrees, count = HeldOutDegrees.of(held), layout(task.spec).shards
     ends = np.append(asked, asked + len(fair))
     shards, ranks = locate(degrees.numbers[ends], count)
-    wanted = WantedEnds(np.arange(len(ends)), ranks, degrees.relations[ends], *(s[ends] for s in degrees.sums()))
+    wanted = WantedEnds(
+        np.arange(len(ends)), ranks, degrees.relations[ends], *(s[ends] for s in degrees.sums())
+    )
     return Chosen(
         questions=Questions(held.tickets, held.sources, held.relations, held.targets).take(asked),
         held_out_degrees=degrees,

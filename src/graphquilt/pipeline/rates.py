@@ -40,7 +40,7 @@ class Rate(NamedTuple):
 
     step: str
     stage: Stage
-    tasks: Literal["splits", "shards", "partitions", "one"]
+    tasks: Literal["splits", "shards", "partitions", "scorers", "one"]
     grows_with: Literal["edges", "nodes", "landmarks", "shards"]
     cpu_seconds: float
     slowdown: float
@@ -50,7 +50,7 @@ class Rate(NamedTuple):
     """From other machines."""
     more_read: float
     """In a huge graph, a task's nodes share fewer neighbours, so it gathers more rows an arc."""
-    sources: tuple[Literal["splits", "shards", "partitions"], ...]
+    sources: tuple[Literal["splits", "shards", "partitions", "scorers"], ...]
     """A task reads a part from every task of a step of each of these widths."""
     stored_gb: float
     """What is not yet freed when the step ends."""
@@ -60,6 +60,7 @@ class Rate(NamedTuple):
 _IN: Final = "splits"
 _SH: Final = "shards"
 _PA: Final = "partitions"
+_SC: Final = "scorers"
 
 RATES: Final = (
     Rate("parse", "index", _IN, "edges", 60, 1.0, 4.0, 3.3, 1.0, (), 4.0, 1.0),
@@ -67,6 +68,7 @@ RATES: Final = (
     Rate("number", "index", _SH, "edges", 23, 1.0, 1.8, 2.4, 1.2, (_IN,), 5.8, 0.2),
     Rate("census", "index", "one", "shards", 0.01, 1.0, 0.0, 0.0, 1.0, (_SH,), 5.8, 0.0),
     Rate("route", "index", _IN, "edges", 43, 1.1, 4.2, 1.8, 1.2, (_SH,), 8.0, 0.7),
+    Rate("choose_questions", "index", "one", "shards", 0.01, 1.0, 0.0, 0.0, 1.0, (_IN,), 8.0, 0.0),
     Rate("collect", "index", _SH, "edges", 53, 1.3, 3.4, 4.2, 1.0, (_IN,), 7.8, 0.6),
     Rate("link", "frame", _SH, "edges", 10, 1.0, 0.04, 0.3, 4.0, (_SH,), 3.6, 0.1),
     Rate("sketch", "frame", "one", "landmarks", 1.1, 1.9, 0.01, 0.01, 1.3, (_SH,), 3.3, 10.6),
@@ -88,6 +90,8 @@ RATES: Final = (
     Rate("stitch", "stitch", _PA, "edges", 36, 1.3, 2.1, 13.0, 1.3, (_PA,), 8.5, 0.8),
     Rate("fit_whitening", "stitch", "one", "shards", 0.1, 1.0, 0.0, 0.0, 1.0, (_PA,), 5.7, 0.0),
     Rate("publish", "publish", _SH, "nodes", 27, 1.2, 4.6, 2.2, 1.0, (_PA,), 10.3, 0.4),
+    Rate("rank_targets", "publish", _SC, "nodes", 10, 1.0, 0.0, 0.6, 1.0, (_IN, _SH), 10.3, 0.0),
+    Rate("score", "publish", "one", "shards", 0.02, 1.0, 0.0, 0.0, 1.0, (_SH, _SC), 7.8, 0.0),
     Rate("write_manifest", "publish", "one", "shards", 0.02, 1.0, 0.0, 0.0, 1.0, (_SH, _PA), 7.8, 0.0),
 )
 

@@ -188,7 +188,9 @@ def _why_unscored(task: Task, size: SampleSize) -> str:
     if not task.spec.settings.holdout_share:
         return "the setting holdout_share is 0"
     if size.seen_before:
-        return "an earlier night may have trained on the held-out edges; a run with --fresh starts a new record"
+        return (
+            "an earlier night may have trained on the held-out edges; a run with --fresh starts a new record"
+        )
     return "the graph is too small to spare any edges"
 
 
@@ -200,7 +202,9 @@ class _Answers(Columns):
     popular_hits: Mask
 
     def by(self, names: Sequence[str], labels: I32 | I64) -> dict[str, Recall]:
-        return {names[at]: self.take(np.flatnonzero(labels == at)).recall() for at in np.unique(labels).tolist()}
+        return {
+            names[at]: self.take(np.flatnonzero(labels == at)).recall() for at in np.unique(labels).tolist()
+        }
 
     def recall(self) -> Recall:
         """A mean over sources, as in published tables, so a source's questions share one vote."""

@@ -11,6 +11,7 @@ import matplotlib as mpl
 
 from graphquilt.evaluation.scores import MEANINGS, RING_MEANING, evaluate
 from graphquilt.home import Home
+from graphquilt.pipeline.facts import Recall
 from graphquilt.pipeline.published import read_preview
 from graphquilt.reading.pin import connected
 from graphquilt.reading.run import Run
@@ -32,6 +33,7 @@ class _Count(NamedTuple):
 class _Comparison(NamedTuple):
     run_id: str
     counts: list[_Count]
+    holdout: Recall | None
 
 
 def report(home: str | os.PathLike[str], run_id: str | None = None, truth: str | None = None) -> str:
@@ -77,7 +79,7 @@ def _compare(ledger: Ledger, run: RunRecord) -> _Comparison | None:
         if before is not None and now is not None:
             names = sorted({*before, *now})
             counts += [_Count(f"{name} {unit}", before.get(name, 0), now.get(name, 0)) for name in names]
-    return _Comparison(other.record.id, counts)
+    return _Comparison(other.record.id, counts, theirs.holdout)
 
 
 def _retries(history: Sequence[Incident]) -> list[Incident]:

@@ -5,13 +5,19 @@ over figures that are not known yet, so the same checks serve while a run is und
 To add a check, add its figure to `Figures`, its limit to `CheckSettings`, and its function to `_CHECKS`.
 """
 
+import math
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
-from typing import Final
+from typing import Final, NamedTuple
 
+from graphquilt.pipeline.facts import Recall
 from graphquilt.settings import CheckSettings
 
 _LONGEST_NAME: Final = 60
+_STANDARD_ERRORS: Final = 3
+"""With unrelated samples, noise alone makes a larger fall on one night in 700. Most nights share theirs."""
+_FEWEST_SCORED_EDGES: Final = 100
+"""With fewer, the standard error is itself too uncertain to go by."""
 
 
 @dataclass(frozen=True)
@@ -24,6 +30,7 @@ class Figures:
     edges: Mapping[str, int] | None = None
     """By relation."""
     drift: float | None = None
+    holdout: Recall | None = None
     continued_no_node: bool = False
     """It was to continue a run, and found none of its own nodes there."""
 
@@ -68,4 +75,28 @@ def _drift(tonight: Figures, _: Figures, limits: CheckSettings) -> Iterator[str]
         yield f"the vectors drifted by {tonight.drift:.3f} ({limits.max_drift:g} is allowed)"
 
 
-_CHECKS: Final = (_fewer_nodes, _fewer_edges, _drift)
+def _lower_recall(tonight: Figures, last_night: Figures, limits: CheckSettings) -> Iterator[str]:
+    """The fall must be both large enough to matter and too large to be sampling noise."""
+    if not (now := _recall(tonight)) or not (before := _recall(last_night)):
+        return
+    noise = _STANDARD_ERRORS * math.hypot(now.error, before.error)
+    if before.value - now.value > (allowed := max(limits.max_recall_loss * before.value, noise)):
+        yield (
+            f"recall on held-out edges fell from {before.value:.3f} to {now.value:.3f} "
+            f"(a fall of {allowed:.3f} is allowed)"
+        )
+
+
+class _Measurement(NamedTuple):
+    value: float
+    error: float
+
+
+def _recall(figures: Figures) -> _Measurement | None:
+    scored = figures.holdout
+    if scored is None or scored.edges < _FEWEST_SCORED_EDGES:
+        return None
+    return _Measurement(scored.recall or 0, scored.standard_error or 0)
+
+
+_CHECKS: Final = (_fewer_nodes, _fewer_edges, _drift, _lower_recall)

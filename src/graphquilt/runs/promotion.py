@@ -53,6 +53,7 @@ def _figures(run: RunRecord, census: Census | None) -> checks.Figures:
         nodes=census.nodes if census else None,
         edges=census.edges if census else None,
         drift=facts.drift if facts else None,
+        holdout=facts.holdout if facts else None,
         continued_no_node=bool(facts and run.continues and facts.drift is None),
     )
 

@@ -7,7 +7,7 @@ from typing import get_args
 
 from graphquilt.dataflow.tasks import Stage
 from graphquilt.errors import UsageError
-from graphquilt.pipeline.facts import Census, PartitionFacts
+from graphquilt.pipeline.facts import Census, Holdout, PartitionFacts
 from graphquilt.runs import promotion
 from graphquilt.runs.ledger import LEADER, Ledger, progress_key
 from graphquilt.runs.records import PARTITION_STEP, Progress, Receipt, RunRecord, State, StepProgress
@@ -58,6 +58,7 @@ class RunStatus(Frozen):
     edges: int
     digest: str | None
     drift: float | None
+    holdout: Holdout | None
     source: str
     continues: str | None
     settings: RunSettings
@@ -97,6 +98,7 @@ def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
         edges=facts.edges if facts else run.spec.snapshot.edge_rows,
         digest=facts.digest if facts else None,
         drift=facts.drift if facts else None,
+        holdout=facts.holdout if facts else None,
         source=run.spec.snapshot.source,
         continues=run.continues,
         settings=run.spec.settings,

@@ -1,0 +1,243 @@
+"""A run scores itself on edges that neither it nor any night before it has trained on."""
+
+from collections import Counter, defaultdict
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from benchmarks.inprocess import Run, prepare, run
+from benchmarks.shapes import communities, edge_table, pairs, star, write_graph
+from graphquilt.method import handles
+from graphquilt.method.bias import bias
+from graphquilt.pipeline import layout as layouts
+from graphquilt.pipeline.facts import Holdout
+from graphquilt.pipeline.published import Manifest, read_degrees
+from graphquilt.pipeline.questions import Unseen
+from tests.pipeline.embedding import embed, keys_of
+
+EARLY = "collect"
+"""By this step, the questions are chosen and training's graph is built."""
+
+
+def table(edges, relation="chose", source="shopper", target="product"):
+    names = {"src_type": source, "relation": relation, "dst_type": target}
+    labels = {column: [name] * len(edges[0]) for column, name in names.items()}
+    return pa.table({"src": edges[0], "dst": edges[1], **labels})
+
+
+def noise(seed=0, edges=20_000):
+    """Some products are more popular than others, and there is nothing else to learn."""
+    rng = np.random.default_rng(seed)
+    return np.stack([rng.integers(0, 2500, edges), (2500 * rng.random(edges) ** 1.5).astype(np.int64)])
+
+
+def tangle():
+    """Repeated edges, reverse edges, two relations between one pair, hubs, and nodes with one neighbour."""
+    edges, friends = noise(edges=6000), communities(600)
+    return [
+        table(edges),
+        table(edges[:, :2000]),
+        table(edges[:, 1000:3000], "bought"),
+        table(edges[::-1, 2500:4000], "chosen_by", "product", "shopper"),
+        table(friends, "knows", "shopper", "shopper"),
+        table(star(1500)[::-1], "stocks", "store", "product"),
+        table(pairs(400), "knows", "hermit", "hermit"),
+        table(pairs(400)[::-1], "likes", "hermit", "hermit"),
+    ]
+
+
+def rows_of(tables):
+    rows = (row for each in tables for row in each.to_pylist())
+    edges = (((r["src_type"], r["src"]), r["relation"], (r["dst_type"], r["dst"])) for r in rows)
+    return [edge for edge in edges if edge[0] != edge[2]]
+
+
+def names(done: Run):
+    """The (type, id) of each node number."""
+    types, shards = list(done.output("list_labels", 0, "labels").types), len(done.results["number"])
+    keys = [done.output("number", shard, "keys") for shard in range(shards)]
+    return {
+        rank * shards + shard: (types[kind], word)
+        for shard, some in enumerate(keys)
+        for rank, (kind, word) in enumerate(zip(some.types.tolist(), some.words.tolist(), strict=True))
+    }
+
+
+def questions(done: Run):
+    name, asked = names(done), done.output("choose_questions", 0, "questions")
+    relations = done.output("list_labels", 0, "labels").relations_with_edges
+    columns = asked.sources.tolist(), asked.relations.tolist(), asked.targets.tolist()
+    return {(name[s], relations[r], name[t]) for s, r, t in zip(*columns, strict=True)}
+
+
+def pairs_of(edges):
+    return {frozenset((source, target)) for source, _, target in edges}
+
+
+def trained_pairs(done: Run):
+    name, found = names(done), set()
+    for shard in range(len(done.results["collect"])):
+        graph = done.output("collect", shard, "graph")
+        nodes = [name[number] for number in handles.numbers(graph.handles).tolist()]
+        found |= {
+            frozenset((nodes[a], nodes[b])) for a, b in zip(graph.arcs.tails(), graph.heads, strict=True)
+        }
+    return found
+
+
+def holdout(done: Run) -> Holdout:
+    return Holdout.model_validate(done.facts("write_manifest", "holdout")[0])
+
+
+class Nights:
+    def __init__(self, folder):
+        self.folder, self.runs, self.manifest = folder, [], None
+
+    def next(self, *tables, **settings) -> Run:
+        graph = write_graph(self.folder / f"graph-{len(self.runs)}", *tables)
+        settings = {"holdout_share": 0.1, "partitions": 2} | settings
+        self.runs.append(done := run(*prepare(graph, self.folder / "blobs", self.manifest, **settings)))
+        self.manifest = done.manifest
+        return done
+
+    def forge(self, unseen):
+        """Change what the last night says that it trained on."""
+        blobs = self.runs[-1].blobs
+        record = unseen and unseen.write(blobs, "run")
+        forged = Manifest.read(blobs, self.manifest).model_copy(update={"unseen": record})
+        self.manifest = forged.write(blobs, "run")
+
+
+@pytest.fixture
+def nights(tmp_path):
+    return Nights(tmp_path)
+
+
+def test_a_pair_is_held_out_whole_and_no_node_loses_all_its_edges(tmp_path):
+    done = embed(tmp_path, *tangle(), shards=4, until=EARLY, holdout_share=0.3, holdout_edges=100_000)
+    edges, asked, trained = rows_of(tangle()), questions(done), trained_pairs(done)
+    held = pairs_of(asked)
+    assert 0.15 < len(held) / len(pairs_of(edges)) < 0.3
+    assert not held & trained
+    assert asked == {edge for edge in edges if frozenset(edge[::2]) in held}
+    assert set().union(*trained) == set().union(*pairs_of(edges))
+
+
+def test_the_degrees_that_training_sees_do_not_count_held_out_edges(tmp_path):
+    done = embed(tmp_path, *tangle(), until=EARLY, holdout_share=0.3)
+    held, name, nodes = pairs_of(questions(done)), names(done), done.output("number", 0, "nodes").handles
+    degrees = Counter(end for e in rows_of(tangle()) if frozenset(e[::2]) not in held for end in e[::2])
+    seen = zip(handles.numbers(nodes).tolist(), handles.degrees(nodes).tolist(), strict=True)
+    assert all(degree <= max(degrees[name[number]], 1) for number, degree in seen)
+
+
+def test_the_sample_depends_on_neither_the_order_the_files_the_shards_nor_the_seed(tmp_path, monkeypatch):
+    first = embed(tmp_path / "first", *tangle(), until=EARLY, holdout_share=0.2)
+    rows = pa.concat_tables(tangle())
+    rows = rows.take(np.random.default_rng(0).permutation(len(rows)))
+    monkeypatch.setattr("graphquilt.inputs.splitting.split_rows", lambda _: 3000)
+    files = [rows.slice(start, 2100) for start in range(0, len(rows), 2100)]
+    second = embed(tmp_path / "second", *files, shards=4, until=EARLY, holdout_share=0.2, seed=7)
+    assert second.spec.snapshot.splits > 3
+    assert questions(first) == questions(second)
+
+
+def test_the_sample_is_a_small_share_of_a_small_graph_and_a_fixed_number_of_a_large_one(tmp_path):
+    edges = table(noise(edges=100_000))
+    assert len(questions(embed(tmp_path / "a", edges, until=EARLY))) == pytest.approx(200, rel=0.25)
+    fewer = embed(tmp_path / "b", edges, until=EARLY, holdout_edges=100)
+    assert len(questions(fewer)) == pytest.approx(100, rel=0.3)
+
+
+def test_the_scores_are_those_of_ranking_every_node_in_one_process(tmp_path, monkeypatch):
+    monkeypatch.setattr(layouts, "MOST_SCORERS", 2)
+    done = embed(tmp_path, *tangle(), shards=4, partitions=4, holdout_share=0.1)
+    published, asked = done.published(), questions(done)
+    keys = keys_of(published)
+    row_of, types = {key: row for row, key in enumerate(keys)}, np.array([kind for kind, _ in keys])
+    buckets = [(s.degrees, bucket) for s in published.manifest.shards for bucket in range(s.degrees.count)]
+    base_bias = read_degrees(done.blobs, buckets)[0]
+    known, degrees = defaultdict(list), defaultdict(lambda: np.zeros(len(keys), np.int64))
+    for source, relation, target in (edge for edge in rows_of(tangle()) if edge not in asked):
+        degrees[relation][[row_of[source], row_of[target]]] += 1
+        known[source, relation].append(row_of[target])
+        known[target, relation] += [row_of[source]] if source[0] == target[0] else []
+
+    answers = defaultdict(list)
+    for source, relation, target in asked:
+        rivals, row, popularity = types == target[0], row_of[target], degrees[relation]
+        rivals[[row_of[source], row, *known[source, relation]]] = False
+        cosines = np.einsum("ij,j", published.vectors, published.vectors[row_of[source]])
+        scores = cosines + bias(popularity, base_bias)
+        better = scores >= scores[row] - 1e-5, popularity >= popularity[row], popularity > popularity[row]
+        answers[source, relation].append([beats[rivals].sum() < 20 for beats in better])
+
+    found = holdout(done)
+    for relation, scored in [(None, found), *found.by_relation.items()]:
+        means = [np.mean(hits, axis=0) for key, hits in answers.items() if relation in (None, key[1])]
+        recall, losing_ties, winning_ties = np.mean(means, axis=0)
+        assert scored.recall == pytest.approx(recall, abs=1e-5)
+        assert losing_ties - 1e-5 <= scored.popular_recall <= winning_ties + 1e-5
+    partition = {key: published.partitions[row] for key, row in row_of.items()}
+    assert found.by_seam["across"].edges == sum(partition[s] != partition[t] for s, _, t in asked)
+    assert [sum(r.edges for r in by.values()) for by in found.breakdowns.values()] == [len(asked)] * 4
+
+
+def test_a_graph_with_structure_scores_far_above_popularity(tmp_path):
+    found = holdout(embed(tmp_path, edge_table(*communities(2000)), partitions=4, holdout_share=0.05))
+    assert found.recall > found.popular_recall + 4 * found.standard_error
+
+
+def test_noise_scores_no_better_than_popularity_fresh_or_after_many_nights(nights):
+    edges, rng = noise(), np.random.default_rng(1)
+    for night in range(8):
+        # Edges come, go and return, and the seed and the size of the sample keep changing.
+        tonight = edges[:, rng.random(edges.shape[1]) < (0.4 if night == 2 else 0.95)]
+        both_ways = table(tonight), table(tonight[::-1], "chosen_by", "product", "shopper")
+        share = [0.1, 0.15, 0.08, 0.3][night % 4]
+        found = holdout(nights.next(*both_ways, seed=night, holdout_share=share, holdout_edges=100_000))
+        assert found.edges > 500
+        assert found.recall < found.popular_recall + 2 * found.standard_error
+
+
+def test_noise_would_score_far_better_on_edges_that_last_night_trained_on(nights):
+    """So the test above is able to see a leak."""
+    nights.next(table(noise()), holdout_share=0)
+    nights.forge(Unseen(2**63 - 1, np.empty(0, np.int64)))
+    found = holdout(nights.next(table(noise())))
+    assert found.recall > found.popular_recall + 4 * found.standard_error
+
+
+def test_no_night_is_asked_about_a_pair_that_an_earlier_night_trained_on(nights):
+    edges, trained = noise(edges=12_000), set()
+    # At first, many nodes have one edge. Those edges then vanish for a night, and return among others.
+    for start, stop, share in [(0, 3000, 0.2), (3000, 9000, 0.1), (0, 12_000, 0.3), (0, 12_000, 0.3)]:
+        done = nights.next(table(edges[:, start:stop]), holdout_share=share, effort=0.1)
+        assert len(questions(done)) > 100
+        assert not pairs_of(questions(done)) & trained
+        trained |= trained_pairs(done)
+    assert holdout(done).seen_before > 0
+    assert questions(done) == questions(nights.runs[-2])
+
+
+@pytest.mark.parametrize("older_version", [False, True])
+def test_after_a_night_that_held_nothing_out_there_is_no_score_until_a_fresh_run(nights, older_version):
+    edges = table(noise(edges=3000))
+    off = nights.next(edges, holdout_share=0)
+    assert (holdout(off).held_out, holdout(off).note) == (0, "the setting holdout_share is 0")
+    assert trained_pairs(off) == pairs_of(rows_of([edges]))
+    if older_version:
+        nights.forge(None)
+    for _ in range(2):
+        found = holdout(nights.next(edges))
+        assert (found.edges, found.recall) == (0, None)
+        assert "--fresh" in found.note
+    nights.manifest = None
+    assert holdout(nights.next(edges)).edges > 0
+
+
+def test_a_graph_with_no_edge_to_spare_says_so(tmp_path):
+    found = holdout(embed(tmp_path, edge_table(*star(500)), holdout_share=0.5))
+    assert (found.edges, found.held_out) == (0, 0)
+    assert "spare" in found.note
