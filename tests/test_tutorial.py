@@ -25,6 +25,7 @@ def test_every_example_in_the_tutorial_runs(tmp_path):
     printed = "".join(run(language, code, tmp_path) for language, code in examples)
     assert len(re.findall(r"\tproduct\tcamping-", printed)) == 10
     assert len(re.findall(r"\tproduct\tbaking-", printed)) == 3
+    assert len(re.findall(r"\tproduct\tcycling-", printed)) == 3
     with graphquilt.open(tmp_path / "home") as current:
         assert current.id == "monday"
 

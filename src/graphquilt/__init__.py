@@ -16,7 +16,7 @@ __all__ = ["GraphquiltError", "UnavailableError", "UnknownNodeError", "UsageErro
 
 
 def open(home: str | os.PathLike[str], run: str | None = None) -> "Run":
-    """The published run with this ID, or else the one that is current now. It stays that run until closed."""
+    """Open the run with this ID, or else the current one. The reader stays on that run until it is closed."""
     from graphquilt.reading.run import Run  # Every process imports this package, and few of them read.
 
     return Run(home, run)

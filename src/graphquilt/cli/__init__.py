@@ -9,7 +9,7 @@ from typing import Annotated
 
 import typer
 
-from graphquilt.cli import adopt, cluster, demo, evaluate, export, graphs, plan, report, runs, similar
+from graphquilt.cli import adopt, capacity, cluster, demo, evaluate, export, graphs, report, runs, similar
 from graphquilt.errors import GraphquiltError, UsageError
 
 _BAD_PATH = FileNotFoundError, FileExistsError, NotADirectoryError, IsADirectoryError, PermissionError
@@ -38,7 +38,7 @@ def _options(
 
 
 app.command()(demo.demo)
-app.command()(plan.plan)
+app.command()(capacity.plan)
 app.command()(runs.run)
 app.command()(runs.status)
 app.command()(runs.runs)

@@ -13,7 +13,7 @@ if TYPE_CHECKING:
 
 
 def evaluate(
-    graph: Annotated[Path, typer.Argument(help="A graph with a truth/ folder.")],
+    graph: Annotated[Path, typer.Argument(help="The graph's folder, which must contain truth/.")],
     home: HomeOption,
     run_id: RunOption = None,
     as_json: JsonOption = False,

@@ -12,11 +12,15 @@ from graphquilt.paths import local_path
 
 def report(
     home: HomeOption,
-    out: Annotated[Path, typer.Argument(dir_okay=False, help="The page to write.")] = Path("report.html"),
+    out: Annotated[Path, typer.Argument(dir_okay=False, help="The HTML file to write.")] = Path(
+        "report.html"
+    ),
     run_id: RunOption = None,
-    truth: Annotated[str | None, typer.Option(metavar="GRAPH", help="Score the run against it.")] = None,
+    truth: Annotated[
+        str | None, typer.Option(metavar="GRAPH", help="Also score the run against this graph's truth.")
+    ] = None,
 ) -> None:
-    """Write one self-contained HTML page about a run, even a refused one."""
+    """Write one self-contained HTML page about a run, in whatever state it is."""
     from graphquilt.report.page import report
 
     out = local_path(out, "a report is written to a local file")

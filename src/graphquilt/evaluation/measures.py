@@ -1,4 +1,4 @@
-"""The measures of quality: arrays in, one outcome for each trial out. Rows are taken to be shuffled."""
+"""The measures of quality. Each takes arrays whose rows are shuffled, and gives every trial's outcome."""
 
 from typing import Final
 
@@ -7,7 +7,7 @@ import numpy as np
 from graphquilt.kernels.columns import F32, F64, I32, I64, Mask
 from graphquilt.kernels.linalg import row_dots, unit
 
-RIVALS: Final = 100
+NEGATIVES: Final = 100
 _FEWEST_EXAMPLES: Final = 5
 _BLOCK: Final = 64
 _TIE: Final = 1e-6
@@ -15,7 +15,10 @@ _TIE: Final = 1e-6
 
 
 def classified(vectors: F32, labels: I64) -> tuple[I64, Mask]:
-    """Half the rows make each class's centroid. Returns the others, and whether theirs is the nearest."""
+    """Compute each class's centroid from half of the rows, and classify the other half by the nearest one.
+
+    Returns the rows that were classified, and whether each was given its true class.
+    """
     rows = np.flatnonzero(labels >= 0)
     examples, trials = rows[: len(rows) // 2], rows[len(rows) // 2 :]
     classes, class_of, sizes = np.unique(labels[examples], return_inverse=True, return_counts=True)
@@ -31,24 +34,29 @@ def classified(vectors: F32, labels: I64) -> tuple[I64, Mask]:
 
 
 def reciprocal_ranks(vectors: F32, sources: I32, targets: I32, kinds: I64) -> F64:
-    """Of each edge's target among other targets of its kind of edge, so that popularity earns nothing."""
+    """The reciprocal rank of each edge's target among negatives.
+
+    The negatives are the targets of other edges of the same kind, so popularity alone gives no advantage.
+    """
     rng, ranks = np.random.default_rng(0), np.ones(len(sources))
     true = row_dots(vectors[sources], vectors[targets])
     for kind in np.unique(kinds):
         edges = np.flatnonzero(kinds == kind)
         for start in range(0, len(edges), _BLOCK):
-            some, rivals = edges[start : start + _BLOCK], targets[rng.choice(edges, RIVALS)]
-            ahead = vectors[sources[some]] @ vectors[rivals].T + _TIE >= true[some, None]
-            ranks[some] += np.count_nonzero(ahead & (rivals != targets[some, None]), axis=1)
+            some, negatives = edges[start : start + _BLOCK], targets[rng.choice(edges, NEGATIVES)]
+            ahead = vectors[sources[some]] @ vectors[negatives].T + _TIE >= true[some, None]
+            ranks[some] += np.count_nonzero(ahead & (negatives != targets[some, None]), axis=1)
     return 1 / ranks
 
 
-def nearer(vectors: F32, nodes: I32, right: I32, wrong: I32) -> Mask:
-    return row_dots(vectors[nodes], vectors[right]) > row_dots(vectors[nodes], vectors[wrong]) + _TIE
+def nearer(vectors: F32, nodes: I32, positives: I32, negatives: I32) -> Mask:
+    """Whether each node is nearer to its positive than to its negative."""
+    own = vectors[nodes]
+    return row_dots(own, vectors[positives]) > row_dots(own, vectors[negatives]) + _TIE
 
 
 def next_in_group(groups: I64) -> I64:
-    """For each row, the following one of its group, going round. A row that is alone gets itself."""
+    """For each row, the next row of its group. The last gets the first, so a lone row gets itself."""
     order = np.argsort(groups, kind="stable")
     _, starts, sizes = np.unique(groups[order], return_index=True, return_counts=True)
     following = np.arange(1, len(order) + 1)

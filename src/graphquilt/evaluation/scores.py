@@ -28,42 +28,42 @@ DEGREE_BANDS: Final = 0, 1, 3, 6, 11, 31, 101
 MEANINGS: Final = {
     "community": "nodes nearest to their own community's centroid",
     "department": "nodes nearest to their own department's centroid",
-    "link": f"mean reciprocal rank of a held-out edge among {measures.RIVALS} rivals (chance 0.05)",
-    "fine_link": "held-out edges that beat a rival from the same community (chance 0.5)",
+    "link": f"mean reciprocal rank of a held-out edge among {measures.NEGATIVES} negatives (chance 0.05)",
+    "fine_link": "held-out edges that beat a negative from the same community (chance 0.5)",
     "seam_link": "link, where the two ends lie in different partitions",
-    "seam_label": "nodes nearer to kin than to a stranger, both in other partitions (chance 0.5)",
+    "seam_label": "nodes nearer to their own label than to another, across partitions (chance 0.5)",
 }
-RING_MEANING: Final = "fellows of its fraud ring among a member's ten nearest"
+RING_MEANING: Final = "members of a node's own fraud ring among its ten nearest"
 
 
 class DegreeBand(Frozen):
     degree: str
     share: float
-    """Of the labelled nodes."""
+    """The share of the labelled nodes whose degree is in this band."""
     community: float | None
     link: float | None
-    """Over held-out edges whose source has this degree."""
+    """The score over the held-out edges whose source has a degree in this band."""
 
 
 class RingScore(Frozen):
     type: str
     members: int
-    """How many were tried."""
+    """How many ring members were sampled."""
     recall: float
-    """The share of a member's ten nearest of its type that are in its ring, out of as many as could be."""
+    """How many of a member's ten nearest nodes are in its ring, as a share of the most that could be."""
 
 
 class Evaluation(Frozen):
     run_id: str
     scores: dict[str, float]
-    """Those of `MEANINGS` that the truth and the run allow."""
+    """The scores that `MEANINGS` describes, less any that cannot be measured on this graph and run."""
     by_degree: list[DegreeBand]
     rings: list[RingScore]
 
 
 @dataclass(frozen=True)
 class Sample:
-    """Labelled nodes and held-out edges, as places in one list of distinct nodes."""
+    """Some labelled nodes and held-out edges. Nodes are given as rows of `keys`, which are distinct."""
 
     keys: Keys
     vectors: F32
@@ -73,12 +73,12 @@ class Sample:
     sources: I32
     targets: I32
     kinds: I64
-    """Edges of one relation and one type of target are of one kind."""
+    """Two edges are of the same kind if they have the same relation and the same type of target."""
 
 
 def evaluate(run: Run, graph: str | os.PathLike[str]) -> Evaluation:
     truth = Truth(Path(graph), run.manifest.type_names)
-    sample = _draw(run, truth)
+    sample = _draw_sample(run, truth)
     vectors = sample.vectors[sample.labelled]
     classified = {level: measures.classified(vectors, labels) for level, labels in sample.labels.items()}
     ranks = measures.reciprocal_ranks(sample.vectors, sample.sources, sample.targets, sample.kinds)
@@ -101,7 +101,7 @@ def evaluate(run: Run, graph: str | os.PathLike[str]) -> Evaluation:
     )
 
 
-def _draw(run: Run, truth: Truth) -> Sample:
+def _draw_sample(run: Run, truth: Truth) -> Sample:
     labelled, held = truth.labelled(NODE_SAMPLE), truth.held_out(EDGE_SAMPLE)
     mentions = Keys.joined([truth.keys(labelled), *(truth.keys(held, *end) for end in ENDS)])
     firsts, nodes = mentions.distinct()
@@ -127,19 +127,19 @@ def _draw(run: Run, truth: Truth) -> Sample:
 
 def _fine_link(sample: Sample, communities: I64) -> Mask:
     community = communities[sample.targets]
-    rivals = sample.targets[measures.next_in_group(sample.kinds << 32 | community + 1)]
-    fair = (community >= 0) & (rivals != sample.targets)
-    return measures.nearer(sample.vectors, sample.sources[fair], sample.targets[fair], rivals[fair])
+    negatives = sample.targets[measures.next_in_group(sample.kinds << 32 | community + 1)]
+    valid = (community >= 0) & (negatives != sample.targets)
+    return measures.nearer(sample.vectors, sample.sources[valid], sample.targets[valid], negatives[valid])
 
 
 def _seam_label(sample: Sample) -> Mask:
-    """By the coarsest labels that are known, since finer ones seldom span partitions."""
+    """This uses the coarsest labels that are known, since finer classes seldom span partitions."""
     departments = sample.labels.get("department", np.empty(0, np.int64))
     labels = departments if (departments >= 0).any() else sample.labels["community"]
     nodes, labels = sample.labelled[labels >= 0], labels[labels >= 0]
-    kin, strangers, owner = nodes[measures.next_in_group(labels)], nodes[::-1], sample.partitions
-    fair = (labels != labels[::-1]) & (owner[kin] != owner[nodes]) & (owner[strangers] != owner[nodes])
-    return measures.nearer(sample.vectors, nodes[fair], kin[fair], strangers[fair])
+    positives, negatives, owner = nodes[measures.next_in_group(labels)], nodes[::-1], sample.partitions
+    valid = (labels != labels[::-1]) & (owner[positives] != owner[nodes]) & (owner[negatives] != owner[nodes])
+    return measures.nearer(sample.vectors, nodes[valid], positives[valid], negatives[valid])
 
 
 def _by_degree(node_degrees: I64, right: Mask, source_degrees: I64, ranks: NDArray[Any]) -> list[DegreeBand]:
@@ -160,14 +160,14 @@ def _rings(run: Run, rings: pa.Table) -> list[RingScore]:
         ids, ring = members["id"].to_pylist(), integers(members["ring"])
         ring_of = dict(zip(ids, ring.tolist(), strict=True))
         _, place, sizes = np.unique(ring, return_inverse=True, return_counts=True)
-        fellows = (sizes[place] - 1).clip(max=RING_NEIGHBOURS)
-        tried = np.random.default_rng(0).permutation(np.flatnonzero(fellows))[:RING_SAMPLE]
+        findable = (sizes[place] - 1).clip(max=RING_NEIGHBOURS)
+        tried = np.random.default_rng(0).permutation(np.flatnonzero(findable))[:RING_SAMPLE]
         if not len(tried):
             continue
         vectors, recalls = run.vectors(name, [ids[at] for at in tried]), []
         for at, near in zip(tried, run.nearest(vectors, name, RING_NEIGHBOURS + 1, exact=True), strict=True):
             others = [other.id for other in near if other.id != ids[at]][:RING_NEIGHBOURS]
-            recalls.append(sum(ring_of.get(other) == ring[at] for other in others) / fellows[at])
+            recalls.append(sum(ring_of.get(other) == ring[at] for other in others) / findable[at])
         found.append(RingScore(type=name, members=len(tried), recall=round(float(np.mean(recalls)), 4)))
     return found
 

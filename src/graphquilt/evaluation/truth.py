@@ -1,4 +1,4 @@
-"""Samples of what is known about a graph, drawn in passes that hold a batch at a time.
+"""Sampling what is known about a graph. Files are read one batch at a time, so they may be of any size.
 
 GRAPH/truth/labels.parquet    type, id, community and optionally department; negative where unknown
 GRAPH/truth/heldout.parquet   edges that the graph lacks: src_type, src, relation, dst_type, dst
@@ -46,7 +46,7 @@ class Truth:
         return _open(file, ["type", "id", "ring"]).to_table() if file.exists() else None
 
     def communities(self, nodes: Keys) -> I64:
-        """Of distinct nodes; -1 where unknown."""
+        """The community of each of these distinct nodes, or -1 where it is unknown."""
         communities = np.full(len(nodes), -1)
         for batch in _batches(self._labels, ["type", "id", "community"]):
             rows = nodes.find(self.keys(batch))
@@ -54,7 +54,7 @@ class Truth:
         return communities
 
     def degrees(self, nodes: Keys) -> I64 | None:
-        """Of distinct nodes. None unless the graph's edges are at hand, as Parquet with the usual columns."""
+        """Count the edges of distinct nodes, if the graph has them as Parquet with the usual columns."""
         files, columns = sorted(self._graph.glob("edges/**/*.parquet")), [*ENDS[0], *ENDS[1]]
         if not files or not all(set(columns) <= set(_open(file, []).schema.names) for file in files):
             return None
@@ -74,8 +74,8 @@ class Truth:
 
     def keys(self, table: pa.Table, type_column: str = "type", id_column: str = "id") -> Keys:
         names, codes = encoded(table[type_column])
-        if strange := sorted(set(names) - set(self._type_names)):
-            raise BadInputError(f"{self._graph} is not this run's graph, which has no type {strange[0]!r}")
+        if unknown := sorted(set(names) - set(self._type_names)):
+            raise BadInputError(f"{self._graph} is not this run's graph, which has no type {unknown[0]!r}")
         types = np.array([self._type_names.index(name) for name in names], np.int32)[codes]
         ids = table[id_column]
         ids = ids.cast(pa.int64() if pa.types.is_integer(ids.type) else pa.large_string())
@@ -84,7 +84,7 @@ class Truth:
     def _sample(
         self, file: Path, needs: list[str], count: int, where: ds.Expression | None = None
     ) -> pa.Table:
-        """Shuffled. Batches are thinned to a little over what is needed as they pass."""
+        """Up to `count` random rows, in random order. Each batch is sampled as it is read, to save memory."""
         dataset = _open(file, needs)
         with as_bad_input(str(file)):
             share = 1.05 * count / max(1, dataset.count_rows(filter=where))
@@ -99,7 +99,7 @@ def integers(column: pa.ChunkedArray) -> I64:
 
 
 def encoded(column: pa.ChunkedArray) -> tuple[list[str], I32]:
-    """The names that occur in a column of labels, and each row's place among them."""
+    """The names that occur in a column of labels, and each row's position among them."""
     labels = pa.table([column], ["label"]).unify_dictionaries()["label"].combine_chunks().dictionary_encode()
     codes = np.asarray(labels.indices)
     used = np.bincount(codes, minlength=len(labels.dictionary)) > 0

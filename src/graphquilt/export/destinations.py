@@ -1,9 +1,9 @@
 """Where an export goes, and how a reader can tell whether it is complete.
 
-_WRITING-...   is there while a process writes, and says which export it is writing
-_EXPORT        says which run this is, and lists every file that the export may come to hold
-_PART-I-OF-N   is written by each machine of a fleet when its share is there
-_SUCCESS       is written last
+_WRITING-...   exists while a process writes, and says which export it is writing.
+_EXPORT        says which run is exported, and lists every file that the export may come to hold.
+_PART-I-OF-N   is written by each of several machines once it has written its share.
+_SUCCESS       is written last.
 
 Only files that an `_EXPORT` names are ever deleted, and a place that holds any other file is refused.
 
@@ -50,7 +50,7 @@ class Claim(Frozen):
 
     @property
     def writer_prefix(self) -> str:
-        """How the markers of its writers begin. They all write the same files, so they may overlap."""
+        """The prefix of its writers' markers. They all write the same files, so they may run together."""
         return f"{WRITING}{hashlib.sha256(self.model_dump_json().encode()).hexdigest()[:16]}-"
 
 
@@ -59,24 +59,25 @@ class Destination(Protocol):
     """The name of this writer's own `_WRITING` marker."""
 
     def announced(self) -> AbstractContextManager[None]:
-        """Keeps the marker in the place during the block. Writing and deleting are allowed only then."""
+        """Keep this writer's marker in place during the block. It may write and delete only then."""
 
     def evict(self, marker: str) -> bool:
-        """Make sure that another writer can change nothing more here. False if that cannot be done."""
+        """Stop another writer from changing anything more here. Returns whether that was possible."""
 
     def names(self) -> set[str]: ...
 
     def read(self, name: str) -> bytes: ...
 
     def writing(self, name: str) -> AbstractContextManager[Path]:
-        """A local file to fill. It appears under its name, whole, if the block ends well."""
+        """Yield a local file to fill. It appears atomically under its name if the block succeeds."""
 
     def delete(self, names: set[str]) -> None: ...
 
 
 class Folder:
-    """Here a marker is a folder, and its writer makes every change by renaming a file out of it or into it.
+    """A local folder as a destination.
 
+    Each marker is itself a folder, and its writer makes every change by renaming a file out of it or into it.
     So removing the marker stops that writer for good, whether it is dead, paused or merely slow.
     """
 
@@ -139,7 +140,10 @@ def _files_and_markers(folder: Path) -> Iterator[Path]:
 
 
 class Bucket:
-    """Nothing can stop a paused writer from uploading later, so here its marker keeps other exports out."""
+    """An S3 prefix as a destination.
+
+    Nothing can stop a paused writer from uploading later, so its marker keeps other exports out instead.
+    """
 
     def __init__(self, url: str, marker: str) -> None:
         from graphquilt.inputs import s3
@@ -183,7 +187,7 @@ class Bucket:
 
 @contextmanager
 def exporting(out: str, claim: Claim, part: int) -> Iterator[Destination]:
-    """Yields where to write the claim's files, or this part's share of them."""
+    """Prepare `out` for the claim's files and yield it. If the block succeeds, mark this part as done."""
     marker = claim.writer_prefix + uuid.uuid4().hex[:16]
     if out.startswith("s3://"):
         with _marked(Bucket(out, marker), claim, part) as bucket:
@@ -207,20 +211,20 @@ def exporting(out: str, claim: Claim, part: int) -> Iterator[Destination]:
 
 @contextmanager
 def _renamed_into_place(place: Folder) -> Iterator[Folder]:
-    """The older export stays readable until the new one is whole.
+    """Write beside the destination and then rename, so an older export stays readable until the end.
 
     The markers of anyone who is writing to the older folder move away with it, which stops those writers.
     """
     _earlier_claim(place)
-    workshop = Path(tempfile.mkdtemp(prefix=_DRAFT, dir=place.path.parent))
+    temporary = Path(tempfile.mkdtemp(prefix=_DRAFT, dir=place.path.parent))
     try:
-        yield Folder(workshop / "new", place.marker)
+        yield Folder(temporary / "new", place.marker)
         _earlier_claim(place)  # Someone may have put a file there in the meantime.
         if place.path.exists():
-            place.path.rename(workshop / "old")
-        (workshop / "new").rename(place.path)
+            place.path.rename(temporary / "old")
+        (temporary / "new").rename(place.path)
     finally:
-        shutil.rmtree(workshop)
+        shutil.rmtree(temporary)
 
 
 @contextmanager
@@ -240,7 +244,7 @@ def _marked(place: Destination, claim: Claim, part: int) -> Iterator[Destination
 
 
 def _exclude_other_exports(place: Destination, claim: Claim) -> None:
-    """A whole export takes over where it can. A part never does, since it replaces nothing."""
+    """Evict the writers of other exports, or refuse to go on. Only an export in one part may evict."""
     for name in sorted(place.names()):
         is_other = name.startswith(WRITING) and not name.startswith(claim.writer_prefix)
         if is_other and not (claim.parts == 1 and place.evict(name)):
@@ -251,8 +255,8 @@ def _exclude_other_exports(place: Destination, claim: Claim) -> None:
 
 
 def _clear(place: Destination, earlier: Claim, claim: Claim) -> None:
-    """Remove an earlier export. Its markers go before the files that they vouch for."""
-    if claim.parts > 1:  # A part cannot know whether its fellows have begun, so it deletes nothing.
+    """Remove an earlier export. Its markers are deleted first, so it stops looking complete."""
+    if claim.parts > 1:  # A part cannot know whether the others have begun, so it deletes nothing.
         raise UsageError(f"{place} holds another export, of run {earlier.run_id}; parts need a new place")
     place.delete({SUCCESS})
     place.delete(set(earlier.part_markers))
@@ -262,7 +266,7 @@ def _clear(place: Destination, earlier: Claim, claim: Claim) -> None:
 
 
 def _earlier_claim(place: Destination) -> Claim | None:
-    """The claim of the export that is there, whole or not. Raises if the place holds anything else."""
+    """The claim of any export that is there, even an unfinished one. Any other file raises an error."""
     names, claim = {name for name in place.names() if not name.startswith(WRITING)}, None
     if CLAIM in names:
         with suppress(ValidationError):

@@ -1,4 +1,4 @@
-"""The report's charts, each an SVG image in a data URL, so that it can run nothing and fetch nothing."""
+"""The report's charts. Each is an SVG image in a data URL, which cannot run scripts or fetch anything."""
 
 import base64
 import io
@@ -47,7 +47,7 @@ _WIDE, _HALF = 11.0, 5.3
 
 
 def timeline(status: RunStatus, history: Sequence[Incident], retries: Sequence[Incident]) -> str:
-    """A lane for each stage, with a bar for each of its steps."""
+    """Draw one row for each stage, with a bar for each of its steps."""
     spans = [("snapshot", status.started, status.started + status.stages[0].seconds)]
     spans += [(s.stage, s.started, s.ended) for s in status.steps if s.started and s.ended]
     stage_of = {step.name: step.stage for step in status.steps}
@@ -113,7 +113,7 @@ def alignment_errors(partitions: Sequence[PartitionStatus], threshold: float) ->
 
 
 def before_and_after(partitions: I32, before: F32, after: F32) -> str:
-    """Both are drawn on the aligned vectors' two principal axes, so only the rotations differ."""
+    """Both panels use the aligned vectors' two principal axes, so they differ only by the rotations."""
     centre = after.mean(0)
     plane = np.linalg.eigh((after - centre).T @ (after - centre))[1][:, -2:]
     colours = mpl.colormaps["turbo"](0.06 + 0.88 * (partitions * 0.618034 % 1))

@@ -37,7 +37,7 @@ class _Comparison(NamedTuple):
 
 
 def report(home: str | os.PathLike[str], run_id: str | None = None, truth: str | None = None) -> str:
-    """`truth` is a graph to score the run against, if it is complete."""
+    """Return the page's HTML. A complete run is also scored against the graph `truth`, if one is given."""
     with connected(Home(home)) as (ledger, _):
         state = status(ledger, run_id)
         record = ledger.run(state.run_id)
@@ -69,7 +69,7 @@ def report(home: str | os.PathLike[str], run_id: str | None = None, truth: str |
 
 
 def _compare(ledger: Ledger, run: RunRecord) -> _Comparison | None:
-    """With the run that it replaced or would have replaced, for as long as retention keeps that."""
+    """Compare the run with the one that it replaced or would have replaced, if that is still kept."""
     other_id = run.compared_with or run.continues
     if other_id is None or (other := ledger.stored(other_id)) is None:
         return None
