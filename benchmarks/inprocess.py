@@ -94,13 +94,20 @@ class Run:
         return outputs.load(self.task(step, index), wanted, [self.results[step][index]])
 
     def finish(self, replace: Mapping[str, Work] | None = None, until: str | None = None) -> "Run":
-        """Run each step that has no results yet. Stops after the step `until`, or after a refusal."""
+        """Run each step that has no results yet. Stops after the step `until`, or after a refusal.
+
+        If a step asks for a replan, this starts again under the revised `spec`, as a coordinator would.
+        """
         for step in plan(self.spec):
             if step.name not in self.results:
                 perform = partial(self._measure, step.name, (replace or {}).get(step.name))
                 outcomes = _each(perform, step.tasks, self.processes)
                 columns = map(list, zip(*outcomes, strict=True))
                 self.results[step.name], self.seconds[step.name], self.peaks[step.name] = columns
+            if replan := self.results[step.name][0].replan:
+                self.spec, self.results, self.seconds, self.peaks = replan.spec, {}, {}, {}
+                vars(self).pop("steps", None)
+                return self.finish(replace, until)
             if step.name == until or self.refusal:
                 break
         return self

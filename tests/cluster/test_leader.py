@@ -14,7 +14,7 @@ from graphquilt.cluster import coordinator, worker
 from graphquilt.cluster.election import campaign
 from graphquilt.runs import driver
 from graphquilt.runs.ledger import Ledger, queue_key, run_key
-from graphquilt.runs.scribe import NO_VERSION, DeposedError, Scribe
+from graphquilt.runs.scribe import DeposedError, Scribe
 from graphquilt.runs.worker_health import WorkerHealth
 from graphquilt.storage.folder import FolderBlobs
 from graphquilt.storage.sqlite import SqliteCatalog
@@ -101,15 +101,24 @@ def test_a_restart_that_is_interrupted_leaves_receipts_that_nobody_resumes_from(
     simulation.run()
     first = Scribe(ledger, run, elect().fence)
     first.write([*simulation.catalog.values()], [], None)
-    scan, successors = ledger.catalog.scan, []
-    with monkeypatch.context() as patch, pytest.raises(DeposedError):
-        patch.setattr(ledger.catalog, "scan", lambda prefix: successors.append(elect()) or scan(prefix))
-        first.restart("next", 1)
+    elect()
+    with pytest.raises(DeposedError):
+        first.restart(run.spec, "next", 1, "for a test")
+    assert ledger.run(run.id) == run
+    assert len(ledger.receipts(run)) == len(simulation.catalog)
+
+    second = Scribe(ledger, run, elect().fence)
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        patch.setattr(ledger.catalog, "delete_prefix", Mock(side_effect=InterruptedError))
+        second.restart(run.spec, "next", 1, "for a test")
+    second.write([*simulation.catalog.values()], [], None)  # As a commit that arrives late would.
     assert ledger.receipts(run)
-    assert ledger.run(run.id).code_version == NO_VERSION
-    restarted = Scribe(ledger, run, successors[-1].fence).restart("next", 1)
-    assert restarted.restarted.endswith("next in place of toy")
-    assert not ledger.receipts(run)
+    assert not ledger.receipts(ledger.run(run.id))
+
+    restarted = second.restart(run.spec, "next", 1, "for a test")
+    assert (restarted.restarts, restarted.code_version) == (1, "next")
+    assert restarted.restarted.endswith("for a test")
+    assert not ledger.catalog.scan("receipts/")
 
 
 def test_a_cluster_that_is_never_idle_is_still_scrubbed(ledger, elect, monkeypatch):

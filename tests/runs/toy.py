@@ -11,7 +11,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from types import SimpleNamespace
 
-from graphquilt.dataflow.tasks import Output, Result, RunSpec, Step, Task
+from graphquilt.dataflow.tasks import Output, Replan, Result, RunSpec, Step, Task
 from graphquilt.errors import BadInputError
 from graphquilt.pipeline.facts import Census, PartitionFacts, RunFacts
 from graphquilt.storage.blobs import BlobRef
@@ -22,7 +22,7 @@ STUCK_SEED = 13
 
 
 def layout(spec: RunSpec) -> SimpleNamespace:
-    return SimpleNamespace(partitions=spec.settings.partitions or 10)
+    return SimpleNamespace(partitions=spec.settings.partitions or spec.nodes or 10)
 
 
 def plan(spec: RunSpec) -> list[Step]:
@@ -87,6 +87,10 @@ def _gather(task: Task) -> Result:
 
 
 def _frame(task: Task) -> Result:
+    if wanted := os.environ.get("TOY_REPLAN"):
+        nodes = (task.spec.nodes or 0) + 1 if wanted == "for ever" else int(wanted)
+        if (spec := task.spec.model_copy(update={"nodes": nodes, "previous": None})) != task.spec:
+            return Result(replan=Replan(spec, f"it has {nodes} nodes"))
     _wait_for_file("TOY_FRAME_AFTER")
     if os.environ.get("TOY_FAULT") == "out of memory":
         os.kill(os.getpid(), signal.SIGKILL)

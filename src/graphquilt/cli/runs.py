@@ -123,7 +123,7 @@ def runs(home: HomeOption, as_json: JsonOption = False) -> None:
             "started": time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(record.snapshot_cost.started)),
             "seconds": round(elapsed(record), 1),
             "nodes": record.facts.nodes if record.facts else None,
-            "continues": record.continues,
+            "continues": record.builds_on,
         }
         for record in records
     ]

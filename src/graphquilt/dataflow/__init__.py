@@ -25,11 +25,14 @@ What a step returns decides how it travels:
 
 A task gets the output of the task with its own index, or the only one if that step runs once. `every`,
 `joined` and `total` give it the outputs of all the tasks. A shuffle or a table always comes from all of them.
+
+In place of its output, a step may return `Unfinished` to save its progress, `Refused` to stop the run, or
+`Replan` to start the run again under another plan.
 """
 
 from graphquilt.dataflow.outputs import Kept, Outputs, Refused, Unfinished, resumed
 from graphquilt.dataflow.planning import build, every, joined, own, step, total
-from graphquilt.dataflow.tasks import Facts, Task
+from graphquilt.dataflow.tasks import Facts, Replan, Task
 from graphquilt.dataflow.transport import Shuffle, Table
 
 __all__ = [
@@ -37,6 +40,7 @@ __all__ = [
     "Kept",
     "Outputs",
     "Refused",
+    "Replan",
     "Shuffle",
     "Table",
     "Task",

@@ -16,7 +16,7 @@ from typing import (
 )
 
 from graphquilt.dataflow import transport
-from graphquilt.dataflow.tasks import Facts, Result, Task
+from graphquilt.dataflow.tasks import Facts, Replan, Result, RunSpec, Task
 from graphquilt.dataflow.transport import Shuffle, Table
 from graphquilt.kernels.columns import Columns
 from graphquilt.settings import Frozen
@@ -91,6 +91,9 @@ def fields_of(result: Any) -> list[Field]:
 
 def store(task: Task, returned: object) -> Result:
     """Write the blobs of whatever a step returned."""
+    if isinstance(returned, Replan):
+        _check_revision(task.spec, returned.spec)
+        return Result(replan=returned)
     if isinstance(returned, Refused):
         return Result(facts=returned.facts.model_dump(mode="json"), refusal=returned.reason)
     if isinstance(returned, Unfinished):
@@ -100,6 +103,11 @@ def store(task: Task, returned: object) -> Result:
     blobs = {name: _write(task, value) for name, value in values.items() if not isinstance(value, Facts)}
     facts = (value.model_dump(mode="json") for value in values.values() if isinstance(value, Facts))
     return Result(blobs=blobs, facts=next(facts, {}))
+
+
+def _check_revision(old: RunSpec, new: RunSpec) -> None:
+    if new == old or (new.snapshot, new.settings) != (old.snapshot, old.settings):
+        raise ValueError("a replan must change the spec, and must keep its snapshot and its settings")
 
 
 def _write(task: Task, value: object) -> BlobRef:

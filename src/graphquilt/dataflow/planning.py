@@ -29,7 +29,7 @@ from typing import (
 
 from graphquilt.dataflow import outputs
 from graphquilt.dataflow.outputs import Field, Outputs, Refused, Unfinished, is_a
-from graphquilt.dataflow.tasks import Output, Result, Stage, Step, Task
+from graphquilt.dataflow.tasks import Output, Replan, Result, Stage, Step, Task
 from graphquilt.dataflow.transport import Shuffle, Table
 from graphquilt.kernels.columns import Columns
 from graphquilt.settings import Frozen
@@ -108,9 +108,11 @@ class StepFunction(Generic[P, R]):
         self._hints = get_type_hints(function, include_extras=True)
         _task, *parameters = inspect.signature(function).parameters.values()
         self._signature = inspect.Signature(parameters)
-        [self.result] = (
-            kind for kind in _choices(self._hints["return"]) if kind not in (Unfinished, Refused)
-        )
+        returns = _choices(self._hints["return"])
+        [self.result] = (kind for kind in returns if kind not in (Unfinished, Refused, Replan))
+        self.may_replan = Replan in returns
+        if self.may_replan and per != "run":
+            raise PlanError(f"{function.__name__} may return Replan, so it must run once, and not per {per}")
         self.fields = outputs.fields_of(self.result)
 
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
@@ -143,7 +145,7 @@ class StepFunction(Generic[P, R]):
 
 def step(
     stage: Stage, *, per: Per, threaded: bool = False
-) -> Callable[[Callable[Concatenate[Task, P], R | Unfinished | Refused]], StepFunction[P, R]]:
+) -> Callable[[Callable[Concatenate[Task, P], R | Unfinished | Refused | Replan]], StepFunction[P, R]]:
     """Declare a step, which is named after its function. `threaded` says that it can use several cores.
 
     The function must be pure: the same inputs must give the same bytes, whatever `task.threads` is.
@@ -188,7 +190,23 @@ def build(last: object, tasks: Mapping[Per, int]) -> list[Step]:
     for call in calls:
         seen[call.name] += 1
         call.name += f"-{seen[call.name]}" if uses[call.name] > 1 else ""
-    return [_as_step(call, 1 if call.step.per == "run" else tasks[call.step.per]) for call in calls]
+    steps = [_as_step(call, 1 if call.step.per == "run" else tasks[call.step.per]) for call in calls]
+    for position, call in enumerate(calls):
+        if call.step.may_replan:
+            steps[position + 1 :] = _waiting_for(call.name, steps[position + 1 :])
+    return steps
+
+
+def _waiting_for(first: str, later: Sequence[Step]) -> Iterator[Step]:
+    """The `later` steps, changed so that none of them can start before the step `first` has ended.
+
+    Otherwise the timing would decide which of two replans counts, or whether a refusal comes before one.
+    """
+    waiting = {first}
+    for step in later:
+        waits = any(output.step in waiting for output in (*step.reads_all, *step.reads_own))
+        yield step if waits else replace(step, reads_all=(*step.reads_all, Output(first)))
+        waiting.add(step.name)
 
 
 def _as_step(call: Call, tasks: int) -> Step:

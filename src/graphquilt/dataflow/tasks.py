@@ -25,6 +25,21 @@ class RunSpec(Frozen):
     settings: RunSettings
     previous: BlobRef | None = None
     """The manifest of the published run that this one continues."""
+    nodes: int | None = None
+    """How many nodes the graph has, if a step has counted them and found that they change the layout."""
+
+
+@dataclass(frozen=True)
+class Replan:
+    """Returned by a step that finds that the plan does not suit the graph.
+
+    The run then starts again from its snapshot, under the plan for `spec`. Only a step with a single task may
+    return this, and `spec` must keep the snapshot and the settings, which are what the user asked for.
+    """
+
+    spec: RunSpec
+    reason: str
+    """Completes the sentence "the run was started again because ..."."""
 
 
 class Facts(Frozen):
@@ -41,6 +56,7 @@ class Result(Frozen):
     """The task goes on in another *leg*, which is handed this result. A crash then loses one leg at most."""
     refusal: str | None = None
     """Why the run must be refused."""
+    replan: Replan | None = None
 
 
 @dataclass(frozen=True)

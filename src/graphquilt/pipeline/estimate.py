@@ -45,7 +45,7 @@ class Job:
         """Nodes that are `listed` in files of their own are rows of the input too."""
         rows = edges + nodes * listed
         splits = math.ceil(rows / split_rows(rows))
-        shards, partitions = layout_for(edges, nodes * listed, settings)
+        shards, partitions = layout_for(edges, nodes * listed, nodes, settings)
         return cls(nodes, edges, splits, shards, partitions, quota(nodes, 1, settings.nodes_per_landmark))
 
     def width(self, over: str) -> int:

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from graphquilt.dataflow import Outputs, Shuffle, Task, step
+from graphquilt.dataflow import Outputs, Replan, Shuffle, Task, step
 from graphquilt.kernels.columns import I32, I64, Columns, Mask, Weights
 from graphquilt.kernels.grouping import bounds_of, group, inverse, renumber
 from graphquilt.kernels.keys import Keys
@@ -88,9 +88,16 @@ def _add_degrees(sent: Shuffle[SplitKeys], codes: LabelCodes, node_of_key: I32, 
 
 
 @step("index", per="run")
-def census(task: Task, labels: Labels, counts: NodeCounts) -> Census:
-    """Report the size of the graph, so that the coordinator knows early if tonight's looks wrong."""
+def census(task: Task, labels: Labels, counts: NodeCounts) -> Census | Replan:
+    """Report the size of the graph, so that the coordinator knows early if tonight's looks wrong.
+
+    The layout was chosen before the nodes were counted. If they need more tasks, the run starts again.
+    """
     nodes = dict(zip(labels.types, counts.by_type_code, strict=True))
+    counted = task.spec.model_copy(update={"nodes": sum(nodes.values())})
+    if (needed := layout(counted)) != layout(task.spec):
+        tasks = f"{needed.shards:,} shard(s) and {needed.partitions:,} partition(s)"
+        return Replan(counted, f"its {counted.nodes:,} nodes need {tasks} to keep to task_memory_gib")
     return Census(nodes=nodes, edges=labels.edges_by_relation)
 
 

@@ -9,7 +9,7 @@ from graphquilt.settings import RunSettings
 _BYTES_PER_ROW = 400
 """The most memory that any task takes for each input row of its share, measured with slack."""
 _BYTES_PER_NODE = 4000
-"""And for each node, which decides in a sparse graph. Only listed nodes can be counted beforehand."""
+"""And for each node, which decides in a sparse graph. Unlisted nodes count once `census` has run."""
 _QUICK_ROWS = 680_000
 _ENOUGH_PARTITIONS = 512
 _ENOUGH_SHARDS = 256
@@ -36,16 +36,17 @@ class Layout(NamedTuple):
 
 
 def layout(spec: RunSpec) -> Layout:
-    return layout_for(spec.snapshot.edge_rows, spec.snapshot.node_rows, spec.settings)
+    return layout_for(spec.snapshot.edge_rows, spec.snapshot.node_rows, spec.nodes or 0, spec.settings)
 
 
-def layout_for(edge_rows: int, node_rows: int, settings: RunSettings) -> Layout:
+def layout_for(edge_rows: int, node_rows: int, nodes: int, settings: RunSettings) -> Layout:
     """Tasks of a few seconds until there are enough for a large fleet; then as large as memory allows.
 
     An exchange has tasks x tasks parts, so more tasks than that would cost more than they gain.
     """
     rows = edge_rows + node_rows
-    fewest = max(rows * _BYTES_PER_ROW, node_rows * _BYTES_PER_NODE) / (settings.task_memory_gib * 2**30)
+    memory = max(rows * _BYTES_PER_ROW, max(node_rows, nodes) * _BYTES_PER_NODE)
+    fewest = memory / (settings.task_memory_gib * 2**30)
 
     def pieces(enough: int) -> int:
         count = 1

@@ -33,6 +33,8 @@ class Figures:
     holdout: Recall | None = None
     continued_no_node: bool = False
     """It was to continue a run, and found none of its own nodes there."""
+    started_afresh: bool = False
+    """It was to continue a run, and a replan made it start from nothing."""
 
 
 def concerns(tonight: Figures, last_night: Figures, limits: CheckSettings) -> list[str]:
@@ -69,7 +71,9 @@ def _shrinkage(what: str, before: int, after: int, limits: CheckSettings) -> Ite
 
 def _drift(tonight: Figures, _: Figures, limits: CheckSettings) -> Iterator[str]:
     """Unrelated vectors have a drift of 1, so that is what a graph of wholly new nodes counts as."""
-    if tonight.continued_no_node and limits.max_drift < 1:
+    if tonight.started_afresh and limits.max_drift < 1:
+        yield "it could not continue the previous run, so its vectors are unrelated to that run's"
+    elif tonight.continued_no_node and limits.max_drift < 1:
         yield "it has no node in common with the run that it continues"
     elif tonight.drift is not None and tonight.drift > limits.max_drift:
         yield f"the vectors drifted by {tonight.drift:.3f} ({limits.max_drift:g} is allowed)"

@@ -57,7 +57,7 @@ class Inventory:
         """All but the blobs of the run being driven, which its driver knows."""
         known, held = {}, self._ledger.held_spaces()
         for run, _ in self._ledger.all_stored():
-            key = (run.space, run.state, run.ended)
+            key = (run.work_space, run.state, run.ended)
             if not run.retired or run.space in held:
                 with suppress(BlobLostError):
                     known[key] = self._known.get(key) or self._of_run(run)

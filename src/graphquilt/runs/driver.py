@@ -10,7 +10,7 @@ from typing import Any, Final, Protocol, TypeVar
 
 from graphquilt import logs
 from graphquilt.crashpoints import crash_point
-from graphquilt.dataflow.tasks import Stage, Step
+from graphquilt.dataflow.tasks import Replan, Stage, Step
 from graphquilt.errors import GraphquiltError, UnavailableError, describe
 from graphquilt.runs import events
 from graphquilt.runs.copies import short_of_copies
@@ -36,6 +36,8 @@ FREEING_AT_MOST_SECONDS: Final = 3.0
 RETRY_SECONDS: Final = 0.5
 TRIES: Final = 3
 """At driving a run, when an error that nobody expected stops the driver."""
+MAX_RESTARTS: Final = 8
+"""A run that has been started again so often fails at its next replan, since its plan may never settle."""
 PATIENCE_SECONDS: Final = 900.0
 """How long both machines that hold a saved partition may be away before it is trained again."""
 
@@ -119,25 +121,33 @@ class Driver:
         return state
 
     async def _find_end(self, pipeline: Pipeline) -> End:
-        try:
-            plan = pipeline.plan(self.run.spec)
-        except GraphquiltError as error:
-            return End("failed", str(error), error.exit_code)
-        if (version := str(pipeline.CODE_VERSION)) != self.run.code_version:
-            partitions = pipeline.layout(self.run.spec).partitions
-            if (run := await self._persist(lambda: self._scribe.restart(version, partitions))) is None:
-                return End("cancelled")
-            log.warning("restarted", extra={"reason": run.restarted})
-            self.run = run
-        return await self._follow(plan)
+        spec, version = self.run.spec, str(pipeline.CODE_VERSION)
+        why = f"with code version {version} in place of {self.run.code_version}"
+        while True:
+            try:
+                plan = pipeline.plan(spec)
+            except GraphquiltError as error:
+                return End("failed", str(error), error.exit_code)
+            if (spec, version) != (self.run.spec, self.run.code_version):
+                restart = partial(self._scribe.restart, spec, version, pipeline.layout(spec).partitions, why)
+                if (run := await self._persist(restart)) is None:
+                    return End("cancelled")
+                log.warning("restarted", extra={"reason": run.restarted})
+                self.run, self._scribe = run, Scribe(self._ledger, run, self._term.fence)
+                self._unfreed.update(self.stored())
+            if isinstance(ending := await self._follow(plan), End):
+                return ending
+            spec, why = ending.spec, f"because {ending.reason}"
+            if self.run.restarts >= MAX_RESTARTS:
+                return End("failed", f"after {MAX_RESTARTS} restarts, a step asked for another {why}", 1)
 
     def _timeline_so_far(self, receipts: Sequence[Receipt]) -> float:
         costs = [self.run.snapshot_cost, *(receipt.cost for receipt in receipts)]
         incidents = [incident.time for incident in self._ledger.history(self.run)]
         return max([cost.started + cost.seconds for cost in costs] + incidents)
 
-    async def _follow(self, plan: list[Step]) -> End:
-        self._news, self._unwritten, self._unfreed, self._group = [], [], set(), asyncio.TaskGroup()
+    async def _follow(self, plan: list[Step]) -> End | Replan:
+        self._news, self._unwritten, self._group = [], [], asyncio.TaskGroup()
         receipts = await self._persist(lambda: self._ledger.receipts(self.run))
         self._timeline_offset = (
             await self._persist(lambda: self._timeline_so_far(receipts)) - time.monotonic()
@@ -177,7 +187,7 @@ class Driver:
             self._hear(events.Ticked(next(iter(self._held_up.values()), None)))
             await asyncio.sleep(TICK_SECONDS)
 
-    async def _react(self, schedule: Schedule) -> End:
+    async def _react(self, schedule: Schedule) -> End | Replan:
         while True:
             await self._has_news.wait()
             self._has_news.clear()
@@ -187,7 +197,7 @@ class Driver:
             instructions = schedule.handle(news, time.monotonic())
             self._engine.submit([start for start in instructions if isinstance(start, events.Start)])
             for instruction in instructions:
-                if isinstance(instruction, End):
+                if isinstance(instruction, End | Replan):
                     return instruction
                 self._carry_out(instruction)
 

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import NamedTuple, TypeAlias
 
-from graphquilt.dataflow.tasks import Result
+from graphquilt.dataflow.tasks import Replan, Result
 from graphquilt.errors import brief
 from graphquilt.runs.orders import Order, Outcome
 from graphquilt.runs.records import Incident, Receipt, State
@@ -108,6 +108,6 @@ class End:
 
 
 Instruction: TypeAlias = (
-    Start | Abort | Evict | Receipt | Incident | Free | WriteRoster | Audit | Secure | End
+    Start | Abort | Evict | Receipt | Incident | Free | WriteRoster | Audit | Secure | End | Replan
 )
-"""A receipt or an incident is an instruction to record it."""
+"""A receipt or an incident is an instruction to record it. Nothing follows an `End` or a `Replan`."""

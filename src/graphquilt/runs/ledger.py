@@ -76,7 +76,7 @@ def progress_key(run: RunRecord) -> str:
 
 
 def receipts_prefix(run: RunRecord, step: str | None = None) -> str:
-    return f"receipts/{run.space}/{step}/" if step else f"receipts/{run.space}/"
+    return f"receipts/{run.work_space}/{step}/" if step else f"receipts/{run.work_space}/"
 
 
 def history_prefix(run: RunRecord) -> str:
@@ -258,10 +258,16 @@ class Ledger:
         record, key = stored.record, run_key(stored.record.id)
         put = {} if FORGOTTEN in record.id else self._memory(record)
         put[space_key(record.space)] = FREED  # For a store that is down now, and comes back with copies.
+        self.delete_earlier_receipts(record)
         self.catalog.delete_prefix(receipts_prefix(record))
         self.catalog.delete_prefix(history_prefix(record))
         expect = {LEADER: fence, key: stored.revision}
         self.catalog.commit(expect=expect, put=put, delete=[key, progress_key(record)])
+
+    def delete_earlier_receipts(self, run: RunRecord) -> None:
+        """Delete the receipts from before the run's last restart, which nobody will ever read again."""
+        for restarts in range(run.restarts):
+            self.catalog.delete_prefix(receipts_prefix(run.model_copy(update={"restarts": restarts})))
 
     def _memory(self, run: RunRecord) -> dict[str, bytes]:
         fingerprint, free = run.spec.snapshot.fingerprint, self.is_false_start(run)

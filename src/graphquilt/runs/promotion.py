@@ -55,6 +55,7 @@ def _figures(run: RunRecord, census: Census | None) -> checks.Figures:
         drift=facts.drift if facts else None,
         holdout=facts.holdout if facts else None,
         continued_no_node=bool(facts and run.continues and facts.drift is None),
+        started_afresh=run.continues != run.builds_on,
     )
 
 

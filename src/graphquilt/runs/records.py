@@ -94,11 +94,16 @@ class RunRecord(Frozen):
     spec: RunSpec
     code_version: str
     """Of every task that has a receipt."""
+    restarts: int = 0
+    """How often it was started again from its snapshot, by a replan or under another code version.
+
+    Each start has receipts and spaces of its own, so a late write from an earlier start can do no harm.
+    """
     restarted: str | None = None
-    """Says so if it was started again under another code version."""
+    """Says why it was last started again."""
     partitions: int
     continues: str | None = None
-    """The ID of the run whose manifest is `spec.previous`."""
+    """The ID of the run that it was submitted to continue. It stays if a replan drops `spec.previous`."""
     continued_nodes: dict[str, int] | None = None
     """That run's nodes by type, from its manifest, if it is too old to have a census."""
     snapshot_cost: Cost
@@ -125,9 +130,19 @@ class RunRecord(Frozen):
     def input_order(self) -> int:
         return self.first_submitted or self.order
 
+    @property
+    def builds_on(self) -> str | None:
+        """The ID of the run whose vectors this one really starts from."""
+        return self.continues if self.spec.previous else None
+
+    @property
+    def work_space(self) -> str:
+        """The prefix of the receipts and the spaces of the latest start."""
+        return f"{self.space}-{self.restarts}" if self.restarts else self.space
+
     def space_of(self, step: str) -> str:
         """Steps share no space, so freeing one's scratch cannot take another's blob of equal bytes."""
-        return f"{self.space}-{step}"
+        return f"{self.work_space}-{step}"
 
     def owns(self, space: str) -> bool:
         return space.startswith(self.space)

@@ -84,6 +84,7 @@ def _is_wanted(record: RunRecord, held: set[str], runs: Sequence[Stored]) -> boo
 
 
 def _drop_scratch(ledger: Ledger, blobs: Blobs, record: RunRecord, spaces: set[str]) -> None:
+    ledger.delete_earlier_receipts(record)
     receipts = ledger.receipts(record)
     kept = ledger.kept(record)
     for space in sorted(spaces):

@@ -8,7 +8,7 @@ import math
 from collections.abc import Iterable, Sequence
 from typing import Final
 
-from graphquilt.dataflow.tasks import Step
+from graphquilt.dataflow.tasks import Replan, Step
 from graphquilt.errors import BrokenPromiseError, GraphquiltError, RefusedError
 from graphquilt.runs import events
 from graphquilt.runs.backlog import Backlog
@@ -161,6 +161,9 @@ class Schedule:
         if known is not None and known != result:
             self._fail(BrokenPromiseError(f"task {task} gave {known!r}, and on {attempt.worker} {result!r}"))
             return
+        if result.replan:  # It gets no receipt. After a crash, the task runs again and says the same.
+            self._end(result.replan)
+            return
         keeps = () if result.unfinished else self.backlog.steps[task.step].step.keeps
         keeps = tuple(blob for blob in keeps if blob in result.blobs)
         # The worker knows how long the task took, but its clock cannot say when that was.
@@ -196,7 +199,7 @@ class Schedule:
     def _fail(self, error: GraphquiltError) -> None:
         self._end(End("failed", str(error), error.exit_code))
 
-    def _end(self, end: End) -> None:
+    def _end(self, end: End | Replan) -> None:
         if not self._ended:
             self._ended = True
             self._out += [*self._delay.release(math.inf), end]

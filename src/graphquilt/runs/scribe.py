@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Final, cast
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.dataflow.tasks import Result, Step
+from graphquilt.dataflow.tasks import Result, RunSpec, Step
 from graphquilt.errors import GraphquiltError, RefusedError, brief
 from graphquilt.pipeline.facts import RunFacts
 from graphquilt.runs import promotion
@@ -25,8 +25,6 @@ from graphquilt.runs.records import Incident, Progress, Receipt, RunRecord, Stat
 
 KEYS_A_COMMIT: Final = 100
 INCIDENTS_A_KEY: Final = 1000
-NO_VERSION: Final = "none"
-"""A run's code version while its receipts are being deleted, so that nobody resumes from a part of them."""
 
 
 class DeposedError(GraphquiltError):
@@ -110,19 +108,25 @@ class Scribe:
     def say_waiting(self, reason: str) -> None:
         self.write([], [], self._ledger.progress(self._run).model_copy(update={"waiting_for": reason}))
 
-    def restart(self, code_version: str, partitions: int) -> RunRecord | None:
-        """Drop the run's work and keep its snapshot, for another code version. None if it has ended."""
+    def restart(self, spec: RunSpec, code_version: str, partitions: int, why: str) -> RunRecord | None:
+        """Abandon the run's work and keep its snapshot, in one commit. Returns None if the run has ended."""
         while (stored := self._ours()) and (run := stored.record).state == "running":
-            if run.code_version == code_version:
+            if run.restarts > self._run.restarts:
+                self._ledger.delete_earlier_receipts(run)
                 return run
-            fields: dict[str, Any] = {"code_version": code_version, "partitions": partitions}
-            if run.code_version == NO_VERSION:
-                self._delete([progress_key(run), *self._ledger.catalog.scan(receipts_prefix(run))])
-            else:
-                note = f"started again from its snapshot with code version {code_version}"
-                fields = {"code_version": NO_VERSION, "restarted": f"{note} in place of {run.code_version}"}
-            if not self._ledger.change(stored, expect={LEADER: self._fence}, **fields):
+            crash_point("before-restart")
+            if not self._ledger.change(
+                stored,
+                expect={LEADER: self._fence},
+                also_put={progress_key(run): Progress().model_dump_json().encode()},
+                spec=spec,
+                code_version=code_version,
+                partitions=partitions,
+                restarts=run.restarts + 1,
+                restarted=brief(f"started again from its snapshot {why}"),
+            ):
                 self._check_fence()
+            crash_point("after-restart")
         return None
 
     def _completed(self, run: RunRecord, result: Result, current: RunRecord | None) -> dict[str, Any]:
@@ -150,13 +154,6 @@ class Scribe:
         leader = self._ledger.catalog.get(LEADER)
         if leader is None or leader.revision != self._fence:
             raise DeposedError
-
-    def _delete(self, keys: Sequence[str]) -> None:
-        """By name, because deleting a prefix cannot be fenced."""
-        for at in range(0, len(keys), KEYS_A_COMMIT):
-            batch = keys[at : at + KEYS_A_COMMIT]
-            if self._ledger.catalog.commit(expect={LEADER: self._fence}, delete=batch) is None:
-                raise DeposedError
 
     def _commit(self, put: Mapping[str, bytes]) -> None:
         if self._ledger.catalog.commit(expect={LEADER: self._fence}, put=put) is None:
