@@ -66,6 +66,23 @@ values beyond it are clipped. Folding needs no such choice. Its price, like the 
 relation that is searched. In the end `benchmarks/similar.py` gave a recall@10 of at least 0.987 for every pair of types, with
 either bias, among up to 739,369 nodes.
 
+## Nodes that no search could reach
+
+A test of recall among 3,000 nodes passed at first, and later failed with 0.94. We suspected the folding, but an exact search of
+the folded 8-bit vectors found everything, and the same loss appeared with no bias at all. The cause is a race in USearch
+([reported there](https://github.com/unum-cloud/USearch/issues/735)): threads that insert at the same time can leave a node
+with no link to it. So the cosine index had this fault too. Of 30,000 synthetic nodes, in one build each:
+
+| Threads | Unreachable nodes |
+|---|---|
+| One | 0 |
+| 32 | 196 |
+| 32, after the first 1,000 nodes | 102 |
+| One more for every 2,000 nodes in the graph | 6 |
+| **One more for every 10,000** | 1 |
+
+This makes the race rare and does not remove it. The recalls above were measured before this change.
+
 ## Exports
 
 The relation is part of what `_EXPORT` records. Otherwise two machines that exported parts of one run for different relations

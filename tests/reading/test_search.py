@@ -1,6 +1,7 @@
 import json
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from typer.testing import CliRunner
 
@@ -87,6 +88,12 @@ def test_the_command_ranks_as_a_recommender_when_asked(run, tmp_path, option, ra
     result = CliRunner().invoke(app, ["similar", "product", "17", "--json", f"--home={tmp_path}", option])
     assert json.loads(result.stdout) == [other._asdict() for other in run.similar("product", 17, **ranking)]
     assert run.similar("product", 17, **ranking) != run.similar("product", 17)
+
+
+@pytest.mark.usefixtures("large")
+def test_an_index_that_is_built_on_many_cores_can_reach_every_node(run, monkeypatch):
+    monkeypatch.setattr(pa, "cpu_count", lambda: 32)
+    assert len(run.similar("term", "17", among="product", k=3000)) == 3000
 
 
 @pytest.mark.usefixtures("large")

@@ -38,6 +38,9 @@ _BREADTH_TO_BUILD: Final = 128
 _BREADTH_TO_SEARCH: Final = 2048
 """A query of another type lies far from the indexed nodes. With a breadth of 256, its recall was 0.89."""
 _SPARE_CANDIDATES: Final = 30
+_NODES_PER_THREAD: Final = 10_000
+"""When two threads insert nodes close together, USearch can leave one that no search reaches. That is rare
+in a large graph, so threads are added only as the graph grows."""
 _COPIES: Final = 16
 """Each extra coordinate is spread over this many, since one large value would use up the 8 bits' range."""
 
@@ -87,7 +90,8 @@ def _write_index(folder: Path, kind: NodeType, scan: Scan, with_bias: bool) -> N
     points = _fold_bias(scan) if with_bias else vectors_of
     for batch in scan():
         keys = np.arange(len(graph), len(graph) + len(batch), dtype=np.uint64)
-        graph.add(keys, _quantized(points(batch)), threads=pa.cpu_count())
+        threads = min(pa.cpu_count(), 1 + len(graph) // _NODES_PER_THREAD)
+        graph.add(keys, _quantized(points(batch)), threads=threads)
         ids.append(batch["id"].cast(arrow_type(kind)))
     graph.save(str(folder / "graph.usearch"))
     table = pa.table({"id": pa.concat_arrays(ids)})
