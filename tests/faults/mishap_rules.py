@@ -12,6 +12,8 @@ def sick_machines_stop_no_run(history: History) -> Findings:
         if event.got.get("outlasted") is False:
             seconds = event.end - event.start
             yield event, f"no run got through in the {seconds:.0f} s of {event.sent}"
+        if event.got.get("named") is False:
+            yield event, f"`cluster status` never named the sick worker of {event.sent}"
 
 
 def strange_catalogs_delete_nothing(history: History) -> Findings:

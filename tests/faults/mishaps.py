@@ -9,7 +9,6 @@ import os
 import resource
 import shutil
 import subprocess
-import sys
 import time
 import tomllib
 from collections.abc import Callable, Iterator, Mapping
@@ -37,7 +36,8 @@ LONGEST_SECONDS = 240
 """If no run gets through a fault in this time, the cluster has not coped."""
 CATALOG_SECONDS = 15
 """Time enough for a strange catalog to elect a leader, and for that leader to sweep the stores."""
-SPARE_MEMORY = 4 << 20
+NAMING_SECONDS = 60
+"""After a run has got through, for `cluster status` to name the worker that failed in it."""
 NEIGHBOUR = "127.0.0.3"
 
 
@@ -54,8 +54,8 @@ class Mishaps:
     def strike(self, kind: str, victims: list[Json]) -> Json:
         """Returns what it saw. Any node that it leaves dead is restarted, sound, by the nemesis."""
         strikes: dict[str, Callable[[], Json]] = {
-            "sick": lambda: self._afflict_tasks(victims, _starve),
-            "hang": lambda: self._afflict_tasks(victims, psutil.Process.suspend),
+            "sick": lambda: self._sicken(victims[0]),
+            "hang": lambda: self._hang(victims),
             "upgrade": lambda: self._upgrade(victims[0]),
             "clock-ahead": lambda: self._step_clock(victims, CLOCK_STEP),
             "clock-behind": lambda: self._step_clock(victims, -CLOCK_STEP),
@@ -64,21 +64,26 @@ class Mishaps:
         }
         return strikes[kind]()
 
-    def _afflict_tasks(self, workers: list[Json], afflict: Callable[[psutil.Process], None]) -> Json:
-        """The workers still answer. It is the machine that is ill, so new task processes catch it too."""
-        afflicted: set[psutil.Process] = set()
+    def _sicken(self, worker: Json) -> Json:
+        """The processes that have run tasks are killed, because they could live on the memory they have."""
+        starve = _spreading([worker], _starve)
+        starve()
+        for process in sorted(_task_processes([worker]), key=psutil.Process.create_time)[1:]:
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
 
-        def spread() -> None:
-            for process in set(signals.processes(workers)) - afflicted:
-                with suppress(psutil.NoSuchProcess):
-                    if "cluster.nursery" in " ".join(process.cmdline()):
-                        afflict(process)
-                        afflicted.add(process)
+        def is_named() -> bool:
+            starve()
+            return self._is(worker["name"], "failing")
 
-        outlasted = self._await_a_whole_run(meanwhile=spread)
+        outlasted = self._await_a_whole_run(meanwhile=starve)
+        named = signals.wait(is_named, NAMING_SECONDS, pause=0.3)
+        signals.kill([worker])
+        return {"outlasted": outlasted, "named": named}
+
+    def _hang(self, workers: list[Json]) -> Json:
+        outlasted = self._await_a_whole_run(meanwhile=_spreading(workers, psutil.Process.suspend))
         signals.kill(workers)
-        if not afflicted:
-            raise LookupError("no task process was found, so the fault was not inflicted")
         return {"outlasted": outlasted}
 
     def _upgrade(self, victim: Json) -> Json:
@@ -160,15 +165,32 @@ class Mishaps:
         return any(node["name"] == name and node[quality] for node in self._commands.nodes())
 
 
+def _task_processes(workers: list[Json]) -> list[psutil.Process]:
+    """Each worker's process that starts tasks, and those that it has forked."""
+    found = []
+    for process in signals.processes(workers):
+        with suppress(psutil.NoSuchProcess):
+            if "cluster.nursery" in " ".join(process.cmdline()):
+                found.append(process)
+    return found
+
+
+def _spreading(workers: list[Json], afflict: Callable[[psutil.Process], None]) -> Callable[[], None]:
+    """The workers still answer. It is the machine that is ill, so each call afflicts any new process too."""
+    if not signals.wait(lambda: _task_processes(workers), 30):
+        raise LookupError("no task process was found, so the fault cannot be inflicted")
+
+    def spread() -> None:
+        for process in _task_processes(workers):
+            with suppress(psutil.NoSuchProcess):
+                afflict(process)
+
+    return spread
+
+
 def _starve(process: psutil.Process) -> None:
-    limit = min(process.memory_info().vms + SPARE_MEMORY, _memory_limit(process))
-    process.rlimit(resource.RLIMIT_AS, (limit, limit))
-
-
-def _memory_limit(process: psutil.Process) -> int:
-    """A forked process inherits its parent's, and only root may raise it."""
-    _, limit = process.rlimit(resource.RLIMIT_AS)
-    return sys.maxsize if limit == resource.RLIM_INFINITY else int(limit)
+    """It keeps the memory that it has, and gets no more."""
+    process.rlimit(resource.RLIMIT_AS, (0, 0))
 
 
 def _copy_description(home: Path, copy: Path) -> list[str]:

@@ -30,6 +30,7 @@ class Operators(Clients):
     def crowd(self) -> None:
         """A row of runs that are not published, which must not push out those that were."""
         self.single()
+        self.single()
         jobs = [self._next() for _ in range(KEEP_RUNS)]
         self._together(*((run, replace(recipe, no_promote=True)) for run, recipe in jobs))
 

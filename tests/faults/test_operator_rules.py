@@ -122,6 +122,7 @@ def test_a_sound_history_with_operators_passes(events: list[Event]) -> None:
         ),
         ("retention", [*PROMOTED_LATE, *night(410, "g"), listing(430, "d", "e", "f", "g")]),
         ("sick_machines_stop_no_run", [*SOUND, fault(300, "worker", "sick", outlasted=False)]),
+        ("sick_machines_stop_no_run", [*SOUND, fault(300, "worker", "sick", outlasted=True, named=False)]),
         ("runs_finish_unaided", [*SOUND, fault(300, "worker", "sick"), *night(300, "c", 1, "failed")]),
         ("strange_catalogs_delete_nothing", [*SOUND, fault(300, "neighbour", "foreign", damage="lost")]),
         (
