@@ -2,7 +2,7 @@
 
     python benchmarks/dispatch.py --workers 512 --tasks 512 --seconds 0.5
 
-The schedule, the driver, Dask, TLS, the receipts and the rosters are real. The workers share a few processes.
+The schedule, the driver, Dask, TLS, the receipts and the step_indexes are real. The workers share a few processes.
 """
 
 import argparse
@@ -22,18 +22,18 @@ import uvloop
 from distributed.security import Security
 
 from graphquilt.cluster.coordinator import collect_rarely
-from graphquilt.cluster.dask_worker import working_for
+from graphquilt.cluster.dask_engine.dask_scheduler import dask_engine
+from graphquilt.cluster.dask_engine.dask_worker import working_for
 from graphquilt.cluster.election import campaign
-from graphquilt.cluster.engine import dask_engine
 from graphquilt.dataflow.tasks import Output, Result, RunSpec, Step
 from graphquilt.home import Home
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.pipeline.facts import RunFacts
-from graphquilt.runs.driver import Driver
+from graphquilt.runs.execution.driver import Driver
 from graphquilt.runs.ledger import Ledger, run_key
-from graphquilt.runs.orders import Done
 from graphquilt.runs.records import Cost, RunRecord
-from graphquilt.runs.worker_health import WorkerHealth
+from graphquilt.runs.scheduling.blame import WorkerHealth
+from graphquilt.runs.task_requests import TaskSuccess
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import BlobRef
 
@@ -50,7 +50,11 @@ class Sleeper:
     async def ask(self, order: bytes, expires: float) -> bytes:
         cost = Cost(started=time.time(), seconds=self._seconds, cpu_seconds=0)
         await asyncio.sleep(self._seconds)
-        return Done(result=Result(blobs={"manifest": REF}, facts=FACTS), cost=cost).model_dump_json().encode()
+        return (
+            TaskSuccess(result=Result(blobs={"manifest": REF}, facts=FACTS), cost=cost)
+            .model_dump_json()
+            .encode()
+        )
 
 
 def host_workers(address: str, names: range, seconds: float, folder: Path, tls: Security) -> None:

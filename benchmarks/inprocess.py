@@ -57,7 +57,7 @@ class Run:
     """The peak resident bytes of its process meanwhile."""
     threads: int = 1
 
-    def task(self, step: str, index: int, last_leg: Result | None = None) -> Task:
+    def task(self, step: str, index: int, last_segment: Result | None = None) -> Task:
         """It sees only the outputs that its step declares, as on a cluster."""
         reads = self.steps[step].reads_all, self.steps[step].reads_own
 
@@ -70,7 +70,7 @@ class Run:
             *(self.spec, index, self.blobs, self.space),
             {name: [declared(reads[0], name, each) for each in self.results[name]] for name in every},
             {name: declared(reads[1], name, self.results[name][index]) for name in own},
-            last_leg,
+            last_segment,
             self.threads,
         )
 
@@ -82,10 +82,10 @@ class Run:
         return cast(Call, self.steps[step].work)
 
     def perform(
-        self, step: str, index: int, last_leg: Result | None = None, work: Work | None = None
+        self, step: str, index: int, last_segment: Result | None = None, work: Work | None = None
     ) -> Result:
         """Run one task, or one more segment of it, without recording its result."""
-        task, call = self.task(step, index, last_leg), self.call(step)
+        task, call = self.task(step, index, last_segment), self.call(step)
         return outputs.store(task, call.invoke(work or call.step.function, task))
 
     def output(self, step: str, index: int, name: str = "result") -> Any:

@@ -11,8 +11,8 @@ from pathlib import Path
 from distributed.comm.tcp import TLSConnector
 from distributed.security import Security
 
-from graphquilt.cluster.dask_worker import working_for
-from graphquilt.cluster.engine import dask_engine
+from graphquilt.cluster.dask_engine.dask_scheduler import dask_engine
+from graphquilt.cluster.dask_engine.dask_worker import working_for
 
 WORKERS = 64
 BUSY_SECONDS = 4

@@ -9,14 +9,14 @@ import psutil
 import pytest
 
 from graphquilt.home import Port
-from graphquilt.runs.copies import verify
 from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.maintenance.copies import verify
 from tests.local_cluster import eventually
 from tests.runs.commands import Commands, toy_environment
 from tests.runs.simulation import Simulation
 
 DIGEST = Simulation(0, faults=0).run().manifest.facts["digest"]
-TRAIN_LEGS = 20
+TRAIN_SEGMENTS = 20
 
 
 @pytest.fixture
@@ -34,7 +34,7 @@ def cli(idle_cluster, tmp_path, gate, monkeypatch):
 
 def run_until_saved(cli):
     client = cli.start_run("a")
-    eventually(lambda: len(cli.receipted("a", "train")) == TRAIN_LEGS)
+    eventually(lambda: len(cli.receipted("a", "train")) == TRAIN_SEGMENTS)
     return client, train_starts(cli)
 
 
@@ -78,7 +78,7 @@ def test_a_paused_worker_and_a_lost_catalog_member_do_not_hold_up_the_run(cli, c
     assert train_starts(cli) == starts
 
 
-def test_a_worker_that_wakes_to_an_old_order_does_not_start_a_saved_partition(
+def test_a_worker_that_wakes_to_an_old_request_does_not_start_a_saved_partition(
     cli, idle_cluster, gate, monkeypatch
 ):
     monkeypatch.setenv("TOY_FRAME_AFTER", str(gate))
@@ -113,7 +113,7 @@ def test_lost_copies_are_repaired_and_too_few_stores_are_waited_for(cli, cluster
     cli.call("verify")
 
 
-def test_the_scrub_mends_rot(cli, cluster, gate):
+def test_the_scrub_repairs_corrupt_copies(cli, cluster, gate):
     gate.touch()
     cli.run("a")
     cluster.corrupt("store-0", "*-train/*")

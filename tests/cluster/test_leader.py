@@ -12,10 +12,10 @@ import pytest
 
 from graphquilt.cluster import coordinator, worker
 from graphquilt.cluster.election import campaign
-from graphquilt.runs import driver
+from graphquilt.runs.execution import driver
+from graphquilt.runs.execution.catalog_writer import CatalogWriter, DeposedError
 from graphquilt.runs.ledger import Ledger, queue_key, run_key
-from graphquilt.runs.scribe import DeposedError, Scribe
-from graphquilt.runs.worker_health import WorkerHealth
+from graphquilt.runs.scheduling.blame import WorkerHealth
 from graphquilt.storage.folder import FolderBlobs
 from graphquilt.storage.sqlite import SqliteCatalog
 from tests.runs import toy
@@ -51,9 +51,9 @@ def queue(ledger, order):
     return run
 
 
-def office(ledger, blobs, term, engine=None):
+def leader_duties(ledger, blobs, term, engine=None):
     upgrades = AsyncMock(wait_for_our_turn=AsyncMock(return_value=None))
-    return coordinator._Office(ledger, blobs, engine, term, 1, WorkerHealth(), upgrades)
+    return coordinator._LeaderDuties(ledger, blobs, engine, term, 1, WorkerHealth(), upgrades)
 
 
 async def until(condition, duty):
@@ -66,14 +66,14 @@ async def until(condition, duty):
         await task
 
 
-def test_a_chore_that_raises_is_tried_again():
-    chore = Mock(side_effect=UnicodeError, __name__="chore")
-    asyncio.run(until(lambda: chore.call_count > 2, coordinator._repeat(chore, 0.01, share=1)))
+def test_a_background_job_that_raises_is_tried_again():
+    job = Mock(side_effect=UnicodeError, __name__="job")
+    asyncio.run(until(lambda: job.call_count > 2, coordinator._repeat(job, 0.01, share=1)))
 
 
 def test_runs_that_break_the_coordinator_hold_up_no_later_run(ledger, elect, tmp_path, monkeypatch):
     """The first cannot be read, the second cannot be marked as failed, and the third breaks its driver."""
-    conclude = Scribe.conclude
+    conclude = CatalogWriter.conclude
 
     def conclude_unless_second(self, end):
         return conclude(self, end) if self._run.id != "r2" else 1 / 0
@@ -83,7 +83,7 @@ def test_runs_that_break_the_coordinator_hold_up_no_later_run(ledger, elect, tmp
         raise RuntimeError("\udcff" * 10_000_000)
         yield
 
-    monkeypatch.setattr(Scribe, "conclude", conclude_unless_second)
+    monkeypatch.setattr(CatalogWriter, "conclude", conclude_unless_second)
     monkeypatch.setattr(coordinator, "load_pipeline", lambda: toy)
     monkeypatch.setattr(driver, "RETRY_SECONDS", 0)
     for module in (driver, coordinator):
@@ -91,7 +91,7 @@ def test_runs_that_break_the_coordinator_hold_up_no_later_run(ledger, elect, tmp
     ledger.catalog.commit(expect={}, put={run_key("r1"): b"{}", queue_key("r1"): b"1"})
     queue(ledger, 2)
     queue(ledger, 3)
-    leader = office(ledger, FolderBlobs(tmp_path / "blobs"), elect(), Mock(listening=listening))
+    leader = leader_duties(ledger, FolderBlobs(tmp_path / "blobs"), elect(), Mock(listening=listening))
     asyncio.run(until(lambda: ledger.run("r3").state == "failed", leader._drive_runs()))
     assert ledger.run("r3").reason.startswith("the coordinator failed: RuntimeError")
 
@@ -99,7 +99,7 @@ def test_runs_that_break_the_coordinator_hold_up_no_later_run(ledger, elect, tmp
 def test_a_restart_that_is_interrupted_leaves_receipts_that_nobody_resumes_from(ledger, elect, monkeypatch):
     run, simulation = queue(ledger, 1), Simulation(0, faults=0)
     simulation.run()
-    first = Scribe(ledger, run, elect().fence)
+    first = CatalogWriter(ledger, run, elect().fence)
     first.write([*simulation.catalog.values()], [], None)
     elect()
     with pytest.raises(DeposedError):
@@ -107,7 +107,7 @@ def test_a_restart_that_is_interrupted_leaves_receipts_that_nobody_resumes_from(
     assert ledger.run(run.id) == run
     assert len(ledger.receipts(run)) == len(simulation.catalog)
 
-    second = Scribe(ledger, run, elect().fence)
+    second = CatalogWriter(ledger, run, elect().fence)
     with monkeypatch.context() as patch, pytest.raises(InterruptedError):
         patch.setattr(ledger.catalog, "delete_prefix", Mock(side_effect=InterruptedError))
         second.restart(run.spec, "next", 1, "for a test")
@@ -129,7 +129,7 @@ def test_a_cluster_that_is_never_idle_is_still_scrubbed(ledger, elect, monkeypat
     queue(ledger, 1)
     for _ in range(8):
         clock.monotonic = lambda: 0.0
-        leader = office(ledger, blobs, elect())
+        leader = leader_duties(ledger, blobs, elect())
         clock.monotonic = lambda: 3600.0
         leader._scrub()
         scrubs.append(blobs.repair.call_count)
@@ -158,4 +158,4 @@ def test_a_large_fleet_spreads_its_joins(monkeypatch):
 
     asyncio.run(join_all())
     seconds = Counter(int(call.args[0]) for call in sleep.call_args_list)
-    assert max(seconds.values()) < 3 * worker.FLEET_JOINS_A_SECOND
+    assert max(seconds.values()) < 3 * worker.FLEET_JOINS_PER_SECOND

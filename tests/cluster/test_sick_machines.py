@@ -11,14 +11,14 @@ from unittest.mock import Mock
 
 import pytest
 
-from graphquilt.cluster import hangs
-from graphquilt.cluster.children import ChildDiedError, Children
-from graphquilt.cluster.hangs import HangDetector, HungError, Sample
 from graphquilt.cluster.health import cluster_status
+from graphquilt.cluster.task_processes import hangs
+from graphquilt.cluster.task_processes.hangs import HangDetector, HungError, Sample
+from graphquilt.cluster.task_processes.process_pool import ProcessPool, TaskProcessError
 from graphquilt.errors import LONGEST_MESSAGE
-from graphquilt.runs.orders import LATE, OUTCOME, Order
-from graphquilt.runs.performer import Performer
+from graphquilt.runs.execution.executor import Executor
 from graphquilt.runs.records import TaskId
+from graphquilt.runs.task_requests import LATE, OUTCOME, TaskRequest
 from tests.local_cluster import eventually
 from tests.runs import toy
 from tests.runs.commands import Commands, toy_environment
@@ -48,11 +48,11 @@ def watch(samples):
         detector.judge(sample, second)
 
 
-def order(step):
+def request(step):
     run = toy_run(MemoryBlobs(), 1)
-    inputs = {"every": {}, "rosters": {}, "own": {}, "last_leg": None}
+    inputs = {"every": {}, "step_indexes": {}, "own": {}, "last_segment": None}
     about = {"run_id": run.id, "code_version": "toy", "spec": run.spec, "space": run.space}
-    return Order(task=TaskId(step, 0), threads=1, **about, **inputs).model_dump_json().encode()
+    return TaskRequest(task=TaskId(step, 0), threads=1, **about, **inputs).model_dump_json().encode()
 
 
 def test_a_long_task_and_a_starved_one_are_not_taken_for_hung():
@@ -78,26 +78,26 @@ def test_a_hung_task_is_killed_and_tried_again_when_embedded(tmp_path):
     assert cli.status()["digest"] == DIGEST
 
 
-def test_a_hung_nursery_is_replaced(tmp_path, monkeypatch):
+def test_a_hung_fork_server_is_replaced(tmp_path, monkeypatch):
     for name, value in toy_environment().items():
         monkeypatch.setenv(name, value)
     monkeypatch.setattr(hangs, "STOPPED_SECONDS", 1)
 
-    async def ask_twice(children):
-        children._nursery.send_signal(signal.SIGSTOP)
-        with pytest.raises(ChildDiedError, match="stopped by a signal"):
-            await children.warm()
-        await children.warm()
-        children.dismiss()
+    async def ask_twice(pool):
+        pool._fork_server.send_signal(signal.SIGSTOP)
+        with pytest.raises(TaskProcessError, match="stopped by a signal"):
+            await pool.warm()
+        await pool.warm()
+        pool.close_idle()
 
-    with closing(Children(tmp_path, "local")) as children:
-        asyncio.run(ask_twice(children))
-    assert children.code_version == "toy"
+    with closing(ProcessPool(tmp_path, "local")) as pool:
+        asyncio.run(ask_twice(pool))
+    assert pool.code_version == "toy"
 
 
-def test_a_task_process_that_wakes_to_an_expired_order_does_not_start_the_partition(tmp_path):
+def test_a_task_process_that_wakes_to_an_expired_request_does_not_start_the_partition(tmp_path):
     starts = tmp_path / "starts"
-    answer = Performer(toy, Mock(), starts).answer(order("train"), expires=time.monotonic() - 1)
+    answer = Executor(toy, Mock(), starts).answer(request("train"), expires=time.monotonic() - 1)
     assert OUTCOME.validate_json(answer) == LATE
     assert not starts.exists()
 
@@ -105,8 +105,8 @@ def test_a_task_process_that_wakes_to_an_expired_order_does_not_start_the_partit
 @pytest.mark.parametrize("fact", ["\udcff", "t" * 9_000_000], ids=["surrogate", "huge"])
 def test_a_result_that_the_catalog_could_not_hold_is_a_failure_of_its_task(tmp_path, fact):
     step = toy.Step("x", "index", 1, lambda task: toy.Result(facts={"type": fact}))
-    performer = Performer(Mock(CODE_VERSION="toy", plan=lambda _: [step]), Mock(), tmp_path / "starts")
-    assert OUTCOME.validate_json(performer.answer(order("x"), expires=0)).kind == "crash"
+    executor = Executor(Mock(CODE_VERSION="toy", plan=lambda _: [step]), Mock(), tmp_path / "starts")
+    assert OUTCOME.validate_json(executor.answer(request("x"), expires=0)).kind == "crash"
 
 
 def test_bad_input_is_blamed_if_workers_agree_and_a_worker_if_they_do_not(cli, idle_cluster, monkeypatch):
@@ -151,7 +151,7 @@ def test_dask_and_tornado_do_not_follow_the_wall_clock():
     check = """
 import time, distributed.worker, distributed.scheduler, distributed.comm.core
 from tornado.ioloop import IOLoop
-from graphquilt.cluster import dask_setup
+from graphquilt.cluster.dask_engine import dask_setup
 dask_setup.configure()
 time.time = lambda: 0.0
 for module in (distributed.worker, distributed.scheduler, distributed.comm.core):

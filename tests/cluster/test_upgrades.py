@@ -5,16 +5,16 @@ from collections import Counter
 
 import pytest
 
-from graphquilt.cluster import upgrades
+from graphquilt.cluster.coordinator import upgrades
+from graphquilt.cluster.coordinator.upgrades import Choice, choose
 from graphquilt.cluster.health import cluster_status
-from graphquilt.cluster.upgrades import Choice, choose
 from graphquilt.runs.records import RunRecord
 from tests.local_cluster import eventually
 from tests.runs.commands import Commands, toy_environment
 from tests.runs.simulation import MemoryBlobs, Simulation, toy_run
 
 DIGEST = Simulation(0, faults=0).run().manifest.facts["digest"]
-TRAIN_LEGS = 20
+TRAIN_SEGMENTS = 20
 
 
 @pytest.fixture
@@ -32,7 +32,7 @@ def cli(idle_cluster, tmp_path, gate, monkeypatch):
 
 def run_until_saved(cli):
     client = cli.start_run("a")
-    eventually(lambda: len(cli.receipted("a", "train")) == TRAIN_LEGS)
+    eventually(lambda: len(cli.receipted("a", "train")) == TRAIN_SEGMENTS)
     return client
 
 

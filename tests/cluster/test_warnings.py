@@ -9,8 +9,7 @@ import pytest
 from typer.testing import CliRunner
 
 from graphquilt.cli import app
-from graphquilt.cluster.concerns import concerns
-from graphquilt.cluster.health import cluster_status
+from graphquilt.cluster.health import cluster_status, concerns
 from graphquilt.cluster.reports import NodeReport
 from graphquilt.home import Home, Port, authority
 from graphquilt.home.setup import create_reader

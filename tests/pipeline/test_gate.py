@@ -21,12 +21,14 @@ def sound(request, tmp_path_factory):
     return embed(tmp_path_factory.mktemp("sound"), EDGES, shards=2, partitions=2, start=request.param)
 
 
-def legs_of(done, partition, last_leg=None):
-    """Each leg is handed on as JSON, as a receipt is."""
-    legs = [done.perform("train", partition, last_leg)]
-    while legs[-1].unfinished:
-        legs.append(done.perform("train", partition, Result.model_validate_json(legs[-1].model_dump_json())))
-    return legs
+def segments_of(done, partition, last_segment=None):
+    """Each segment is handed on as JSON, as a receipt is."""
+    segments = [done.perform("train", partition, last_segment)]
+    while segments[-1].unfinished:
+        segments.append(
+            done.perform("train", partition, Result.model_validate_json(segments[-1].model_dump_json()))
+        )
+    return segments
 
 
 def test_sound_partitions_pass_at_once_and_by_far(sound):
@@ -36,7 +38,7 @@ def test_sound_partitions_pass_at_once_and_by_far(sound):
 @pytest.mark.parametrize("damage", DAMAGES)
 def test_a_broken_partition_fails_every_attempt_and_is_never_saved(sound, damage):
     with DAMAGES[damage]():
-        last = legs_of(sound, 1)[-1]
+        last = segments_of(sound, 1)[-1]
     assert last.refusal
     assert not last.blobs
     assert min(last.facts["errors"]) > 0.9
@@ -104,13 +106,13 @@ def test_a_partition_resumed_from_any_checkpoint_ends_in_the_same_bytes(sound, t
     packed = sound.again(
         "pack", until="pack", checkpoint_pairs=30_000, effort=0.5, max_alignment_error=threshold
     )
-    legs = legs_of(packed, 0)
-    assert sum("checkpoint" in leg.blobs for leg in legs) >= 2
-    assert bool(legs[-1].refusal) == (threshold == 0)
-    for crash in range(len(legs) - 1):
-        assert packed.perform("train", 0, legs[crash]) == legs[crash + 1]
+    segments = segments_of(packed, 0)
+    assert sum("checkpoint" in segment.blobs for segment in segments) >= 2
+    assert bool(segments[-1].refusal) == (threshold == 0)
+    for crash in range(len(segments) - 1):
+        assert packed.perform("train", 0, segments[crash]) == segments[crash + 1]
 
 
 def test_no_training_is_lost_at_a_checkpoint(sound):
-    in_legs = sound.again("train", until="train", checkpoint_pairs=10_000)
-    assert np.allclose(in_legs.facts("train", "errors"), sound.facts("train", "errors"), atol=0.05)
+    in_segments = sound.again("train", until="train", checkpoint_pairs=10_000)
+    assert np.allclose(in_segments.facts("train", "errors"), sound.facts("train", "errors"), atol=0.05)

@@ -8,8 +8,8 @@ from graphquilt.dataflow.tasks import Result
 from graphquilt.home import Home
 from graphquilt.pipeline.facts import Holdout, PartitionFacts, Recall, RunFacts
 from graphquilt.report.page import report
-from graphquilt.runs.ledger import INCIDENTS, history_prefix, progress_key, receipts_prefix
-from graphquilt.runs.records import Cost, Incident, Progress, Receipt, StepProgress, TaskId
+from graphquilt.runs.ledger import HISTORY_ENTRIES, history_prefix, progress_key, receipts_prefix
+from graphquilt.runs.records import Cost, HistoryEntry, Progress, Receipt, StepProgress, TaskId
 from tests.published_runs import publish, random_nodes
 
 HOSTILE = '<script>alert("$^")</script>'
@@ -24,15 +24,15 @@ def record_a_bad_night(home, run):
     """Partition 1 loses its worker, and then fails the gate three times."""
     task = TaskId("train", 1)
     history = [
-        Incident(1e9 + 1, "coordinator", "first"),
-        Incident(1e9 + 2, "started", HOSTILE, task),
-        Incident(1e9 + 3, "worker lost", HOSTILE),
-        Incident(1e9 + 4, "coordinator", "second"),
-        Incident(1e9 + 5, "started", "worker-2", task),
+        HistoryEntry(1e9 + 1, "coordinator", "first"),
+        HistoryEntry(1e9 + 2, "started", HOSTILE, task),
+        HistoryEntry(1e9 + 3, "worker lost", HOSTILE),
+        HistoryEntry(1e9 + 4, "coordinator", "second"),
+        HistoryEntry(1e9 + 5, "started", "worker-2", task),
     ]
     step = StepProgress(name="train", stage="train", tasks=4, done=2, started=1e9 + 2, ended=1e9 + 50)
     put = {
-        history_prefix(run) + "0": INCIDENTS.dump_json(history),
+        history_prefix(run) + "0": HISTORY_ENTRIES.dump_json(history),
         progress_key(run): Progress(steps=(step,)).model_dump_json().encode(),
     }
     for number, (errors, refusal) in enumerate([((0.2,), None), ((0.99, 0.97, 0.95), "no fit")]):

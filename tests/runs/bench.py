@@ -1,16 +1,16 @@
 """Tells a schedule of events by hand, and collects its instructions."""
 
 from graphquilt.dataflow.tasks import Result, Step
-from graphquilt.runs.events import (
-    Heard,
+from graphquilt.runs.scheduling.blame import WorkerHealth
+from graphquilt.runs.scheduling.events import (
     Joined,
     Reported,
     Start,
+    StillRunning,
     Ticked,
 )
-from graphquilt.runs.orders import Done, Trouble
-from graphquilt.runs.schedule import Schedule
-from graphquilt.runs.worker_health import WorkerHealth
+from graphquilt.runs.scheduling.schedule import Schedule
+from graphquilt.runs.task_requests import TaskFailure, TaskSuccess
 from graphquilt.storage.blobs import BlobRef
 from tests.runs.simulation import COST, MemoryBlobs, toy_run
 
@@ -34,27 +34,27 @@ class Bench:
         )
         self.tell(*(Joined(*worker, "toy") for worker in workers))
 
-    def tell(self, *news):
-        self.out += self.schedule.handle(news, self.now)
+    def tell(self, *happened):
+        self.out += self.schedule.handle(happened, self.now)
 
     def all(self, kind):
         return [instruction for instruction in self.out if isinstance(instruction, kind)]
 
     def latest(self, step, number=0):
-        return [start for start in self.all(Start) if start.order.task[:2] == (step, number)][-1]
+        return [start for start in self.all(Start) if start.request.task[:2] == (step, number)][-1]
 
     def finish(self, start, **fields):
-        result = Result(blobs={"out": ref(*start.order.task[:2])}, **fields)
-        self.tell(Reported(start.attempt, Done(result=result, cost=COST)))
+        result = Result(blobs={"out": ref(*start.request.task[:2])}, **fields)
+        self.tell(Reported(start.attempt, TaskSuccess(result=result, cost=COST)))
 
-    def trouble(self, start, kind, *refs):
+    def fail(self, start, kind, *refs):
         digests = tuple(ref.digest for ref in refs)
-        self.tell(Reported(start.attempt, Trouble(kind=kind, message="oh dear", digests=digests)))
+        self.tell(Reported(start.attempt, TaskFailure(kind=kind, message="oh dear", digests=digests)))
 
     def wait(self, seconds, silent=()):
         for _ in range(int(seconds * 2)):
             self.now += 0.5
-            self.tell(Heard([s.attempt for s in self.all(Start) if s.worker not in silent]), Ticked())
+            self.tell(StillRunning([s.attempt for s in self.all(Start) if s.worker not in silent]), Ticked())
 
     def started(self):
-        return [str(start.order.task) for start in self.all(Start)]
+        return [str(start.request.task) for start in self.all(Start)]

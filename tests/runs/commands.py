@@ -10,7 +10,7 @@ from pathlib import Path
 
 from graphquilt.home import Home
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.pipelines import PIPELINE_VARIABLE
+from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.runs.records import TaskId
 
 
@@ -68,4 +68,4 @@ class Commands:
         """As the workers wrote them down."""
         files = self.home.path.glob("nodes/*/task-starts.jsonl")
         lines = [json.loads(line) for file in files for line in file.read_text().splitlines()]
-        return Counter(TaskId(s["step"], s["number"], s["leg"]) for s in lines if s["run"] == run_id)
+        return Counter(TaskId(s["step"], s["number"], s["segment"]) for s in lines if s["run"] == run_id)

@@ -15,11 +15,18 @@ from functools import partial
 from graphquilt.dataflow.tasks import RunSpec, Task
 from graphquilt.errors import BlobLostError
 from graphquilt.inputs.splits import Snapshot
-from graphquilt.runs import events
-from graphquilt.runs.orders import Done, Order, Outcome, Trouble, read_roster, write_roster
 from graphquilt.runs.records import Cost, Receipt, RunRecord, TaskId
-from graphquilt.runs.schedule import Schedule
-from graphquilt.runs.worker_health import WorkerHealth
+from graphquilt.runs.scheduling import events
+from graphquilt.runs.scheduling.blame import WorkerHealth
+from graphquilt.runs.scheduling.schedule import Schedule
+from graphquilt.runs.task_requests import (
+    Outcome,
+    TaskFailure,
+    TaskRequest,
+    TaskSuccess,
+    read_step_index,
+    write_step_index,
+)
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import BlobRef
 from tests.runs import toy
@@ -73,7 +80,7 @@ class Simulation:
         self.plan = {step.name: step for step in toy.plan(self.record.spec)}
         self.catalog: dict[TaskId, Receipt] = {}
         self.starts: Counter[TaskId] = Counter()
-        self.troubles = 0
+        self.failures = 0
         self.end: events.End | None = None
         self._agenda: list[tuple[float, int, Callable[[], None]]] = []
         self._numbers = itertools.count()
@@ -99,8 +106,8 @@ class Simulation:
     def _after(self, seconds: float, action: Callable[[], None]) -> None:
         heapq.heappush(self._agenda, (self.now + seconds, next(self._numbers), action))
 
-    def _tell(self, *news: events.Event) -> None:
-        for instruction in self.schedule.handle(news, self.now):
+    def _tell(self, *happened: events.Event) -> None:
+        for instruction in self.schedule.handle(happened, self.now):
             match instruction:
                 case events.Start():
                     self._start(instruction)
@@ -108,14 +115,16 @@ class Simulation:
                     self._unwritten.append(instruction)
                 case events.Evict(worker):
                     self._after(0, partial(self._crash, worker))
-                case events.WriteRoster(step, results):
+                case events.WriteStepIndex(step, results):
                     self._reply(
-                        events.RosterWritten(step, write_roster(self.blobs, "run-0-rosters", results))
+                        events.StepIndexWritten(
+                            step, write_step_index(self.blobs, "run-0-step_indexes", results)
+                        )
                     )
                 case events.Audit(refs):
                     self._reply(events.Audited(refs, self.blobs.lost(refs)))
-                case events.Secure(refs):
-                    self._reply(events.Secured(self.blobs.lost(refs), 0))
+                case events.EnsureCopies(refs):
+                    self._reply(events.CopiesEnsured(self.blobs.lost(refs), 0))
                 case events.End():
                     self.end = instruction
 
@@ -134,45 +143,53 @@ class Simulation:
             else:
                 self._after(self.random.uniform(0, 3), partial(self._delete, item.refs))
         awake = [name for name in self._running if self._paused_until[name] <= self.now]
-        self._tell(events.Heard([at for name in awake for at in self._running[name]]), events.Ticked())
+        self._tell(events.StillRunning([at for name in awake for at in self._running[name]]), events.Ticked())
 
     def _delete(self, refs: Sequence[BlobRef]) -> None:
         for ref in refs:
             self.blobs.data.pop(ref, None)
 
     def _is_saved(self, task: TaskId) -> bool:
-        legs = (self.catalog.get(task._replace(leg=leg)) for leg in range(toy.LEGS))
-        return task.step == "train" and any(leg and not leg.result.unfinished for leg in legs)
+        segments = (self.catalog.get(task._replace(segment=segment)) for segment in range(toy.SEGMENTS))
+        return task.step == "train" and any(segment and not segment.result.unfinished for segment in segments)
 
     def _start(self, start: events.Start) -> None:
-        attempt, worker, order = start
-        assert not self._is_saved(order.task), f"{order.task} was saved, and is started again"
-        self.starts[order.task] += 1
-        self._running[worker][attempt] = order.threads
+        attempt, worker, request = start
+        assert not self._is_saved(request.task), f"{request.task} was saved, and is started again"
+        self.starts[request.task] += 1
+        self._running[worker][attempt] = request.threads
         assert sum(self._running[worker].values()) <= self._slots[worker], "a task is queued on a worker"
         self._after(self.random.uniform(0.5, 0.9) * self._slowness[worker], partial(self._finish, start))
 
     def _finish(self, start: events.Start) -> None:
-        attempt, worker, order = start
+        attempt, worker, request = start
         if self._paused_until[worker] > self.now:
             self._after(self._paused_until[worker] - self.now + 0.01, partial(self._finish, start))
             return
-        outcome = self._perform(order)  # Even for a worker that was given up: zombies write too.
+        outcome = self._perform(request)  # Even for a worker that was given up: zombies write too.
         if worker in self._sick:
-            outcome = Trouble(kind=self.random.choice(["crash", "usage", "unavailable"]), message="sick")
+            outcome = TaskFailure(kind=self.random.choice(["crash", "usage", "unavailable"]), message="sick")
         if self._running.get(worker, {}).pop(attempt, None):
-            self.troubles += isinstance(outcome, Trouble)
+            self.failures += isinstance(outcome, TaskFailure)
             self._tell(events.Reported(attempt, outcome))
 
-    def _perform(self, order: Order) -> Outcome:
+    def _perform(self, request: TaskRequest) -> Outcome:
         try:
-            every = order.every | {name: read_roster(self.blobs, ref) for name, ref in order.rosters.items()}
+            every = request.every | {
+                name: read_step_index(self.blobs, ref) for name, ref in request.step_indexes.items()
+            }
             task = Task(
-                order.spec, order.task.number, self.blobs, order.space, every, order.own, order.last_leg
+                request.spec,
+                request.task.number,
+                self.blobs,
+                request.space,
+                every,
+                request.own,
+                request.last_segment,
             )
-            return Done(result=self.plan[order.task.step].work(task), cost=COST)
+            return TaskSuccess(result=self.plan[request.task.step].work(task), cost=COST)
         except BlobLostError as error:
-            return Trouble(kind="lost", message=str(error), digests=error.digests)
+            return TaskFailure(kind="lost", message=str(error), digests=error.digests)
 
     # The faults.
 

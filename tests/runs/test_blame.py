@@ -2,9 +2,9 @@
 
 import pytest
 
-from graphquilt.runs import blame, worker_health
-from graphquilt.runs.events import End, Joined, Left, Start
-from graphquilt.runs.worker_health import WorkerHealth
+from graphquilt.runs.scheduling import blame
+from graphquilt.runs.scheduling.blame import WorkerHealth
+from graphquilt.runs.scheduling.events import End, Joined, Left, Start
 from tests.runs.bench import Bench, step
 
 
@@ -17,9 +17,9 @@ def play(bench, fails, kind="crash", seconds=10):
     began = {}
     while not (bench.all(End) or bench.schedule.backlog.is_empty()):
         for start in bench.all(Start):
-            if start.attempt in bench.schedule.fleet.attempts:
+            if start.attempt in bench.schedule.workers.attempts:
                 if fails(start):
-                    bench.trouble(start, kind)
+                    bench.fail(start, kind)
                 elif bench.now >= began.setdefault(start.attempt, bench.now) + seconds:
                     bench.finish(start)
         bench.wait(0.5)
@@ -47,18 +47,18 @@ def test_a_failed_task_waits_for_a_healthy_worker_however_many_sick_ones_are_idl
 
 def test_a_worker_is_remembered_from_run_to_run_and_recovers_by_succeeding():
     health = WorkerHealth(2)
-    for _ in range(worker_health.STRIKES_TO_REST):
+    for _ in range(blame.STRIKES_TO_REST):
         play(Bench(step("x", 1), health=health), lambda start: start.worker == "a", "usage")
     assert list(health.failing()) == ["a"]
     bench = Bench(step("x", 2), health=health)
     assert workers_tried(bench) == ["b"]
-    play(bench, lambda start: False, seconds=2 * worker_health.FIRST_REST_SECONDS)
+    play(bench, lambda start: False, seconds=2 * blame.FIRST_REST_SECONDS)
     assert not health.failing()
 
 
 def test_the_last_worker_is_never_rested():
     health = WorkerHealth(2)
-    for _ in range(worker_health.STRIKES_TO_REST):
+    for _ in range(blame.STRIKES_TO_REST):
         health.strike("a", "x", "oh dear", 0)
     assert workers_tried(Bench(step("x", 1), workers=fleet("a"), health=health)) == ["a"]
 
@@ -76,7 +76,7 @@ def test_bad_input_is_not_retried_where_there_is_one_machine():
 
 def test_the_first_worker_to_join_a_leader_cannot_fail_the_run_alone():
     bench = Bench(step("x", 1), workers=fleet("a"), health=WorkerHealth(3))
-    bench.trouble(bench.latest("x"), "usage")
+    bench.fail(bench.latest("x"), "usage")
     assert "failed on a: oh dear" in bench.schedule.waiting_for
     play(bench, lambda start: True, "usage")
     assert bench.now >= blame.SECOND_MACHINE_SECONDS
@@ -109,7 +109,7 @@ def test_a_task_that_kills_whole_machines_does_not_loop():
 
 def test_one_machine_that_dies_under_every_task_does_not_fail_the_run():
     bench = Bench(step("x", 2))
-    while bench.now < 2 * worker_health.LONGEST_REST_SECONDS:
+    while bench.now < 2 * blame.LONGEST_REST_SECONDS:
         bench.tell(Left("a"), Joined("a", 1, "toy"))
         bench.wait(1)
     assert not bench.all(End)

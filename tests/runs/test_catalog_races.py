@@ -6,10 +6,10 @@ import pytest
 
 from graphquilt.cluster.election import campaign, leader
 from graphquilt.errors import OutcomeUnknownError, UsageError
+from graphquilt.runs.execution.catalog_writer import CatalogWriter, DeposedError
 from graphquilt.runs.ledger import Ledger, run_key
+from graphquilt.runs.maintenance.retention import clean_up
 from graphquilt.runs.records import Progress
-from graphquilt.runs.retention import tidy
-from graphquilt.runs.scribe import DeposedError, Scribe
 from graphquilt.storage.folder import FolderBlobs
 from graphquilt.storage.sqlite import SqliteCatalog
 from tests.runs.simulation import MemoryBlobs, Simulation, toy_run
@@ -65,19 +65,19 @@ def test_a_living_leader_is_not_replaced(ledger, elect):
 
 def test_a_deposed_coordinator_commits_nothing(ledger, elect):
     run = add_run(ledger, 1)
-    scribe = Scribe(ledger, run, elect())
+    writer = CatalogWriter(ledger, run, elect())
     elect("two")
     with pytest.raises(DeposedError):
-        scribe.write([], [], Progress(waiting_for="nothing"))
+        writer.write([], [], Progress(waiting_for="nothing"))
     with pytest.raises(DeposedError):
-        scribe.conclude(PUBLISHED)
+        writer.conclude(PUBLISHED)
     assert (ledger.progress(run), ledger.run("r1"), ledger.current()) == (Progress(), run, None)
 
 
 def test_a_publication_whose_answer_was_lost_is_read_back_and_not_repeated(ledger, elect, monkeypatch):
     fence = elect()
-    Scribe(ledger, add_run(ledger, 1), fence).conclude(PUBLISHED)
-    scribe = Scribe(ledger, add_run(ledger, 2), fence)
+    CatalogWriter(ledger, add_run(ledger, 1), fence).conclude(PUBLISHED)
+    writer = CatalogWriter(ledger, add_run(ledger, 2), fence)
 
     def lose_the_answer(request):
         ledger.catalog.commit(**request)
@@ -85,15 +85,15 @@ def test_a_publication_whose_answer_was_lost_is_read_back_and_not_repeated(ledge
 
     before_next_commit(monkeypatch, ledger, lose_the_answer)
     with pytest.raises(OutcomeUnknownError):
-        scribe.conclude(PUBLISHED)
+        writer.conclude(PUBLISHED)
     ledger.roll_back("r1")
-    scribe.conclude(PUBLISHED)
+    writer.conclude(PUBLISHED)
     assert (ledger.run("r2").state, ledger.current().id) == ("published", "r1")
 
 
 def test_the_newer_of_two_racing_publications_stays_current(ledger, elect, monkeypatch):
     fence = elect()
-    older, newer = (Scribe(ledger, add_run(ledger, order), fence) for order in (1, 2))
+    older, newer = (CatalogWriter(ledger, add_run(ledger, order), fence) for order in (1, 2))
     before_next_commit(monkeypatch, ledger, lambda _: newer.conclude(PUBLISHED))
     older.conclude(PUBLISHED)
     assert ledger.current().id == "r2"
@@ -111,40 +111,40 @@ def two_runs(ledger, blobs, elect):
         run = add_run(ledger, order)
         refs.append(blobs.put_sections(run.space_of("train"), [b"vectors"]))
         result = saved.result.model_copy(update={"blobs": {"out": refs[-1]}})
-        scribe = Scribe(ledger, run, fence)
-        scribe.write([saved.model_copy(update={"result": result})], [], None)
-        scribe.conclude(PUBLISHED)
+        writer = CatalogWriter(ledger, run, fence)
+        writer.write([saved.model_copy(update={"result": result})], [], None)
+        writer.conclude(PUBLISHED)
     return fence, refs[0]
 
 
 def test_a_reader_that_slips_in_before_retirement_keeps_its_blobs(ledger, blobs, two_runs, monkeypatch):
     (fence, ref), holds = two_runs, []
     before_next_commit(monkeypatch, ledger, lambda _: holds.append(ledger.hold("r1")))
-    tidy(ledger, blobs, fence, keep_runs=1)
+    clean_up(ledger, blobs, fence, keep_runs=1)
     assert blobs.audit([ref], deep=True) == [1]
     with pytest.raises(UsageError):
         ledger.hold("r1")
     holds[0].release()
-    tidy(ledger, blobs, fence, keep_runs=1)
+    clean_up(ledger, blobs, fence, keep_runs=1)
     assert blobs.spaces() == {"run-2-train"}
     left = [key for key in ledger.catalog.scan("") if "run-1" in key or key.endswith("r1")]
     assert left == ["past/r1", "spaces/run-1"]
 
     blobs.put_sections("run-1-train", [b"a copy on a store that was down during the purge"])
-    tidy(ledger, blobs, fence, keep_runs=1)
+    clean_up(ledger, blobs, fence, keep_runs=1)
     assert blobs.spaces() == {"run-2-train"}
 
 
 def test_a_rollback_that_slips_in_before_retirement_wins(ledger, blobs, two_runs, monkeypatch):
     fence, ref = two_runs
     before_next_commit(monkeypatch, ledger, lambda _: ledger.roll_back("r1"))
-    tidy(ledger, blobs, fence, keep_runs=1)
+    clean_up(ledger, blobs, fence, keep_runs=1)
     assert (ledger.current().id, blobs.audit([ref], deep=True)) == ("r1", [1])
 
 
 def test_a_run_that_another_continues_is_spared(ledger, blobs, two_runs):
     add_run(ledger, 3, continues="r1")
-    tidy(ledger, blobs, two_runs[0], keep_runs=1)
+    clean_up(ledger, blobs, two_runs[0], keep_runs=1)
     assert [run.id for run in ledger.runs()] == ["r1", "r2", "r3"]
 
 
@@ -153,7 +153,7 @@ def test_only_a_snapshot_whose_client_has_gone_is_swept(ledger, blobs, elect):
         ledger.begin_space(space)
         blobs.put_sections(space, [b"edges"])
     hold = ledger.hold_space("run-uploading", {})
-    tidy(ledger, blobs, elect(), keep_runs=1)
+    clean_up(ledger, blobs, elect(), keep_runs=1)
     hold.release()
     assert blobs.spaces() == {"run-uploading", "graph-stored"}
 

@@ -13,7 +13,7 @@ from tests.runs.simulation import Simulation
 
 KILLED = -signal.SIGKILL
 DIGEST = Simulation(0, faults=0).run().manifest.facts["digest"]
-TRAIN_LEGS = 20
+TRAIN_SEGMENTS = 20
 
 
 @pytest.fixture
@@ -23,7 +23,7 @@ def cli(tmp_path):
 
 def stop_before_stitching(cli, run_id):
     process = cli.start_run(run_id, TOY_STITCH_AFTER=cli.graph.with_name("go"))
-    eventually(lambda: len(cli.receipted(run_id, "train")) == TRAIN_LEGS)
+    eventually(lambda: len(cli.receipted(run_id, "train")) == TRAIN_SEGMENTS)
     return process
 
 

@@ -12,8 +12,7 @@ from graphquilt.errors import UsageError
 from graphquilt.home import Home
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.orphans import NOTES_KEPT
-from graphquilt.runs.retention import tidy
+from graphquilt.runs.maintenance.retention import NOTES_KEPT, clean_up
 
 SPACES = {"run-1-train", "graph-retail"}
 
@@ -28,7 +27,7 @@ def home(tmp_path: Path) -> Home:
 
 def tidy_up(home: Home) -> None:
     with closing(home.catalog()) as catalog:
-        tidy(Ledger(catalog), home.blobs(), fence=0, keep_runs=1)
+        clean_up(Ledger(catalog), home.blobs(), fence=0, keep_runs=1)
 
 
 def adopt(home: Home, *flags: str) -> None:

@@ -4,23 +4,23 @@ from contextlib import closing, suppress
 
 import pytest
 
+from graphquilt.cluster.coordinator.run_metrics import RunMetrics
 from graphquilt.cluster.election import campaign
-from graphquilt.cluster.run_metrics import RunMetrics
 from graphquilt.dataflow.tasks import Result
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Config, Home
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.pipeline.facts import Census, Holdout, Recall, RunFacts
 from graphquilt.runs import submission
-from graphquilt.runs.events import End
+from graphquilt.runs.execution.catalog_writer import CatalogWriter
+from graphquilt.runs.execution.watchdog import Watchdog
 from graphquilt.runs.ledger import SUCCESSION, Ledger, space_key
-from graphquilt.runs.pipelines import PIPELINE_VARIABLE
+from graphquilt.runs.maintenance.retention import clean_up
+from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.runs.records import Cost, Progress, Receipt, TaskId
-from graphquilt.runs.retention import tidy
-from graphquilt.runs.scribe import Scribe
+from graphquilt.runs.scheduling.events import End
 from graphquilt.runs.status import status
 from graphquilt.runs.submission import Request, Submitter
-from graphquilt.runs.watchdog import Watchdog
 from tests.published_runs import publish, random_nodes
 from tests.runs.test_catalog_races import before_next_commit
 
@@ -46,13 +46,13 @@ class Nights:
         with submitter.submitted(Request(str(graph), run_id, **request)) as run:
             return run
 
-    def scribe(self, run):
-        return Scribe(self.ledger, run, self.fence)
+    def writer(self, run):
+        return CatalogWriter(self.ledger, run, self.fence)
 
     def report(self, run, step, facts):
         cost = Cost(started=1, seconds=1, cpu_seconds=1)
         receipt = Receipt(task=TaskId(step, 0), result=Result(facts=facts), worker="w", cost=cost)
-        self.scribe(run).write([receipt], [], Progress())
+        self.writer(run).write([receipt], [], Progress())
 
     def complete(self, run, census=FULL, drift=0.01, holdout=None):
         drift = drift if run.continues else None
@@ -60,7 +60,7 @@ class Nights:
         facts = RunFacts(nodes=100, edges=1000, partitions=1, digest=run.id, **figures)
         manifest = self.blobs.put_sections(run.space_of("manifest"), [b"manifest"])
         result = Result(blobs={"manifest": manifest}, facts=facts.model_dump())
-        return self.scribe(run).conclude(End("published", manifest=result))
+        return self.writer(run).conclude(End("published", manifest=result))
 
     def publish(self, *run_ids):
         for run_id in run_ids:
@@ -70,8 +70,8 @@ class Nights:
         self.ledger.roll_back(self.ledger.before_current().id)
         return self.current
 
-    def tidy(self, keep):
-        tidy(self.ledger, self.blobs, self.fence, keep)
+    def clean_up(self, keep):
+        clean_up(self.ledger, self.blobs, self.fence, keep)
         return [run.id for run in self.ledger.runs()]
 
     @property
@@ -112,7 +112,7 @@ def test_a_snapshot_that_is_queued_late_does_not_replace_one_taken_after_it(nigh
 
 def test_an_old_night_does_not_come_back_once_retention_has_removed_it(nights):
     nights.publish("mon", "tue")
-    assert nights.tidy(keep=1) == ["tue"]
+    assert nights.clean_up(keep=1) == ["tue"]
     with pytest.raises(UsageError, match="retention has removed it"):
         nights.submit("mon")
     assert nights.complete(nights.submit("mon-again", data="mon")) == "held"
@@ -122,9 +122,9 @@ def test_an_old_night_does_not_come_back_once_retention_has_removed_it(nights):
 
 @pytest.mark.parametrize("keep", [1, 3])
 def test_input_that_is_mended_after_a_later_night_is_held(nights, keep):
-    nights.scribe(nights.submit("mon")).conclude(End("failed", "bad input", 2))
+    nights.writer(nights.submit("mon")).conclude(End("failed", "bad input", 2))
     nights.publish("tue")
-    nights.tidy(keep)
+    nights.clean_up(keep)
     assert nights.complete(nights.submit("mon", data="mended")) == "held"
 
 
@@ -143,7 +143,7 @@ def test_a_client_whose_hold_lapsed_takes_its_snapshot_again(nights, pause):
 def test_a_rollback_sticks_against_every_run_that_was_already_begun(nights, pause):
     nights.publish("good", "bad")
     begun = [nights.submit("next"), nights.submit("fresh", fresh=True), nights.submit("resumed")]
-    nights.scribe(begun[-1]).conclude(End("failed", "interrupted", 1))
+    nights.writer(begun[-1]).conclude(End("failed", "interrupted", 1))
     pause(nights.roll_back)
     begun.append(nights.submit("slow"))
     nights.submit("resumed")
@@ -182,7 +182,7 @@ def test_retention_keeps_the_run_that_a_rollback_would_go_to(nights):
     nights.publish("good", "bad")
     nights.roll_back()
     nights.publish("after")
-    nights.tidy(keep=2)
+    nights.clean_up(keep=2)
     assert nights.roll_back() == "good"
 
 
@@ -247,9 +247,9 @@ def test_held_runs_wait_for_a_decision_and_push_no_published_run_out(nights):
         nights.complete(nights.submit(run_id), HALF)
     for run_id in ("c1", "c2"):
         nights.ledger.cancel(nights.submit(run_id).id)
-    assert nights.tidy(keep=2) == ["p1", "p2", "h2", "h3", "c1", "c2"]
+    assert nights.clean_up(keep=2) == ["p1", "p2", "h2", "h3", "c1", "c2"]
     nights.publish("p3")
-    assert nights.tidy(keep=2) == ["p2", "c2", "p3"]
+    assert nights.clean_up(keep=2) == ["p2", "c2", "p3"]
 
 
 def test_a_cancel_that_slips_in_before_a_publication_wins(nights, monkeypatch):
@@ -257,7 +257,7 @@ def test_a_cancel_that_slips_in_before_a_publication_wins(nights, monkeypatch):
     run = nights.submit("tue")
     before_next_commit(monkeypatch, nights.ledger, lambda _: nights.ledger.cancel("tue"))
     assert (nights.complete(run), nights.current) == ("cancelled", "mon")
-    nights.tidy(keep=3)
+    nights.clean_up(keep=3)
     assert not [space for space in nights.blobs.spaces() if run.owns(space)]
     assert nights.submit("tue").state == "cancelled"
 
@@ -305,12 +305,12 @@ def test_a_forgotten_run_leaks_nothing_even_if_the_catalog_fails_meanwhile(night
 
     run = nights.submit("mon")
     nights.report(run, "parse", {})
-    nights.scribe(run).conclude(End("failed", "bad input", 2))
+    nights.writer(run).conclude(End("failed", "bad input", 2))
     with monkeypatch.context() as patch, suppress(UnavailableError):
         patch.setattr(nights.ledger.catalog, "delete_prefix", unavailable)
         nights.ledger.forget(nights.ledger.find("mon"))
-        nights.tidy(keep=3)
-    nights.tidy(keep=3)
+        nights.clean_up(keep=3)
+    nights.clean_up(keep=3)
     names = (*nights.ledger.catalog.scan(""), *nights.blobs.spaces())
     assert [name for name in names if run.space in name] == [space_key(run.space)]
     nights.publish("mon")

@@ -4,7 +4,7 @@ from contextlib import closing
 
 import pytest
 
-from graphquilt.runs.driver import MAX_RESTARTS
+from graphquilt.runs.execution.driver import MAX_RESTARTS
 from tests.runs.commands import Commands
 from tests.runs.simulation import Simulation
 

@@ -1,26 +1,26 @@
 """Each race is written out as a list of events."""
 
 from graphquilt.dataflow.tasks import Output, Result
-from graphquilt.runs import schedule as limits
-from graphquilt.runs.events import (
+from graphquilt.runs.records import Receipt, TaskId
+from graphquilt.runs.scheduling import schedule as limits
+from graphquilt.runs.scheduling.events import (
     Abort,
     Audit,
     Audited,
+    CopiesEnsured,
     End,
+    EnsureCopies,
     Evict,
     Free,
     Joined,
     Left,
     Reported,
-    RosterWritten,
-    Secure,
-    Secured,
     Start,
+    StepIndexWritten,
     Ticked,
-    WriteRoster,
+    WriteStepIndex,
 )
-from graphquilt.runs.orders import ORDER_SECONDS, Done
-from graphquilt.runs.records import Receipt, TaskId
+from graphquilt.runs.task_requests import REQUEST_EXPIRY_SECONDS, TaskSuccess
 from tests.runs.bench import PATIENCE, Bench, ref, step
 from tests.runs.simulation import COST
 
@@ -44,21 +44,21 @@ def test_a_fleet_wider_than_the_steps_keeps_to_the_same_workers_quickest_first()
     assert [start.worker for start in bench.all(Start)] == list("abba")
 
 
-def test_a_wide_step_is_read_through_its_roster():
+def test_a_wide_step_is_read_through_its_step_index():
     bench = Bench(step("x", 50), step("y", 1, reads_all=(Output("x", "out"),)), workers=[("a", 50)])
     for start in bench.all(Start):
         bench.finish(start)
-    [wanted] = bench.all(WriteRoster)
+    [wanted] = bench.all(WriteStepIndex)
     assert [result.blobs["out"] for result in wanted.results] == [ref("x", n) for n in range(50)]
-    bench.tell(RosterWritten("x", ref("rosters")))
-    order = bench.latest("y").order
-    assert (order.every, order.rosters) == ({}, {"x": ref("rosters")})
+    bench.tell(StepIndexWritten("x", ref("step_indexes")))
+    request = bench.latest("y").request
+    assert (request.every, request.step_indexes) == ({}, {"x": ref("step_indexes")})
 
 
 def test_threaded_tasks_share_only_the_cores_that_would_be_idle():
     def threads(tasks):
         bench = Bench(step("x", tasks, threaded=True), workers=[("a", 8)])
-        return [start.order.threads for start in bench.all(Start)]
+        return [start.request.threads for start in bench.all(Start)]
 
     assert (threads(1), threads(3), threads(20)) == ([8], [2, 3, 3], [1] * 8)
 
@@ -66,7 +66,7 @@ def test_threaded_tasks_share_only_the_cores_that_would_be_idle():
 def test_a_lone_task_with_threads_gets_a_machine_or_half_of_the_only_one():
     def threads(workers):
         bench = Bench(step("one", 1, threaded=True), step("wide", 100), workers=workers)
-        return bench.latest("one").order.threads
+        return bench.latest("one").request.threads
 
     assert (threads([("a", 8), ("b", 8)]), threads([("a", 8)])) == (8, 4)
 
@@ -77,16 +77,16 @@ def test_scratch_is_freed_after_the_receipt_of_its_last_reader():
     bench.finish(bench.latest("y", 0))
     assert not bench.all(Free)
     bench.finish(bench.latest("y", 1))
-    assert [type(item) for item in bench.out[-3:]] == [Receipt, Free, Secure]
+    assert [type(item) for item in bench.out[-3:]] == [Receipt, Free, EnsureCopies]
     assert bench.all(Free) == [Free([ref("x")])]
 
 
-def test_a_crash_loses_one_leg_at_most():
+def test_a_crash_loses_one_segment_at_most():
     bench = Bench(step("x", 1))
     bench.finish(bench.latest("x"), unfinished=True, facts={"at": 1})
     bench.tell(Left(bench.latest("x").worker))
     assert bench.started() == ["x/0/0", "x/0/1", "x/0/1"]
-    assert bench.latest("x").order.last_leg.facts == {"at": 1}
+    assert bench.latest("x").request.last_segment.facts == {"at": 1}
 
 
 def test_a_silent_worker_is_raced_then_evicted():
@@ -120,7 +120,7 @@ def test_a_lone_task_is_raced_sooner_the_more_machines_wait_for_it():
     def threads(machines):
         bench = Bench(step("one", 1, threaded=True), workers=[(str(n), 2) for n in range(machines)])
         bench.wait(3)
-        return [start.order.threads for start in bench.all(Start)]
+        return [start.request.threads for start in bench.all(Start)]
 
     assert (threads(3), threads(30)) == ([2], [2, 2])
 
@@ -139,7 +139,7 @@ def test_a_duplicate_with_another_result_fails_the_run():
 def test_a_run_says_what_it_waits_for():
     assert Bench(step("x", 1), workers=[]).schedule.waiting_for == "waiting for a worker"
     bench = Bench(step("x", 1))
-    bench.trouble(bench.latest("x"), "unavailable")
+    bench.fail(bench.latest("x"), "unavailable")
     assert "oh dear" in bench.schedule.waiting_for
     bench.wait(1)
     bench.finish(bench.latest("x"))
@@ -154,7 +154,7 @@ def test_lost_scratch_is_remade_back_through_freed_inputs():
     )
     bench.finish(bench.latest("x"))
     bench.finish(bench.latest("y"))
-    bench.trouble(bench.latest("z"), "lost", ref("y"))
+    bench.fail(bench.latest("z"), "lost", ref("y"))
     assert bench.all(Audit) == [Audit([ref("y")])]
     bench.tell(Audited([ref("y")], [ref("y")]))
     for name in "xy":
@@ -168,7 +168,7 @@ def test_a_saved_partition_is_waited_for_until_patience_ends():
     bench = Bench(step("train", 1, keeps=("out",)), step("z", 1, reads_all=(Output("train", "out"),)))
     bench.finish(bench.latest("train"))
     while bench.started().count("train/0/0") == 1:
-        bench.trouble(bench.latest("z"), "lost", ref("train"))
+        bench.fail(bench.latest("z"), "lost", ref("train"))
         bench.tell(Audited([ref("train")], [ref("train")]))
         bench.wait(5)
     assert bench.now > PATIENCE
@@ -177,12 +177,12 @@ def test_a_saved_partition_is_waited_for_until_patience_ends():
 def test_nothing_is_published_while_a_kept_blob_lacks_a_copy():
     bench = Bench(step("x", 1, keeps=("out",)))
     bench.finish(bench.latest("x"))
-    bench.tell(Secured([], short_of_copies=1))
+    bench.tell(CopiesEnsured([], short_of_copies=1))
     bench.wait(2)
     assert not bench.all(End)
     assert "storage" in bench.schedule.waiting_for
-    assert bench.all(Secure) == [Secure([ref("x")])] * 2
-    bench.tell(Secured([], short_of_copies=0))
+    assert bench.all(EnsureCopies) == [EnsureCopies([ref("x")])] * 2
+    bench.tell(CopiesEnsured([], short_of_copies=0))
     assert [end.state for end in bench.all(End)] == ["published"]
 
 
@@ -190,7 +190,7 @@ def test_a_run_that_waits_for_an_hour_gives_up_and_says_what_it_waited_for():
     no_workers, no_storage = Bench(step("x", 1), workers=[]), Bench(step("x", 1))
     no_workers.wait(limits.GIVE_UP_SECONDS)
     while not no_storage.all(End):
-        no_storage.trouble(no_storage.latest("x"), "unavailable")
+        no_storage.fail(no_storage.latest("x"), "unavailable")
         no_storage.wait(6)
     assert "waiting for a worker" in no_workers.all(End)[0].reason
     assert "oh dear" in no_storage.all(End)[0].reason
@@ -224,7 +224,7 @@ def test_attempts_that_never_end_are_aborted_once_a_third_has_finished():
     assert bench.all(Abort) == [Abort(first.attempt, "a"), Abort(second.attempt, "b")]
 
 
-def test_a_partition_is_not_called_saved_while_an_order_to_train_it_can_be_obeyed():
+def test_a_partition_is_not_called_saved_while_a_request_to_train_it_is_valid():
     bench = Bench(
         step("train", 1), step("y", 1, reads_all=(Output("train", "out"),)), workers=[("a", 1), ("b", 1)]
     )
@@ -232,20 +232,20 @@ def test_a_partition_is_not_called_saved_while_an_order_to_train_it_can_be_obeye
         bench.wait(0.5)
     bench.finish(bench.all(Start)[0])
     bench.finish(bench.latest("y"))
-    bench.wait(ORDER_SECONDS)
-    assert not bench.all(Receipt) + bench.all(Free) + bench.all(Secure)
+    bench.wait(REQUEST_EXPIRY_SECONDS)
+    assert not bench.all(Receipt) + bench.all(Free) + bench.all(EnsureCopies)
     bench.wait(1)
     assert [receipt.task.step for receipt in bench.all(Receipt)] == ["train", "y"]
 
 
-def test_a_new_leader_waits_for_its_predecessors_orders_to_expire():
+def test_a_new_leader_waits_for_its_predecessors_requests_to_expire():
     plan = step("x", 1), step("train", 1, reads_all=(Output("x", "out"),))
     first = Bench(*plan)
     first.finish(first.latest("x"))
     second = Bench(*plan, receipts=first.all(Receipt))
     second.finish(second.latest("train"))
     assert not second.all(Receipt)
-    second.wait(ORDER_SECONDS + 1)
+    second.wait(REQUEST_EXPIRY_SECONDS + 1)
     assert second.all(Receipt)
 
 
@@ -253,7 +253,7 @@ def test_a_receipt_is_dated_by_the_coordinators_clock():
     bench = Bench(step("x", 1))
     bench.wait(5)
     skewed = COST.model_copy(update={"started": 7200.0, "seconds": 2.0})
-    bench.tell(Reported(bench.latest("x").attempt, Done(result=Result(), cost=skewed)))
+    bench.tell(Reported(bench.latest("x").attempt, TaskSuccess(result=Result(), cost=skewed)))
     assert bench.all(Receipt)[0].cost.started == 3
 
 

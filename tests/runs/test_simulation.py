@@ -3,7 +3,7 @@ from functools import cache
 
 import pytest
 
-from graphquilt.runs.events import End
+from graphquilt.runs.scheduling.events import End
 from tests.runs.simulation import Simulation
 
 SEEDS = int(os.environ.get("GRAPHQUILT_SIMULATION_SEEDS", 300))
@@ -34,7 +34,7 @@ def test_a_calm_run_starts_each_task_once_and_frees_all_its_scratch(seed):
     simulation = Simulation(seed, faults=0)
     simulation.run()
     assert set(simulation.starts.values()) == {1}
-    assert simulation.troubles == 0
+    assert simulation.failures == 0
     backlog = simulation.schedule.backlog
     assert set(backlog.stored()) == set(backlog.kept())
 

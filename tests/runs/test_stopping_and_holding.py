@@ -9,7 +9,7 @@ import pytest
 import graphquilt
 from graphquilt.report.page import report
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.pipelines import PIPELINE_VARIABLE
+from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from tests.local_cluster import eventually
 from tests.runs.commands import Commands, toy_environment
 from tests.runs.test_embedded import KILLED, stop_before_stitching
@@ -87,7 +87,9 @@ def test_a_stuck_run_on_a_cluster_outlasts_ctrl_c_and_cancel_frees_the_queue(
     eventually(lambda: not any(is_running(int(file.name)) for file in pids.iterdir()))
     with closing(cli.home.catalog()) as catalog:  # Evicting their workers would have stopped them too.
         ledger = Ledger(catalog)
-        assert "worker lost" not in {incident.kind for incident in ledger.history(ledger.run("next"))}
+        assert "worker lost" not in {
+            history_entry.kind for history_entry in ledger.history(ledger.run("next"))
+        }
     [space] = spaces
     eventually(lambda: not list(cli.home.path.glob(f"nodes/*/store/{space}*/*")))
 

@@ -19,7 +19,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import NameOID
 
 from graphquilt.storage.blobs import BlobRef
-from graphquilt.storage.fleet import Timing
+from graphquilt.storage.connections import Timing
 from graphquilt.storage.replicated import ReplicatedBlobs
 from graphquilt.storage.wire import READER, WRITER
 

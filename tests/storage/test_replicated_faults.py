@@ -12,7 +12,7 @@ import pytest
 
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage.blobs import BlobRef, Blobs
-from graphquilt.storage.fleet import Timing
+from graphquilt.storage.connections import Timing
 from tests.storage.services import Authority, Stores, eventually, flip_byte
 
 FOREVER = 1e6

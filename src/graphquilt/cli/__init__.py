@@ -9,7 +9,18 @@ from typing import Annotated
 
 import typer
 
-from graphquilt.cli import adopt, capacity, cluster, demo, evaluate, export, graphs, report, runs, similar
+from graphquilt.cli import (
+    adopt,
+    capacity,
+    cluster_commands,
+    demo,
+    evaluate,
+    export,
+    graphs,
+    report,
+    run_commands,
+    similar,
+)
 from graphquilt.errors import GraphquiltError, UsageError
 
 _BAD_PATH = FileNotFoundError, FileExistsError, NotADirectoryError, IsADirectoryError, PermissionError
@@ -39,13 +50,13 @@ def _options(
 
 app.command()(demo.demo)
 app.command()(capacity.plan)
-app.command()(runs.run)
-app.command()(runs.status)
-app.command()(runs.runs)
-app.command()(runs.cancel)
-app.command()(runs.promote)
-app.command()(runs.rollback)
-app.command()(runs.verify)
+app.command()(run_commands.run)
+app.command()(run_commands.status)
+app.command()(run_commands.runs)
+app.command()(run_commands.cancel)
+app.command()(run_commands.promote)
+app.command()(run_commands.rollback)
+app.command()(run_commands.verify)
 app.command()(adopt.adopt)
 app.command()(export.export)
 app.command()(similar.similar)
@@ -54,8 +65,8 @@ app.command()(report.report)
 app.command()(graphs.synth)
 app.command()(graphs.upload)
 app.command()(graphs.graphs)
-app.command()(cluster.node)
-app.add_typer(cluster.app, name="cluster")
+app.command()(cluster_commands.node)
+app.add_typer(cluster_commands.app, name="cluster")
 
 
 def main() -> None:

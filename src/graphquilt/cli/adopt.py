@@ -18,7 +18,7 @@ def adopt(
 ) -> None:
     """Start over: give the stores to this home's catalog, after the one that they belonged to was lost."""
     from graphquilt.runs.ledger import Ledger
-    from graphquilt.runs.orphans import unknown_spaces
+    from graphquilt.runs.maintenance.retention import unknown_spaces
 
     place = Home(home)
     if not place.path.is_dir():

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 import graphquilt
-from graphquilt.cli import evaluate, graphs, report, runs
+from graphquilt.cli import evaluate, graphs, report, run_commands
 
 if TYPE_CHECKING:
     from graphquilt.reading.run import Run
@@ -28,7 +28,7 @@ def demo(
         _heading("1. Generate a shop's graph, with planted communities, a hub and fraud rings")
         graphs.synth(str(graph), edges)
         _heading(f"2. Cut it into {PARTITIONS} partitions, train each alone, align, stitch and publish")
-        runs.run(str(graph), home, run_id="demo", partitions=PARTITIONS)
+        run_commands.run(str(graph), home, run_id="demo", partitions=PARTITIONS)
         _heading("3. Score the vectors against what was planted")
         evaluate.evaluate(graph, home)
         _heading("4. Look at some neighbours. The run never saw the communities or the rings")

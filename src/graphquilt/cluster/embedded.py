@@ -10,34 +10,34 @@ from typing import Final
 import psutil
 
 from graphquilt.cluster import election
-from graphquilt.cluster.children import Children
-from graphquilt.cluster.dask_worker import working_for
-from graphquilt.cluster.engine import DaskEngine, dask_engine
+from graphquilt.cluster.dask_engine.dask_scheduler import DaskEngine, dask_engine
+from graphquilt.cluster.dask_engine.dask_worker import working_for
+from graphquilt.cluster.task_processes.process_pool import ProcessPool
 from graphquilt.home import Home
-from graphquilt.runs import retention
-from graphquilt.runs.driver import Driver
+from graphquilt.runs.execution.catalog_writer import DeposedError
+from graphquilt.runs.execution.driver import Driver
+from graphquilt.runs.execution.watchdog import Watchdog
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.pipelines import load_pipeline
+from graphquilt.runs.maintenance import retention
+from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
-from graphquilt.runs.scribe import DeposedError
-from graphquilt.runs.watchdog import Watchdog
-from graphquilt.runs.worker_health import WorkerHealth
+from graphquilt.runs.scheduling.blame import WorkerHealth
 from graphquilt.storage.blobs import Blobs
 
 LEASE_SECONDS: Final = 15
 POLL_SECONDS: Final = 0.1
-ROWS_A_WORKER: Final = 50_000
+ROWS_PER_WORKER: Final = 50_000
 """Below this, a process costs more than it saves."""
 
 
 def default_workers(run: RunRecord) -> int:
     rows = run.spec.snapshot.edge_rows + run.spec.snapshot.node_rows
-    return min(len(os.sched_getaffinity(0)), max(2, rows // ROWS_A_WORKER))
+    return min(len(os.sched_getaffinity(0)), max(2, rows // ROWS_PER_WORKER))
 
 
 class Embedded:
-    def __init__(self, home: Home, ledger: Ledger, blobs: Blobs, children: Children) -> None:
-        self._home, self._ledger, self._blobs, self._children = home, ledger, blobs, children
+    def __init__(self, home: Home, ledger: Ledger, blobs: Blobs, pool: ProcessPool) -> None:
+        self._home, self._ledger, self._blobs, self._pool = home, ledger, blobs, pool
 
     def carry_out(self, run: RunRecord, workers: int, say: Callable[[str], None]) -> None:
         """Returns once the run has ended, by this process's work or another's. Processes take turns."""
@@ -57,21 +57,21 @@ class Embedded:
                 if self._ledger.run(run.id).state == "running":
                     asyncio.run(self._drive(run, term, workers))
                 retention.fail_abandoned(self._ledger, term.fence)
-                retention.tidy(self._ledger, self._blobs, term.fence, self._home.config.keep_runs)
+                retention.clean_up(self._ledger, self._blobs, term.fence, self._home.config.keep_runs)
             except* DeposedError:
                 say("this process stood still and lost its turn; it will wait for another")
             finally:
                 term.lease.release()
 
     async def _drive(self, run: RunRecord, term: election.Term, workers: int) -> None:
-        name, pipeline = self._children.name, load_pipeline()
+        name, pipeline = self._pool.name, load_pipeline()
         folder = self._home.data_dir(name) / "dask"
         try:
             async with (
                 dask_engine() as engine,
                 working_for(
                     engine.address,
-                    self._children,
+                    self._pool,
                     str(pipeline.CODE_VERSION),
                     name=name,
                     slots=workers,
@@ -84,7 +84,7 @@ class Embedded:
                 await Watchdog(self._ledger, term.fence).guard(run, driver.drive(pipeline))
                 watch.cancel()
         finally:
-            self._children.dismiss()
+            self._pool.close_idle()
 
 
 async def _watch(term: election.Term, engine: DaskEngine) -> None:

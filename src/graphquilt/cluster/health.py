@@ -1,12 +1,14 @@
 """`graphquilt cluster status`: every node's state, promptly, whatever state the cluster is in."""
 
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
+from datetime import UTC, datetime, timedelta
+from typing import Final
 
 from graphquilt.cluster import election, processes, reports
-from graphquilt.cluster.concerns import concerns
+from graphquilt.cluster.reports import NodeReport
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port, Role
 from graphquilt.runs.ledger import Ledger
@@ -14,6 +16,8 @@ from graphquilt.settings import Frozen
 from graphquilt.storage.ownership import IDENTITY_KEY
 
 _LEADER_SECONDS = 2.0
+RENEWAL_NOTICE: Final = timedelta(days=90)
+_NAMES_LISTED: Final = 5
 
 
 class NodeStatus(Frozen):
@@ -120,3 +124,41 @@ def _ask_catalog(home: Home, members: Sequence[Node]) -> _CatalogView:
     reader.start()
     reader.join(_LEADER_SECONDS)
     return view
+
+
+def concerns(home: Home, answers: Mapping[str, NodeReport], catalog: str | None) -> list[str]:
+    """`answers` came from each node's address, whoever gave them. `catalog` is its identity, if known."""
+    wrong = {name: report.name for name, report in answers.items() if not report.is_from(name)}
+    own = {name: report for name, report in answers.items() if name not in wrong}
+    return [
+        *(f"{name}'s address leads to {other}: check cluster.toml and DNS" for name, other in wrong.items()),
+        *_foreign_stores(own, catalog),
+        *_expiring(home, own),
+    ]
+
+
+def _foreign_stores(answers: Mapping[str, NodeReport], catalog: str | None) -> Iterator[str]:
+    foreign = [name for name, report in answers.items() if report.store_catalog not in ("", catalog)]
+    if foreign and catalog is not None:
+        yield (
+            f"another catalog owns {_some(foreign)}, so nothing can be written there: "
+            "bring that catalog back, or start over with `graphquilt adopt`"
+        )
+
+
+def _expiring(home: Home, answers: Mapping[str, NodeReport]) -> Iterator[str]:
+    dates = {"this home": home.credentials.expiry()}
+    dates |= {
+        name: report.credentials_expire for name, report in answers.items() if report.credentials_expire
+    }
+    now = datetime.now(UTC)
+    if soon := {name: date for name, date in dates.items() if date - now < RENEWAL_NOTICE}:
+        first = min(soon.values())
+        verb = "expire" if first > now else "expired"
+        whose = _some(list(soon))
+        yield f"the credentials of {whose} {verb} on {first:%Y-%m-%d}: see `graphquilt cluster renew`"
+
+
+def _some(names: list[str]) -> str:
+    more = len(names) - _NAMES_LISTED
+    return ", ".join(names[:_NAMES_LISTED]) + (f" and {more} more" if more > 0 else "")

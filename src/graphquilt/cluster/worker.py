@@ -10,9 +10,10 @@ import random
 from contextlib import closing, suppress
 from typing import Final
 
-from graphquilt.cluster import dask_setup, election, metrics
-from graphquilt.cluster.children import Children
-from graphquilt.cluster.dask_worker import TaskWorker, working_for
+from graphquilt.cluster import election, metrics
+from graphquilt.cluster.dask_engine import dask_setup
+from graphquilt.cluster.dask_engine.dask_worker import TaskWorker, working_for
+from graphquilt.cluster.task_processes.process_pool import ProcessPool
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Port
 from graphquilt.storage.catalog import Catalog
@@ -21,29 +22,31 @@ log = logging.getLogger(__name__)
 
 DOUBT_SECONDS: Final = 1.5
 """How long a heartbeat may go unanswered before the catalog is asked who leads."""
-FLEET_READS_A_SECOND: Final = 400
+FLEET_READS_PER_SECOND: Final = 400
 SHORTEST_POLL_SECONDS: Final = 0.2
-FLEET_JOINS_A_SECOND: Final = 50
+FLEET_JOINS_PER_SECOND: Final = 50
 """A whole fleet knocking at once keeps a new leader busy with handshakes that have already timed out."""
 
 
 def serve(home: Home, name: str) -> None:
-    with closing(Children(home.path, name)) as children, closing(home.catalog()) as catalog:
-        asyncio.run(_Follower(home, name, children, catalog).follow())
+    with closing(ProcessPool(home.path, name)) as pool, closing(home.catalog()) as catalog:
+        asyncio.run(_Follower(home, name, pool, catalog).follow())
 
 
 class _Follower:
-    def __init__(self, home: Home, name: str, children: Children, catalog: Catalog) -> None:
-        self._home, self._children, self._catalog = home, children, catalog
+    def __init__(self, home: Home, name: str, pool: ProcessPool, catalog: Catalog) -> None:
+        self._home, self._pool, self._catalog = home, pool, catalog
         cluster = home.require_cluster()
         self._node = cluster.node(name)
-        self._poll_seconds = max(SHORTEST_POLL_SECONDS, len(cluster.having("worker")) / FLEET_READS_A_SECOND)
-        self._joining_seconds = len(cluster.having("worker")) / FLEET_JOINS_A_SECOND
+        self._poll_seconds = max(
+            SHORTEST_POLL_SECONDS, len(cluster.having("worker")) / FLEET_READS_PER_SECOND
+        )
+        self._joining_seconds = len(cluster.having("worker")) / FLEET_JOINS_PER_SECOND
         self._worker: TaskWorker | None = None
 
     async def follow(self) -> None:
-        await self._children.warm()
-        metrics.announce(self._children.code_version)
+        await self._pool.warm()
+        metrics.announce(self._pool.code_version)
         while True:
             leader = await self._next_leader(after=None)
             work = asyncio.create_task(self._work_for(leader))
@@ -78,8 +81,8 @@ class _Follower:
         try:
             async with working_for(
                 leader.address,
-                self._children,
-                self._children.code_version,
+                self._pool,
+                self._pool.code_version,
                 name=node.name,
                 slots=node.slots or len(os.sched_getaffinity(0)),
                 folder=self._home.data_dir(node.name) / "dask",

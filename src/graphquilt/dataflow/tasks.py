@@ -53,7 +53,7 @@ class Result(Frozen):
     facts: dict[str, Any] = Field(default_factory=dict)
     """The task's `Facts`, as JSON."""
     unfinished: bool = False
-    """The task goes on in another *leg*, which is handed this result. A crash then loses one leg at most."""
+    """The task goes on in another *segment*, which is handed this result. A crash then loses one segment at most."""
     refusal: str | None = None
     """Why the run must be refused."""
     replan: Replan | None = None
@@ -72,7 +72,7 @@ class Task:
     """By step name: the result of every task of each step in `Step.reads_all`."""
     own: Mapping[str, Result]
     """By step name: the result of the task with this index in each step in `Step.reads_own`."""
-    last_leg: Result | None = None
+    last_segment: Result | None = None
     threads: int = 1
     """Cores that it may use. They never change the result."""
 

@@ -112,7 +112,7 @@ class Home:
             from graphquilt.storage.folder import FolderBlobs
 
             return FolderBlobs(self._blobs_folder, self._catalog_identity)
-        from graphquilt.storage.fleet import Timing
+        from graphquilt.storage.connections import Timing
         from graphquilt.storage.replicated import ReplicatedBlobs
 
         stores = {node.name: node.url(Port.STORE) for node in self.cluster.having("store")}

@@ -12,7 +12,7 @@ from matplotlib.figure import Figure
 from matplotlib.ticker import EngFormatter, MaxNLocator
 
 from graphquilt.kernels.columns import F32, I32
-from graphquilt.runs.records import Incident
+from graphquilt.runs.records import HistoryEntry
 from graphquilt.runs.status import PartitionStatus, RunStatus
 
 INK, GREY, BLUE, TEAL, AMBER, RED = "#1f2933", "#7b8794", "#3d6fb6", "#2a9d8f", "#e09f3e", "#c8453b"
@@ -46,7 +46,7 @@ STYLE: Final[dict[Any, Any]] = {
 _WIDE, _HALF = 11.0, 5.3
 
 
-def timeline(status: RunStatus, history: Sequence[Incident], retries: Sequence[Incident]) -> str:
+def timeline(status: RunStatus, history: Sequence[HistoryEntry], retries: Sequence[HistoryEntry]) -> str:
     """Draw one row for each stage, with a bar for each of its steps."""
     spans = [("snapshot", status.started, status.started + status.stages[0].seconds)]
     spans += [(s.stage, s.started, s.ended) for s in status.steps if s.started and s.ended]

@@ -18,7 +18,7 @@ from graphquilt.reading.run import Run
 from graphquilt.report import charts
 from graphquilt.runs import promotion
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.records import Incident, RunRecord
+from graphquilt.runs.records import HistoryEntry, RunRecord
 from graphquilt.runs.status import RunStatus, status
 
 _MOST_INCIDENTS = 200
@@ -82,14 +82,16 @@ def _compare(ledger: Ledger, run: RunRecord) -> _Comparison | None:
     return _Comparison(other.record.id, counts, theirs.holdout)
 
 
-def _retries(history: Sequence[Incident]) -> list[Incident]:
+def _retries(history: Sequence[HistoryEntry]) -> list[HistoryEntry]:
     """Every start of a task after its first."""
     starts = [incident for incident in history if incident.kind in ("started", "raced")]
     first = {incident.task: incident for incident in reversed(starts)}
     return [incident for incident in starts if incident is not first[incident.task]]
 
 
-def _charts(state: RunStatus, history: Sequence[Incident], retries: Sequence[Incident]) -> dict[str, str]:
+def _charts(
+    state: RunStatus, history: Sequence[HistoryEntry], retries: Sequence[HistoryEntry]
+) -> dict[str, str]:
     images = {"timeline": charts.timeline(state, history, retries)}
     if any(partition.nodes for partition in state.partitions):
         images["sizes"] = charts.sizes(state.partitions)

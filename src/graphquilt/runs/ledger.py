@@ -28,7 +28,7 @@ from pydantic import TypeAdapter, ValidationError
 
 from graphquilt.errors import OutcomeUnknownError, UsageError
 from graphquilt.runs.leases import Lease
-from graphquilt.runs.records import PARTITION_STEP, Incident, PastRun, Progress, Receipt, RunRecord
+from graphquilt.runs.records import PARTITION_STEP, HistoryEntry, PastRun, Progress, Receipt, RunRecord
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.catalog import ABSENT, Catalog
 
@@ -47,7 +47,7 @@ HOLD_TRIES: Final = 3
 SUCCESSION_LENGTH: Final = 100
 FORGOTTEN: Final = "~"
 """Marks the ID under which a forgotten run waits for retention."""
-INCIDENTS: Final = TypeAdapter(list[Incident])
+HISTORY_ENTRIES: Final = TypeAdapter(list[HistoryEntry])
 REASONS: Final = TypeAdapter(dict[str, str])
 
 
@@ -202,7 +202,7 @@ class Ledger:
         return Progress.model_validate_json(entry.value) if entry else Progress()
 
     def receipts(self, run: RunRecord, step: str | None = None) -> list[Receipt]:
-        """In order of task and leg. Once a run is over, only those of steps that keep blobs remain."""
+        """In order of task and segment. Once a run is over, only those of steps that keep blobs remain."""
         entries = self.catalog.scan(receipts_prefix(run, step)).values()
         return sorted((Receipt.model_validate_json(entry.value) for entry in entries), key=lambda r: r.task)
 
@@ -211,11 +211,13 @@ class Ledger:
             return []
         return list(dict.fromkeys(ref for receipt in self.receipts(run) for ref in receipt.kept()))
 
-    def history(self, run: RunRecord) -> list[Incident]:
+    def history(self, run: RunRecord) -> list[HistoryEntry]:
         """Every start of a task, every failure, lost worker and new coordinator, in order of time."""
         batches = self.catalog.scan(history_prefix(run)).values()
-        incidents = (incident for batch in batches for incident in INCIDENTS.validate_json(batch.value))
-        return sorted(incidents, key=lambda incident: incident.time)
+        history_entries = (
+            history_entry for batch in batches for history_entry in HISTORY_ENTRIES.validate_json(batch.value)
+        )
+        return sorted(history_entries, key=lambda history_entry: history_entry.time)
 
     def change(
         self,
@@ -239,7 +241,7 @@ class Ledger:
         delete = [] if running else [queue_key(record.id), clock_key(record)]
         return self.catalog.commit(expect=expect, put=put, delete=delete) is not None
 
-    def is_false_start(self, run: RunRecord) -> bool:
+    def failed_on_bad_input(self, run: RunRecord) -> bool:
         """Whether bad input stopped it before it had anything worth resuming."""
         return run.exit_code == UsageError.exit_code and not self.receipts(run, PARTITION_STEP)
 
@@ -250,13 +252,13 @@ class Ledger:
         """
         record, key = stored.record, run_key(stored.record.id)
         remains = record.model_copy(update={"id": record.id + FORGOTTEN + record.space, "retired": True})
-        put = {run_key(remains.id): remains.model_dump_json().encode(), **self._memory(record)}
+        put = {run_key(remains.id): remains.model_dump_json().encode(), **self._past_run_entry(record)}
         self.catalog.commit(expect={key: stored.revision}, put=put, delete=[key])
 
     def erase(self, stored: Stored, fence: int) -> None:
         """Remove a retired run from the catalog. The record goes last, so an interruption leaks nothing."""
         record, key = stored.record, run_key(stored.record.id)
-        put = {} if FORGOTTEN in record.id else self._memory(record)
+        put = {} if FORGOTTEN in record.id else self._past_run_entry(record)
         put[space_key(record.space)] = FREED  # For a store that is down now, and comes back with copies.
         self.delete_earlier_receipts(record)
         self.catalog.delete_prefix(receipts_prefix(record))
@@ -269,8 +271,8 @@ class Ledger:
         for restarts in range(run.restarts):
             self.catalog.delete_prefix(receipts_prefix(run.model_copy(update={"restarts": restarts})))
 
-    def _memory(self, run: RunRecord) -> dict[str, bytes]:
-        fingerprint, free = run.spec.snapshot.fingerprint, self.is_false_start(run)
+    def _past_run_entry(self, run: RunRecord) -> dict[str, bytes]:
+        fingerprint, free = run.spec.snapshot.fingerprint, self.failed_on_bad_input(run)
         past = PastRun(input_order=run.input_order, fingerprint=fingerprint, id_is_free=free)
         return {past_key(run.id): past.model_dump_json().encode()}
 

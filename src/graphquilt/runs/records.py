@@ -1,6 +1,6 @@
 """What the catalog remembers about runs.
 
-Times are seconds since the epoch. Those of receipts and incidents are on the run's own timeline, which begins
+Times are seconds since the epoch. Those of receipts and history_entries are on the run's own timeline, which begins
 at its snapshot and is advanced by each leader's monotonic clock, so no machine's wall clock can distort them.
 """
 
@@ -25,10 +25,10 @@ SPACE_PREFIX: Final = "run-"
 class TaskId(NamedTuple):
     step: str
     number: int
-    leg: int = 0
+    segment: int = 0
 
     def __str__(self) -> str:
-        return f"{self.step}/{self.number}/{self.leg}"
+        return f"{self.step}/{self.number}/{self.segment}"
 
 
 class Cost(Frozen):
@@ -41,7 +41,7 @@ class Cost(Frozen):
 
 
 class Receipt(Frozen):
-    """A leg of a task is done, and its blobs were durable. It is written once and never changes."""
+    """A segment of a task is done, and its blobs were durable. It is written once and never changes."""
 
     task: TaskId
     result: Result
@@ -54,7 +54,7 @@ class Receipt(Frozen):
         return [self.result.blobs[name] for name in self.keeps]
 
 
-class Incident(NamedTuple):
+class HistoryEntry(NamedTuple):
     """One line of a run's history, which is kept apart from its receipts."""
 
     time: float

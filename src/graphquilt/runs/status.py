@@ -28,7 +28,7 @@ class StageStatus(Frozen):
 
 
 class PartitionStatus(Frozen):
-    """Its figures are zero until its first leg is done."""
+    """Its figures are zero until its first segment is done."""
 
     id: int
     nodes: int = 0
@@ -178,14 +178,14 @@ def _busy_seconds(steps: Sequence[StepProgress]) -> float:
 
 
 def _partitions(run: RunRecord, receipts: list[Receipt]) -> list[PartitionStatus]:
-    legs = {number: list(group) for number, group in groupby(receipts, lambda r: r.task.number)}
-    return [_partition(number, legs.get(number, [])) for number in range(run.partitions)]
+    segments = {number: list(group) for number, group in groupby(receipts, lambda r: r.task.number)}
+    return [_partition(number, segments.get(number, [])) for number in range(run.partitions)]
 
 
-def _partition(number: int, legs: list[Receipt]) -> PartitionStatus:
-    if not legs:
+def _partition(number: int, segments: list[Receipt]) -> PartitionStatus:
+    if not segments:
         return PartitionStatus(id=number)
-    result = legs[-1].result
+    result = segments[-1].result
     facts = PartitionFacts.model_validate(result.facts, extra="ignore")
     return PartitionStatus(
         id=number,
@@ -198,5 +198,5 @@ def _partition(number: int, legs: list[Receipt]) -> PartitionStatus:
         errors=facts.errors,
         attempts=len(facts.errors),
         saved=not result.unfinished and result.refusal is None,
-        seconds=sum(leg.cost.seconds for leg in legs),
+        seconds=sum(segment.cost.seconds for segment in segments),
     )

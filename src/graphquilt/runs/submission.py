@@ -17,7 +17,7 @@ from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapsho
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.runs.leases import Lease
 from graphquilt.runs.ledger import Ledger, hold_key, queue_key, run_key
-from graphquilt.runs.pipelines import load_pipeline
+from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import SPACE_PREFIX, Cost, RunRecord, Terms
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import Blobs
@@ -66,20 +66,20 @@ class Submitter:
         settings = self._config.run_settings(request.overrides)
         with ExitStack() as holds:
             record = None
-            self._patiently(lambda: self._forget_false_start(request.run_id))
-            if self._patiently(lambda: self._ledger.stored(request.run_id)) is None:
+            self._with_retries(lambda: self._free_id_after_bad_input(request.run_id))
+            if self._with_retries(lambda: self._ledger.stored(request.run_id)) is None:
                 record = self._submit(request, settings, holds)
             if record is None:
-                holds.callback(self._patiently(lambda: self._ledger.hold(request.run_id)).release)
-                record = self._patiently(lambda: self._rejoin(request))
+                holds.callback(self._with_retries(lambda: self._ledger.hold(request.run_id)).release)
+                record = self._with_retries(lambda: self._rejoin(request))
             yield record
 
     def wait(self, run_id: str, poll_seconds: float = 0.1) -> RunRecord:
-        while (record := self._patiently(lambda: self._ledger.run(run_id))).state == "running":
+        while (record := self._with_retries(lambda: self._ledger.run(run_id))).state == "running":
             time.sleep(poll_seconds)
         return record
 
-    def _patiently(self, job: Callable[[], T]) -> T:
+    def _with_retries(self, job: Callable[[], T]) -> T:
         """Waits for as long as machines are missing, and keeps saying so."""
         reminder_due = 0.0
         while True:
@@ -91,14 +91,14 @@ class Submitter:
                     reminder_due = time.monotonic() + REMINDER_SECONDS
                 time.sleep(RETRY_SECONDS)
 
-    def _forget_false_start(self, run_id: str) -> None:
-        if (stored := self._ledger.stored(run_id)) and self._ledger.is_false_start(stored.record):
+    def _free_id_after_bad_input(self, run_id: str) -> None:
+        if (stored := self._ledger.stored(run_id)) and self._ledger.failed_on_bad_input(stored.record):
             self._ledger.forget(stored)
 
     def _submit(self, request: Request, settings: RunSettings, holds: ExitStack) -> RunRecord | None:
         """None if another client was first with this ID."""
-        self._patiently(lambda: self._refuse_spent_id(request.run_id))
-        order = self._patiently(self._ledger.take_order)
+        self._with_retries(lambda: self._refuse_spent_id(request.run_id))
+        order = self._with_retries(self._ledger.take_order)
         for _ in range(SNAPSHOT_TRIES):
             try:
                 return self._snapshot_and_queue(request, settings, order, holds)
@@ -115,17 +115,17 @@ class Submitter:
     ) -> RunRecord | None:
         space = SPACE_PREFIX + secrets.token_hex(8)
         # Until its record exists, only the hold tells the space from one that a dead client left behind.
-        if not (hold := self._patiently(lambda: self._ledger.hold_space(space, {}))):
+        if not (hold := self._with_retries(lambda: self._ledger.hold_space(space, {}))):
             raise _SnapshotLostError
         holds.callback(hold.release)
-        self._patiently(lambda: self._ledger.begin_space(space))
+        self._with_retries(lambda: self._ledger.begin_space(space))
         started, began, cpu = time.time(), time.monotonic(), time.process_time()
-        snapshot = self._patiently(lambda: self._snapshot(request.source, space))
+        snapshot = self._with_retries(lambda: self._snapshot(request.source, space))
         cost = Cost(started=started, seconds=time.monotonic() - began, cpu_seconds=time.process_time() - cpu)
         crash_point("before-submission")
         spec = RunSpec(snapshot=snapshot, settings=settings)
-        while not (stored := self._patiently(lambda: self._ledger.stored(request.run_id))):
-            self._patiently(lambda: self._try_to_queue(request, order, space, hold, spec, cost))
+        while not (stored := self._with_retries(lambda: self._ledger.stored(request.run_id))):
+            self._with_retries(lambda: self._try_to_queue(request, order, space, hold, spec, cost))
         crash_point("after-submission")
         return stored.record if stored.record.space == space else None
 

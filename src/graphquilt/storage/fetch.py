@@ -7,7 +7,7 @@ from functools import partial
 
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage.blobs import BlobRef
-from graphquilt.storage.fleet import Call, Fleet, Race
+from graphquilt.storage.connections import Call, RequestGroup, StoreConnections
 from graphquilt.storage.links import Request
 from graphquilt.storage.placement import COPIES, Ring
 
@@ -37,18 +37,18 @@ class Fetch:
         self._unsettled: dict[Call, list[int]] = {}
         self._anyone_answered = False
 
-    def run(self, fleet: Fleet, ring: Ring, here: str | None) -> None:
+    def run(self, stores: StoreConnections, ring: Ring, here: str | None) -> None:
         if not self._refs:
             return
-        choose = partial(_choose, ring, fleet.suspects(), here, random.random() < 0.5)
+        choose = partial(_choose, ring, stores.suspects(), here, random.random() < 0.5)
         failures: dict[str, str] = {}
-        with Race(fleet, fleet.timing.patience) as race:
-            self._ask_next(race, choose, range(len(self._refs)))
-            for call in race:
+        with RequestGroup(stores, stores.timing.patience) as group:
+            self._ask_next(group, choose, range(len(self._refs)))
+            for call in group:
                 self._anyone_answered |= call.succeeded
                 if call.error:
                     failures[call.node] = f"{call.node}: {call.error}"
-                self._ask_next(race, choose, self._unsettled.pop(call, ()))
+                self._ask_next(group, choose, self._unsettled.pop(call, ()))
                 # A prompt reply is read to its very end, so that its connection can be kept.
                 if not self._missing and not self._unsettled:
                     break
@@ -56,10 +56,10 @@ class Fetch:
             raise BlobLostError(sorted({self._refs[item].digest for item in self._missing}), failures)
         if self._missing:
             failure = next(reversed(failures.values()), None)
-            raise UnavailableError(f"waiting for any of {len(fleet.urls)} storage node(s); {failure}")
+            raise UnavailableError(f"waiting for any of {len(stores.urls)} storage node(s); {failure}")
 
     def _ask_next(
-        self, race: Race, choose: Callable[[BlobRef, int], Sequence[str]], items: Iterable[int]
+        self, group: RequestGroup, choose: Callable[[BlobRef, int], Sequence[str]], items: Iterable[int]
     ) -> None:
         by_node = defaultdict(list)
         for item in items:
@@ -70,7 +70,7 @@ class Fetch:
         for node, share in by_node.items():
             for batch in self._batches(share):
                 request = Request("POST", self._route, self._encode(batch), self._receiver(batch))
-                self._unsettled[race.start(node, request)] = batch
+                self._unsettled[group.start(node, request)] = batch
 
     def _batches(self, items: list[int]) -> Iterator[list[int]]:
         start = weight = 0

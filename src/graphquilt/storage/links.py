@@ -1,7 +1,7 @@
 """One request to one storage node, as a coroutine over a non-blocking TLS socket.
 
 This speaks only the narrow HTTP that our own node speaks. The usual clients either cost twice the processor
-for each byte, or block, and so need a thread for each request in flight: see journal/storage-transport.md.
+for each byte, or block, and so need a thread for each request in active: see journal/storage-transport.md.
 """
 
 import os
@@ -66,14 +66,14 @@ class Link:
         """Raises OSError if it fails, after which the link must be closed."""
         if self._socket:
             try:
-                return (yield from self._converse(self._socket, request))
+                return (yield from self._send_and_receive(self._socket, request))
             except OSError:
                 # The node may have restarted while the connection lay idle. Every request is safe to repeat.
                 if self._answered:
                     raise
                 self.close()
         connection = yield from self._connect()
-        return (yield from self._converse(connection, request))
+        return (yield from self._send_and_receive(connection, request))
 
     def _connect(self) -> Generator[int, None, socket.socket]:
         host = self._url.hostname or ""
@@ -96,7 +96,7 @@ class Link:
             except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as blocked:
                 yield _needs(blocked)
 
-    def _converse(self, connection: socket.socket, request: Request) -> Steps:
+    def _send_and_receive(self, connection: socket.socket, request: Request) -> Steps:
         self._answered = False
         method, path, body, on_part, catalog = request
         head = (

@@ -22,9 +22,9 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UsageError
 from graphquilt.storage import wire
 from graphquilt.storage.disk import NOTHING, Copy, Disk
-from graphquilt.storage.metrics import StoreMetrics
 from graphquilt.storage.ownership import Stamp, WrongOwnerError
 from graphquilt.storage.prefork import accept_forever, fork_together
+from graphquilt.storage.store_metrics import StoreMetrics
 
 log = logging.getLogger(__name__)
 

@@ -18,9 +18,9 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage import formats, wire
 from graphquilt.storage.blobs import BlobRef, Bytes
+from graphquilt.storage.connections import Call, RequestGroup, StoreConnections, Timing
 from graphquilt.storage.disk import check_space
 from graphquilt.storage.fetch import Fetch
-from graphquilt.storage.fleet import Call, Fleet, Race, Timing
 from graphquilt.storage.links import Request
 from graphquilt.storage.placement import COPIES, Ring
 from graphquilt.storage.survey import Findings, survey
@@ -47,7 +47,7 @@ class ReplicatedBlobs:
     ) -> None:
         """Only writers call `catalog_identity`. `here` names this machine, whose copies are read first."""
         self._catalog_identity = functools.cache(catalog_identity)
-        self._fleet = Fleet(stores, tls, timing or Timing())
+        self._stores = StoreConnections(stores, tls, timing or Timing())
         self._ring = Ring(stores)
         self._here = here
         self.nodes = self._ring.names
@@ -72,7 +72,7 @@ class ReplicatedBlobs:
                 sections[item] = section
             return section is not None
 
-        Fetch("/sections", refs, encode, accept).run(self._fleet, self._ring, self._here)
+        Fetch("/sections", refs, encode, accept).run(self._stores, self._ring, self._here)
         return sections
 
     def gather_rows(self, wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]]) -> NDArray[np.uint8]:
@@ -88,7 +88,7 @@ class ReplicatedBlobs:
 
         weights = [run.indices.nbytes for run in runs]
         fetch = Fetch("/rows", [run.ref for run in runs], encode, accept, weights)
-        fetch.run(self._fleet, self._ring, self._here)
+        fetch.run(self._stores, self._ring, self._here)
         return rows
 
     def delete(self, refs: Sequence[BlobRef]) -> None:
@@ -108,40 +108,40 @@ class ReplicatedBlobs:
         # A sweep deletes what it cannot name, so it speaks for the catalog that is there now.
         self._catalog_identity.cache_clear()
         request = self._change("/sweep", [space, *{ref.digest for ref in keep}])
-        self._tell((node, request) for node in self._fleet.urls)
+        self._tell((node, request) for node in self._stores.urls)
 
     def adopt(self) -> list[str]:
         request = self._change("/adopt", [])
-        return sorted(self._fleet.broadcast(((node, request) for node in self._fleet.urls), patient=True))
+        return sorted(self._stores.broadcast(((node, request) for node in self._stores.urls), patient=True))
 
     def spaces(self) -> set[str]:
         found: set[str] = set()
         request = Request(
             "POST", "/spaces", wire.request_body([]), lambda name: found.add(str(name, "ascii"))
         )
-        self._tell((node, request) for node in self._fleet.urls)
+        self._tell((node, request) for node in self._stores.urls)
         return found
 
     def unreachable(self, seconds: float) -> list[str]:
-        return self._fleet.roll_call(seconds)
+        return self._stores.ping_all(seconds)
 
     def audit(self, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = ()) -> list[int]:
-        surveyed = survey(self._fleet, self._ring, refs, deep=deep, without=without)
+        surveyed = survey(self._stores, self._ring, refs, deep=deep, without=without)
         return [len(findings.sound) for findings in surveyed]
 
     def rotten(self, refs: Sequence[BlobRef], *, without: Collection[str] = ()) -> list[BlobRef]:
-        surveyed = survey(self._fleet, self._ring, refs, deep=True, without=without)
+        surveyed = survey(self._stores, self._ring, refs, deep=True, without=without)
         return [findings.ref for findings in surveyed if findings.rotten]
 
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
-        surveyed = survey(self._fleet, self._ring, list(dict.fromkeys(refs)), deep=deep)
+        surveyed = survey(self._stores, self._ring, list(dict.fromkeys(refs)), deep=deep)
         damaged = [findings for findings in surveyed if len(findings.sound) < self.copies or findings.rotten]
         with ThreadPoolExecutor(_PARALLEL_REPAIRS) as pool:
-            alive = list(pool.map(self._mend, damaged))
+            alive = list(pool.map(self._repair_one, damaged))
         return [findings.ref for findings, is_alive in zip(damaged, alive, strict=True) if not is_alive]
 
     def close(self) -> None:
-        self._fleet.close()
+        self._stores.close()
 
     def _change(self, route: str, items: Sequence[object]) -> Request:
         return Request("POST", route, wire.request_body(items), catalog=self._catalog_identity())
@@ -153,7 +153,7 @@ class ReplicatedBlobs:
         return blob.ref
 
     def _writable(self, ref: BlobRef) -> Iterator[str]:
-        suspects = self._fleet.suspects()
+        suspects = self._stores.suspects()
         yield from (node for node in self._ring.order(ref) if node not in suspects)
         yield from (node for node in self._ring.order(ref) if node in suspects)
 
@@ -163,40 +163,40 @@ class ReplicatedBlobs:
         request = Request("PUT", path, blob.data, catalog=self._catalog_identity())
         began = time.monotonic()
         confirmed: set[str] = set()
-        with Race(self._fleet, self._fleet.timing.disk_patience) as race:
-            race.late_after *= _FIRST_COPY_GRACE
-            calls = [race.start(node, request) for node in itertools.islice(nodes, copies)]
+        with RequestGroup(self._stores, self._stores.timing.disk_patience) as group:
+            group.late_after *= _FIRST_COPY_GRACE
+            calls = [group.start(node, request) for node in itertools.islice(nodes, copies)]
             replaced: set[Call] = set()
-            for call in race:
+            for call in group:
                 if call.succeeded:
                     confirmed.add(call.node)
                     if len(confirmed) == copies:
                         return
                     crash_point("put-after-first-copy")
-                    race.late_after = self._fleet.timing.late + 2 * (time.monotonic() - began)
+                    group.late_after = self._stores.timing.late + 2 * (time.monotonic() - began)
                 elif call not in replaced:
                     replaced.add(call)
-                    calls += [race.start(node, request) for node in itertools.islice(nodes, 1)]
+                    calls += [group.start(node, request) for node in itertools.islice(nodes, 1)]
         self._catalog_identity.cache_clear()  # The stores may have been given to a new catalog.
         reasons = "".join(f"; {call.node}: {call.error}" for call in calls[:5] if call.error)
         raise UnavailableError(
             f"waiting for {copies} storage nodes that can take a copy, and {len(confirmed)} of "
-            f"{len(self._fleet.urls)} can{reasons}"
+            f"{len(self._stores.urls)} can{reasons}"
         )
 
     def _tell(self, requests: Iterable[tuple[str, Request]]) -> None:
         """Best effort: silent nodes are left out, unless there is nobody else."""
-        silent = self._fleet.silent()
-        if len(silent) == len(self._fleet.urls):
+        silent = self._stores.silent()
+        if len(silent) == len(self._stores.urls):
             silent.clear()
-        self._fleet.broadcast((node, request) for node, request in requests if node not in silent)
+        self._stores.broadcast((node, request) for node, request in requests if node not in silent)
 
-    def _mend(self, findings: Findings) -> bool:
+    def _repair_one(self, findings: Findings) -> bool:
         """False if there is no sound copy to start from."""
         ref, sound, rotten = findings
         if not sound:
             return False
-        unfit = self._fleet.silent() | sound | rotten
+        unfit = self._stores.silent() | sound | rotten
         spare = (node for node in self._writable(ref) if node not in unfit)
         targets = itertools.chain(rotten, spare)
         if (first := next(targets, None)) is None:
@@ -219,5 +219,5 @@ class ReplicatedBlobs:
             return bool(found)
 
         body = wire.request_body([(ref.space, ref.digest)])
-        Fetch("/blobs", [ref], lambda _: body, accept).run(self._fleet, self._ring, self._here)
+        Fetch("/blobs", [ref], lambda _: body, accept).run(self._stores, self._ring, self._here)
         return formats.Sealed(ref, found[0])

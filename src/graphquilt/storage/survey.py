@@ -8,8 +8,8 @@ from typing import NamedTuple
 from graphquilt.errors import UnavailableError
 from graphquilt.storage import wire
 from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.connections import StoreConnections
 from graphquilt.storage.disk import Copy
-from graphquilt.storage.fleet import Fleet
 from graphquilt.storage.links import Request
 from graphquilt.storage.placement import COPIES, LIKELY_HOLDERS, Ring
 
@@ -21,7 +21,12 @@ class Findings(NamedTuple):
 
 
 def survey(
-    fleet: Fleet, ring: Ring, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = ()
+    stores: StoreConnections,
+    ring: Ring,
+    refs: Sequence[BlobRef],
+    *,
+    deep: bool,
+    without: Collection[str] = (),
 ) -> list[Findings]:
     """Ask each blob's favourite nodes, and then ever more about those that are short of copies.
 
@@ -29,22 +34,22 @@ def survey(
     coordinator recompute it. Those that the caller would do `without` are never asked.
     """
     blobs = [Findings(ref, set(), set()) for ref in refs]
-    everyone = set(fleet.urls)
-    silent = set(without) if deep else fleet.silent().union(without)
+    everyone = set(stores.urls)
+    silent = set(without) if deep else stores.silent().union(without)
 
     # Only a deep survey cares about spare copies, which may be rotten.
     reaches = [LIKELY_HOLDERS] if deep else [COPIES, LIKELY_HOLDERS]
     short = blobs
     for asked, reach in pairwise([0, *reaches]):
         plan = ((blob, set(ring.likely_holders(blob.ref)[asked:reach]) - silent) for blob in short)
-        silent |= fleet.broadcast(_requests(plan, deep), deep=deep)
+        silent |= stores.broadcast(_requests(plan, deep), deep=deep)
         short = [blob for blob in short if len(blob.sound) < COPIES]
 
     plan = ((blob, everyone.difference(ring.likely_holders(blob.ref), silent)) for blob in short)
-    silent |= fleet.broadcast(_requests(plan, deep), deep=deep)
+    silent |= stores.broadcast(_requests(plan, deep), deep=deep)
 
     lost = [(blob, silent.difference(without)) for blob in blobs if not blob.sound]
-    if lost and fleet.broadcast(_requests(lost, deep), patient=True, deep=deep) == everyone:
+    if lost and stores.broadcast(_requests(lost, deep), patient=True, deep=deep) == everyone:
         raise UnavailableError(f"waiting for any of {len(everyone)} storage node(s)")
     return blobs
 

@@ -42,16 +42,18 @@ def publishes_in_two_steps(ledger):
 
 
 def training_with(settings):
-    def plant(performer):
-        run = performer.Performer._run
+    def plant(executor):
+        run = executor.Executor._run
 
-        def altered(self, order, *rest):
-            if order.task.step == "train":
-                changed = order.spec.settings.model_copy(update=settings())
-                order = order.model_copy(update={"spec": order.spec.model_copy(update={"settings": changed})})
-            return run(self, order, *rest)
+        def altered(self, request, *rest):
+            if request.task.step == "train":
+                changed = request.spec.settings.model_copy(update=settings())
+                request = request.model_copy(
+                    update={"spec": request.spec.model_copy(update={"settings": changed})}
+                )
+            return run(self, request, *rest)
 
-        performer.Performer._run = altered
+        executor.Executor._run = altered
 
     return plant
 
@@ -106,11 +108,11 @@ def founds_unasked(starting):
 
 
 def blames_the_run(blame):
-    blame.Blame.failed = lambda self, attempt, trouble, now: blame.GraphquiltError(trouble.message)
+    blame.Blame.failed = lambda self, attempt, failure, now: blame.GraphquiltError(failure.message)
 
 
 def never_races(blame):
-    blame.Blame.place_racer = lambda *_: None
+    blame.Blame.place_speculative = lambda *_: None
 
 
 def never_sees_a_hang(hangs):
@@ -138,20 +140,23 @@ BUGS = {
     "one-copy": {"storage.replicated": one_copy},
     "no-fencing": {"cluster.election": never_steps_down, "storage.etcd": commits_unfenced},
     "two-steps": {"runs.ledger": publishes_in_two_steps},
-    "unseeded": {"runs.performer": training_with(lambda: {"seed": secrets.randbits(31)})},
-    "no-gate": {"runs.performer": training_with(lambda: {"max_alignment_error": float("inf")})},
-    "forgetful": {"runs.schedule": forgets_receipts},
-    "no-cancel": {"runs.ledger": cancels_nothing, "runs.retention": frees_nothing},
+    "unseeded": {"runs.execution.executor": training_with(lambda: {"seed": secrets.randbits(31)})},
+    "no-gate": {"runs.execution.executor": training_with(lambda: {"max_alignment_error": float("inf")})},
+    "forgetful": {"runs.scheduling.schedule": forgets_receipts},
+    "no-cancel": {"runs.ledger": cancels_nothing, "runs.maintenance.retention": frees_nothing},
     "no-hold": {"runs.promotion": never_holds},
     "rollback-undone": {"runs.ledger": forgets_rollbacks},
     "rollback-by-age": {"runs.ledger": rolls_back_by_age},
-    "eager-retention": {"runs.retention": counts_runs_of_any_kind},
-    "no-owner": {"storage.ownership": obeys_any_catalog, "runs.orphans": sweeps_the_unknown},
+    "eager-retention": {"runs.maintenance.retention": counts_runs_of_any_kind},
+    "no-owner": {"storage.ownership": obeys_any_catalog, "runs.maintenance.retention": sweeps_the_unknown},
     "founds-unasked": {"cluster.membership.starting": founds_unasked},
-    "blames-the-run": {"runs.blame": blames_the_run},
-    "waits-for-ever": {"runs.blame": never_races, "cluster.hangs": never_sees_a_hang},
-    "one-version": {"cluster.upgrades": fails_other_versions},
-    "wall-clock": {"runs.schedule": trusts_workers_clocks},
+    "blames-the-run": {"runs.scheduling.blame": blames_the_run},
+    "waits-for-ever": {
+        "runs.scheduling.blame": never_races,
+        "cluster.task_processes.hangs": never_sees_a_hang,
+    },
+    "one-version": {"cluster.coordinator.upgrades": fails_other_versions},
+    "wall-clock": {"runs.scheduling.schedule": trusts_workers_clocks},
 }
 
 

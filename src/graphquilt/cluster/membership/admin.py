@@ -1,5 +1,7 @@
 """The calls that administer one etcd member, through its JSON gateway."""
 
+import logging
+from contextlib import suppress
 from typing import Any, Final, NamedTuple
 
 import httpx
@@ -8,6 +10,9 @@ from graphquilt.errors import UnavailableError
 from graphquilt.home import Node, Port
 
 _MAINTENANCE_SECONDS: Final = 300
+log = logging.getLogger(__name__)
+
+_FULL_SHARE: Final = 0.9
 
 
 class Identity(NamedTuple):
@@ -93,6 +98,24 @@ class Admin:
         if response.is_success:
             return dict(response.json())
         raise UnavailableError(f"{self.node.name} declined {method}: {response.text}")
+
+
+def make_room(member: Admin, quota_bytes: int) -> bool:
+    """False if the catalog is still too full to be written."""
+    if not (alarms := member.space_alarms()):
+        return True
+    with suppress(UnavailableError):  # Another member may have compacted this far already.
+        member.compact()
+    usage = member.usage()
+    if usage.live_bytes > _FULL_SHARE * quota_bytes:
+        return False
+    if usage.file_bytes > _FULL_SHARE * quota_bytes:
+        member.defragment()
+    # Other members' alarms too, since they may have left the cluster. One that is still full raises it again.
+    for alarm in alarms:
+        member.clear_alarm(alarm)
+    log.warning("the catalog was full, and dropping its old revisions has made room")
+    return True
 
 
 def _identities(answer: dict[str, Any]) -> list[Identity]:

@@ -9,7 +9,7 @@ from typing import Final
 
 import httpx
 
-from graphquilt.cluster.membership.disk import MemberDisk
+from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.cluster.membership.rules import Count, majority_of
 from graphquilt.cluster.membership.witnesses import HEARTBEAT_PATH, Heartbeat
 from graphquilt.home import Node, Port
@@ -21,7 +21,7 @@ _SLACK: Final = 3
 """A witness that is no more than so many heartbeats behind still counts as listening."""
 
 
-class Heart:
+class HeartbeatSender:
     def __init__(self, name: str, disk: MemberDisk, witnesses: Sequence[Node], http: httpx.Client) -> None:
         self._name, self._disk, self._witnesses, self._http = name, disk, witnesses, http
         self._heard: dict[str, int] = {}

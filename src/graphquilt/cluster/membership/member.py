@@ -12,11 +12,10 @@ from prometheus_client import Metric
 from prometheus_client.parser import text_string_to_metric_families
 
 from graphquilt.cluster import processes, reports
-from graphquilt.cluster.membership.admin import Admin, Identity
-from graphquilt.cluster.membership.disk import SLOTS, MemberDisk
-from graphquilt.cluster.membership.etcd import etcd_command, find_etcd
-from graphquilt.cluster.membership.heartbeat import Heart
-from graphquilt.cluster.membership.quota import make_room
+from graphquilt.cluster.membership.admin import Admin, Identity, make_room
+from graphquilt.cluster.membership.etcd_command import etcd_command, find_etcd
+from graphquilt.cluster.membership.heartbeat import HeartbeatSender
+from graphquilt.cluster.membership.member_disk import SLOTS, MemberDisk
 from graphquilt.cluster.membership.rules import Count, Start
 from graphquilt.cluster.membership.starting import OTHERS, Starter
 from graphquilt.crashpoints import crash_point
@@ -49,7 +48,7 @@ class Member:
         self._tls = home.credentials.client_context()
         self._http = httpx.Client(verify=self._tls, timeout=_TIMEOUT_SECONDS, trust_env=False)
         self._starter = Starter(home, node, self.disk, self._tls)
-        self._heart = Heart(node.name, self.disk, self._starter.witnesses, self._http)
+        self._heartbeats = HeartbeatSender(node.name, self.disk, self._starter.witnesses, self._http)
         self._waiting_for: str | None = OTHERS
         self._permission: reports.Permission | None = None
         self._permitted_until = 0.0
@@ -162,7 +161,7 @@ class Member:
 
     def _watch(self, etcd: Process, slot: str) -> None:
         self._home.spend_founding_token()
-        with self._heart.beating(slot):
+        with self._heartbeats.beating(slot):
             if self._await_quorum(etcd):
                 self._serve(etcd)
 

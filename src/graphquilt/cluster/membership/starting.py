@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from typing import Final, NamedTuple
 
 from graphquilt.cluster import reports
-from graphquilt.cluster.membership.disk import MemberDisk
+from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.cluster.membership.rules import Age, Start, age_of_disk, majority_of, start_without_quorum
 from graphquilt.cluster.membership.witnesses import store_witnesses
 from graphquilt.cluster.reports import DiskState, NodeReport, Permission

@@ -74,8 +74,8 @@ class Supervisor:
         self.member, self.gateway = None, None
         if "catalog" in node.roles:
             # Imported here to spare the other nodes, which are nearly all, an HTTP client.
-            from graphquilt.cluster.gateway import Gateway
             from graphquilt.cluster.membership.member import Member
+            from graphquilt.cluster.supervisor.gateway import Gateway
 
             self._services["catalog"] = self.member = Member(home, node, data_dir / "catalog")
             self.gateway = Gateway(node, home.credentials)

@@ -90,7 +90,7 @@ class _Handler(BaseHTTPRequestHandler):
         return HTTPStatus.OK, b""
 
     def log_message(self, format: str, *args: object) -> None:
-        """Scrapes are not news."""
+        """Requests are not logged, since nearly all of them are scrapes."""
 
     def _send(self, status: int, body: bytes, content_type: str = "application/json") -> None:
         self.send_response(status)

@@ -29,11 +29,11 @@ class Attempt:
 class _Worker:
     free: int
     warm: bool = False
-    """It has had a task, so it has connections to the storage nodes, and has read rosters."""
+    """It has had a task, so it has connections to the storage nodes, and has read step_indexes."""
     attempts: set[int] = field(default_factory=set)
 
 
-class Fleet:
+class WorkerPool:
     def __init__(self, first_attempt: int) -> None:
         self.attempts: dict[int, Attempt] = {}
         self._ids = itertools.count(first_attempt)
@@ -88,10 +88,10 @@ class Fleet:
         names = (name for rank in sorted(self._idle, reverse=True) for name in self._idle[rank])
         return next((name for name in names if name not in avoiding), None)
 
-    def share(self, name: str, rivals: int) -> int:
-        """How many of this worker's slots one task may take, if `rivals` tasks want slots."""
+    def share(self, name: str, competing_tasks: int) -> int:
+        """How many of this worker's slots one task may take, if `competing_tasks` tasks want slots."""
         in_all = sum(free * len(names) for (free, _), names in self._idle.items())
-        return max(1, min(in_all // rivals, self._workers[name].free))
+        return max(1, min(in_all // competing_tasks, self._workers[name].free))
 
     def attempts_at(self, task: TaskId) -> list[Attempt]:
         return self._by_task.get(task, [])

@@ -5,16 +5,16 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import Final, Literal
 
-from graphquilt.runs import events
-from graphquilt.runs.backlog import Backlog, StepState
-from graphquilt.runs.blame import Blame
-from graphquilt.runs.fleet import Fleet
-from graphquilt.runs.orders import ORDER_SECONDS, Order
-from graphquilt.runs.records import PARTITION_STEP, Incident, RunRecord, TaskId
+from graphquilt.runs.records import PARTITION_STEP, HistoryEntry, RunRecord, TaskId
+from graphquilt.runs.scheduling import events
+from graphquilt.runs.scheduling.backlog import Backlog, StepState
+from graphquilt.runs.scheduling.blame import Blame
+from graphquilt.runs.scheduling.worker_pool import WorkerPool
+from graphquilt.runs.task_requests import REQUEST_EXPIRY_SECONDS, TaskRequest
 from graphquilt.storage.blobs import BlobRef
 
 INLINE_TASKS: Final = 8
-"""The results of a step this small travel inside orders, which saves writing a roster."""
+"""The results of a step this small travel inside orders, which saves writing a step_index."""
 RACE_MEDIANS: Final = 2.0
 RACE_AT_LEAST_SECONDS: Final = 1.0
 RACE_BLIND_SECONDS: Final = 30.0
@@ -28,16 +28,16 @@ class Dispatcher:
         self,
         run: RunRecord,
         backlog: Backlog,
-        fleet: Fleet,
+        workers: WorkerPool,
         blame: Blame,
         stores: Sequence[str],
         instruct: Callable[[events.Instruction], None],
     ) -> None:
-        self._run, self._backlog, self._fleet, self._blame = run, backlog, fleet, blame
+        self._run, self._backlog, self._workers, self._blame = run, backlog, workers, blame
         self._instruct = instruct
         self._first_places = {name: place for place, name in enumerate(stores)}
         self._by_priority = sorted(backlog.steps.values(), key=lambda state: state.step.tasks > 1)
-        self._rosters: dict[str, BlobRef | None] = {}
+        self._step_indexes: dict[str, BlobRef | None] = {}
         """None while it is being written."""
         self._seconds: defaultdict[str, list[float]] = defaultdict(list)
         self._postponed: dict[TaskId, float] = {}
@@ -61,14 +61,18 @@ class Dispatcher:
     def measured(self, step: str, seconds: float) -> None:
         bisect.insort(self._seconds[step], seconds)
 
-    def roster_written(self, step: str, roster: BlobRef) -> None:
-        self._rosters[step] = roster
+    def step_index_written(self, step: str, step_index: BlobRef) -> None:
+        self._step_indexes[step] = step_index
 
-    def forget_rosters(self, digests: Collection[str]) -> bool:
-        """Have any of these that are rosters written again. Returns whether there were some."""
-        steps = [step for step, roster in self._rosters.items() if roster and roster.digest in digests]
+    def forget_step_indexes(self, digests: Collection[str]) -> bool:
+        """Have any of these that are step_indexes written again. Returns whether there were some."""
+        steps = [
+            step
+            for step, step_index in self._step_indexes.items()
+            if step_index and step_index.digest in digests
+        ]
         for step in steps:
-            del self._rosters[step]
+            del self._step_indexes[step]
         return bool(steps)
 
     def dispatch(self, now: float) -> None:
@@ -80,18 +84,18 @@ class Dispatcher:
                 if not state.is_ready(number):
                     continue
                 task = TaskId(state.step.name, number, state.due[number])
-                if not (self._awaits_retry(task) or self._fleet.counted_on(task)):
+                if not (self._awaits_retry(task) or self._workers.counted_on(task)):
                     self._start("started", task, worker, self._threads(state, worker, open_steps), now)
 
     def race(self, now: float) -> None:
         """Give slots that nothing else wants to further attempts at stragglers, oldest first."""
-        for attempt in list(self._fleet.attempts.values()):
-            if not self._fleet.idle_workers():
+        for attempt in list(self._workers.attempts.values()):
+            if not self._workers.idle_workers():
                 return
             task, state = attempt.task, self._backlog.steps[attempt.task.step]
             if now - attempt.started <= (overdue := self._overdue_after(state)):
                 continue
-            running = self._fleet.counted_on(task)
+            running = self._workers.counted_on(task)
             third_is_due = len(running) == 2 and now - attempt.started > max(overdue, THIRD_ATTEMPT_SECONDS)
             if (
                 (len(running) == 1 or third_is_due)
@@ -100,22 +104,22 @@ class Dispatcher:
                 and task not in self._postponed
                 and state.is_ready(task.number)
                 and self._is_open(state)
-                and (worker := self._blame.place_racer(task))
+                and (worker := self._blame.place_speculative(task))
             ):
                 threads = self._threads(state, worker, ()) if state.step.tasks == 1 else 1
                 self._start("raced", task, worker, threads, now)
 
     def _start_retries(self, now: float) -> None:
-        for task in list(self._retries) if self._fleet.idle_workers() else ():
+        for task in list(self._retries) if self._workers.idle_workers() else ():
             state = self._backlog.steps[task.step]
-            is_wanted = self._backlog.is_due(task) and not self._fleet.counted_on(task)
+            is_wanted = self._backlog.is_due(task) and not self._workers.counted_on(task)
             if not (is_wanted and state.is_ready(task.number) and self._is_open(state)):
                 del self._retries[task]
                 self.enqueue(task)
             elif worker := self._blame.place(task):
                 del self._retries[task]
                 self._start("started", task, worker, self._threads(state, worker, self._open_steps()), now)
-                if not self._fleet.idle_workers():
+                if not self._workers.idle_workers():
                     return
 
     def _awaits_retry(self, task: TaskId) -> bool:
@@ -126,10 +130,10 @@ class Dispatcher:
 
     def _pairings(self, state: StepState) -> Iterator[tuple[str, int]]:
         """Workers and queued tasks. A machine first takes those whose blobs are on its own disk."""
-        for worker in self._fleet.idle() if state.step.tasks > 1 else ():
+        for worker in self._workers.idle() if state.step.tasks > 1 else ():
             if (number := self._local_task(state, worker)) is not None:
                 yield worker, number
-        while state.queue and (anyone := self._fleet.pick()):
+        while state.queue and (anyone := self._workers.pick()):
             number = self._local_task(state, anyone)
             yield anyone, next(iter(state.queue)) if number is None else number
 
@@ -146,12 +150,12 @@ class Dispatcher:
         others = sum(len(other.queue) for other in open_steps if other is not state)
         if state.step.tasks == 1:
             # It cannot take up cores that fall idle later, and the others can.
-            return self._fleet.share(worker, 1 + bool(others))
-        unstarted = len(state.due) - self._fleet.under_way[state.step.name]
-        return self._fleet.share(worker, max(1, unstarted) + others)
+            return self._workers.share(worker, 1 + bool(others))
+        unstarted = len(state.due) - self._workers.under_way[state.step.name]
+        return self._workers.share(worker, max(1, unstarted) + others)
 
     def _is_open(self, state: StepState) -> bool:
-        """Whether all that the whole step reads is there. Asks for the rosters that it lacks."""
+        """Whether all that the whole step reads is there. Asks for the step_indexes that it lacks."""
         if not state.due:
             return False
         is_open = True
@@ -159,20 +163,20 @@ class Dispatcher:
             name = source.step.name
             if source.due:
                 is_open = False
-            elif source.step.tasks > INLINE_TASKS and not self._rosters.get(name):
+            elif source.step.tasks > INLINE_TASKS and not self._step_indexes.get(name):
                 is_open = False
-                if name not in self._rosters:
-                    self._rosters[name] = None
-                    self._instruct(events.WriteRoster(name, source.results()))
+                if name not in self._step_indexes:
+                    self._step_indexes[name] = None
+                    self._instruct(events.WriteStepIndex(name, source.results()))
         return is_open
 
     def _overdue_after(self, state: StepState) -> float:
         seconds = self._seconds[state.step.name]
         # Racing a partition sooner would gain nothing: its receipt waits until its orders have expired.
-        shortest = ORDER_SECONDS if state.step.name == PARTITION_STEP else RACE_AT_LEAST_SECONDS
+        shortest = REQUEST_EXPIRY_SECONDS if state.step.name == PARTITION_STEP else RACE_AT_LEAST_SECONDS
         if 2 * len(seconds) < state.step.tasks:
             # The more machines stand waiting for a lone task, the less a wasted attempt matters.
-            waiting = self._fleet.idle_workers() if state.step.tasks == 1 else 1
+            waiting = self._workers.idle_workers() if state.step.tasks == 1 else 1
             shortest = max(shortest, RACE_BLIND_SECONDS / waiting)
         return max(shortest, RACE_MEDIANS * seconds[len(seconds) // 2] if seconds else 0)
 
@@ -181,18 +185,20 @@ class Dispatcher:
     ) -> None:
         steps = self._backlog.steps
         state = steps[task.step]
-        rosters = {source.step.name: self._rosters.get(source.step.name) for source in state.reads_all}
-        order = Order(
+        step_indexes = {
+            source.step.name: self._step_indexes.get(source.step.name) for source in state.reads_all
+        }
+        request = TaskRequest(
             run_id=self._run.id,
             code_version=self._run.code_version,
             spec=self._run.spec,
             task=task,
             space=self._run.space_of(task.step),
-            every={name: steps[name].results() for name, ref in rosters.items() if not ref},
-            rosters={name: ref for name, ref in rosters.items() if ref},
-            own={source.step.name: source.legs[task.number][-1] for source in state.reads_own},
-            last_leg=state.legs[task.number][task.leg - 1] if task.leg else None,
+            every={name: steps[name].results() for name, ref in step_indexes.items() if not ref},
+            step_indexes={name: ref for name, ref in step_indexes.items() if ref},
+            own={source.step.name: source.segments[task.number][-1] for source in state.reads_own},
+            last_segment=state.segments[task.number][task.segment - 1] if task.segment else None,
             threads=threads,
         )
-        self._instruct(events.Start(self._fleet.begin(task, worker, threads, now).id, worker, order))
-        self._instruct(Incident(now, kind, worker, task))
+        self._instruct(events.Start(self._workers.begin(task, worker, threads, now).id, worker, request))
+        self._instruct(HistoryEntry(now, kind, worker, task))

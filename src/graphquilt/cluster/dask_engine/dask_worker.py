@@ -1,4 +1,4 @@
-"""A Dask worker that hands each order to a child process, and keeps saying which it is working on."""
+"""A Dask worker that hands each request to a child process, and keeps saying which it is working on."""
 
 import asyncio
 import time
@@ -10,29 +10,31 @@ from typing import Any, Final, cast
 from distributed import Worker, get_worker
 from tornado.ioloop import PeriodicCallback
 
-from graphquilt.cluster import dask_setup
-from graphquilt.cluster.children import ChildDiedError, Children
+from graphquilt.cluster.dask_engine import dask_setup
+from graphquilt.cluster.task_processes.process_pool import ProcessPool, TaskProcessError
 from graphquilt.errors import describe
-from graphquilt.runs.orders import LATE, ORDER_SECONDS, Trouble
+from graphquilt.runs.task_requests import LATE, REQUEST_EXPIRY_SECONDS, TaskFailure
 
-PULSE_SECONDS: Final = 0.6
+REPORT_SECONDS: Final = 0.6
 JOIN_SECONDS: Final = 20.0
 CLOSE_SECONDS: Final = 3.0
 
 
 class TaskWorker(Worker):
-    def __init__(self, address: str, children: Children, code_version: str, **options: Any) -> None:
+    def __init__(self, address: str, pool: ProcessPool, code_version: str, **options: Any) -> None:
         about = {"code_version": lambda _: code_version}
         super().__init__(
             address, dashboard=False, memory_limit=0, extensions={}, startup_information=about, **options
         )
-        self._children = children
+        self._pool = pool
         self._asking: dict[int, asyncio.Task[bytes]] = {}
         self.stream_handlers[dask_setup.ABORT] = self._abort
         self._unanswered_since: float | None = None
         self._clock_offset: float | None = None
-        self._running_at_last_pulse: set[int] = set()
-        self.periodic_callbacks["pulse"] = PeriodicCallback(self._pulse, PULSE_SECONDS * 1000)
+        self._running_last_time: set[int] = set()
+        self.periodic_callbacks["report_running"] = PeriodicCallback(
+            self._report_running, REPORT_SECONDS * 1000
+        )
 
     def start_http_server(self, *args: Any, **kwargs: Any) -> None:
         """Dask's would ask nobody for credentials."""
@@ -45,73 +47,73 @@ class TaskWorker(Worker):
         self._unanswered_since = self._unanswered_since or time.monotonic()
         await super().heartbeat()
 
-    async def answer(self, attempt: int, order: bytes) -> bytes:
+    async def answer(self, attempt: int, request: bytes) -> bytes:
         """Always an outcome. Dask would keep an exception to itself, and the attempt would seem silent."""
         expires = self._expiry(attempt)
         if time.monotonic() > expires:
             return LATE.model_dump_json().encode()
-        asking = self._asking[attempt] = asyncio.create_task(self._children.ask(order, expires))
+        asking = self._asking[attempt] = asyncio.create_task(self._pool.ask(request, expires))
         try:
             await asyncio.wait([asking])
         finally:
             self._asking.pop(attempt).cancel()
         if asking.cancelled():
-            trouble = Trouble(kind="aborted", message="the coordinator no longer wanted it")
+            failure = TaskFailure(kind="aborted", message="the coordinator no longer wanted it")
         elif error := asking.exception():
-            message = str(error) if isinstance(error, ChildDiedError) else describe(error)
-            trouble = Trouble(kind="crash", message=message)
+            message = str(error) if isinstance(error, TaskProcessError) else describe(error)
+            failure = TaskFailure(kind="crash", message=message)
         else:
             return asking.result()
-        return trouble.model_dump_json().encode()
+        return failure.model_dump_json().encode()
 
     def _abort(self, attempt: int) -> None:
         if asking := self._asking.get(attempt):
             asking.cancel()
 
     def _expiry(self, attempt: int) -> float:
-        """By our monotonic clock. The order may have lain in a socket while this machine was paused."""
+        """By our monotonic clock. The request may have lain in a socket while this machine was paused."""
         sent: float = (self.state.tasks[task_key(attempt)].annotations or {})["sent"]
         offset = self.scheduler_delay if self._clock_offset is None else self._clock_offset
-        return time.monotonic() + ORDER_SECONDS - (dask_setup.steady_time() + offset - sent)
+        return time.monotonic() + REQUEST_EXPIRY_SECONDS - (dask_setup.steady_time() + offset - sent)
 
     def _update_latency(self, latency: float) -> None:
         """Dask calls this for each answer of the scheduler's, and swallows the failures."""
         self._unanswered_since = None
         super()._update_latency(latency)
-        if latency < ORDER_SECONDS / 2:
+        if latency < REQUEST_EXPIRY_SECONDS / 2:
             # It works out the scheduler's clock next, and only a prompt answer tells that well.
             self.loop.add_callback(self._set_clock)
 
     def _set_clock(self) -> None:
         self._clock_offset = self.scheduler_delay
 
-    def _pulse(self) -> None:
-        """Leaves out attempts younger than one pulse, most of which report before they are missed."""
+    def _report_running(self) -> None:
+        """Leaves out attempts younger than one report_running, most of which report before they are missed."""
         running = {cast(tuple[str, int], task.key)[1] for task in self.state.executing}
-        if lasting := running & self._running_at_last_pulse:
+        if lasting := running & self._running_last_time:
             self.log_event(dask_setup.TOPIC, list(lasting))
-        self._running_at_last_pulse = running
+        self._running_last_time = running
 
 
 def task_key(attempt: int) -> tuple[str, int]:
     return ("attempt", attempt)
 
 
-async def perform(attempt: int, order: bytes) -> None:
+async def perform(attempt: int, request: bytes) -> None:
     """The one function that Dask runs."""
     worker = cast(TaskWorker, get_worker())
-    outcome = await worker.answer(attempt, order)
+    outcome = await worker.answer(attempt, request)
     worker.state.tasks[task_key(attempt)].metadata["outcome"] = outcome
 
 
 @asynccontextmanager
 async def working_for(
-    address: str, children: Children, code_version: str, *, name: str, slots: int, folder: Path, **listen: Any
+    address: str, pool: ProcessPool, code_version: str, *, name: str, slots: int, folder: Path, **listen: Any
 ) -> AsyncIterator[TaskWorker]:
     """Leaving the block kills the tasks that are still running."""
     dask_setup.configure()
     worker = TaskWorker(
-        address, children, code_version, name=name, nthreads=slots, local_directory=str(folder), **listen
+        address, pool, code_version, name=name, nthreads=slots, local_directory=str(folder), **listen
     )
     try:
         await asyncio.wait_for(worker, JOIN_SECONDS)

@@ -14,10 +14,10 @@ from typing import Final, NamedTuple
 
 from graphquilt.cluster import election
 from graphquilt.errors import GraphquiltError, UnavailableError
+from graphquilt.runs.execution.catalog_writer import CatalogWriter, DeposedError
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
-from graphquilt.runs.schedule import GIVE_UP_SECONDS
-from graphquilt.runs.scribe import DeposedError, Scribe
+from graphquilt.runs.scheduling.schedule import GIVE_UP_SECONDS
 
 log = logging.getLogger(__name__)
 
@@ -85,7 +85,7 @@ class Upgrades:
                 if await self._is_our_turn(run):
                     return None
                 if not told:
-                    await asyncio.to_thread(Scribe(self._ledger, run, self._fence).say_waiting, reason)
+                    await asyncio.to_thread(CatalogWriter(self._ledger, run, self._fence).say_waiting, reason)
                     told = True
             await asyncio.sleep(POLL_SECONDS)
         return GraphquiltError(f"gave up after {GIVE_UP_SECONDS / 60:.0f} minutes {reason}")

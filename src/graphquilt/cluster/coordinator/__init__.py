@@ -13,22 +13,23 @@ from typing import Final
 import uvloop
 from prometheus_client import Counter, Gauge
 
-from graphquilt.cluster import dask_setup, election, metrics, reports
+from graphquilt.cluster import election, metrics, reports
+from graphquilt.cluster.coordinator.run_metrics import REFRESH_SECONDS, RunMetrics
+from graphquilt.cluster.coordinator.upgrades import Upgrades
+from graphquilt.cluster.dask_engine import dask_setup
+from graphquilt.cluster.dask_engine.dask_scheduler import DaskEngine, dask_engine
 from graphquilt.cluster.election import Term
-from graphquilt.cluster.engine import DaskEngine, dask_engine
-from graphquilt.cluster.run_metrics import REFRESH_SECONDS, RunMetrics
-from graphquilt.cluster.upgrades import Upgrades
 from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Home, Port
-from graphquilt.runs import retention
-from graphquilt.runs.copies import Inventory, short_of_copies
-from graphquilt.runs.driver import Driver
+from graphquilt.runs.execution.catalog_writer import DeposedError
+from graphquilt.runs.execution.driver import Driver
+from graphquilt.runs.execution.watchdog import Watchdog
 from graphquilt.runs.ledger import FAILING, LEADER, REASONS, SCRUB, Ledger
-from graphquilt.runs.pipelines import load_pipeline
+from graphquilt.runs.maintenance import retention
+from graphquilt.runs.maintenance.copies import Inventory, short_of_copies
+from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord, State
-from graphquilt.runs.scribe import DeposedError
-from graphquilt.runs.watchdog import Watchdog
-from graphquilt.runs.worker_health import WorkerHealth
+from graphquilt.runs.scheduling.blame import WorkerHealth
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 log = logging.getLogger(__name__)
@@ -41,12 +42,12 @@ FULL_CHECK_SHARE: Final = 0.01
 """Of the leader's core, for checking every blob when no sample has given cause."""
 SCRUB_SECONDS: Final = 30.0
 SCRUB_OVERDUE_SECONDS: Final = 4 * 3600.0
-TIDY_SECONDS: Final = 60.0
+CLEAN_UP_SECONDS: Final = 60.0
 FAILING_SECONDS: Final = 1.0
 SET_ASIDE_SECONDS: Final = 60.0
 """How long later runs go first, when a run can be neither driven nor marked as failed."""
 LONGEST_REST_SECONDS: Final = 2 * 3600.0
-"""Of any chore, however long it took."""
+"""Of any job, however long it took."""
 
 LEADING = Gauge("graphquilt_leading", "1 while this coordinator is the leader.")
 WORKERS = Gauge("graphquilt_workers", "Workers that have joined the leader.")
@@ -95,7 +96,9 @@ async def _serve(home: Home, name: str, ledger: Ledger, blobs: Blobs) -> None:
             health = WorkerHealth(machines=len(home.require_cluster().having("worker")))
             try:
                 with LEADING.track_inprogress():
-                    await _Office(ledger, blobs, engine, term, home.config.keep_runs, health, upgrades).hold()
+                    await _LeaderDuties(
+                        ledger, blobs, engine, term, home.config.keep_runs, health, upgrades
+                    ).hold()
             except* DeposedError:
                 log.warning("stepping down")
             finally:
@@ -121,7 +124,7 @@ async def _win_election(ledger: Ledger, name: str, address: str) -> Term:
         await asyncio.sleep(POLL_SECONDS)
 
 
-class _Office:
+class _LeaderDuties:
     """All that a leader does in one term."""
 
     def __init__(
@@ -145,7 +148,7 @@ class _Office:
         self._full_check_due = 0.0
         self._scrub_counted_until = time.monotonic()
         self._run_ended = asyncio.Event()
-        self._untidy = True
+        self._needs_cleanup = True
 
     async def hold(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -154,7 +157,7 @@ class _Office:
             group.create_task(self._measure_runs())
             group.create_task(_repeat(self._repair, REPAIR_SECONDS, share=0.2))
             group.create_task(_repeat(self._scrub, SCRUB_SECONDS, share=0.02))
-            group.create_task(_repeat(self._tidy, TIDY_SECONDS, share=0.02, sooner=self._run_ended))
+            group.create_task(_repeat(self._clean_up, CLEAN_UP_SECONDS, share=0.02, sooner=self._run_ended))
             group.create_task(_repeat(self._name_failing_workers, FAILING_SECONDS, share=1))
             while self._term.alive:
                 self._measure()
@@ -172,7 +175,7 @@ class _Office:
             except* Exception:
                 log.exception("setting a run aside", extra={"run": run.id})
                 self._set_aside[run.space] = time.monotonic() + SET_ASIDE_SECONDS
-            self._driver, self._untidy = None, True
+            self._driver, self._needs_cleanup = None, True
             self._run_ended.set()
 
     async def _drive(self, run: RunRecord) -> State:
@@ -253,15 +256,15 @@ class _Office:
         self._ledger.catalog.commit(expect={LEADER: self._term.fence}, put={SCRUB: b"%f" % seconds})
         self._scrub_counted_until = time.monotonic()
 
-    def _tidy(self) -> None:
+    def _clean_up(self) -> None:
         """A run is disturbed only for what its predecessor left behind."""
-        if self._untidy or not self._driver:
-            self._untidy = False
-            retention.tidy(self._ledger, self._blobs, self._term.fence, self._keep_runs)
+        if self._needs_cleanup or not self._driver:
+            self._needs_cleanup = False
+            retention.clean_up(self._ledger, self._blobs, self._term.fence, self._keep_runs)
 
 
 async def _repeat(
-    chore: Callable[[], None], seconds: float, *, share: float, sooner: asyncio.Event | None = None
+    job: Callable[[], None], seconds: float, *, share: float, sooner: asyncio.Event | None = None
 ) -> None:
     """Every so many `seconds`, but for no more than a `share` of the time."""
     sooner = sooner or asyncio.Event()
@@ -269,12 +272,12 @@ async def _repeat(
         sooner.clear()
         began = time.monotonic()
         try:
-            await asyncio.to_thread(chore)
+            await asyncio.to_thread(job)
         except GraphquiltError as error:
-            log.warning("chore put off", extra={"chore": chore.__name__, "reason": str(error)})
+            log.warning("job put off", extra={"job": job.__name__, "reason": str(error)})
             began = time.monotonic()
         except Exception:  # The next leader would meet it too, so it must not end this one.
-            log.exception("chore failed", extra={"chore": chore.__name__})
+            log.exception("job failed", extra={"job": job.__name__})
         rest = min(max(seconds, (time.monotonic() - began) / share), LONGEST_REST_SECONDS)
         with suppress(TimeoutError):
             async with asyncio.timeout(rest):

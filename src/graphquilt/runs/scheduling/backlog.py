@@ -17,9 +17,9 @@ from graphquilt.storage.blobs import BlobRef
 class StepState:
     def __init__(self, step: Step) -> None:
         self.step = step
-        self.legs: list[list[Result]] = [[] for _ in range(step.tasks)]
+        self.segments: list[list[Result]] = [[] for _ in range(step.tasks)]
         self.due = dict.fromkeys(range(step.tasks), 0)
-        """For each task that is due, the leg to run next."""
+        """For each task that is due, the segment to run next."""
         self.queue = dict.fromkeys(range(step.tasks))
         """In order, tasks that may have become ready. Every ready task that is not under way is here."""
         self.reads_all: list[StepState] = []
@@ -29,7 +29,7 @@ class StepState:
         self.own_readers: defaultdict[str | None, list[StepState]] = defaultdict(list)
 
     def results(self) -> list[Result]:
-        return [legs[-1] for legs in self.legs]
+        return [segments[-1] for segments in self.segments]
 
     def is_ready(self, number: int) -> bool:
         return (
@@ -38,13 +38,13 @@ class StepState:
             and not any(number in source.due for source in self.reads_own)
         )
 
-    def is_precious(self, blob: str) -> bool:
+    def is_retained(self, blob: str) -> bool:
         """Never freed while the run lasts, and worth waiting for."""
         return blob in self.step.keeps or self.step.name == PARTITION_STEP
 
     def is_needed(self, number: int, blob: str) -> bool:
         return (
-            self.is_precious(blob)
+            self.is_retained(blob)
             or any(reader.due for reader in self.all_readers[blob])
             or any(number in reader.due for reader in self.own_readers[blob])
         )
@@ -70,11 +70,11 @@ class Backlog:
         return not any(state.due for state in self.steps.values())
 
     def is_due(self, task: TaskId) -> bool:
-        return self.steps[task.step].due.get(task.number) == task.leg
+        return self.steps[task.step].due.get(task.number) == task.segment
 
     def result(self, task: TaskId) -> Result | None:
-        legs = self.steps[task.step].legs[task.number]
-        return legs[task.leg] if task.leg < len(legs) else None
+        segments = self.steps[task.step].segments[task.number]
+        return segments[task.segment] if task.segment < len(segments) else None
 
     def stored(self) -> list[BlobRef]:
         return list(self._holders)
@@ -83,24 +83,28 @@ class Backlog:
         finals = ((s.step.keeps, result) for s in self.steps.values() for result in s.results())
         return [ref for keeps, result in finals for blob, ref in result.blobs.items() if blob in keeps]
 
-    def is_precious(self, ref: BlobRef) -> bool:
+    def is_retained(self, ref: BlobRef) -> bool:
         return any(
-            self.steps[task.step].is_precious(blob) and task.number not in self.steps[task.step].due
+            self.steps[task.step].is_retained(blob) and task.number not in self.steps[task.step].due
             for task, blob in self._holders.get(ref, ())
         )
 
     def finish(self, task: TaskId, result: Result) -> list[BlobRef]:
         """Returns the blobs that nothing needs any more."""
         state, number = self.steps[task.step], task.number
-        if task.leg == len(state.legs[number]):
-            state.legs[number].append(result)
-        if number not in state.due or task.leg < state.due[number]:
+        if task.segment == len(state.segments[number]):
+            state.segments[number].append(result)
+        if number not in state.due or task.segment < state.due[number]:
             return []
         for blob, ref in self._own_blobs(result):
             self._holders.setdefault(ref, set()).add((task, blob))
-        freed = [ref for leg in range(task.leg) for ref in self._release(task._replace(leg=leg), keep=())]
+        freed = [
+            ref
+            for segment in range(task.segment)
+            for ref in self._release(task._replace(segment=segment), keep=())
+        ]
         if result.unfinished:
-            state.due[number] = task.leg + 1
+            state.due[number] = task.segment + 1
             state.queue[number] = None
             return freed
         del state.due[number]
@@ -116,15 +120,15 @@ class Backlog:
         for ref in refs:
             self._holders.pop(ref, None)
         for name, state in reversed(self.steps.items()):
-            for number, legs in enumerate(state.legs):
-                leg = state.due.get(number)
-                if leg is None:
-                    leg = len(legs) - 1
-                    if not any(state.is_needed(number, b) for b in self._gone(TaskId(name, number, leg))):
+            for number, segments in enumerate(state.segments):
+                segment = state.due.get(number)
+                if segment is None:
+                    segment = len(segments) - 1
+                    if not any(state.is_needed(number, b) for b in self._gone(TaskId(name, number, segment))):
                         continue
-                while leg and self._gone(TaskId(name, number, leg - 1)):
-                    leg -= 1
-                state.due[number] = leg
+                while segment and self._gone(TaskId(name, number, segment - 1)):
+                    segment -= 1
+                state.due[number] = segment
                 state.queue[number] = None
 
     def _outputs(self, outputs: Sequence[Output]) -> list[tuple[StepState, str | None]]:
@@ -136,7 +140,7 @@ class Backlog:
         return [(blob, ref) for blob, ref in result.blobs.items() if ref.space.startswith(prefix)]
 
     def _gone(self, task: TaskId) -> list[str]:
-        blobs = self._own_blobs(self.steps[task.step].legs[task.number][task.leg])
+        blobs = self._own_blobs(self.steps[task.step].segments[task.number][task.segment])
         return [blob for blob, ref in blobs if (task, blob) not in self._holders.get(ref, ())]
 
     def _free(self, states: Sequence[StepState], numbers: Sequence[int] | None) -> list[BlobRef]:
@@ -145,14 +149,14 @@ class Backlog:
             if state.due:  # One of its tasks may be putting the same bytes at this moment.
                 continue
             for number in numbers or range(state.step.tasks):
-                legs = state.legs[number]
-                needed = [blob for blob in legs[-1].blobs if state.is_needed(number, blob)]
-                freed += self._release(TaskId(state.step.name, number, len(legs) - 1), keep=needed)
+                segments = state.segments[number]
+                needed = [blob for blob in segments[-1].blobs if state.is_needed(number, blob)]
+                freed += self._release(TaskId(state.step.name, number, len(segments) - 1), keep=needed)
         return freed
 
     def _release(self, task: TaskId, keep: Collection[str]) -> list[BlobRef]:
         freed = []
-        for blob, ref in self.steps[task.step].legs[task.number][task.leg].blobs.items():
+        for blob, ref in self.steps[task.step].segments[task.number][task.segment].blobs.items():
             if blob not in keep and (holders := self._holders.get(ref)):
                 holders.discard((task, blob))
                 if not holders:

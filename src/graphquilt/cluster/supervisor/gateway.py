@@ -25,7 +25,7 @@ _LAST_READER_LEASE: Final = 2**32
 _TIMEOUT_SECONDS: Final = 10
 _LONGEST_LEASE_SECONDS: Final = 600
 _LARGEST_PAGE: Final = 5000
-_WRITES_A_SECOND: Final = 500
+_WRITES_PER_SECOND: Final = 500
 """Of leases granted or renewed and holds taken. Beyond this, requests wait their turn."""
 MAX_HOLDS: Final = 50_000
 
@@ -113,7 +113,7 @@ class Gateway:
             return HTTPStatus.FORBIDDEN, b"permission denied: a reader may only read, and hold a run"
         if not isinstance(request, _Range):
             with self._turn:
-                time.sleep(1 / _WRITES_A_SECOND)
+                time.sleep(1 / _WRITES_PER_SECOND)
         try:
             if isinstance(request, _Transaction) and self._count_holds() >= MAX_HOLDS:
                 return HTTPStatus.TOO_MANY_REQUESTS, b"too many requests: readers have too many runs open"

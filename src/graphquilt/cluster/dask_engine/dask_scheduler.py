@@ -19,11 +19,11 @@ from distributed import Scheduler, SchedulerPlugin
 from distributed.scheduler import WorkerState, heartbeat_interval
 from pydantic import ValidationError
 
-from graphquilt.cluster import dask_setup
-from graphquilt.cluster.dask_worker import perform, task_key
+from graphquilt.cluster.dask_engine import dask_setup
+from graphquilt.cluster.dask_engine.dask_worker import perform, task_key
 from graphquilt.errors import describe
-from graphquilt.runs import events
-from graphquilt.runs.orders import OUTCOME, Outcome, Trouble
+from graphquilt.runs.scheduling import events
+from graphquilt.runs.task_requests import OUTCOME, Outcome, TaskFailure
 
 log = logging.getLogger(__name__)
 
@@ -100,7 +100,7 @@ class DaskEngine(SchedulerPlugin):
 
     def _add_task(self, start: events.Start) -> Key:
         key = task_key(start.attempt)
-        work = Task(key, perform, start.attempt, start.order.model_dump_json().encode())
+        work = Task(key, perform, start.attempt, start.request.model_dump_json().encode())
         task = self._scheduler.new_task(key, work, "released")
         task.priority = (start.attempt,)
         task.worker_restrictions = {self._scheduler.aliases[start.worker]}
@@ -157,7 +157,7 @@ class DaskEngine(SchedulerPlugin):
 
     def log_event(self, topic: str, msg: Any) -> None:
         if topic == dask_setup.TOPIC:
-            self._tell(events.Heard(list(msg)))
+            self._tell(events.StillRunning(list(msg)))
 
     def _tell(self, event: events.Event) -> None:
         if self._listener:
@@ -172,7 +172,7 @@ def _outcome(answer: bytes) -> Outcome:
     try:
         return OUTCOME.validate_json(answer)
     except ValidationError as error:
-        return Trouble(kind="crash", message=f"its answer cannot be read: {describe(error)}")
+        return TaskFailure(kind="crash", message=f"its answer cannot be read: {describe(error)}")
 
 
 @asynccontextmanager

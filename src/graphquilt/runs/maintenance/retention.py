@@ -6,17 +6,26 @@ whoever got in first is seen. Every deletion is of something that can never be n
 all of this safe to interrupt, and safe in the hands of a deposed coordinator.
 """
 
+import logging
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
+from typing import Final
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored, receipts_prefix
-from graphquilt.runs.orphans import sweep_orphans
+from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
+from graphquilt.inputs.stored import StoredGraphs
+from graphquilt.runs.ledger import CURRENT, FREED, LEADER, Ledger, Stored, receipts_prefix, space_key
 from graphquilt.runs.records import PARTITION_STEP, SPACE_PREFIX, RunRecord
 from graphquilt.storage.blobs import Blobs
 
+log = logging.getLogger(__name__)
 
-def tidy(ledger: Ledger, blobs: Blobs, fence: int, keep_runs: int) -> None:
+NOTES_KEPT: Final = 200
+"""A store that stays away for more runs than this keeps its leftovers until `adopt --delete-unknown`."""
+_PRUNED_AT_ONCE: Final = 100
+
+
+def clean_up(ledger: Ledger, blobs: Blobs, fence: int, keep_runs: int) -> None:
     _retire(ledger, fence, keep_runs)
     # A client holds a space before it writes there, and records the run before it lets go. So of these
     # three readings, in this order, the second or the third explains any space in the first.
@@ -36,7 +45,7 @@ def tidy(ledger: Ledger, blobs: Blobs, fence: int, keep_runs: int) -> None:
 
 
 def free_cancelled(ledger: Ledger, blobs: Blobs, record: RunRecord) -> None:
-    """Needs no leader, since a cancelled run is final. `tidy` removes whatever its tasks write afterwards."""
+    """Needs no leader, since a cancelled run is final. `clean_up` removes whatever its tasks write afterwards."""
     _drop_scratch(ledger, blobs, record, {space for space in blobs.spaces() if record.owns(space)})
 
 
@@ -99,3 +108,37 @@ def _purge(ledger: Ledger, blobs: Blobs, stored: Stored, spaces: set[str], fence
     for space in spaces:
         blobs.sweep(space)
     ledger.erase(stored, fence)
+
+
+def sweep_orphans(ledger: Ledger, blobs: Blobs, orphans: Collection[str]) -> None:
+    """`orphans` are spaces that no record owns and nobody holds."""
+    notes = ledger.space_notes()
+    unknown = {space for space in orphans if not _is_accounted_for(space, notes)}
+    for space in set(orphans) - unknown:
+        blobs.sweep(space)
+    if unknown:
+        log.warning("keeping spaces that this catalog knows nothing of", extra={"spaces": len(unknown)})
+    if old := list(notes)[:-NOTES_KEPT][:_PRUNED_AT_ONCE]:
+        ledger.catalog.commit(expect={}, delete=[space_key(space) for space in old])
+
+
+def unknown_spaces(ledger: Ledger, blobs: Blobs) -> list[str]:
+    """The spaces of runs and stored graphs that the catalog has no record of."""
+    spaces = blobs.spaces()  # Read first, for the reason that `retention.clean_up` gives.
+    known = ledger.held_spaces()
+    known |= {run.space for run, _ in ledger.all_stored()}
+    spaces -= StoredGraphs(ledger.catalog, blobs).spaces()
+    ours = (space for space in spaces if space.startswith((SPACE_PREFIX, GRAPH_SPACE_PREFIX)))
+    return sorted(space for space in ours if not any(_is_within(space, other) for other in known))
+
+
+def _is_accounted_for(space: str, notes: dict[str, bytes]) -> bool:
+    """A note that a snapshot was begun covers the snapshot alone.
+
+    The catalog may have been restored from just that moment, and the run have been published afterwards.
+    """
+    return space in notes or any(note == FREED and _is_within(space, other) for other, note in notes.items())
+
+
+def _is_within(space: str, run_space: str) -> bool:
+    return space == run_space or space.startswith(f"{run_space}-")

@@ -10,10 +10,9 @@ from graphquilt.dataflow.tasks import Result, RunSpec, Step
 from graphquilt.errors import GraphquiltError, RefusedError, brief
 from graphquilt.pipeline.facts import RunFacts
 from graphquilt.runs import promotion
-from graphquilt.runs.events import End
 from graphquilt.runs.ledger import (
     CURRENT,
-    INCIDENTS,
+    HISTORY_ENTRIES,
     LEADER,
     Ledger,
     Stored,
@@ -21,17 +20,18 @@ from graphquilt.runs.ledger import (
     progress_key,
     receipts_prefix,
 )
-from graphquilt.runs.records import Incident, Progress, Receipt, RunRecord, State, StepProgress
+from graphquilt.runs.records import HistoryEntry, Progress, Receipt, RunRecord, State, StepProgress
+from graphquilt.runs.scheduling.events import End
 
-KEYS_A_COMMIT: Final = 100
-INCIDENTS_A_KEY: Final = 1000
+KEYS_PER_COMMIT: Final = 100
+HISTORY_ENTRIES_PER_KEY: Final = 1000
 
 
 class DeposedError(GraphquiltError):
     """Another coordinator has taken over, so this one can write nothing."""
 
 
-class Tally:
+class ProgressTracker:
     """Folds receipts into a `Progress`."""
 
     def __init__(self, plan: Sequence[Step]) -> None:
@@ -61,18 +61,20 @@ class Tally:
         return Progress(steps=tuple(self._steps.values()), waiting_for=waiting_for and brief(waiting_for))
 
 
-class Scribe:
+class CatalogWriter:
     def __init__(self, ledger: Ledger, run: RunRecord, fence: int) -> None:
         self._ledger, self._run, self._fence = ledger, run, fence
 
     def write(
-        self, receipts: Sequence[Receipt], incidents: Sequence[Incident], progress: Progress | None
+        self, receipts: Sequence[Receipt], history_entries: Sequence[HistoryEntry], progress: Progress | None
     ) -> None:
         """In order, so that the catalog never has a receipt without those of the task's inputs."""
         entries = []
-        for at in range(0, len(incidents), INCIDENTS_A_KEY):
-            key = f"{history_prefix(self._run)}{incidents[0].time:.6f}-{self._fence}-{at}"
-            entries.append((key, INCIDENTS.dump_json(list(incidents[at : at + INCIDENTS_A_KEY]))))
+        for at in range(0, len(history_entries), HISTORY_ENTRIES_PER_KEY):
+            key = f"{history_prefix(self._run)}{history_entries[0].time:.6f}-{self._fence}-{at}"
+            entries.append(
+                (key, HISTORY_ENTRIES.dump_json(list(history_entries[at : at + HISTORY_ENTRIES_PER_KEY])))
+            )
         for receipt in receipts:
             value = receipt.model_dump_json(exclude_defaults=True).encode()
             entries.append((f"{receipts_prefix(self._run)}{receipt.task}", value))
@@ -80,8 +82,8 @@ class Scribe:
             entries.append((progress_key(self._run), progress.model_dump_json().encode()))
         if receipts:
             crash_point("before-receipts")
-        for at in range(0, len(entries), KEYS_A_COMMIT):
-            self._commit(dict(entries[at : at + KEYS_A_COMMIT]))
+        for at in range(0, len(entries), KEYS_PER_COMMIT):
+            self._commit(dict(entries[at : at + KEYS_PER_COMMIT]))
         if receipts:
             crash_point("after-receipts")
 

@@ -12,13 +12,13 @@ from graphquilt.runs.records import Cost, TaskId
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 
-ORDER_SECONDS: Final = 2.0
+REQUEST_EXPIRY_SECONDS: Final = 2.0
 """A worker declines an order older than this: another may have been given it, and saved the partition."""
 
-ROSTER_PAGE: Final = 512
+STEP_INDEX_PAGE: Final = 512
 
 
-class Order(Frozen):
+class TaskRequest(Frozen):
     """One attempt at a task. Its size does not grow with the run."""
 
     run_id: str
@@ -28,57 +28,57 @@ class Order(Frozen):
     space: str
     every: dict[str, list[Result]]
     """The results of small steps."""
-    rosters: dict[str, BlobRef]
-    """A large step's results are in a blob, its *roster*."""
+    step_indexes: dict[str, BlobRef]
+    """A large step's results are in a blob, its *step_index*."""
     own: dict[str, Result]
-    last_leg: Result | None
+    last_segment: Result | None
     threads: int
 
 
-class Done(Frozen):
+class TaskSuccess(Frozen):
     result: Result
     cost: Cost
 
 
-class Trouble(Frozen):
+class TaskFailure(Frozen):
     kind: Literal["usage", "broken promise", "unavailable", "lost", "crash", "aborted"]
     message: Annotated[str, BeforeValidator(brief)]
     digests: tuple[str, ...] = ()
     """Of the blobs that could not be read."""
 
 
-LATE: Final = Trouble(kind="unavailable", message="waiting for a worker that answers promptly")
+LATE: Final = TaskFailure(kind="unavailable", message="waiting for a worker that answers promptly")
 
-Outcome: TypeAlias = Done | Trouble
+Outcome: TypeAlias = TaskSuccess | TaskFailure
 OUTCOME: Final = TypeAdapter[Outcome](Outcome)
 
 
 class _Page(Frozen):
     results: list[Result]
     more: list[BlobRef]
-    """The first page of a roster names the others."""
+    """The first page of a step_index names the others."""
 
     @classmethod
     def unpack(cls, section: memoryview) -> "_Page":
         return cls.model_validate_json(zlib.decompress(section))
 
 
-def write_roster(blobs: Blobs, space: str, results: Sequence[Result]) -> BlobRef:
+def write_step_index(blobs: Blobs, space: str, results: Sequence[Result]) -> BlobRef:
     """Every worker fetches it at the same moment. So it is shrunk and, if long, spread over many stores."""
 
     def packed(at: int, more: list[BlobRef]) -> list[bytes]:
-        page = _Page(results=list(results[at : at + ROSTER_PAGE]), more=more)
+        page = _Page(results=list(results[at : at + STEP_INDEX_PAGE]), more=more)
         return [zlib.compress(page.model_dump_json().encode(), 1)]
 
-    starts = range(ROSTER_PAGE, len(results), ROSTER_PAGE)
+    starts = range(STEP_INDEX_PAGE, len(results), STEP_INDEX_PAGE)
     more = [blobs.put_sections(space, packed(at, []), place) for place, at in enumerate(starts)]
     return blobs.put_sections(space, packed(0, more))
 
 
-def read_roster(blobs: Blobs, roster: BlobRef) -> list[Result]:
-    first = _Page.unpack(*blobs.read_sections([(roster, 0)]))
+def read_step_index(blobs: Blobs, step_index: BlobRef) -> list[Result]:
+    first = _Page.unpack(*blobs.read_sections([(step_index, 0)]))
     try:
         rest = blobs.read_sections([(ref, 0) for ref in first.more])
-    except BlobLostError as error:  # The coordinator knows only the roster, and writes all of it again.
-        raise BlobLostError([roster.digest]) from error
+    except BlobLostError as error:  # The coordinator knows only the step_index, and writes all of it again.
+        raise BlobLostError([step_index.digest]) from error
     return [result for page in (first, *map(_Page.unpack, rest)) for result in page.results]

@@ -1,4 +1,4 @@
-"""The worker's side of an order: run the task, measure it, and say what came of it."""
+"""The worker's side of an request: run the task, measure it, and say what came of it."""
 
 import json
 import logging
@@ -14,59 +14,68 @@ from graphquilt import logs
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Result, RunSpec, Step, Task
 from graphquilt.errors import BlobLostError, BrokenPromiseError, UnavailableError, UsageError, describe
-from graphquilt.runs.orders import LATE, Done, Order, Outcome, Trouble, read_roster
-from graphquilt.runs.pipelines import Pipeline
+from graphquilt.runs.pipeline_loader import Pipeline
 from graphquilt.runs.records import PARTITION_STEP, Cost
+from graphquilt.runs.task_requests import (
+    LATE,
+    Outcome,
+    TaskFailure,
+    TaskRequest,
+    TaskSuccess,
+    read_step_index,
+)
 from graphquilt.storage.blobs import Blobs
 
 log = logging.getLogger(__name__)
 
 LONGEST_OUTCOME_BYTES: Final = 1 << 20
 """A result goes into the catalog, which refuses large values."""
-_ROSTERS_CACHED: Final = 8
+_STEP_INDEXES_CACHED: Final = 8
 _STARTS_FILE_BYTES: Final = 64 << 20
 
 
-class Performer:
+class Executor:
     def __init__(self, pipeline: Pipeline, blobs: Blobs, starts_file: Path) -> None:
         self._pipeline, self._blobs, self._starts_file = pipeline, blobs, starts_file
-        self._roster = lru_cache(_ROSTERS_CACHED)(partial(read_roster, blobs))
+        self._step_index = lru_cache(_STEP_INDEXES_CACHED)(partial(read_step_index, blobs))
         self._spec: RunSpec | None = None
         self._steps: dict[str, Step] = {}
 
-    def answer(self, order: bytes, expires: float) -> bytes:
+    def answer(self, request: bytes, expires: float) -> bytes:
         """From JSON to JSON, whatever goes wrong. `expires` is by this machine's monotonic clock."""
         try:
-            outcome = self._perform(Order.model_validate_json(order), expires).model_dump_json().encode()
+            outcome = (
+                self._perform(TaskRequest.model_validate_json(request), expires).model_dump_json().encode()
+            )
             if len(outcome) > LONGEST_OUTCOME_BYTES:
                 raise ValueError(
                     f"its result has {len(outcome):,} bytes, and may have {LONGEST_OUTCOME_BYTES:,}"
                 )
         except Exception as error:
             log.exception("task failed")
-            return Trouble(kind="crash", message=describe(error)).model_dump_json().encode()
+            return TaskFailure(kind="crash", message=describe(error)).model_dump_json().encode()
         return outcome
 
-    def _perform(self, order: Order, expires: float) -> Outcome:
+    def _perform(self, request: TaskRequest, expires: float) -> Outcome:
         # The start is dated before the check, so a pause between the two cannot make it a late start.
         started, began, cpu = time.time(), time.monotonic(), time.process_time()
-        if order.task.step == PARTITION_STEP and began > expires:
+        if request.task.step == PARTITION_STEP and began > expires:
             return LATE
         with suppress(OSError):
             Path("/proc/self/clear_refs").write_text("5")  # Resets the peak of resident memory.
         try:
-            result = self._run(order, started)
+            result = self._run(request, started)
         except UsageError as error:
-            return Trouble(kind="usage", message=str(error))
+            return TaskFailure(kind="usage", message=str(error))
         except BrokenPromiseError as error:
-            return Trouble(kind="broken promise", message=str(error))
+            return TaskFailure(kind="broken promise", message=str(error))
         except UnavailableError as error:
-            return Trouble(kind="unavailable", message=str(error))
+            return TaskFailure(kind="unavailable", message=str(error))
         except BlobLostError as error:
-            return Trouble(kind="lost", message=str(error), digests=error.digests)
+            return TaskFailure(kind="lost", message=str(error), digests=error.digests)
         except Exception as error:
-            log.exception("task failed", extra={"run": order.run_id, "task": str(order.task)})
-            return Trouble(kind="crash", message=describe(error))
+            log.exception("task failed", extra={"run": request.run_id, "task": str(request.task)})
+            return TaskFailure(kind="crash", message=describe(error))
         crash_point("before-reporting")
         cost = Cost(
             started=round(started, 4),
@@ -74,34 +83,35 @@ class Performer:
             cpu_seconds=round(time.process_time() - cpu, 4),
             peak_rss=resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024,
         )
-        return Done(result=result, cost=cost)
+        return TaskSuccess(result=result, cost=cost)
 
-    def _run(self, order: Order, started: float) -> Result:
-        if (version := str(self._pipeline.CODE_VERSION)) != order.code_version:
+    def _run(self, request: TaskRequest, started: float) -> Result:
+        if (version := str(self._pipeline.CODE_VERSION)) != request.code_version:
             raise UnavailableError(
-                f"waiting for a worker with code version {order.code_version}, not {version}"
+                f"waiting for a worker with code version {request.code_version}, not {version}"
             )
-        if order.spec != self._spec:
-            self._steps = {step.name: step for step in self._pipeline.plan(order.spec)}
-            self._spec = order.spec
-        step = self._steps[order.task.step]
-        with logs.context(run=order.run_id, stage=step.stage, task=str(order.task)):
-            self._note_start(order, started)
+        if request.spec != self._spec:
+            self._steps = {step.name: step for step in self._pipeline.plan(request.spec)}
+            self._spec = request.spec
+        step = self._steps[request.task.step]
+        with logs.context(run=request.run_id, stage=step.stage, task=str(request.task)):
+            self._note_start(request, started)
             task = Task(
-                spec=order.spec,
-                index=order.task.number,
+                spec=request.spec,
+                index=request.task.number,
                 blobs=self._blobs,
-                space=order.space,
-                every=order.every | {name: self._roster(ref) for name, ref in order.rosters.items()},
-                own=order.own,
-                last_leg=order.last_leg,
-                threads=min(order.threads, len(os.sched_getaffinity(0))),  # Slots may outnumber cores.
+                space=request.space,
+                every=request.every
+                | {name: self._step_index(ref) for name, ref in request.step_indexes.items()},
+                own=request.own,
+                last_segment=request.last_segment,
+                threads=min(request.threads, len(os.sched_getaffinity(0))),  # Slots may outnumber cores.
             )
             return step.work(task)
 
-    def _note_start(self, order: Order, started: float) -> None:
+    def _note_start(self, request: TaskRequest, started: float) -> None:
         """A witness that owes nothing to the coordinator. A full disk must not stop the task."""
-        line = {"time": started, "run": order.run_id, **order.task._asdict()}
+        line = {"time": started, "run": request.run_id, **request.task._asdict()}
         with suppress(OSError), self._starts_file.open("a") as file:
             file.write(json.dumps(line) + "\n")
             if file.tell() > _STARTS_FILE_BYTES:

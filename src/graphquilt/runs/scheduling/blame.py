@@ -9,11 +9,10 @@ from collections.abc import Collection
 from dataclasses import dataclass, field
 from typing import Final
 
-from graphquilt.errors import GraphquiltError, UsageError
-from graphquilt.runs.fleet import Attempt, Fleet
-from graphquilt.runs.orders import Trouble
+from graphquilt.errors import GraphquiltError, UsageError, brief
 from graphquilt.runs.records import TaskId
-from graphquilt.runs.worker_health import WorkerHealth
+from graphquilt.runs.scheduling.worker_pool import Attempt, WorkerPool
+from graphquilt.runs.task_requests import TaskFailure
 
 MACHINES_TO_TRY: Final = 4
 SECOND_MACHINE_SECONDS: Final = 60.0
@@ -22,6 +21,55 @@ MAX_CRASHES: Final = 4
 """Of one task's own process."""
 MAX_WORKERS_LOST: Final = 20
 """Under one task. Too many for bad luck, so the task is what kills them."""
+STRIKES_TO_REST: Final = 3
+FIRST_REST_SECONDS: Final = 30.0
+LONGEST_REST_SECONDS: Final = 600.0
+_REASON_CHARACTERS: Final = 300
+"""The reasons of a whole fleet go into one key of the catalog."""
+
+
+@dataclass
+class _Strikes:
+    steps: list[str | None] = field(default_factory=list)
+    """The step of each failure, or None if it had nothing to do with the step."""
+    reason: str = ""
+    rests: int = 0
+    rest_ends: float = float("-inf")
+
+
+class WorkerHealth:
+    """A *strike* is a failure that was the worker's own. Success at the same step takes it away."""
+
+    def __init__(self, machines: int = 1) -> None:
+        self.machines = machines
+        """How many workers the installation has, whether they are up or not."""
+        self._strikes: dict[str, _Strikes] = {}
+
+    def strike(self, worker: str, step: str | None, reason: str, now: float) -> None:
+        strikes = self._strikes.setdefault(worker, _Strikes())
+        strikes.steps = [*strikes.steps, step][-STRIKES_TO_REST:]
+        strikes.reason = brief(reason)[:_REASON_CHARACTERS]
+        if len(strikes.steps) == STRIKES_TO_REST and strikes.rest_ends <= now:
+            seconds = FIRST_REST_SECONDS * 2 ** min(strikes.rests, 10)
+            strikes.rest_ends = now + min(seconds, LONGEST_REST_SECONDS)
+            strikes.rests += 1
+
+    def succeeded(self, worker: str, step: str) -> None:
+        if strikes := self._strikes.get(worker):
+            strikes.steps = [other for other in strikes.steps if other not in (step, None)]
+            if not strikes.steps:
+                del self._strikes[worker]
+
+    def has_strikes(self, worker: str) -> bool:
+        return worker in self._strikes
+
+    def resting(self, now: float) -> list[str]:
+        return [worker for worker, strikes in self._strikes.items() if strikes.rest_ends > now]
+
+    def failing(self) -> dict[str, str]:
+        """Each worker that was rested and has not yet recovered, with its latest failure."""
+        # Copied first, because a job calls this from another thread.
+        return {worker: strikes.reason for worker, strikes in self._strikes.copy().items() if strikes.rests}
 
 
 @dataclass
@@ -31,7 +79,7 @@ class _Failures:
     since: float
     workers: set[str] = field(default_factory=set)
     """Every worker on which it went wrong in any way."""
-    errors: dict[str, Trouble] = field(default_factory=dict)
+    errors: dict[str, TaskFailure] = field(default_factory=dict)
     """The latest crash or complaint of bad input on each worker."""
     crashes: int = 0
     lost: Counter[str] = field(default_factory=Counter)
@@ -39,8 +87,8 @@ class _Failures:
 
 
 class Blame:
-    def __init__(self, fleet: Fleet, health: WorkerHealth) -> None:
-        self._fleet, self._health = fleet, health
+    def __init__(self, workers: WorkerPool, health: WorkerHealth) -> None:
+        self._workers, self._health = workers, health
         self._failures: dict[TaskId, _Failures] = {}
         self._successes: Counter[str] = Counter()
         self._held_up: dict[str, tuple[TaskId, int]] = {}
@@ -55,16 +103,16 @@ class Blame:
         self._suspects.discard(attempt.worker)
         self._held_up.pop(attempt.worker, None)
         if failures := self._failures.pop(task, None):
-            for worker, trouble in failures.errors.items():
-                self._health.strike(worker, task.step, f"task {task}: {trouble.message}", now)
+            for worker, failure in failures.errors.items():
+                self._health.strike(worker, task.step, f"task {task}: {failure.message}", now)
         self._health.succeeded(attempt.worker, task.step)
 
-    def failed(self, attempt: Attempt, trouble: Trouble, now: float) -> GraphquiltError | None:
+    def failed(self, attempt: Attempt, failure: TaskFailure, now: float) -> GraphquiltError | None:
         """Returns the error that ends the run, once the task or its input is known to be at fault."""
         failures = self._note(attempt, now)
-        failures.errors[attempt.worker] = trouble
-        failures.crashes += trouble.kind == "crash"
-        if self._fleet.counted_on(attempt.task) or not self._tried_enough(
+        failures.errors[attempt.worker] = failure
+        failures.crashes += failure.kind == "crash"
+        if self._workers.counted_on(attempt.task) or not self._tried_enough(
             failures.errors, now - failures.since
         ):
             return None
@@ -74,16 +122,16 @@ class Blame:
             return UsageError(complaints[-1].message + where)
         if failures.crashes >= MAX_CRASHES:
             times = f"{failures.crashes} times{where}"
-            return GraphquiltError(f"task {attempt.task} failed {times}: {trouble.message}")
+            return GraphquiltError(f"task {attempt.task} failed {times}: {failure.message}")
         return None
 
-    def held_up(self, attempt: Attempt, trouble: Trouble, now: float) -> None:
+    def held_up(self, attempt: Attempt, failure: TaskFailure, now: float) -> None:
         """Storage that is out of reach is the worker's fault only if others succeed in the meantime."""
         task, worker = attempt.task, attempt.worker
         self._note(attempt, now)
         earlier_task, successes = self._held_up.get(worker, (task, 0))
         if earlier_task != task and earlier_task.step == task.step and successes < self._successes[task.step]:
-            self._health.strike(worker, task.step, f"task {task}: {trouble.message}", now)
+            self._health.strike(worker, task.step, f"task {task}: {failure.message}", now)
         self._held_up[worker] = (task, self._successes[task.step])
 
     def outrun(self, attempt: Attempt, now: float) -> None:
@@ -104,30 +152,30 @@ class Blame:
 
     def to_rest(self, now: float) -> list[str]:
         """Never more than half of the workers, since a failing machine is better than none."""
-        present = [worker for worker in self._health.resting(now) if worker in self._fleet]
-        self._resting = present[: len(self._fleet) // 2]
+        present = [worker for worker in self._health.resting(now) if worker in self._workers]
+        self._resting = present[: len(self._workers) // 2]
         return self._resting
 
     def place(self, task: TaskId) -> str | None:
         """The worker that should try the task next, or None if that worker is busy for now."""
         failures = self._failures.get(task)
         if failures is None:
-            return self._fleet.pick()
+            return self._workers.pick()
         if not failures.errors:
-            return self._fleet.pick(avoiding=failures.workers) or self._fleet.pick()
+            return self._workers.pick(avoiding=failures.workers) or self._workers.pick()
         # A sick machine fails fast and so is always idle. It is worth waiting for a healthy one.
         untried = self._untried(failures.errors)
         healthy = {w for w in untried if w not in self._suspects and not self._health.has_strikes(w)}
         if wanted := healthy or untried:
-            return self._fleet.pick(avoiding=self._fleet.names() - wanted)
-        return self._fleet.pick()
+            return self._workers.pick(avoiding=self._workers.names() - wanted)
+        return self._workers.pick()
 
-    def place_racer(self, task: TaskId) -> str | None:
+    def place_speculative(self, task: TaskId) -> str | None:
         """A task that keeps failing is not raced: idle workers are the likeliest to be sick."""
-        avoiding = {attempt.worker for attempt in self._fleet.counted_on(task)}
+        avoiding = {attempt.worker for attempt in self._workers.counted_on(task)}
         if (failures := self._failures.get(task)) is None:
-            return self._fleet.pick(avoiding)
-        return self._fleet.pick(avoiding | failures.workers) if len(failures.errors) < 2 else None
+            return self._workers.pick(avoiding)
+        return self._workers.pick(avoiding | failures.workers) if len(failures.errors) < 2 else None
 
     def _note(self, attempt: Attempt, now: float) -> _Failures:
         failures = self._failures.setdefault(attempt.task, _Failures(since=now))
@@ -136,7 +184,7 @@ class Blame:
         return failures
 
     def _untried(self, tried: Collection[str]) -> set[str]:
-        return self._fleet.names().difference(tried, self._resting)
+        return self._workers.names().difference(tried, self._resting)
 
     def _tried_enough(self, tried: Collection[str], seconds: float) -> bool:
         if len(tried) >= MACHINES_TO_TRY:

@@ -5,8 +5,8 @@ from typing import NamedTuple, TypeAlias
 
 from graphquilt.dataflow.tasks import Replan, Result
 from graphquilt.errors import brief
-from graphquilt.runs.orders import Order, Outcome
-from graphquilt.runs.records import Incident, Receipt, State
+from graphquilt.runs.records import HistoryEntry, Receipt, State
+from graphquilt.runs.task_requests import Outcome, TaskRequest
 from graphquilt.storage.blobs import BlobRef
 
 
@@ -20,7 +20,7 @@ class Left(NamedTuple):
     worker: str
 
 
-class Heard(NamedTuple):
+class StillRunning(NamedTuple):
     """These attempts are still under way."""
 
     attempts: list[int]
@@ -31,9 +31,9 @@ class Reported(NamedTuple):
     outcome: Outcome
 
 
-class RosterWritten(NamedTuple):
+class StepIndexWritten(NamedTuple):
     step: str
-    roster: BlobRef
+    step_index: BlobRef
 
 
 class Audited(NamedTuple):
@@ -41,7 +41,7 @@ class Audited(NamedTuple):
     lost: list[BlobRef]
 
 
-class Secured(NamedTuple):
+class CopiesEnsured(NamedTuple):
     lost: list[BlobRef]
     short_of_copies: int
 
@@ -53,13 +53,15 @@ class Ticked(NamedTuple):
     """What the coordinator's own reads and writes are waiting for."""
 
 
-Event: TypeAlias = Joined | Left | Heard | Reported | RosterWritten | Audited | Secured | Ticked
+Event: TypeAlias = (
+    Joined | Left | StillRunning | Reported | StepIndexWritten | Audited | CopiesEnsured | Ticked
+)
 
 
 class Start(NamedTuple):
     attempt: int
     worker: str
-    order: Order
+    request: TaskRequest
 
 
 class Abort(NamedTuple):
@@ -79,7 +81,7 @@ class Free(NamedTuple):
     refs: list[BlobRef]
 
 
-class WriteRoster(NamedTuple):
+class WriteStepIndex(NamedTuple):
     step: str
     results: list[Result]
 
@@ -90,7 +92,7 @@ class Audit(NamedTuple):
     refs: list[BlobRef]
 
 
-class Secure(NamedTuple):
+class EnsureCopies(NamedTuple):
     """Every task is done. See that what will be published has all its copies."""
 
     refs: list[BlobRef]
@@ -108,6 +110,16 @@ class End:
 
 
 Instruction: TypeAlias = (
-    Start | Abort | Evict | Receipt | Incident | Free | WriteRoster | Audit | Secure | End | Replan
+    Start
+    | Abort
+    | Evict
+    | Receipt
+    | HistoryEntry
+    | Free
+    | WriteStepIndex
+    | Audit
+    | EnsureCopies
+    | End
+    | Replan
 )
-"""A receipt or an incident is an instruction to record it. Nothing follows an `End` or a `Replan`."""
+"""A receipt or an history_entry is an instruction to record it. Nothing follows an `End` or a `Replan`."""

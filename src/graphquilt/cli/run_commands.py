@@ -48,17 +48,17 @@ def run(
 ) -> None:
     """Give every node of a graph a vector, and publish them."""
     from graphquilt import logs
-    from graphquilt.cluster.children import Children
+    from graphquilt.cluster.task_processes.process_pool import ProcessPool
     from graphquilt.home import Home
 
     place = Home(home)
     csv = {"csv_ids": csv_ids, "csv_header": csv_header, "csv_delimiter": csv_delimiter}
     reading = input_options.input_settings(place.config.input, column, default, **csv)
     with ExitStack() as stack:
-        catalog, children = stack.enter_context(closing(place.catalog())), None
+        catalog, pool = stack.enter_context(closing(place.catalog())), None
         if place.cluster is None:
             # First of all, so that the pipeline loads there while the snapshot is taken here.
-            children = stack.enter_context(closing(Children(place.path, "local")))
+            pool = stack.enter_context(closing(ProcessPool(place.path, "local")))
             logs.configure(place.log_file)
 
         from graphquilt.cli.progress import say, showing_progress
@@ -73,13 +73,13 @@ def run(
         submitter = Submitter(ledger, blobs, place.config.model_copy(update={"input": reading}), say)
         with _on_ctrl_c(_NOT_SUBMITTED.format(run_id=run_id)):
             record = stack.enter_context(submitter.submitted(request))
-        fate = (_STOPPED if children else _GOES_ON) + _HOW_TO_CANCEL
+        fate = (_STOPPED if pool else _GOES_ON) + _HOW_TO_CANCEL
         with _on_ctrl_c(fate.format(run_id=run_id, home=home)), showing_progress(ledger, record):
-            if children:
+            if pool:
                 from graphquilt.cluster.embedded import Embedded, default_workers
 
                 slots = workers or default_workers(record)
-                Embedded(place, ledger, blobs, children).carry_out(record, slots, say)
+                Embedded(place, ledger, blobs, pool).carry_out(record, slots, say)
             record = submitter.wait(record.id)
     _announce(record, home)
 
@@ -138,7 +138,7 @@ def runs(home: HomeOption, as_json: JsonOption = False) -> None:
 def cancel(run_id: RunArgument, home: HomeOption) -> None:
     """End a run that is queued, under way or failed. Its tasks stop, and all its blobs are freed."""
     from graphquilt.home import Home
-    from graphquilt.runs.retention import free_cancelled
+    from graphquilt.runs.maintenance.retention import free_cancelled
 
     with _ledger(home) as ledger, closing(Home(home).blobs()) as blobs:
         record = ledger.cancel(run_id)
@@ -173,7 +173,7 @@ def verify(home: HomeOption, run_id: RunOption = None) -> None:
     """Read every copy of a run's blobs. Exits 0 only if all are sound."""
     from graphquilt.cli.progress import say
     from graphquilt.home import Home
-    from graphquilt.runs import copies
+    from graphquilt.runs.maintenance import copies
     from graphquilt.runs.status import chosen_run
 
     with _ledger(home) as ledger, closing(Home(home).blobs()) as blobs, ExitStack() as stack:

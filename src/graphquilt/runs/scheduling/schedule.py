@@ -10,16 +10,15 @@ from typing import Final
 
 from graphquilt.dataflow.tasks import Replan, Step
 from graphquilt.errors import BrokenPromiseError, GraphquiltError, RefusedError
-from graphquilt.runs import events
-from graphquilt.runs.backlog import Backlog
-from graphquilt.runs.blame import Blame
-from graphquilt.runs.dispatch import Dispatcher
-from graphquilt.runs.events import End, Event, Instruction
-from graphquilt.runs.fleet import Attempt, Fleet
-from graphquilt.runs.orders import Done, Trouble
-from graphquilt.runs.receipt_delay import ReceiptDelay
-from graphquilt.runs.records import Incident, Receipt, RunRecord, TaskId
-from graphquilt.runs.worker_health import WorkerHealth
+from graphquilt.runs.records import HistoryEntry, Receipt, RunRecord, TaskId
+from graphquilt.runs.scheduling import events
+from graphquilt.runs.scheduling.backlog import Backlog
+from graphquilt.runs.scheduling.blame import Blame, WorkerHealth
+from graphquilt.runs.scheduling.dispatch import Dispatcher
+from graphquilt.runs.scheduling.events import End, Event, Instruction
+from graphquilt.runs.scheduling.receipt_delay import ReceiptDelay
+from graphquilt.runs.scheduling.worker_pool import Attempt, WorkerPool
+from graphquilt.runs.task_requests import TaskFailure, TaskSuccess
 from graphquilt.storage.blobs import BlobRef
 
 SILENT_SECONDS: Final = 2.5
@@ -60,21 +59,21 @@ class Schedule:
         self._ended = False
         self.backlog = Backlog(run, plan)
         # Attempts outlive their run, so their IDs must not start again from zero.
-        self.fleet = Fleet(first_attempt=int(now * 1e6))
-        self._blame = Blame(self.fleet, health)
-        self._dispatcher = Dispatcher(run, self.backlog, self.fleet, self._blame, stores, self._instruct)
+        self.workers = WorkerPool(first_attempt=int(now * 1e6))
+        self._blame = Blame(self.workers, health)
+        self._dispatcher = Dispatcher(run, self.backlog, self.workers, self._blame, stores, self._instruct)
         self._delay = ReceiptDelay(now, resumed=bool(receipts) and health.machines > 1)
         self._other_versions: dict[str, str] = {}
         """The code version of each worker that cannot take part."""
-        self._troubles: dict[TaskId, tuple[int, str]] = {}
+        self._storage_waits: dict[TaskId, tuple[int, str]] = {}
         """Tasks held up by storage: how many times, and the latest message."""
         self._errors: dict[TaskId, str] = {}
         """Tasks that failed and have not yet started again."""
         self._auditing: set[BlobRef] = set()
         self._missed = (now, now)
         """When something worth waiting for was first, and last, found missing."""
-        self._secure_at: float | None = now
-        self._unsecured: str | None = None
+        self._check_copies_at: float | None = now
+        self._short_of_copies: str | None = None
         self._held_up: str | None = None
         self._waiting_since = now
         for receipt in receipts:
@@ -84,19 +83,21 @@ class Schedule:
     def waiting_for(self) -> str | None:
         if self._held_up:
             return self._held_up
-        if not self.fleet and not self.backlog.is_empty():
+        if not self.workers and not self.backlog.is_empty():
             if others := ", ".join(sorted(set(self._other_versions.values()))):
                 return f"waiting for a worker with code version {self._run.code_version}, not {others}"
             return "waiting for a worker"
-        troubles = (message for task, (_, message) in self._troubles.items() if self.backlog.is_due(task))
-        errors = (message for task, message in self._errors.items() if not self.fleet.counted_on(task))
-        return self._unsecured or next(troubles, None) or next(errors, None)
+        failures = (
+            message for task, (_, message) in self._storage_waits.items() if self.backlog.is_due(task)
+        )
+        errors = (message for task, message in self._errors.items() if not self.workers.counted_on(task))
+        return self._short_of_copies or next(failures, None) or next(errors, None)
 
     def handle(self, happened: Iterable[Event], now: float) -> list[Instruction]:
         if now - self._now > SILENT_SECONDS / 2:
             # It was the coordinator that stood still, and the workers' messages may be yet to be read.
             self._waiting_since += now - self._now
-            for attempt in self.fleet.attempts.values():
+            for attempt in self.workers.attempts.values():
                 attempt.started += now - self._now
                 attempt.heard = now
         self._now = now
@@ -108,14 +109,14 @@ class Schedule:
         self._out += self._delay.release(now)
         if not self._ended:
             for worker in self._blame.to_rest(now):
-                self.fleet.rest(worker, now + PAUSE_SECONDS)
+                self.workers.rest(worker, now + PAUSE_SECONDS)
             self._dispatcher.dispatch(now)
             if ticked:
                 self._dispatcher.race(now)
             is_done = self.backlog.is_empty() and not self._delay
-            if is_done and self._secure_at is not None and self._secure_at <= now:
-                self._secure_at = None
-                self._out.append(events.Secure(self.backlog.kept()))
+            if is_done and self._check_copies_at is not None and self._check_copies_at <= now:
+                self._check_copies_at = None
+                self._out.append(events.EnsureCopies(self.backlog.kept()))
         out, self._out = self._out, []
         return out
 
@@ -127,35 +128,35 @@ class Schedule:
     def _apply(self, event: Event) -> None:
         match event:
             case events.Joined(worker, slots, version) if version == self._run.code_version:
-                self.fleet.join(worker, slots)
+                self.workers.join(worker, slots)
             case events.Joined(worker, _, version):
                 self._other_versions[worker] = version
             case events.Left(worker):
                 self._on_left(worker)
-            case events.Heard(attempts):
-                for attempt in filter(None, map(self.fleet.attempts.get, attempts)):
+            case events.StillRunning(attempts):
+                for attempt in filter(None, map(self.workers.attempts.get, attempts)):
                     attempt.heard, attempt.silent = self._now, False
-            case events.Reported(attempt_id, outcome) if attempt_id in self.fleet.attempts:
-                attempt = self.fleet.end(attempt_id)
+            case events.Reported(attempt_id, outcome) if attempt_id in self.workers.attempts:
+                attempt = self.workers.end(attempt_id)
                 self._delay.answered(attempt.task.number, attempt_id)
-                if isinstance(outcome, Done):
+                if isinstance(outcome, TaskSuccess):
                     self._on_done(attempt, outcome)
                 else:
-                    self._on_trouble(attempt, outcome)
-            case events.RosterWritten(step, roster):
-                self._dispatcher.roster_written(step, roster)
+                    self._on_failure(attempt, outcome)
+            case events.StepIndexWritten(step, step_index):
+                self._dispatcher.step_index_written(step, step_index)
             case events.Audited(asked, lost):
                 self._auditing.difference_update(asked)
                 self._on_lost(lost)
-            case events.Secured(lost, short_of_copies):
-                self._on_secured(lost, short_of_copies)
+            case events.CopiesEnsured(lost, short_of_copies):
+                self._on_copies_ensured(lost, short_of_copies)
             case events.Ticked(held_up):
                 self._held_up = held_up
                 self._on_tick()
 
     # Results
 
-    def _on_done(self, attempt: Attempt, done: Done) -> None:
+    def _on_done(self, attempt: Attempt, done: TaskSuccess) -> None:
         task, result = attempt.task, done.result
         known = self.backlog.result(task)
         if known is not None and known != result:
@@ -172,10 +173,10 @@ class Schedule:
         if known is None:
             self._delay.add(receipt)
             self._waiting_since = self._now
-        self._troubles.pop(task, None)
+        self._storage_waits.pop(task, None)
         self._errors.pop(task, None)
         self._blame.succeeded(attempt, self._now)
-        for loser in self.fleet.attempts_at(task):
+        for loser in self.workers.attempts_at(task):
             loser.outrun = loser.id < attempt.id
             loser.abort_at = self._now + UNWANTED_SECONDS
         self._accept(receipt)
@@ -187,13 +188,13 @@ class Schedule:
         elif freed := self.backlog.finish(receipt.task, receipt.result):
             self._delay.add(events.Free(freed))
 
-    def _on_secured(self, lost: list[BlobRef], short_of_copies: int) -> None:
+    def _on_copies_ensured(self, lost: list[BlobRef], short_of_copies: int) -> None:
         if not (lost or short_of_copies):
             *_, last = self.backlog.steps.values()
             if self.backlog.is_empty():
                 self._end(End("published", manifest=last.results()[0]))
-        self._secure_at = self._now + PAUSE_SECONDS
-        self._unsecured = f"waiting for storage nodes: {short_of_copies} blob(s) lack a copy"
+        self._check_copies_at = self._now + PAUSE_SECONDS
+        self._short_of_copies = f"waiting for storage nodes: {short_of_copies} blob(s) lack a copy"
         self._on_lost(lost)
 
     def _fail(self, error: GraphquiltError) -> None:
@@ -206,57 +207,57 @@ class Schedule:
 
     # Faults
 
-    def _on_trouble(self, attempt: Attempt, trouble: Trouble) -> None:
+    def _on_failure(self, attempt: Attempt, failure: TaskFailure) -> None:
         task = attempt.task
-        if trouble.kind == "broken promise":
-            self._fail(BrokenPromiseError(f"task {task}: {trouble.message}"))
+        if failure.kind == "broken promise":
+            self._fail(BrokenPromiseError(f"task {task}: {failure.message}"))
             return
         if not self.backlog.is_due(task):
             return  # A loser of a race, which was aborted or whose inputs have been freed under it.
-        if trouble.kind == "aborted":
+        if failure.kind == "aborted":
             self._dispatcher.retry(task)  # It lost a race, and then the winner's blobs were lost.
             return
-        self._out.append(Incident(self._now, "failed", attempt.worker, task))
+        self._out.append(HistoryEntry(self._now, "failed", attempt.worker, task))
         # The fault may be this worker's alone, and failing fast would let it take every task.
-        self.fleet.rest(attempt.worker, self._now + PAUSE_SECONDS)
-        if trouble.kind in ("unavailable", "lost"):
-            self._on_held_up(attempt, trouble)
-        elif error := self._blame.failed(attempt, trouble, self._now):
+        self.workers.rest(attempt.worker, self._now + PAUSE_SECONDS)
+        if failure.kind in ("unavailable", "lost"):
+            self._on_held_up(attempt, failure)
+        elif error := self._blame.failed(attempt, failure, self._now):
             self._fail(error)
         else:
-            failure = f"task {task}, which failed on {attempt.worker}: {trouble.message}"
-            self._errors[task] = f"waiting for a worker to retry {failure}"
+            what = f"task {task}, which failed on {attempt.worker}: {failure.message}"
+            self._errors[task] = f"waiting for a worker to retry {what}"
             self._dispatcher.retry(task)
 
-    def _on_held_up(self, attempt: Attempt, trouble: Trouble) -> None:
+    def _on_held_up(self, attempt: Attempt, failure: TaskFailure) -> None:
         task = attempt.task
-        times = self._troubles.get(task, (0, ""))[0]
-        waiting = "" if trouble.message.startswith("waiting") else "waiting for storage: "
-        self._troubles[task] = (times + 1, waiting + trouble.message)
+        times = self._storage_waits.get(task, (0, ""))[0]
+        waiting = "" if failure.message.startswith("waiting") else "waiting for storage: "
+        self._storage_waits[task] = (times + 1, waiting + failure.message)
         self._dispatcher.postpone(task, self._now + min(0.1 * 2 ** min(times, 10), MAX_RETRY_SECONDS))
-        self._blame.held_up(attempt, trouble, self._now)
-        if trouble.kind == "lost":
-            self._on_unreadable(task, trouble)
+        self._blame.held_up(attempt, failure, self._now)
+        if failure.kind == "lost":
+            self._on_unreadable(task, failure)
         self._give_up_if_stalled()
 
-    def _on_unreadable(self, task: TaskId, trouble: Trouble) -> None:
-        digests = set(trouble.digests)
-        rosters = self._dispatcher.forget_rosters(digests)
+    def _on_unreadable(self, task: TaskId, failure: TaskFailure) -> None:
+        digests = set(failure.digests)
+        step_indexes = self._dispatcher.forget_step_indexes(digests)
         stored = [ref for ref in self.backlog.stored() if ref.digest in digests]
         if suspects := [ref for ref in stored if ref not in self._auditing]:
             self._auditing.update(suspects)
             self._out.append(events.Audit(suspects))
         being_remade = not self.backlog.steps[task.step].is_ready(task.number)
-        if not (rosters or stored or being_remade) and self._waited_enough():
+        if not (step_indexes or stored or being_remade) and self._waited_enough():
             advice = "It is of the snapshot, which repeating the command puts back, or of the previous run"
-            self._fail(GraphquiltError(f"task {task}: {trouble.message}. {advice}"))
+            self._fail(GraphquiltError(f"task {task}: {failure.message}. {advice}"))
 
     def _on_lost(self, lost: list[BlobRef]) -> None:
-        scratch = [ref for ref in lost if not self.backlog.is_precious(ref)]
+        scratch = [ref for ref in lost if not self.backlog.is_retained(ref)]
         if len(scratch) < len(lost) and not self._waited_enough():
             lost = scratch
         if lost:
-            self._unsecured = None
+            self._short_of_copies = None
             self.backlog.lose(lost)
 
     def _waited_enough(self) -> bool:
@@ -273,31 +274,31 @@ class Schedule:
 
     def _on_left(self, worker: str) -> None:
         self._other_versions.pop(worker, None)
-        self._out.append(Incident(self._now, "worker lost", worker))
-        attempts = [attempt for attempt in self.fleet.leave(worker) if self.backlog.is_due(attempt.task)]
+        self._out.append(HistoryEntry(self._now, "worker lost", worker))
+        attempts = [attempt for attempt in self.workers.leave(worker) if self.backlog.is_due(attempt.task)]
         for attempt in attempts:
             self._dispatcher.retry(attempt.task)
         if error := self._blame.worker_lost(worker, attempts, self._now):
             self._fail(error)
 
     def _on_tick(self) -> None:
-        self.fleet.wake(self._now)
+        self.workers.wake(self._now)
         self._dispatcher.wake(self._now)
         self._watch_for_silence()
         self._abort_losers()
         if not self.waiting_for:
             self._waiting_since = self._now
-        elif not self.fleet.attempts:  # A long task that is under way may yet end the wait.
+        elif not self.workers.attempts:  # A long task that is under way may yet end the wait.
             self._give_up_if_stalled()
 
     def _watch_for_silence(self) -> None:
         evicted = set()
-        for attempt in self.fleet.attempts.values():
+        for attempt in self.workers.attempts.values():
             silence = self._now - attempt.heard
             if silence > SILENT_SECONDS:
                 attempt.silent = True
                 self._dispatcher.enqueue(attempt.task)
-                self.fleet.rest(attempt.worker, self._now + PAUSE_SECONDS)
+                self.workers.rest(attempt.worker, self._now + PAUSE_SECONDS)
             if silence > EVICT_SECONDS:
                 attempt.heard = self._now
                 evicted.add(attempt.worker)
@@ -306,7 +307,7 @@ class Schedule:
     def _abort_losers(self) -> None:
         """Otherwise an attempt that never ends would keep its slots for ever."""
         outrun = {}
-        for attempt in self.fleet.attempts.values():
+        for attempt in self.workers.attempts.values():
             if attempt.abort_at <= self._now:
                 attempt.abort_at = math.inf
                 self._out.append(events.Abort(attempt.id, attempt.worker))

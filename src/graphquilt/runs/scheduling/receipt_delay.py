@@ -1,16 +1,16 @@
-"""A partition is called saved only once no order to train it can still be obeyed.
+"""A partition is called saved only once no request to train it can still be obeyed.
 
-A paused worker may hold such an order in its socket, and would start a saved partition when it wakes.
+A paused worker may hold such an request in its socket, and would start a saved partition when it wakes.
 Orders expire, so the receipt waits for that. The partition's readers do not wait.
 """
 
 from typing import Final
 
-from graphquilt.runs.events import Free, Start
-from graphquilt.runs.orders import ORDER_SECONDS
 from graphquilt.runs.records import PARTITION_STEP, Receipt
+from graphquilt.runs.scheduling.events import Free, Start
+from graphquilt.runs.task_requests import REQUEST_EXPIRY_SECONDS
 
-EXPIRED_SECONDS: Final = ORDER_SECONDS + 0.5
+EXPIRED_SECONDS: Final = REQUEST_EXPIRY_SECONDS + 0.5
 
 
 class ReceiptDelay:
@@ -21,13 +21,13 @@ class ReceiptDelay:
         self._until = now
         self._predecessors_orders_expire = now + EXPIRED_SECONDS if resumed else now
         self._expiries: dict[int, dict[int, float]] = {}
-        """By partition and by attempt, for each order that has had no answer."""
+        """By partition and by attempt, for each request that has had no answer."""
 
     def __bool__(self) -> bool:
         return bool(self._waiting)
 
     def ordered(self, start: Start, now: float) -> None:
-        if (task := start.order.task).step == PARTITION_STEP:
+        if (task := start.request.task).step == PARTITION_STEP:
             self._expiries.setdefault(task.number, {})[start.attempt] = now + EXPIRED_SECONDS
 
     def answered(self, partition: int, attempt: int) -> None:

@@ -5,7 +5,7 @@ import shutil
 from collections.abc import Mapping
 from pathlib import Path
 
-from graphquilt.cluster.membership.disk import SLOTS
+from graphquilt.cluster.membership.member_disk import SLOTS
 from graphquilt.errors import UsageError
 from graphquilt.home import Home, Node, Port
 from graphquilt.home.authority import issue_for_host

@@ -11,8 +11,8 @@ from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord, State
 from graphquilt.storage.blobs import BlobRef, Blobs
 
-GLANCE_SECONDS: Final = 1.0
-ROLL_CALL_SECONDS: Final = 10.0
+SHORT_PING_SECONDS: Final = 1.0
+LONG_PING_SECONDS: Final = 10.0
 
 
 class Verdict(NamedTuple):
@@ -22,10 +22,10 @@ class Verdict(NamedTuple):
 
 def absent_stores(blobs: Blobs, say: Callable[[str], None]) -> list[str]:
     """The storage nodes that do not answer. `say` is told before anyone is kept waiting."""
-    if not (slow := blobs.unreachable(GLANCE_SECONDS)):
+    if not (slow := blobs.unreachable(SHORT_PING_SECONDS)):
         return []
-    say(f"no answer yet from {', '.join(slow)}; waiting up to {ROLL_CALL_SECONDS:g} s")
-    return blobs.unreachable(ROLL_CALL_SECONDS)
+    say(f"no answer yet from {', '.join(slow)}; waiting up to {LONG_PING_SECONDS:g} s")
+    return blobs.unreachable(LONG_PING_SECONDS)
 
 
 def verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str] = ()) -> Verdict:

@@ -1,7 +1,7 @@
 """The long-lived processes in which a worker's tasks run.
 
 A task that holds the GIL, leaks or is killed for its memory then harms only its own process. They are
-forked from a *nursery* that has loaded the pipeline, so a new one is warm in milliseconds.
+forked from a *fork_server* that has loaded the pipeline, so a new one is warm in milliseconds.
 """
 
 import asyncio
@@ -14,7 +14,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
-from graphquilt.cluster.hangs import HangDetector, HungError
+from graphquilt.cluster.task_processes.hangs import HangDetector, HungError
 
 _LONGEST_LINE: Final = 1 << 26
 _CLOSE_SECONDS: Final = 10.0
@@ -31,81 +31,81 @@ _ENVIRONMENT: Final = {
 }
 
 
-class ChildDiedError(Exception):
+class TaskProcessError(Exception):
     pass
 
 
-class _Child(NamedTuple):
+class _TaskProcess(NamedTuple):
     pid: int
     reader: asyncio.StreamReader
     writer: asyncio.StreamWriter
 
 
-class Children:
+class ProcessPool:
     """Starts loading at once. All but `close` is for one event loop."""
 
     def __init__(self, home: Path, name: str) -> None:
         self.name = name
         self.code_version = ""
-        """Of the pipeline that the nursery loaded. Known once `warm` has returned."""
+        """Of the pipeline that the fork_server loaded. Known once `warm` has returned."""
         self._command = [sys.executable, "-m", "graphquilt.cluster.nursery", str(home), name]
-        self._idle: list[_Child] = []
-        self._start_nursery()
+        self._idle: list[_TaskProcess] = []
+        self._start_fork_server()
 
     async def warm(self) -> None:
         self._idle.append(await self._take())
 
-    async def ask(self, order: bytes, expires: float) -> bytes:
+    async def ask(self, request: bytes, expires: float) -> bytes:
         """The child is killed if it hangs, or if this is cancelled, since nobody then wants its answer."""
         child = await self._take()
         try:
-            child.writer.write(b"%f %b\n" % (expires, order))
+            child.writer.write(b"%f %b\n" % (expires, request))
             answer = await HangDetector(child.pid).guard(_read_line(child.reader))
         except BaseException as error:
             with suppress(ProcessLookupError):
                 os.kill(child.pid, signal.SIGKILL)
             child.writer.close()
             if isinstance(error, HungError):
-                raise ChildDiedError(f"its process {error}, and was killed") from None
+                raise TaskProcessError(f"its process {error}, and was killed") from None
             raise
         if not answer:
             child.writer.close()
-            raise ChildDiedError("its process died, most likely for lack of memory; try more partitions")
+            raise TaskProcessError("its process died, most likely for lack of memory; try more partitions")
         self._idle.append(child)
         return answer
 
-    def dismiss(self) -> None:
+    def close_idle(self) -> None:
         """Let the idle children go, before their event loop does."""
         while self._idle:
             self._idle.pop().writer.close()
 
     def close(self) -> None:
-        """The nursery takes the closing of its socket as the order to end, so our death ends it too."""
+        """The fork_server takes the closing of its socket as the request to end, so our death ends it too."""
         self._socket.close()
         if not self._has_forked:
-            self._nursery.kill()  # It may still be loading, and has no children to see to.
+            self._fork_server.kill()  # It may still be loading, and has no children to see to.
         with suppress(subprocess.TimeoutExpired):
-            self._nursery.wait(_CLOSE_SECONDS)
-        self._nursery.kill()
-        self._nursery.wait()
+            self._fork_server.wait(_CLOSE_SECONDS)
+        self._fork_server.kill()
+        self._fork_server.wait()
 
-    def _start_nursery(self) -> None:
+    def _start_fork_server(self) -> None:
         self._has_forked = False
         self._socket, theirs = socket.socketpair()
         with theirs:
-            self._nursery = subprocess.Popen(
+            self._fork_server = subprocess.Popen(
                 self._command, stdin=theirs.fileno(), env=os.environ | _ENVIRONMENT
             )
-        self._nursery_hangs = HangDetector(self._nursery.pid)
+        self._fork_server_hangs = HangDetector(self._fork_server.pid)
 
-    def _replace_nursery(self) -> None:
-        self._nursery.kill()
+    def _replace_fork_server(self) -> None:
+        self._fork_server.kill()
         with suppress(subprocess.TimeoutExpired):  # A process that is stuck in the kernel lingers.
-            self._nursery.wait(0.2)
+            self._fork_server.wait(0.2)
         self._socket.close()
-        self._start_nursery()
+        self._start_fork_server()
 
-    async def _take(self) -> _Child:
+    async def _take(self) -> _TaskProcess:
         while self._idle:
             child = self._idle.pop()
             if not child.reader.at_eof():
@@ -113,29 +113,29 @@ class Children:
             child.writer.close()
         return await self._fork()
 
-    async def _fork(self) -> _Child:
-        if self._nursery.poll() is not None:
-            self._replace_nursery()
-        nursery = self._nursery
+    async def _fork(self) -> _TaskProcess:
+        if self._fork_server.poll() is not None:
+            self._replace_fork_server()
+        fork_server = self._fork_server
         ours, theirs = socket.socketpair()
         with theirs, suppress(ConnectionError):
             socket.send_fds(self._socket, [b"!"], [theirs.fileno()])
         reader, writer = await asyncio.open_unix_connection(sock=ours, limit=_LONGEST_LINE)
         greeting = b""
         try:
-            greeting = await self._nursery_hangs.guard(_read_line(reader))
+            greeting = await self._fork_server_hangs.guard(_read_line(reader))
         except HungError as error:
-            if nursery is self._nursery:
-                self._replace_nursery()
-            raise ChildDiedError(f"the process that starts tasks {error}, and was killed") from None
+            if fork_server is self._fork_server:
+                self._replace_fork_server()
+            raise TaskProcessError(f"the process that starts tasks {error}, and was killed") from None
         finally:
             if not greeting:
                 writer.close()
         if not greeting:
-            raise ChildDiedError("no process could be started for it")
+            raise TaskProcessError("no process could be started for it")
         pid, self.code_version = greeting.decode().strip().split(" ", 1)
         self._has_forked = True
-        return _Child(int(pid), reader, writer)
+        return _TaskProcess(int(pid), reader, writer)
 
 
 async def _read_line(reader: asyncio.StreamReader) -> bytes:

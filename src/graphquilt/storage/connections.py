@@ -45,7 +45,7 @@ class _Penalty(NamedTuple):
     ends: float
 
 
-class Fleet:
+class StoreConnections:
     """One client's connections, and its opinion of each node. Safe to share between threads."""
 
     def __init__(self, stores: Mapping[str, str], tls: ssl.SSLContext, timing: Timing) -> None:
@@ -96,19 +96,19 @@ class Fleet:
 
         `deep` says that a node must hash whole blobs between the parts of its answer.
         """
-        with Race(self, self.timing.disk_patience if deep else self.timing.patience) as race:
-            race.stride = 0
-            race.late_after = self.timing.patience if deep else self.timing.late
-            calls = [race.start(node, request) for node, request in requests]
-            for _ in race if patient else race.until_late():
+        with RequestGroup(self, self.timing.disk_patience if deep else self.timing.patience) as group:
+            group.stride = 0
+            group.late_after = self.timing.patience if deep else self.timing.late
+            calls = [group.start(node, request) for node, request in requests]
+            for _ in group if patient else group.until_late():
                 pass
         return {call.node for call in calls if not call.succeeded}
 
-    def roll_call(self, seconds: float) -> list[str]:
+    def ping_all(self, seconds: float) -> list[str]:
         """The nodes that do not answer within so long."""
-        with Race(self, seconds) as race:
-            calls = [race.start(node, _PING) for node in self.urls]
-            for _ in race:
+        with RequestGroup(self, seconds) as group:
+            calls = [group.start(node, _PING) for node in self.urls]
+            for _ in group:
                 pass
         return [call.node for call in calls if not call.succeeded]
 
@@ -138,10 +138,10 @@ class Fleet:
                     self._probing = False
                     return
             # If our certificate is refused, the next real request will say so.
-            with suppress(UsageError), Race(self, self.timing.patience) as race:
+            with suppress(UsageError), RequestGroup(self, self.timing.patience) as group:
                 for node in silent:
-                    race.start(node, _PING)
-                for call in race.until_late():
+                    group.start(node, _PING)
+                for call in group.until_late():
                     if call.succeeded:
                         with self._lock:
                             self._silent.discard(call.node)
@@ -161,7 +161,7 @@ class Call:
 
 
 @dataclass
-class _Flight:
+class _ActiveCall:
     link: Link
     steps: Steps
     heard_at: float = 0
@@ -171,41 +171,41 @@ class _Flight:
     """The descriptor that the selector knows, which the link may since have closed."""
 
 
-class Race:
+class RequestGroup:
     """Requests that run together in the calling thread.
 
     Iterating yields each call when it turns late and when it ends, and more may be started meanwhile.
     Leaving the `with` block abandons those that still run.
     """
 
-    def __init__(self, fleet: Fleet, patience: float) -> None:
-        self.late_after = fleet.timing.late
+    def __init__(self, stores: StoreConnections, patience: float) -> None:
+        self.late_after = stores.timing.late
         self.stride = _STRIDE_BYTES
         """Bytes that the requests must move, between them, to count as progress. A trickle is late too."""
-        self._fleet = fleet
+        self._stores = stores
         self._patience = patience
         self._selector = selectors.PollSelector()
         self._waiting: deque[Call] = deque()
-        self._flights: dict[Call, _Flight] = {}
-        self._news: deque[Call] = deque()
+        self._active: dict[Call, _ActiveCall] = {}
+        self._to_yield: deque[Call] = deque()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
-        for flight in self._flights.values():
-            flight.link.close()
+        for active in self._active.values():
+            active.link.close()
 
     def start(self, node: str, request: Request) -> Call:
         self._waiting.append(Call(node, request))
         return self._waiting[-1]
 
     def __iter__(self) -> Iterator[Call]:
-        while self._waiting or self._flights or self._news:
-            if self._news:
-                yield self._news.popleft()
-            elif self._waiting and len(self._flights) < _IN_FLIGHT:
-                self._take_off(self._waiting.popleft())
+        while self._waiting or self._active or self._to_yield:
+            if self._to_yield:
+                yield self._to_yield.popleft()
+            elif self._waiting and len(self._active) < _IN_FLIGHT:
+                self._begin(self._waiting.popleft())
             else:
                 # Judged by the time before the poll, so that no node is blamed for our own slowness.
                 now = time.monotonic()
@@ -217,57 +217,57 @@ class Race:
         """Like iterating, but it stops once only late calls are left."""
         for call in self:
             yield call
-            if not self._waiting and not self._news and all(call.late for call in self._flights):
+            if not self._waiting and not self._to_yield and all(call.late for call in self._active):
                 return
 
-    def _take_off(self, call: Call) -> None:
-        link = self._fleet.borrow(call.node)
-        self._flights[call] = _Flight(link, link.exchange(call.request), progressed_to=link.moved)
+    def _begin(self, call: Call) -> None:
+        link = self._stores.borrow(call.node)
+        self._active[call] = _ActiveCall(link, link.exchange(call.request), progressed_to=link.moved)
         self._advance(call)
 
     def _advance(self, call: Call) -> None:
-        flight = self._flights[call]
-        self._unwatch(flight)
+        active = self._active[call]
+        self._unwatch(active)
         try:
-            event = next(flight.steps)
+            event = next(active.steps)
         except StopIteration:
-            self._land(call, None)
+            self._finish(call, None)
         except OSError as error:
-            self._land(call, error)
+            self._finish(call, error)
         else:
-            flight.watched = self._selector.register(flight.link.fileno(), event, call).fd
-            flight.heard_at = time.monotonic()
-            if flight.link.moved - flight.progressed_to > self.stride / len(self._flights):
-                flight.progressed_at, flight.progressed_to = flight.heard_at, flight.link.moved
+            active.watched = self._selector.register(active.link.fileno(), event, call).fd
+            active.heard_at = time.monotonic()
+            if active.link.moved - active.progressed_to > self.stride / len(self._active):
+                active.progressed_at, active.progressed_to = active.heard_at, active.link.moved
 
     def _check_clocks(self, now: float) -> None:
-        for call, flight in list(self._flights.items()):
-            if now - flight.heard_at > self._patience:
-                self._land(call, TimeoutError(f"silent for {self._patience:g} s"))
-            elif not call.late and now - flight.progressed_at > self.late_after:
+        for call, active in list(self._active.items()):
+            if now - active.heard_at > self._patience:
+                self._finish(call, TimeoutError(f"silent for {self._patience:g} s"))
+            elif not call.late and now - active.progressed_at > self.late_after:
                 call.late = True
-                self._fleet.penalise(call.node)
-                self._fleet.mark_silent(call.node)
-                self._news.append(call)
+                self._stores.penalise(call.node)
+                self._stores.mark_silent(call.node)
+                self._to_yield.append(call)
 
-    def _land(self, call: Call, error: OSError | None) -> None:
-        flight = self._flights.pop(call)
-        self._unwatch(flight)
+    def _finish(self, call: Call, error: OSError | None) -> None:
+        active = self._active.pop(call)
+        self._unwatch(active)
         call.ended, call.error = True, error
-        self._news.append(call)
+        self._to_yield.append(call)
         if error is None:
-            self._fleet.give_back(call.node, flight.link)
+            self._stores.give_back(call.node, active.link)
             return
-        flight.link.close()
+        active.link.close()
         # If another store answers at a node's address, then the node itself is as good as silent.
         if not isinstance(error, StatusError) or error.status == HTTPStatus.MISDIRECTED_REQUEST:
-            self._fleet.mark_silent(call.node)
+            self._stores.mark_silent(call.node)
         elif error.status == HTTPStatus.FORBIDDEN:
             raise UsageError(f"{call.node} does not allow this: {error}")
         else:
-            self._fleet.penalise(call.node)
+            self._stores.penalise(call.node)
 
-    def _unwatch(self, flight: _Flight) -> None:
-        if flight.watched is not None:
-            self._selector.unregister(flight.watched)
-            flight.watched = None
+    def _unwatch(self, active: _ActiveCall) -> None:
+        if active.watched is not None:
+            self._selector.unregister(active.watched)
+            active.watched = None

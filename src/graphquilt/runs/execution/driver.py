@@ -12,16 +12,16 @@ from graphquilt import logs
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Replan, Stage, Step
 from graphquilt.errors import GraphquiltError, UnavailableError, describe
-from graphquilt.runs import events
-from graphquilt.runs.copies import short_of_copies
-from graphquilt.runs.events import End, Event, Instruction
+from graphquilt.runs.execution.catalog_writer import CatalogWriter, DeposedError, ProgressTracker
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.orders import write_roster
-from graphquilt.runs.pipelines import Pipeline
-from graphquilt.runs.records import Incident, Progress, Receipt, RunRecord, State
-from graphquilt.runs.schedule import Schedule
-from graphquilt.runs.scribe import DeposedError, Scribe, Tally
-from graphquilt.runs.worker_health import WorkerHealth
+from graphquilt.runs.maintenance.copies import short_of_copies
+from graphquilt.runs.pipeline_loader import Pipeline
+from graphquilt.runs.records import HistoryEntry, Progress, Receipt, RunRecord, State
+from graphquilt.runs.scheduling import events
+from graphquilt.runs.scheduling.blame import WorkerHealth
+from graphquilt.runs.scheduling.events import End, Event, Instruction
+from graphquilt.runs.scheduling.schedule import Schedule
+from graphquilt.runs.task_requests import write_step_index
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 T = TypeVar("T")
@@ -44,7 +44,7 @@ PATIENCE_SECONDS: Final = 900.0
 
 class Engine(Protocol):
     def listening(self, listener: Callable[[Event], None]) -> AbstractContextManager[None]:
-        """Send it all news of workers and attempts, starting with the workers that are already there.
+        """Send it all happened of workers and attempts, starting with the workers that are already there.
 
         Attempts that are still under way when the block ends are aborted.
         """
@@ -57,7 +57,7 @@ class Engine(Protocol):
 
 
 class Term(Protocol):
-    """A coordinator's time in office."""
+    """A coordinator's time in leader_duties."""
 
     @property
     def name(self) -> str: ...
@@ -79,16 +79,16 @@ class Driver:
         self.progress = Progress()
         self._ledger, self._blobs, self._engine, self._term = ledger, blobs, engine, term
         self._health = health
-        self._scribe = Scribe(ledger, run, term.fence)
+        self._writer = CatalogWriter(ledger, run, term.fence)
         self._schedule: Schedule | None = None
         self._stages: dict[str, Stage] = {}
-        self._news: list[Event] = []
-        self._has_news = asyncio.Event()
-        self._unwritten: list[Receipt | Incident | events.Free] = []
+        self._inbox: list[Event] = []
+        self._has_events = asyncio.Event()
+        self._unwritten: list[Receipt | HistoryEntry | events.Free] = []
         self._unfreed: set[BlobRef] = set()
         self._held_up: dict[object, str] = {}
         self._group = asyncio.TaskGroup()
-        self._chores: set[asyncio.Task[None]] = set()
+        self._background_jobs: set[asyncio.Task[None]] = set()
         self._timeline_offset = 0.0
         """What turns a time of our monotonic clock into one on the run's timeline."""
 
@@ -116,7 +116,7 @@ class Driver:
         return await self._conclude(End("failed", str(error), error.exit_code))
 
     async def _conclude(self, end: End) -> State:
-        state = await self._persist(lambda: self._scribe.conclude(end))
+        state = await self._with_retries(lambda: self._writer.conclude(end))
         log.info(state, extra={"reason": end.reason})
         return state
 
@@ -129,11 +129,11 @@ class Driver:
             except GraphquiltError as error:
                 return End("failed", str(error), error.exit_code)
             if (spec, version) != (self.run.spec, self.run.code_version):
-                restart = partial(self._scribe.restart, spec, version, pipeline.layout(spec).partitions, why)
-                if (run := await self._persist(restart)) is None:
+                restart = partial(self._writer.restart, spec, version, pipeline.layout(spec).partitions, why)
+                if (run := await self._with_retries(restart)) is None:
                     return End("cancelled")
                 log.warning("restarted", extra={"reason": run.restarted})
-                self.run, self._scribe = run, Scribe(self._ledger, run, self._term.fence)
+                self.run, self._writer = run, CatalogWriter(self._ledger, run, self._term.fence)
                 self._unfreed.update(self.stored())
             if isinstance(ending := await self._follow(plan), End):
                 return ending
@@ -143,58 +143,58 @@ class Driver:
 
     def _timeline_so_far(self, receipts: Sequence[Receipt]) -> float:
         costs = [self.run.snapshot_cost, *(receipt.cost for receipt in receipts)]
-        incidents = [incident.time for incident in self._ledger.history(self.run)]
-        return max([cost.started + cost.seconds for cost in costs] + incidents)
+        history_entries = [history_entry.time for history_entry in self._ledger.history(self.run)]
+        return max([cost.started + cost.seconds for cost in costs] + history_entries)
 
     async def _follow(self, plan: list[Step]) -> End | Replan:
-        self._news, self._unwritten, self._group = [], [], asyncio.TaskGroup()
-        receipts = await self._persist(lambda: self._ledger.receipts(self.run))
+        self._inbox, self._unwritten, self._group = [], [], asyncio.TaskGroup()
+        receipts = await self._with_retries(lambda: self._ledger.receipts(self.run))
         self._timeline_offset = (
-            await self._persist(lambda: self._timeline_so_far(receipts)) - time.monotonic()
+            await self._with_retries(lambda: self._timeline_so_far(receipts)) - time.monotonic()
         )
         self._stages = {step.name: step.stage for step in plan}
-        tally = Tally(plan)
-        tally.add(receipts)
+        tracker = ProgressTracker(plan)
+        tracker.add(receipts)
         patience = PATIENCE_SECONDS if self._blobs.copies > 1 else 0
         schedule = self._schedule = Schedule(
             self.run, plan, receipts, time.monotonic(), patience, self._blobs.nodes, self._health
         )
-        self._carry_out(Incident(time.monotonic(), "coordinator", self._term.name))
+        self._carry_out(HistoryEntry(time.monotonic(), "coordinator", self._term.name))
         ended = asyncio.Event()
-        with self._engine.listening(self._hear):
+        with self._engine.listening(self._receive):
             async with self._group:
-                writer = self._group.create_task(self._keep_writing(schedule, tally, ended))
+                writer = self._group.create_task(self._keep_writing(schedule, tracker, ended))
                 self._spawn(self._tick())
                 self._spawn(self._keep_freeing())
                 end = await self._react(schedule)
                 ended.set()
                 await writer
-                for chore in self._chores:
-                    chore.cancel()
+                for job in self._background_jobs:
+                    job.cancel()
         return end
 
-    def _hear(self, event: Event) -> None:
-        self._news.append(event)
-        self._has_news.set()
+    def _receive(self, event: Event) -> None:
+        self._inbox.append(event)
+        self._has_events.set()
 
-    def _spawn(self, chore: Coroutine[Any, Any, None]) -> None:
-        task = self._group.create_task(chore)
-        self._chores.add(task)
-        task.add_done_callback(self._chores.discard)
+    def _spawn(self, job: Coroutine[Any, Any, None]) -> None:
+        task = self._group.create_task(job)
+        self._background_jobs.add(task)
+        task.add_done_callback(self._background_jobs.discard)
 
     async def _tick(self) -> None:
         while True:
-            self._hear(events.Ticked(next(iter(self._held_up.values()), None)))
+            self._receive(events.Ticked(next(iter(self._held_up.values()), None)))
             await asyncio.sleep(TICK_SECONDS)
 
     async def _react(self, schedule: Schedule) -> End | Replan:
         while True:
-            await self._has_news.wait()
-            self._has_news.clear()
+            await self._has_events.wait()
+            self._has_events.clear()
             if not self._term.alive:
                 continue  # A successor may have saved the very partitions that we would start.
-            news, self._news = self._news, []
-            instructions = schedule.handle(news, time.monotonic())
+            happened, self._inbox = self._inbox, []
+            instructions = schedule.handle(happened, time.monotonic())
             self._engine.submit([start for start in instructions if isinstance(start, events.Start)])
             for instruction in instructions:
                 if isinstance(instruction, End | Replan):
@@ -206,7 +206,7 @@ class Driver:
             case Receipt(cost=cost):
                 cost = cost.model_copy(update={"started": round(cost.started + self._timeline_offset, 4)})
                 self._unwritten.append(instruction.model_copy(update={"cost": cost}))
-            case Incident():
+            case HistoryEntry():
                 self._unwritten.append(instruction._replace(time=instruction.time + self._timeline_offset))
             case events.Free():
                 self._unwritten.append(instruction)
@@ -214,38 +214,40 @@ class Driver:
                 self._engine.abort(attempt, worker)
             case events.Evict(worker):
                 self._spawn(self._engine.evict(worker))
-            case events.WriteRoster(step, results):
-                space = self.run.space_of("rosters")
-                self._ask(lambda: events.RosterWritten(step, write_roster(self._blobs, space, results)))
+            case events.WriteStepIndex(step, results):
+                space = self.run.space_of("step_indexes")
+                self._ask(
+                    lambda: events.StepIndexWritten(step, write_step_index(self._blobs, space, results))
+                )
             case events.Audit(refs):
                 self._ask(lambda: events.Audited(refs, self._blobs.repair(refs, deep=True)))
-            case events.Secure(refs):
-                self._ask(lambda: self._secure(refs))
+            case events.EnsureCopies(refs):
+                self._ask(lambda: self._ensure_copies(refs))
 
     def _ask(self, job: Callable[[], Event]) -> None:
         async def ask() -> None:
-            self._hear(await self._persist(job))
+            self._receive(await self._with_retries(job))
 
         self._spawn(ask())
 
-    def _secure(self, refs: list[BlobRef]) -> events.Secured:
+    def _ensure_copies(self, refs: list[BlobRef]) -> events.CopiesEnsured:
         lost: list[BlobRef] = []
         if short := short_of_copies(self._blobs, refs):
             lost = self._blobs.repair(short, deep=False)
             short = short_of_copies(self._blobs, short)
-        return events.Secured(lost, len(short))
+        return events.CopiesEnsured(lost, len(short))
 
-    async def _keep_writing(self, schedule: Schedule, tally: Tally, ended: asyncio.Event) -> None:
+    async def _keep_writing(self, schedule: Schedule, tracker: ProgressTracker, ended: asyncio.Event) -> None:
         """Group commits at a steady pace, and a last one when the run has ended."""
         progress_due = 0.0
         while True:
             last = ended.is_set()
             items, self._unwritten = self._unwritten, []
-            tally.add(item for item in items if isinstance(item, Receipt))
+            tracker.add(item for item in items if isinstance(item, Receipt))
             progress = None
             if last or time.monotonic() >= progress_due:
                 progress_due = time.monotonic() + PROGRESS_SECONDS
-                progress = tally.progress(None if last else schedule.waiting_for)
+                progress = tracker.progress(None if last else schedule.waiting_for)
             await self._write(items, None if progress == self.progress else progress)
             if last:
                 return
@@ -253,13 +255,15 @@ class Driver:
                 async with asyncio.timeout(COMMIT_SECONDS):
                     await ended.wait()
 
-    async def _write(self, items: list[Receipt | Incident | events.Free], progress: Progress | None) -> None:
+    async def _write(
+        self, items: list[Receipt | HistoryEntry | events.Free], progress: Progress | None
+    ) -> None:
         receipts = [item for item in items if isinstance(item, Receipt)]
-        incidents = [item for item in items if isinstance(item, Incident)]
-        for incident in incidents:
-            self._log(incident)
-        if receipts or incidents or progress:
-            await self._persist(lambda: self._scribe.write(receipts, incidents, progress))
+        history_entries = [item for item in items if isinstance(item, HistoryEntry)]
+        for history_entry in history_entries:
+            self._log(history_entry)
+        if receipts or history_entries or progress:
+            await self._with_retries(lambda: self._writer.write(receipts, history_entries, progress))
         self.progress = progress or self.progress
         self._unfreed.update(ref for item in items if isinstance(item, events.Free) for ref in item.refs)
 
@@ -270,14 +274,18 @@ class Driver:
             if self._unfreed:
                 # While they waited, some may have been made again to restore what was lost.
                 refs, self._unfreed = list(self._unfreed.difference(self.stored())), set()
-                cpu_seconds = await self._persist(partial(self._free, refs))
+                cpu_seconds = await self._with_retries(partial(self._free, refs))
             await asyncio.sleep(min(TICK_SECONDS + cpu_seconds / FREEING_SHARE, FREEING_AT_MOST_SECONDS))
 
-    def _log(self, incident: Incident) -> None:
-        about = {"machine": incident.machine}
-        if incident.task:
-            about |= {"stage": self._stages[incident.task.step], "task": str(incident.task)}
-        log.log(logging.DEBUG if incident.kind == "started" else logging.INFO, incident.kind, extra=about)
+    def _log(self, history_entry: HistoryEntry) -> None:
+        about = {"machine": history_entry.machine}
+        if history_entry.task:
+            about |= {"stage": self._stages[history_entry.task.step], "task": str(history_entry.task)}
+        log.log(
+            logging.DEBUG if history_entry.kind == "started" else logging.INFO,
+            history_entry.kind,
+            extra=about,
+        )
 
     def _free(self, refs: list[BlobRef]) -> float:
         """Returns the CPU time that it took."""
@@ -287,7 +295,7 @@ class Driver:
         crash_point("after-freeing")
         return time.thread_time() - began
 
-    async def _persist(self, job: Callable[[], T]) -> T:
+    async def _with_retries(self, job: Callable[[], T]) -> T:
         """Repeat a job until the machines that it needs answer."""
         try:
             while True:

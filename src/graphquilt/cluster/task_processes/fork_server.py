@@ -1,0 +1,58 @@
+"""The process that loads the pipeline once, and forks a child for each socket that its worker sends."""
+
+import gc
+import os
+import signal
+import socket
+import sys
+import traceback
+from contextlib import closing, suppress
+from pathlib import Path
+
+from graphquilt import logs
+from graphquilt.home import Home
+from graphquilt.runs.execution.executor import Executor
+from graphquilt.runs.pipeline_loader import Pipeline, load_pipeline
+
+
+def main(home_path: str, name: str) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # The worker decides what Ctrl-C means.
+    home = Home(home_path)
+    home.data_dir(name).mkdir(parents=True, exist_ok=True)
+    logs.configure(home.log_file, node=name, role="task")
+    pipeline = load_pipeline()
+    gc.freeze()  # Or each child's collector would touch, and so copy, every page.
+    worker = socket.socket(fileno=sys.stdin.fileno())
+    children: set[int] = set()
+    while fds := socket.recv_fds(worker, 1, 1)[1]:
+        children -= {pid for pid in children if os.waitpid(pid, os.WNOHANG)[0]}
+        with socket.socket(fileno=fds[0]) as line:
+            if pid := os.fork():
+                children.add(pid)
+                continue
+            try:
+                _serve(line, home, name, pipeline)
+            except ConnectionError:
+                pass
+            except BaseException:
+                traceback.print_exc()
+            os._exit(0)
+    for pid in children:
+        os.kill(pid, signal.SIGKILL)
+    for pid in children:
+        os.waitpid(pid, 0)
+    os._exit(0)  # The worker is waiting, and an orderly unloading of the compiler takes a while.
+
+
+def _serve(line: socket.socket, home: Home, name: str, pipeline: Pipeline) -> None:
+    with suppress(OSError):
+        # When memory runs out, the kernel should take the task, and not the machine's other roles.
+        Path("/proc/self/oom_score_adj").write_text("1000")
+    # Other machines' tasks wait for this machine's store, and the coordinator for its heartbeats.
+    os.nice(19)
+    with closing(home.blobs(here=name)) as blobs:
+        executor = Executor(pipeline, blobs, home.data_dir(name) / "task-starts.jsonl")
+        line.sendall(f"{os.getpid()} {pipeline.CODE_VERSION}\n".encode())
+        for request in line.makefile("rb"):
+            expires, request = request.split(b" ", 1)
+            line.sendall(executor.answer(request, float(expires)) + b"\n")
