@@ -2,7 +2,8 @@
 
     python benchmarks/dispatch.py --workers 512 --tasks 512 --seconds 0.5
 
-The schedule, the driver, Dask, TLS, the receipts and the step_indexes are real. The workers share a few processes.
+The schedule, the driver, Dask, TLS, the receipts and the step indexes are real. The workers share a few
+processes.
 """
 
 import argparse

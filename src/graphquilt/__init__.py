@@ -17,6 +17,6 @@ __all__ = ["GraphquiltError", "UnavailableError", "UnknownNodeError", "UsageErro
 
 def open(home: str | os.PathLike[str], run: str | None = None) -> "Run":
     """Open the run with this ID, or else the current one. The reader stays on that run until it is closed."""
-    from graphquilt.reading.run import Run  # Every process imports this package, and few of them read.
+    from graphquilt.reading.run import Run  # Imported late, since few of our processes read vectors.
 
     return Run(home, run)

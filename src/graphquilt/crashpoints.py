@@ -18,6 +18,7 @@ _hits: defaultdict[str, "itertools.count[int]"] = defaultdict(lambda: itertools.
 
 
 def crash_point(name: str) -> None:
+    """Kill this process if the environment names this point. Otherwise do nothing."""
     wanted, _, nth = os.environ.get("GRAPHQUILT_CRASH_AT", "").partition(":")
     if wanted != name or next(_hits[name]) < int(nth or 1):
         return

@@ -18,7 +18,7 @@ LONGEST_MESSAGE: Final = 2000
 
 
 def brief(message: str) -> str:
-    """The message as valid UTF-8 that fits the catalog. It may quote input of any size and encoding."""
+    """Shorten a message to valid UTF-8 that fits in the catalog, since it may quote any kind of input."""
     message = message.encode(errors="backslashreplace").decode()
     if len(message) <= LONGEST_MESSAGE:
         return message
@@ -28,7 +28,7 @@ def brief(message: str) -> str:
 
 
 def describe(error: BaseException) -> str:
-    """For a person to read. An error that we did not raise on purpose is named by its type too."""
+    """A message for people. If we did not raise the error on purpose, the message includes its type."""
     return brief(str(error) if isinstance(error, GraphquiltError) else f"{type(error).__name__}: {error}")
 
 
@@ -40,7 +40,7 @@ class GraphquiltError(Exception):
 
 
 class UsageError(GraphquiltError):
-    """These messages quote what the user gave, which may be of any length and need not be valid text."""
+    """The caller made a mistake. Long messages are shortened, because they quote whatever the user gave."""
 
     exit_code = 2
 
@@ -52,7 +52,7 @@ class UsageError(GraphquiltError):
 
 
 class BadInputError(UsageError):
-    """The message names the file and, where there is one, the column."""
+    """The input is wrong. The message names the file and, where there is one, the column."""
 
 
 class UnknownNodeError(UsageError, LookupError):
@@ -68,7 +68,7 @@ class UnavailableError(GraphquiltError):
 
 
 class OutcomeUnknownError(UnavailableError):
-    """A write was sent, and no answer came."""
+    """A write was sent and no answer came, so it may or may not have been applied."""
 
 
 class BlobLostError(GraphquiltError):

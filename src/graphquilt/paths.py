@@ -11,7 +11,7 @@ _URL = re.compile(r"([A-Za-z][A-Za-z0-9+.-]+):(/|$)")
 
 
 def local_path(given: str | os.PathLike[str], expected: str) -> Path:
-    """Refuses a URL, which the operating system would take for a folder with a name such as "s3:".
+    """Return the path, but refuse a URL, which the system would take for a folder with a name such as "s3:".
 
     `expected` tells the user what to give instead.
     """

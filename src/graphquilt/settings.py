@@ -21,7 +21,7 @@ class Frozen(BaseModel):
 
 
 class RunSettings(Frozen):
-    """With the snapshot, these decide every bit of a run's vectors."""
+    """The settings that affect a run's vectors. Together with the snapshot, they decide every bit."""
 
     seed: int = Field(0, ge=0, lt=2**63, description="Seeds every random choice.")
     partitions: int | None = Field(

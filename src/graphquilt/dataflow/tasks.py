@@ -1,8 +1,8 @@
-"""The contract between a plan, which says what to compute, and whoever runs it.
+"""The contract between a plan, which says what to compute, and the coordinator that runs it.
 
 A run is a fixed list of *steps*. A step is a number of *tasks* that call the same pure function, so any
 attempt at a task, on any machine, gives the same `Result`. This module knows outputs only as the names of
-blobs. Their types are the business of `planning`, which builds these steps from ordinary functions.
+blobs. Their types are handled by `planning`, which builds these steps from ordinary functions.
 """
 
 from collections.abc import Callable, Mapping, Sequence
@@ -19,7 +19,7 @@ Stage: TypeAlias = Literal["snapshot", "index", "frame", "cut", "pack", "train",
 
 
 class RunSpec(Frozen):
-    """All that a run's result depends on."""
+    """Everything that a run's result depends on."""
 
     snapshot: Snapshot
     settings: RunSettings
@@ -53,7 +53,7 @@ class Result(Frozen):
     facts: dict[str, Any] = Field(default_factory=dict)
     """The task's `Facts`, as JSON."""
     unfinished: bool = False
-    """The task goes on in another *segment*, which is handed this result. A crash then loses one segment at most."""
+    """The task has saved a checkpoint, and continues in another *segment* that is given this result."""
     refusal: str | None = None
     """Why the run must be refused."""
     replan: Replan | None = None
@@ -61,20 +61,21 @@ class Result(Frozen):
 
 @dataclass(frozen=True)
 class Task:
-    """What one attempt may use."""
+    """Everything that one attempt at a task may use."""
 
     spec: RunSpec
     index: int
     blobs: Blobs
     space: str
-    """Where its blobs go."""
+    """The space, which is like a folder in storage, where the task writes its blobs."""
     every: Mapping[str, Sequence[Result]]
     """By step name: the result of every task of each step in `Step.reads_all`."""
     own: Mapping[str, Result]
     """By step name: the result of the task with this index in each step in `Step.reads_own`."""
     last_segment: Result | None = None
+    """The result of the task's previous segment, if it has had one."""
     threads: int = 1
-    """Cores that it may use. They never change the result."""
+    """How many cores it may use. The result must not depend on this."""
 
 
 class Output(NamedTuple):

@@ -1,4 +1,4 @@
-"""A catalog lease that renews itself."""
+"""A catalog lease that a background thread keeps renewing until it is released."""
 
 import threading
 import time
@@ -8,7 +8,7 @@ from graphquilt.errors import UnavailableError
 from graphquilt.storage.catalog import Catalog
 
 RENEWALS = 5
-"""In one lifetime, so that a lease outlasts an election inside the catalog."""
+"""How often a lease is renewed within its lifetime. Several tries let it outlast an election in etcd."""
 
 
 class Lease:
@@ -22,7 +22,7 @@ class Lease:
 
     @property
     def alive(self) -> bool:
-        """Errs towards False: its clock starts before the catalog's does."""
+        """This turns False slightly early, because our clock starts before the catalog's does."""
         return time.monotonic() < self._deadline
 
     def release(self) -> None:

@@ -1,4 +1,4 @@
-"""Runs as the catalog holds them. Every key is named here.
+"""The ledger is the runs as the catalog holds them. This module names every key, and these are the keys.
 
 runs/ID                        the RunRecord
 current                        the ID of the run that readers get
@@ -46,7 +46,7 @@ HOLD_SECONDS: Final = 120
 HOLD_TRIES: Final = 3
 SUCCESSION_LENGTH: Final = 100
 FORGOTTEN: Final = "~"
-"""Marks the ID under which a forgotten run waits for retention."""
+"""A run whose ID has been freed waits for retention under an ID that contains this character."""
 HISTORY_ENTRIES: Final = TypeAdapter(list[HistoryEntry])
 REASONS: Final = TypeAdapter(dict[str, str])
 
@@ -88,7 +88,7 @@ def space_key(space: str) -> str:
 
 
 def _ending_with(succession: list[str], run_id: str) -> list[str]:
-    """Going back to a run drops those that came after it, so that no plain rollback returns to them."""
+    """The succession once this run is current. Going back drops the later runs, so rollbacks skip them."""
     return succession[: succession.index(run_id) + 1] if run_id in succession else [*succession, run_id]
 
 
@@ -100,6 +100,8 @@ class Stored(NamedTuple):
 
 
 class Ledger:
+    """Reads and changes runs. Each change is a compare-and-swap, so any number of processes may do so."""
+
     def __init__(self, catalog: Catalog) -> None:
         self.catalog = catalog
 
@@ -108,7 +110,7 @@ class Ledger:
         return entry and Stored(RunRecord.model_validate_json(entry.value), entry.revision)
 
     def all_stored(self) -> list[Stored]:
-        """Oldest first, with the retired ones."""
+        """Every record, oldest first, including the retired ones."""
         entries = self.catalog.scan(run_key("")).values()
         found = [Stored(RunRecord.model_validate_json(value), revision) for value, revision in entries]
         return sorted(found, key=lambda stored: stored.record.order)
@@ -123,7 +125,7 @@ class Ledger:
         return self.find(run_id).record
 
     def runs(self) -> list[RunRecord]:
-        """Oldest first."""
+        """The runs that users can see, oldest first."""
         return [record for record, _ in self.all_stored() if not record.retired]
 
     def pointer(self) -> tuple[Stored | None, int]:
@@ -157,11 +159,11 @@ class Ledger:
         )
 
     def last_rollback(self) -> int:
-        """Runs of this order or lower had been begun by then."""
+        """How many runs had been begun at the last rollback."""
         return self._count(ROLLBACK)[0]
 
     def take_order(self) -> int:
-        """A number above all that were taken before."""
+        """Take the next number from the counter that puts runs in order."""
         while True:
             count, revision = self._count(ORDER)
             if self.catalog.commit(expect={ORDER: revision}, put={ORDER: b"%d" % (count + 1)}):
@@ -172,12 +174,12 @@ class Ledger:
         return (int(entry.value), entry.revision) if entry else (0, ABSENT)
 
     def past(self) -> dict[str, PastRun]:
-        """By ID."""
+        """What is remembered of the runs that have been removed, by ID."""
         entries = self.catalog.scan(past_key("")).items()
         return {key.removeprefix(past_key("")): PastRun.model_validate_json(e.value) for key, e in entries}
 
     def unfinished(self) -> list[Stored]:
-        """The runs that have not ended, oldest first. One that this version cannot read holds up no other."""
+        """The runs that have not ended, oldest first. A record that this version cannot read is skipped."""
         found = []
         for key in self.catalog.scan(queue_key("")):
             with suppress(ValidationError):
@@ -193,7 +195,7 @@ class Ledger:
         return REASONS.validate_json(entry.value) if entry else {}
 
     def seconds_used(self, run: RunRecord) -> float:
-        """Of its deadline."""
+        """How much of its deadline the run has used."""
         entry = self.catalog.get(clock_key(run))
         return float(entry.value) if entry else 0
 
@@ -202,7 +204,7 @@ class Ledger:
         return Progress.model_validate_json(entry.value) if entry else Progress()
 
     def receipts(self, run: RunRecord, step: str | None = None) -> list[Receipt]:
-        """In order of task and segment. Once a run is over, only those of steps that keep blobs remain."""
+        """The receipts in order of task. Once a run is over, only those of steps that keep blobs remain."""
         entries = self.catalog.scan(receipts_prefix(run, step)).values()
         return sorted((Receipt.model_validate_json(entry.value) for entry in entries), key=lambda r: r.task)
 
@@ -212,12 +214,10 @@ class Ledger:
         return list(dict.fromkeys(ref for receipt in self.receipts(run) for ref in receipt.kept()))
 
     def history(self, run: RunRecord) -> list[HistoryEntry]:
-        """Every start of a task, every failure, lost worker and new coordinator, in order of time."""
+        """Every start of a task, failure, lost worker and change of coordinator, in order of time."""
         batches = self.catalog.scan(history_prefix(run)).values()
-        history_entries = (
-            history_entry for batch in batches for history_entry in HISTORY_ENTRIES.validate_json(batch.value)
-        )
-        return sorted(history_entries, key=lambda history_entry: history_entry.time)
+        history = (entry for batch in batches for entry in HISTORY_ENTRIES.validate_json(batch.value))
+        return sorted(history, key=lambda entry: entry.time)
 
     def change(
         self,
@@ -228,7 +228,10 @@ class Ledger:
         also_put: Mapping[str, bytes] | None = None,
         **fields: Any,
     ) -> bool:
-        """Change a record's fields if nobody else has, with the queue and the pointer in one commit."""
+        """Change a record's fields, and update the queue and the current run to match, in one commit.
+
+        Returns False if someone else has changed the record, or any of the keys in `expect`.
+        """
         record = stored.record.model_copy(update=fields)
         put = {run_key(record.id): record.model_dump_json().encode(), **(also_put or {})}
         expect = {run_key(record.id): stored.revision, **expect}
@@ -242,13 +245,13 @@ class Ledger:
         return self.catalog.commit(expect=expect, put=put, delete=delete) is not None
 
     def failed_on_bad_input(self, run: RunRecord) -> bool:
-        """Whether bad input stopped it before it had anything worth resuming."""
+        """Whether bad input stopped the run before it had any work that is worth resuming."""
         return run.exit_code == UsageError.exit_code and not self.receipts(run, PARTITION_STEP)
 
     def forget(self, stored: Stored) -> None:
-        """Free the ID of a false start.
+        """Free the ID of a run that failed on bad input, so that the corrected input can use it.
 
-        Its record is retired under a name that no user can give, so that retention removes all that it left.
+        Its record is retired under an ID that no user can give, so that retention still removes what it left.
         """
         record, key = stored.record, run_key(stored.record.id)
         remains = record.model_copy(update={"id": record.id + FORGOTTEN + record.space, "retired": True})
@@ -259,7 +262,7 @@ class Ledger:
         """Remove a retired run from the catalog. The record goes last, so an interruption leaks nothing."""
         record, key = stored.record, run_key(stored.record.id)
         put = {} if FORGOTTEN in record.id else self._past_run_entry(record)
-        put[space_key(record.space)] = FREED  # For a store that is down now, and comes back with copies.
+        put[space_key(record.space)] = FREED  # A store that is down now may return with copies.
         self.delete_earlier_receipts(record)
         self.catalog.delete_prefix(receipts_prefix(record))
         self.catalog.delete_prefix(history_prefix(record))
@@ -277,7 +280,7 @@ class Ledger:
         return {past_key(run.id): past.model_dump_json().encode()}
 
     def cancel(self, run_id: str) -> RunRecord:
-        """End a run for good. Whoever is driving it notices, and can no longer publish it."""
+        """End a run for good. The coordinator that is driving it notices, and can no longer publish it."""
         while (stored := self.find(run_id)).record.state in ("running", "failed"):
             reason = "it was stopped by `graphquilt cancel`; to run its input again, use a new run ID"
             self.change(stored, expect={}, state="cancelled", reason=reason, exit_code=1, ended=time.time())
@@ -296,7 +299,7 @@ class Ledger:
             raise UsageError(f"run {run_id} is {state}: only a held run can be promoted{hint}")
 
     def roll_back(self, run_id: str) -> None:
-        """Make a published run the current one. No run that has already been begun replaces it unasked."""
+        """Make a published run the current one. Runs that have already begun will be held when they end."""
         while (stored := self.find(run_id)).record.state == "published":
             begun, revision = self._count(ORDER)
             if self.change(
@@ -308,7 +311,7 @@ class Ledger:
         raise UsageError(f"run {run_id} is {state}: only a published run can be rolled back to{hint}")
 
     def hold(self, run_id: str) -> Lease:
-        """Keep retention off a run until the lease is released, or its holder dies."""
+        """Keep retention from deleting a run until the lease is released or its holder dies."""
         while True:
             record, revision = self.find(run_id)
             if lease := self.hold_space(record.space, {run_key(run_id): revision}):
@@ -325,7 +328,7 @@ class Ledger:
         return None if held is None else lease
 
     def _commit_hold(self, space: str, expect: Mapping[str, int], lease: Lease) -> int | None:
-        """Writing a hold twice does no harm, so a catalog member that fails meanwhile turns nobody away."""
+        """Writing a hold twice does no harm, so a commit that gets no answer is simply repeated."""
         put = {hold_key(space, lease): b"1"}
         for _ in range(HOLD_TRIES - 1):
             with suppress(OutcomeUnknownError):
@@ -333,14 +336,14 @@ class Ledger:
         return self.catalog.commit(expect=expect, put=put, lease=lease.id)
 
     def begin_space(self, space: str) -> None:
-        """Note that a snapshot is about to be written here, so that it can be swept if no run comes of it."""
+        """Note that a snapshot is about to be written here, so that it can be deleted if no run follows."""
         self.catalog.commit(expect={space_key(space): ABSENT}, put={space_key(space): BEGUN})
 
     def space_notes(self) -> dict[str, bytes]:
-        """BEGUN or FREED for each space, oldest first."""
+        """The note for each space, which is BEGUN or FREED, oldest first."""
         notes = sorted(self.catalog.scan(space_key("")).items(), key=lambda note: note[1].revision)
         return {key.removeprefix(space_key("")): entry.value for key, entry in notes}
 
     def held_spaces(self) -> set[str]:
-        """Readers write these keys, so nothing is assumed of them."""
+        """The spaces that someone holds. Readers write these keys, so their form is not trusted."""
         return {key.removeprefix("holds/").partition("/")[0] for key in self.catalog.scan("holds/")}

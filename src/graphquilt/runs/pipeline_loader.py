@@ -1,4 +1,7 @@
-"""Finding the pipeline. Tests name another module in the environment, which reaches every process."""
+"""Loads the module that defines the plan.
+
+Tests substitute a toy pipeline by naming it in an environment variable, which every process inherits.
+"""
 
 import importlib
 import os

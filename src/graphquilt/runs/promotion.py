@@ -1,4 +1,4 @@
-"""Whether a run that completes becomes current by itself, or is held until someone promotes it."""
+"""Decides whether a run that completes becomes current by itself, or is held until someone promotes it."""
 
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
@@ -13,7 +13,7 @@ _CONCERNS_KEPT: Final = 10
 
 
 def concerns(ledger: Ledger, run: RunRecord, current: RunRecord | None) -> tuple[str, ...]:
-    """Why `run` should not replace `current`, as far as is known yet. The list is bounded."""
+    """The reasons why `run` should not replace `current`, as far as they are known yet."""
     if current is None:
         return ()
     found = list(_out_of_order(run, current, ledger.last_rollback()))
@@ -31,7 +31,7 @@ def reason_to_hold(run: RunRecord, current: RunRecord | None, concerns: Sequence
 
 
 def comparison(ledger: Ledger, run: RunRecord, other: RunRecord) -> tuple[checks.Figures, checks.Figures]:
-    """The figures of both."""
+    """The figures of `run` and of `other`, in that order."""
     theirs = _figures(other, census(ledger, other))
     if theirs.nodes is None and other.id == run.continues:
         theirs = replace(theirs, nodes=run.continued_nodes)
@@ -39,7 +39,7 @@ def comparison(ledger: Ledger, run: RunRecord, other: RunRecord) -> tuple[checks
 
 
 def census(ledger: Ledger, run: RunRecord) -> Census | None:
-    """An early step counts the graph, long before the run has facts of its own."""
+    """The run's counts of nodes and edges. Until it ends, they come from the receipt of an early step."""
     if run.facts:
         return run.facts.census
     receipts = ledger.receipts(run, CENSUS_STEP)

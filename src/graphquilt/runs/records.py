@@ -1,7 +1,9 @@
-"""What the catalog remembers about runs.
+"""The records that the catalog keeps about runs. Older versions wrote some of them, so fields keep their
+names.
 
-Times are seconds since the epoch. Those of receipts and history_entries are on the run's own timeline, which begins
-at its snapshot and is advanced by each leader's monotonic clock, so no machine's wall clock can distort them.
+Times are seconds since the epoch. Those of receipts and history entries are on the run's own timeline, which
+begins at its snapshot and is advanced by each leader's monotonic clock. So a machine whose wall clock is
+wrong cannot distort them.
 """
 
 from typing import Final, Literal, NamedTuple, TypeAlias
@@ -16,13 +18,15 @@ from graphquilt.storage.blobs import BlobRef
 State: TypeAlias = Literal["running", "published", "held", "refused", "failed", "cancelled"]
 
 PARTITION_STEP: Final = "train"
-"""Each of its tasks is one partition."""
+"""The step that trains the partitions, with one task for each."""
 CENSUS_STEP: Final = "census"
-"""The facts of its one task are a `Census`."""
+"""The step that counts the graph. It has one task, whose facts are a `Census`."""
 SPACE_PREFIX: Final = "run-"
 
 
 class TaskId(NamedTuple):
+    """Names one segment of a task. A long task runs in several segments, with a checkpoint after each."""
+
     step: str
     number: int
     segment: int = 0
@@ -32,7 +36,7 @@ class TaskId(NamedTuple):
 
 
 class Cost(Frozen):
-    """Of a piece of work, as the process that did it measured."""
+    """What a piece of work cost, as measured by the process that did it."""
 
     started: float
     seconds: float
@@ -41,7 +45,7 @@ class Cost(Frozen):
 
 
 class Receipt(Frozen):
-    """A segment of a task is done, and its blobs were durable. It is written once and never changes."""
+    """Records that a segment of a task is done and its blobs are durable. It never changes once written."""
 
     task: TaskId
     result: Result
@@ -55,7 +59,7 @@ class Receipt(Frozen):
 
 
 class HistoryEntry(NamedTuple):
-    """One line of a run's history, which is kept apart from its receipts."""
+    """One event in a run's history. The history is for people and tests, and no run resumes from it."""
 
     time: float
     kind: Literal["started", "raced", "failed", "worker lost", "coordinator"]
@@ -64,36 +68,38 @@ class HistoryEntry(NamedTuple):
 
 
 class Terms(Frozen):
-    """What was asked of a run, beyond its `RunSpec`. None of it changes a bit of the vectors."""
+    """The options that a run was submitted with, beyond its `RunSpec`. None of them affects the vectors."""
 
     fresh: bool = False
-    """It is compared with no other run."""
+    """Whether the run neither continues the current one nor is compared with it."""
     promote: bool = True
     deadline: float | None = None
-    """In seconds from when it was queued or resumed."""
+    """The seconds that it may take, from when it was queued or resumed."""
     checks: CheckSettings = Field(default_factory=CheckSettings.model_construct)
 
 
 class PastRun(Frozen):
-    """All that is remembered of a run once its record is gone, so that its input is known to be old."""
+    """What is remembered of a run after its record is gone, so that its input is recognised as old."""
 
     input_order: int
     fingerprint: str
     id_is_free: bool
-    """Bad input stopped it before it saved anything, so the mended input may have its ID."""
+    """Whether its ID may be used again, as it may if bad input stopped it before it saved anything."""
 
 
 class RunRecord(Frozen):
+    """Everything about one run, apart from its receipts, its history and its progress."""
+
     id: str
     order: int
-    """Taken just before the snapshot, from a rising count, so it says which of two snapshots is the newer."""
+    """A number from a counter, taken just before the snapshot. It tells which of two snapshots is newer."""
     first_submitted: int | None = None
-    """The order of the first run with this input or this ID, if that was an earlier one."""
+    """The `order` of an earlier run that had the same input or the same ID, if there was one."""
     space: str
-    """Holds the snapshot, and prefixes the run's other spaces. Unlike an ID, it is never used again."""
+    """The space that holds its snapshot, and prefixes its other spaces. Unlike an ID, it is never reused."""
     spec: RunSpec
     code_version: str
-    """Of every task that has a receipt."""
+    """The version of the pipeline that produced all its receipts."""
     restarts: int = 0
     """How often it was started again from its snapshot, by a replan or under another code version.
 
@@ -120,7 +126,7 @@ class RunRecord(Frozen):
     manifest: BlobRef | None = None
     facts: RunFacts | None = None
     retired: bool = False
-    """Retention has taken it: it admits no new readers, and its blobs go once the old ones have."""
+    """Retention has chosen it for deletion. It admits no new readers, and goes once the old ones leave."""
 
     @property
     def has_vectors(self) -> bool:
@@ -141,7 +147,7 @@ class RunRecord(Frozen):
         return f"{self.space}-{self.restarts}" if self.restarts else self.space
 
     def space_of(self, step: str) -> str:
-        """Steps share no space, so freeing one's scratch cannot take another's blob of equal bytes."""
+        """Each step has its own space, so freeing its scratch cannot delete an equal blob of another step."""
         return f"{self.work_space}-{step}"
 
     def owns(self, space: str) -> bool:
@@ -149,7 +155,7 @@ class RunRecord(Frozen):
 
 
 class StepProgress(Frozen):
-    """A step's receipts, folded."""
+    """The receipts of one step, summed up."""
 
     name: str
     stage: Stage
@@ -157,7 +163,7 @@ class StepProgress(Frozen):
     done: int = 0
     started: float | None = None
     ended: float | None = None
-    """When its latest receipt was earned."""
+    """When the latest of its tasks ended."""
     seconds: float = 0
     cpu_seconds: float = 0
     median_task_seconds: float = 0
@@ -167,7 +173,7 @@ class StepProgress(Frozen):
 
 
 class Progress(Frozen):
-    """Small whatever the run, so that it can be polled."""
+    """A summary of a run's receipts. It stays small however large the run is, so it can be polled."""
 
     steps: tuple[StepProgress, ...] = ()
     waiting_for: str | None = None

@@ -1,4 +1,4 @@
-"""How a run stands, as `graphquilt status` and the report show it."""
+"""The state of a run, as `graphquilt status` and the report show it."""
 
 import time
 from collections.abc import Sequence
@@ -28,7 +28,7 @@ class StageStatus(Frozen):
 
 
 class PartitionStatus(Frozen):
-    """Its figures are zero until its first segment is done."""
+    """The figures of one partition. They are zero until its first segment is done."""
 
     id: int
     nodes: int = 0
@@ -47,14 +47,14 @@ class RunStatus(Frozen):
     run_id: str
     state: State
     reason: str | None
-    """Why it was not made current, or what it is waiting for."""
+    """Why it was not made current, what it is waiting for, or why it was started again."""
     current: bool
     concerns: tuple[str, ...]
-    """What looked wrong when it completed. While it is running, what is already known that would hold it."""
+    """The reasons to hold it: those found when it completed or, while it runs, those known so far."""
     census: Census | None
     deadline: float | None
     nodes: int | None
-    """Known once it is complete, as is the digest."""
+    """This and the digest are known only once the run is complete."""
     edges: int
     digest: str | None
     drift: float | None
@@ -70,7 +70,7 @@ class RunStatus(Frozen):
 
 
 def chosen_run(ledger: Ledger, run_id: str | None) -> RunRecord:
-    """The run named; else the current one; else, while none is published, the latest."""
+    """The run with this ID. Without an ID it is the current run, or the latest if none is published."""
     if run_id is not None:
         return ledger.run(run_id)
     if current := ledger.current():
@@ -129,7 +129,10 @@ def stages(run: RunRecord, progress: Progress) -> list[StageStatus]:
 
 
 def seconds_left(progress: Progress, earlier: Progress) -> float | None:
-    """From the pace so far. Steps are weighed by their cost in an earlier run, or else by their tasks."""
+    """Estimate the time left from the pace so far.
+
+    Each step is weighted by what it cost in the `earlier` run or, failing that, by its number of tasks.
+    """
     costs = {step.name: step.seconds for step in earlier.steps}
     known = all(costs.get(step.name) for step in progress.steps)
     weights = [costs[step.name] if known else step.tasks for step in progress.steps]
@@ -144,10 +147,10 @@ def concerns(ledger: Ledger, run: RunRecord) -> tuple[str, ...]:
 
 
 def why_queued(ledger: Ledger, run: RunRecord) -> str | None:
-    """None if a coordinator is driving this unfinished run."""
+    """Why this unfinished run is not being driven, or None if it is."""
     if ledger.catalog.get(LEADER) is None:
         return "waiting for a coordinator; with no cluster, repeat `graphquilt run` with this run ID"
-    # One run is driven at a time, so it is the one whose progress was written last.
+    # One run is driven at a time, so it must be the one whose progress was written last.
     written = [
         (entry.revision, r.id) for r in ledger.queue() if (entry := ledger.catalog.get(progress_key(r)))
     ]
@@ -170,6 +173,7 @@ def _stage(name: Stage, steps: Sequence[StepProgress]) -> StageStatus:
 
 
 def _busy_seconds(steps: Sequence[StepProgress]) -> float:
+    """The length of the union of the steps' intervals."""
     total = covered = 0.0
     for started, ended in sorted((s.started, s.ended) for s in steps if s.started and s.ended):
         total += max(0.0, ended - max(started, covered))

@@ -1,4 +1,4 @@
-"""What a client does: take a snapshot and queue a run, or rejoin the run that has its ID."""
+"""The client's side of a run: take a snapshot and queue the run, or rejoin the run that has this ID."""
 
 import logging
 import re
@@ -38,6 +38,8 @@ def new_run_id() -> str:
 
 @dataclass(frozen=True)
 class Request:
+    """What the user asked for."""
+
     source: str
     run_id: str = field(default_factory=new_run_id)
     overrides: Mapping[str, object] = field(default_factory=dict)
@@ -52,17 +54,17 @@ class Request:
 
 
 class _SnapshotLostError(Exception):
-    """The hold on its space ended before the run was recorded, so retention may have swept it."""
+    """The hold on a snapshot ended before its run was recorded, so retention may have deleted it."""
 
 
 class Submitter:
     def __init__(self, ledger: Ledger, blobs: Blobs, config: Config, say: Callable[[str], None]) -> None:
-        """`say` is told what is being waited for."""
+        """`say` is called with a message whenever the submission has to wait for something."""
         self._ledger, self._blobs, self._config, self._say = ledger, blobs, config, say
 
     @contextmanager
     def submitted(self, request: Request) -> Iterator[RunRecord]:
-        """The run, queued unless it is over, and held against retention inside the block."""
+        """Yield the run, which is queued unless it has ended. Retention spares it inside the block."""
         settings = self._config.run_settings(request.overrides)
         with ExitStack() as holds:
             record = None
@@ -80,7 +82,7 @@ class Submitter:
         return record
 
     def _with_retries(self, job: Callable[[], T]) -> T:
-        """Waits for as long as machines are missing, and keeps saying so."""
+        """Repeat a job for as long as the machines that it needs are down, and say so now and then."""
         reminder_due = 0.0
         while True:
             try:
@@ -96,7 +98,7 @@ class Submitter:
             self._ledger.forget(stored)
 
     def _submit(self, request: Request, settings: RunSettings, holds: ExitStack) -> RunRecord | None:
-        """None if another client was first with this ID."""
+        """Queue a new run. Returns None if another client used this ID first."""
         self._with_retries(lambda: self._refuse_spent_id(request.run_id))
         order = self._with_retries(self._ledger.take_order)
         for _ in range(SNAPSHOT_TRIES):
@@ -114,7 +116,7 @@ class Submitter:
         self, request: Request, settings: RunSettings, order: int, holds: ExitStack
     ) -> RunRecord | None:
         space = SPACE_PREFIX + secrets.token_hex(8)
-        # Until its record exists, only the hold tells the space from one that a dead client left behind.
+        # Until the run is recorded, only this hold shows that the space was not left by a dead client.
         if not (hold := self._with_retries(lambda: self._ledger.hold_space(space, {}))):
             raise _SnapshotLostError
         holds.callback(hold.release)
@@ -173,7 +175,10 @@ class Submitter:
         return {kind.name: kind.nodes for kind in Manifest.read(self._blobs, run.manifest).types}
 
     def _first_submitted(self, run_id: str, snapshot: Snapshot, order: int) -> int | None:
-        """Old data does not become new by being submitted again, under another ID or after being mended."""
+        """The order of the earliest run that had this input or this ID.
+
+        Old data must not pass for new because it is submitted under another ID, or again after a correction.
+        """
         runs = [stored.record for stored in self._ledger.all_stored()]
         orders = [run.input_order for run in runs if run.spec.snapshot.fingerprint == snapshot.fingerprint]
         for past_id, past in self._ledger.past().items():
@@ -190,7 +195,7 @@ class Submitter:
         if record.state in ("running", "failed"):
             self._restore_snapshot(record)
         while (stored := self._ledger.find(request.run_id)).record.state in ("running", "failed"):
-            # Written even if it is running, so that nobody who thought it abandoned can act on that.
+            # We write even if it is running, so that a process that took it for abandoned cannot fail it.
             terms = _amended(stored.record.terms, request)
             if self._ledger.change(
                 stored, expect={}, state="running", reason=None, exit_code=0, ended=None, terms=terms
@@ -199,10 +204,11 @@ class Submitter:
         return stored.record
 
     def _restore_snapshot(self, record: RunRecord) -> None:
+        """If the snapshot's blobs are lost, take it again from the unchanged input."""
         snapshot = record.spec.snapshot
         try:
             refs = snapshot_blobs(self._blobs, snapshot)
-            # Reading every byte is worth it only after a failure, which a rotten blob may have caused.
+            # Reading every byte is worthwhile only after a failure, which a corrupt blob may have caused.
             if all(self._blobs.audit(refs, deep=record.state == "failed")):
                 return
         except BlobLostError:
@@ -212,7 +218,7 @@ class Submitter:
 
 
 def _amended(terms: Terms, request: Request) -> Terms:
-    """Whoever repeats a run's ID may give it another deadline, or ask that it be held."""
+    """Someone who repeats a run's ID may give it another deadline, or ask for it to be held."""
     changes = {"promote": terms.promote and request.promote, "deadline": request.deadline or terms.deadline}
     return terms.model_copy(update=changes)
 

@@ -88,7 +88,7 @@ class TaskWorker(Worker):
         self._clock_offset = self.scheduler_delay
 
     def _report_running(self) -> None:
-        """Leaves out attempts younger than one report_running, most of which report before they are missed."""
+        """Tell the leader what is still running. Very new attempts are left out, as most end soon."""
         running = {cast(tuple[str, int], task.key)[1] for task in self.state.executing}
         if lasting := running & self._running_last_time:
             self.log_event(dask_setup.TOPIC, list(lasting))

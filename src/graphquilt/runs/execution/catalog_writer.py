@@ -1,4 +1,8 @@
-"""Everything that a coordinator writes about a run. Each commit is fenced, and safe to repeat."""
+"""Everything that a coordinator writes to the catalog about a run.
+
+Each commit is *fenced*, which means that it succeeds only while this coordinator is still the leader. Each is
+also safe to repeat, since a commit that got no answer may or may not have been applied.
+"""
 
 import bisect
 import time
@@ -32,7 +36,7 @@ class DeposedError(GraphquiltError):
 
 
 class ProgressTracker:
-    """Folds receipts into a `Progress`."""
+    """Sums up receipts, step by step, into the `Progress` that `status` shows."""
 
     def __init__(self, plan: Sequence[Step]) -> None:
         self._steps = {s.name: StepProgress(name=s.name, stage=s.stage, tasks=s.tasks) for s in plan}
@@ -66,15 +70,13 @@ class CatalogWriter:
         self._ledger, self._run, self._fence = ledger, run, fence
 
     def write(
-        self, receipts: Sequence[Receipt], history_entries: Sequence[HistoryEntry], progress: Progress | None
+        self, receipts: Sequence[Receipt], history: Sequence[HistoryEntry], progress: Progress | None
     ) -> None:
-        """In order, so that the catalog never has a receipt without those of the task's inputs."""
+        """Commit in order, so that the catalog never has a receipt without those of the task's inputs."""
         entries = []
-        for at in range(0, len(history_entries), HISTORY_ENTRIES_PER_KEY):
-            key = f"{history_prefix(self._run)}{history_entries[0].time:.6f}-{self._fence}-{at}"
-            entries.append(
-                (key, HISTORY_ENTRIES.dump_json(list(history_entries[at : at + HISTORY_ENTRIES_PER_KEY])))
-            )
+        for at in range(0, len(history), HISTORY_ENTRIES_PER_KEY):
+            key = f"{history_prefix(self._run)}{history[0].time:.6f}-{self._fence}-{at}"
+            entries.append((key, HISTORY_ENTRIES.dump_json(list(history[at : at + HISTORY_ENTRIES_PER_KEY]))))
         for receipt in receipts:
             value = receipt.model_dump_json(exclude_defaults=True).encode()
             entries.append((f"{receipts_prefix(self._run)}{receipt.task}", value))
@@ -88,10 +90,11 @@ class CatalogWriter:
             crash_point("after-receipts")
 
     def conclude(self, end: End) -> State:
-        """One compare-and-swap sets the record and, for a publication, the pointer to it.
+        """End the run. One compare-and-swap sets its record and, if it is published, makes it current.
 
-        It starts by reading, so calling it again settles a commit whose outcome was unknown.
-        Returns the state in which the run ended, which need not be `end`'s.
+        This starts by reading the record, so calling it again settles a commit whose outcome was unknown. It
+        returns the state in which the run really ended, which may be "held" or "cancelled" whatever `end`
+        says.
         """
         while (stored := self._ours()) and stored.record.state == "running":
             reason = end.reason or stored.record.restarted
@@ -132,7 +135,7 @@ class CatalogWriter:
         return None
 
     def _completed(self, run: RunRecord, result: Result, current: RunRecord | None) -> dict[str, Any]:
-        """The changes to the record of a run whose vectors are all there."""
+        """The fields to change in the record of a run that has produced all its vectors."""
         facts = RunFacts.model_validate(result.facts, extra="ignore")
         fields: dict[str, Any] = {"manifest": result.blobs["manifest"], "facts": facts}
         fields["compared_with"] = current.id if current else None
@@ -148,7 +151,7 @@ class CatalogWriter:
         }
 
     def _ours(self) -> Stored | None:
-        """Once a run has failed on bad input, its ID may pass to another run, which has another space."""
+        """The run's record, unless its ID has passed to another run, as it can after bad input."""
         stored = self._ledger.stored(self._run.id)
         return stored if stored and stored.record.space == self._run.space else None
 

@@ -1,4 +1,7 @@
-"""Carries out a schedule's instructions, and tells it what happened. All blocking I/O runs in threads."""
+"""Carries out a schedule's instructions, and tells it what happened.
+
+The driver runs in the coordinator's event loop, and sends all blocking I/O to threads.
+"""
 
 import asyncio
 import logging
@@ -31,22 +34,24 @@ TICK_SECONDS: Final = 0.1
 COMMIT_SECONDS: Final = 0.25
 PROGRESS_SECONDS: Final = 0.5
 FREEING_SHARE: Final = 0.02
-"""Of a core. A round of freeing costs a request to each storage node, however few blobs it frees."""
+"""The share of a core to spend on deleting scratch. Each round costs a request to every storage node."""
 FREEING_AT_MOST_SECONDS: Final = 3.0
 RETRY_SECONDS: Final = 0.5
 TRIES: Final = 3
-"""At driving a run, when an error that nobody expected stops the driver."""
+"""How often to try driving a run when an unexpected error stops the driver."""
 MAX_RESTARTS: Final = 8
 """A run that has been started again so often fails at its next replan, since its plan may never settle."""
 PATIENCE_SECONDS: Final = 900.0
-"""How long both machines that hold a saved partition may be away before it is trained again."""
+"""How long both machines that hold a saved partition may be down before it is trained again."""
 
 
 class Engine(Protocol):
-    def listening(self, listener: Callable[[Event], None]) -> AbstractContextManager[None]:
-        """Send it all happened of workers and attempts, starting with the workers that are already there.
+    """What a driver needs in order to reach the workers."""
 
-        Attempts that are still under way when the block ends are aborted.
+    def listening(self, listener: Callable[[Event], None]) -> AbstractContextManager[None]:
+        """Send the listener every event about workers and attempts, starting with the workers already there.
+
+        Attempts that are still running when the block ends are aborted.
         """
 
     def submit(self, starts: Sequence[events.Start]) -> None: ...
@@ -57,20 +62,21 @@ class Engine(Protocol):
 
 
 class Term(Protocol):
-    """A coordinator's time in leader_duties."""
+    """The period in which one coordinator is the leader."""
 
     @property
     def name(self) -> str: ...
 
     @property
-    def fence(self) -> int: ...
+    def fence(self) -> int:
+        """The fencing token: the revision of the key `leader`, which each of our commits expects."""
 
     @property
     def alive(self) -> bool: ...
 
 
 class Driver:
-    """Takes one run to its end. Raises `DeposedError`, perhaps in a group, if the term ends first."""
+    """Takes one run to its end. If the term ends first it raises `DeposedError`, perhaps in a group."""
 
     def __init__(
         self, run: RunRecord, ledger: Ledger, blobs: Blobs, engine: Engine, term: Term, health: WorkerHealth
@@ -90,14 +96,17 @@ class Driver:
         self._group = asyncio.TaskGroup()
         self._background_jobs: set[asyncio.Task[None]] = set()
         self._timeline_offset = 0.0
-        """What turns a time of our monotonic clock into one on the run's timeline."""
+        """Adding this to a time of our monotonic clock gives a time on the run's timeline."""
 
     def stored(self) -> list[BlobRef]:
         """The blobs that the run still needs."""
         return self._schedule.backlog.stored() if self._schedule else []
 
     async def drive(self, pipeline: Pipeline) -> State:
-        """An unexpected error ends the run, and not the coordinator, whose successor would meet it too."""
+        """Drive the run, and return the state in which it ended.
+
+        An unexpected error fails the run and spares the coordinator, since the next one would meet it too.
+        """
         with logs.context(run=self.run.id):
             log.info("driving")
             failures: list[BaseException] = []
@@ -121,6 +130,7 @@ class Driver:
         return state
 
     async def _find_end(self, pipeline: Pipeline) -> End:
+        """Follow the plan, starting again for a new code version or a replan, until the run should end."""
         spec, version = self.run.spec, str(pipeline.CODE_VERSION)
         why = f"with code version {version} in place of {self.run.code_version}"
         while True:
@@ -142,11 +152,13 @@ class Driver:
                 return End("failed", f"after {MAX_RESTARTS} restarts, a step asked for another {why}", 1)
 
     def _timeline_so_far(self, receipts: Sequence[Receipt]) -> float:
+        """The latest time that any earlier coordinator recorded for this run."""
         costs = [self.run.snapshot_cost, *(receipt.cost for receipt in receipts)]
-        history_entries = [history_entry.time for history_entry in self._ledger.history(self.run)]
-        return max([cost.started + cost.seconds for cost in costs] + history_entries)
+        history = [entry.time for entry in self._ledger.history(self.run)]
+        return max([cost.started + cost.seconds for cost in costs] + history)
 
     async def _follow(self, plan: list[Step]) -> End | Replan:
+        """Run one schedule for this plan, resuming from the receipts in the catalog."""
         self._inbox, self._unwritten, self._group = [], [], asyncio.TaskGroup()
         receipts = await self._with_retries(lambda: self._ledger.receipts(self.run))
         self._timeline_offset = (
@@ -192,7 +204,7 @@ class Driver:
             await self._has_events.wait()
             self._has_events.clear()
             if not self._term.alive:
-                continue  # A successor may have saved the very partitions that we would start.
+                continue  # A new leader may already have saved the partitions that we would start.
             happened, self._inbox = self._inbox, []
             instructions = schedule.handle(happened, time.monotonic())
             self._engine.submit([start for start in instructions if isinstance(start, events.Start)])
@@ -225,6 +237,8 @@ class Driver:
                 self._ask(lambda: self._ensure_copies(refs))
 
     def _ask(self, job: Callable[[], Event]) -> None:
+        """Run a blocking job in the background, and give its result to the schedule as an event."""
+
         async def ask() -> None:
             self._receive(await self._with_retries(job))
 
@@ -238,7 +252,7 @@ class Driver:
         return events.CopiesEnsured(lost, len(short))
 
     async def _keep_writing(self, schedule: Schedule, tracker: ProgressTracker, ended: asyncio.Event) -> None:
-        """Group commits at a steady pace, and a last one when the run has ended."""
+        """Commit whatever has accumulated at a steady pace, and once more when the run has ended."""
         progress_due = 0.0
         while True:
             last = ended.is_set()
@@ -259,36 +273,36 @@ class Driver:
         self, items: list[Receipt | HistoryEntry | events.Free], progress: Progress | None
     ) -> None:
         receipts = [item for item in items if isinstance(item, Receipt)]
-        history_entries = [item for item in items if isinstance(item, HistoryEntry)]
-        for history_entry in history_entries:
-            self._log(history_entry)
-        if receipts or history_entries or progress:
-            await self._with_retries(lambda: self._writer.write(receipts, history_entries, progress))
+        history = [item for item in items if isinstance(item, HistoryEntry)]
+        for entry in history:
+            self._log(entry)
+        if receipts or history or progress:
+            await self._with_retries(lambda: self._writer.write(receipts, history, progress))
         self.progress = progress or self.progress
         self._unfreed.update(ref for item in items if isinstance(item, events.Free) for ref in item.refs)
 
     async def _keep_freeing(self) -> None:
-        """What is left when the run ends goes with the rest of its scratch."""
+        """Delete scratch in batches. Whatever is left when the run ends is deleted by retention."""
         while True:
             cpu_seconds = 0.0
             if self._unfreed:
-                # While they waited, some may have been made again to restore what was lost.
+                # While they waited here, some may have been written again in order to restore lost blobs.
                 refs, self._unfreed = list(self._unfreed.difference(self.stored())), set()
                 cpu_seconds = await self._with_retries(partial(self._free, refs))
             await asyncio.sleep(min(TICK_SECONDS + cpu_seconds / FREEING_SHARE, FREEING_AT_MOST_SECONDS))
 
-    def _log(self, history_entry: HistoryEntry) -> None:
-        about = {"machine": history_entry.machine}
-        if history_entry.task:
-            about |= {"stage": self._stages[history_entry.task.step], "task": str(history_entry.task)}
+    def _log(self, entry: HistoryEntry) -> None:
+        about = {"machine": entry.machine}
+        if entry.task:
+            about |= {"stage": self._stages[entry.task.step], "task": str(entry.task)}
         log.log(
-            logging.DEBUG if history_entry.kind == "started" else logging.INFO,
-            history_entry.kind,
+            logging.DEBUG if entry.kind == "started" else logging.INFO,
+            entry.kind,
             extra=about,
         )
 
     def _free(self, refs: list[BlobRef]) -> float:
-        """Returns the CPU time that it took."""
+        """Delete the blobs, and return the CPU time that this took."""
         crash_point("before-freeing")
         began = time.thread_time()
         self._blobs.delete(refs)
@@ -296,7 +310,7 @@ class Driver:
         return time.thread_time() - began
 
     async def _with_retries(self, job: Callable[[], T]) -> T:
-        """Repeat a job until the machines that it needs answer."""
+        """Run a blocking job in a thread, and repeat it until the machines that it needs answer."""
         try:
             while True:
                 try:

@@ -1,4 +1,4 @@
-"""The worker's side of an request: run the task, measure it, and say what came of it."""
+"""The worker's side of a task request: it runs the task, measures it and reports the outcome."""
 
 import json
 import logging
@@ -29,7 +29,7 @@ from graphquilt.storage.blobs import Blobs
 log = logging.getLogger(__name__)
 
 LONGEST_OUTCOME_BYTES: Final = 1 << 20
-"""A result goes into the catalog, which refuses large values."""
+"""Outcomes are limited because a result goes into the catalog, which refuses large values."""
 _STEP_INDEXES_CACHED: Final = 8
 _STARTS_FILE_BYTES: Final = 64 << 20
 
@@ -42,7 +42,10 @@ class Executor:
         self._steps: dict[str, Step] = {}
 
     def answer(self, request: bytes, expires: float) -> bytes:
-        """From JSON to JSON, whatever goes wrong. `expires` is by this machine's monotonic clock."""
+        """Take a request as JSON and return an outcome as JSON, whatever goes wrong.
+
+        `expires` is when the request stops being valid, by this machine's monotonic clock.
+        """
         try:
             outcome = (
                 self._perform(TaskRequest.model_validate_json(request), expires).model_dump_json().encode()
@@ -57,7 +60,7 @@ class Executor:
         return outcome
 
     def _perform(self, request: TaskRequest, expires: float) -> Outcome:
-        # The start is dated before the check, so a pause between the two cannot make it a late start.
+        # The time is taken before the check, so that a pause between the two cannot log a late start.
         started, began, cpu = time.time(), time.monotonic(), time.process_time()
         if request.task.step == PARTITION_STEP and began > expires:
             return LATE
@@ -110,7 +113,10 @@ class Executor:
             return step.work(task)
 
     def _note_start(self, request: TaskRequest, started: float) -> None:
-        """A witness that owes nothing to the coordinator. A full disk must not stop the task."""
+        """Log the start on this machine, so that fault tests need not trust the coordinator's account.
+
+        Errors are ignored, because a full disk must not stop the task.
+        """
         line = {"time": started, "run": request.run_id, **request.task._asdict()}
         with suppress(OSError), self._starts_file.open("a") as file:
             file.write(json.dumps(line) + "\n")

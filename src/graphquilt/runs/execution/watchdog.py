@@ -1,4 +1,4 @@
-"""Stopping the work on a run that has been cancelled, and ending the runs whose deadline has passed.
+"""Stops the work on a run that has been cancelled, and fails the runs whose deadline has passed.
 
 No two machines share a monotonic clock. So each leader adds the time that passes on its own clock to a total
 in the catalog, and the next leader carries on from that total. Time with no leader is not counted.
@@ -22,14 +22,14 @@ POLL_SECONDS: Final = 0.5
 
 
 class Watchdog:
-    """Of one leader, while it drives one run."""
+    """A leader has one of these for as long as it drives a run."""
 
     def __init__(self, ledger: Ledger, fence: int, clock: Callable[[], float] = time.monotonic) -> None:
         self._ledger, self._fence, self._clock = ledger, fence, clock
         self._counted_until = clock()
 
     async def guard(self, run: RunRecord, driving: Coroutine[Any, Any, State]) -> State:
-        """Awaits `driving`, and interrupts it if the run is ended in any other way."""
+        """Await `driving`, and interrupt it if the run is cancelled or passes its deadline."""
         async with asyncio.TaskGroup() as group:
             driver, watcher = group.create_task(driving), group.create_task(self._until_ended(run))
             await asyncio.wait([driver, watcher], return_when=asyncio.FIRST_COMPLETED)
@@ -41,7 +41,7 @@ class Watchdog:
         return watcher.result()
 
     def keep_time(self) -> None:
-        """For every run with a deadline, since those in the queue are getting later too."""
+        """Add the time that has passed to every unfinished run that has a deadline, queued ones included."""
         now, runs = self._clock(), self._ledger.unfinished()
         passed, self._counted_until = now - self._counted_until, now
         for stored in runs:

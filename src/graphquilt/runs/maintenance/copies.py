@@ -1,4 +1,4 @@
-"""Checking the copies of what must last."""
+"""Checks that the blobs which must last have all their copies."""
 
 from collections.abc import Callable, Collection
 from contextlib import suppress
@@ -21,7 +21,7 @@ class Verdict(NamedTuple):
 
 
 def absent_stores(blobs: Blobs, say: Callable[[str], None]) -> list[str]:
-    """The storage nodes that do not answer. `say` is told before anyone is kept waiting."""
+    """The storage nodes that do not answer. If any is slow, `say` is told before we wait for it."""
     if not (slow := blobs.unreachable(SHORT_PING_SECONDS)):
         return []
     say(f"no answer yet from {', '.join(slow)}; waiting up to {LONG_PING_SECONDS:g} s")
@@ -29,7 +29,7 @@ def absent_stores(blobs: Blobs, say: Callable[[str], None]) -> list[str]:
 
 
 def verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str] = ()) -> Verdict:
-    """Reads every copy of every blob that the run keeps. Those on `absent` nodes do not count."""
+    """Read every copy of every blob that the run keeps. Copies on the `absent` nodes do not count."""
     refs = ledger.kept(run)
     problems = [
         f"{ref.space}/{ref.digest} has {found} sound copies, and should have {blobs.copies}"
@@ -41,20 +41,20 @@ def verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str]
 
 
 def short_of_copies(blobs: Blobs, refs: list[BlobRef]) -> list[BlobRef]:
-    """Asks for them by name, and reads none."""
+    """The blobs that have too few copies. This asks the stores what they have, and reads no data."""
     copies = blobs.audit(refs, deep=False)
     return [ref for ref, found in zip(refs, copies, strict=True) if found < blobs.copies]
 
 
 class Inventory:
-    """Lists the blobs that are kept in repair, and remembers the lists of runs that cannot change."""
+    """Lists the blobs that the leader must keep repaired. It caches each run's list until the run changes."""
 
     def __init__(self, ledger: Ledger, blobs: Blobs) -> None:
         self._ledger, self._blobs = ledger, blobs
         self._known: dict[tuple[str, State, float | None], list[BlobRef]] = {}
 
     def refs(self) -> list[BlobRef]:
-        """All but the blobs of the run being driven, which its driver knows."""
+        """All such blobs, except the new ones of the run that is being driven, which its driver knows."""
         known, held = {}, self._ledger.held_spaces()
         for run, _ in self._ledger.all_stored():
             key = (run.work_space, run.state, run.ended)

@@ -1,9 +1,11 @@
-"""Giving disk back: old runs, the scratch of finished ones, and snapshots that never became runs.
+"""Frees disk space by deleting old runs, the scratch of finished runs, and snapshots that never became runs.
 
-A run goes in two moves. It is *retired* by a compare-and-swap on its record, which a new hold, a rollback
-and a run that would continue it all expect to be unchanged. Only then are holds looked for again, so
-whoever got in first is seen. Every deletion is of something that can never be needed again, which makes
-all of this safe to interrupt, and safe in the hands of a deposed coordinator.
+A run is removed in two phases. First it is *retired*, by a compare-and-swap on its record. A new hold, a
+rollback and a run that would continue it all expect that record to be unchanged, so they fail from then on.
+Only after that do we look for holds again, so we see anyone who got in first, and then delete the run.
+
+Nothing is deleted that could ever be needed again. So all of this is safe to interrupt, and is safe even when
+a coordinator that has lost its leadership does it.
 """
 
 import logging
@@ -21,14 +23,15 @@ from graphquilt.storage.blobs import Blobs
 log = logging.getLogger(__name__)
 
 NOTES_KEPT: Final = 200
-"""A store that stays away for more runs than this keeps its leftovers until `adopt --delete-unknown`."""
+"""A store that is down for more runs than this keeps its leftovers until `adopt --delete-unknown`."""
 _PRUNED_AT_ONCE: Final = 100
 
 
 def clean_up(ledger: Ledger, blobs: Blobs, fence: int, keep_runs: int) -> None:
+    """Make one pass over all runs and spaces, and delete whatever is no longer needed."""
     _retire(ledger, fence, keep_runs)
-    # A client holds a space before it writes there, and records the run before it lets go. So of these
-    # three readings, in this order, the second or the third explains any space in the first.
+    # A client holds a space before it writes there, and records the run before it releases the hold. So if we
+    # read in this order, any space that is in use shows up among the holds or among the runs.
     spaces = {space for space in blobs.spaces() if space.startswith(SPACE_PREFIX)}
     held = ledger.held_spaces()
     runs = ledger.all_stored()
@@ -45,12 +48,15 @@ def clean_up(ledger: Ledger, blobs: Blobs, fence: int, keep_runs: int) -> None:
 
 
 def free_cancelled(ledger: Ledger, blobs: Blobs, record: RunRecord) -> None:
-    """Needs no leader, since a cancelled run is final. `clean_up` removes whatever its tasks write afterwards."""
+    """Delete a cancelled run's blobs. This needs no leader, because a cancellation is final.
+
+    Its tasks may still write a few more, which `clean_up` deletes later.
+    """
     _drop_scratch(ledger, blobs, record, {space for space in blobs.spaces() if record.owns(space)})
 
 
 def fail_abandoned(ledger: Ledger, fence: int) -> None:
-    """An embedded run is driven by its own client alone, so it has stopped once that client's hold ends."""
+    """Fail the embedded runs whose client has gone, since nobody else will drive them."""
     running = [stored for stored in ledger.all_stored() if stored.record.state == "running"]
     held = ledger.held_spaces()
     for stored in running:
@@ -74,7 +80,7 @@ def _retire(ledger: Ledger, fence: int, keep_runs: int) -> None:
 
 
 def _spared(runs: Sequence[RunRecord], current: Stored | None, succession: list[str], keep: int) -> set[str]:
-    """The last `keep` of each group. Held runs have their own, so they never push a published run out."""
+    """The IDs to keep: the last `keep` of each group. Held runs never push out published ones."""
     current_order = current.record.order if current else 0
     groups = (
         [run.id for run in runs],
@@ -86,6 +92,7 @@ def _spared(runs: Sequence[RunRecord], current: Stored | None, succession: list[
 
 
 def _is_wanted(record: RunRecord, held: set[str], runs: Sequence[Stored]) -> bool:
+    """Whether a reader holds the run, or an unfinished run continues it."""
     return record.space in held or any(
         other.continues == record.id and other.state in ("running", "failed") and not other.retired
         for other, _ in runs
@@ -111,7 +118,11 @@ def _purge(ledger: Ledger, blobs: Blobs, stored: Stored, spaces: set[str], fence
 
 
 def sweep_orphans(ledger: Ledger, blobs: Blobs, orphans: Collection[str]) -> None:
-    """`orphans` are spaces that no record owns and nobody holds."""
+    """Delete those `orphans`, which no record owns and nobody holds, that the catalog has a note about.
+
+    It is not enough that the catalog does not know a space. The catalog may be new, or may have been restored
+    from a time before the space was written.
+    """
     notes = ledger.space_notes()
     unknown = {space for space in orphans if not _is_accounted_for(space, notes)}
     for space in set(orphans) - unknown:
@@ -124,7 +135,7 @@ def sweep_orphans(ledger: Ledger, blobs: Blobs, orphans: Collection[str]) -> Non
 
 def unknown_spaces(ledger: Ledger, blobs: Blobs) -> list[str]:
     """The spaces of runs and stored graphs that the catalog has no record of."""
-    spaces = blobs.spaces()  # Read first, for the reason that `retention.clean_up` gives.
+    spaces = blobs.spaces()  # These are read first, for the reason that `clean_up` gives.
     known = ledger.held_spaces()
     known |= {run.space for run, _ in ledger.all_stored()}
     spaces -= StoredGraphs(ledger.catalog, blobs).spaces()
@@ -133,9 +144,10 @@ def unknown_spaces(ledger: Ledger, blobs: Blobs) -> list[str]:
 
 
 def _is_accounted_for(space: str, notes: dict[str, bytes]) -> bool:
-    """A note that a snapshot was begun covers the snapshot alone.
+    """Whether a note allows this space to be deleted.
 
-    The catalog may have been restored from just that moment, and the run have been published afterwards.
+    A note that a snapshot was begun covers only the snapshot's own space. The catalog may have been restored
+    from just that moment, and the run may have been published afterwards.
     """
     return space in notes or any(note == FREED and _is_within(space, other) for other, note in notes.items())
 

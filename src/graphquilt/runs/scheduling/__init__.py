@@ -1,1 +1,5 @@
-"""Deciding what runs where. This is a state machine, and does no I/O."""
+"""Deciding which task runs where, and what to do when something fails.
+
+`Schedule` takes events and returns instructions, and the other modules are its parts. None of them does any
+I/O or reads a clock, so a test can replay any race as an ordered list of events.
+"""

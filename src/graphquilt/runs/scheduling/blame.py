@@ -1,7 +1,8 @@
-"""Whose fault a failure is: the machine's, or the task's and its input's.
+"""Decides whether a failure is the fault of the machine, or of the task and its input.
 
-One failure cannot tell, so the task is tried on other machines. If it succeeds there, the first machine
-gets a strike. If it fails there too, the run fails.
+One failure cannot tell us, so the task is tried on other machines. If it fails there too, the run fails. If
+it succeeds, the first machine gets a *strike*, and a machine with several strikes is *rested*, which means
+that it gets no tasks for a while. `Blame` lasts for one run, and `WorkerHealth` for as long as the leader.
 """
 
 from collections import Counter
@@ -18,14 +19,14 @@ MACHINES_TO_TRY: Final = 4
 SECOND_MACHINE_SECONDS: Final = 60.0
 """How long a task that has failed on the only worker that is up waits for another to join."""
 MAX_CRASHES: Final = 4
-"""Of one task's own process."""
+"""How often a task's own process may crash before the run fails."""
 MAX_WORKERS_LOST: Final = 20
-"""Under one task. Too many for bad luck, so the task is what kills them."""
+"""How many workers may die while running one task. More cannot be bad luck, so the task is the cause."""
 STRIKES_TO_REST: Final = 3
 FIRST_REST_SECONDS: Final = 30.0
 LONGEST_REST_SECONDS: Final = 600.0
 _REASON_CHARACTERS: Final = 300
-"""The reasons of a whole fleet go into one key of the catalog."""
+"""Reasons are kept short, because those of all the workers go into one key of the catalog."""
 
 
 @dataclass
@@ -38,7 +39,7 @@ class _Strikes:
 
 
 class WorkerHealth:
-    """A *strike* is a failure that was the worker's own. Success at the same step takes it away."""
+    """Counts each worker's strikes. A strike is removed when the worker succeeds at the same step."""
 
     def __init__(self, machines: int = 1) -> None:
         self.machines = machines
@@ -68,36 +69,39 @@ class WorkerHealth:
 
     def failing(self) -> dict[str, str]:
         """Each worker that was rested and has not yet recovered, with its latest failure."""
-        # Copied first, because a job calls this from another thread.
+        # It is copied first, because a background job calls this from another thread.
         return {worker: strikes.reason for worker, strikes in self._strikes.copy().items() if strikes.rests}
 
 
 @dataclass
 class _Failures:
-    """Those of one task."""
+    """Everything that has gone wrong with one task."""
 
     since: float
     workers: set[str] = field(default_factory=set)
-    """Every worker on which it went wrong in any way."""
+    """Every worker on which the task went wrong in any way."""
     errors: dict[str, TaskFailure] = field(default_factory=dict)
-    """The latest crash or complaint of bad input on each worker."""
+    """The latest crash, or report of bad input, from each worker."""
     crashes: int = 0
     lost: Counter[str] = field(default_factory=Counter)
-    """How often each worker died under it."""
+    """How often each worker died while it was running the task."""
 
 
 class Blame:
+    """Collects the failures of one run, and chooses the worker on which a task is tried next."""
+
     def __init__(self, workers: WorkerPool, health: WorkerHealth) -> None:
         self._workers, self._health = workers, health
         self._failures: dict[TaskId, _Failures] = {}
         self._successes: Counter[str] = Counter()
         self._held_up: dict[str, tuple[TaskId, int]] = {}
-        """The task at which each worker was last held up, and the successes of its step at that time."""
+        """For each worker that could not reach storage: its task, and its step's successes at that time."""
         self._suspects: set[str] = set()
         """The workers whose latest attempt failed."""
         self._resting: list[str] = []
 
     def succeeded(self, attempt: Attempt, now: float) -> None:
+        """The task can be done, so each worker on which it failed earlier gets a strike."""
         task = attempt.task
         self._successes[task.step] += 1
         self._suspects.discard(attempt.worker)
@@ -108,7 +112,7 @@ class Blame:
         self._health.succeeded(attempt.worker, task.step)
 
     def failed(self, attempt: Attempt, failure: TaskFailure, now: float) -> GraphquiltError | None:
-        """Returns the error that ends the run, once the task or its input is known to be at fault."""
+        """Note a failure. Returns the error that ends the run, once the task or its input is at fault."""
         failures = self._note(attempt, now)
         failures.errors[attempt.worker] = failure
         failures.crashes += failure.kind == "crash"
@@ -126,7 +130,7 @@ class Blame:
         return None
 
     def held_up(self, attempt: Attempt, failure: TaskFailure, now: float) -> None:
-        """Storage that is out of reach is the worker's fault only if others succeed in the meantime."""
+        """Note that a worker could not reach storage. That is its fault only if others succeed meanwhile."""
         task, worker = attempt.task, attempt.worker
         self._note(attempt, now)
         earlier_task, successes = self._held_up.get(worker, (task, 0))
@@ -135,11 +139,12 @@ class Blame:
         self._held_up[worker] = (task, self._successes[task.step])
 
     def outrun(self, attempt: Attempt, now: float) -> None:
+        """Give a strike to a worker that was still running a task after a later attempt had finished it."""
         reason = f"task {attempt.task} did not end, though a later attempt elsewhere did"
         self._health.strike(attempt.worker, None, reason, now)
 
     def worker_lost(self, worker: str, attempts: list[Attempt], now: float) -> GraphquiltError | None:
-        """Returns the error that ends the run, once a task is known to kill machines."""
+        """Note a worker's death. Returns the error that ends the run, once a task is the likely cause."""
         if attempts:
             self._health.strike(worker, None, f"it went down during task {attempts[0].task}", now)
         for attempt in attempts:
@@ -151,19 +156,19 @@ class Blame:
         return None
 
     def to_rest(self, now: float) -> list[str]:
-        """Never more than half of the workers, since a failing machine is better than none."""
+        """The workers to rest now. At most half of them rest, since a failing machine is better than none."""
         present = [worker for worker in self._health.resting(now) if worker in self._workers]
         self._resting = present[: len(self._workers) // 2]
         return self._resting
 
     def place(self, task: TaskId) -> str | None:
-        """The worker that should try the task next, or None if that worker is busy for now."""
+        """The worker that should try the task next, or None if no suitable worker is idle."""
         failures = self._failures.get(task)
         if failures is None:
             return self._workers.pick()
         if not failures.errors:
             return self._workers.pick(avoiding=failures.workers) or self._workers.pick()
-        # A sick machine fails fast and so is always idle. It is worth waiting for a healthy one.
+        # A faulty machine fails fast and so is always idle. It is worth waiting for a healthy one.
         untried = self._untried(failures.errors)
         healthy = {w for w in untried if w not in self._suspects and not self._health.has_strikes(w)}
         if wanted := healthy or untried:
@@ -171,7 +176,10 @@ class Blame:
         return self._workers.pick()
 
     def place_speculative(self, task: TaskId) -> str | None:
-        """A task that keeps failing is not raced: idle workers are the likeliest to be sick."""
+        """A worker for a duplicate attempt at a slow task, or None.
+
+        A task that keeps failing gets no duplicate, because the idle workers are the likeliest to be faulty.
+        """
         avoiding = {attempt.worker for attempt in self._workers.counted_on(task)}
         if (failures := self._failures.get(task)) is None:
             return self._workers.pick(avoiding)

@@ -1,4 +1,8 @@
-"""The part of the schedule that chooses which task starts next, on which worker and with how many cores."""
+"""Chooses which task starts next, on which worker and with how many cores.
+
+It also *races* stragglers: an idle worker is given a duplicate of a slow task, and the first result counts.
+This is often called speculative execution.
+"""
 
 import bisect
 from collections import defaultdict
@@ -14,13 +18,14 @@ from graphquilt.runs.task_requests import REQUEST_EXPIRY_SECONDS, TaskRequest
 from graphquilt.storage.blobs import BlobRef
 
 INLINE_TASKS: Final = 8
-"""The results of a step this small travel inside orders, which saves writing a step_index."""
+"""A step with this many tasks or fewer needs no step index, since its results fit inside each request."""
 RACE_MEDIANS: Final = 2.0
+"""A task is raced once it has run for this many times the median of its step."""
 RACE_AT_LEAST_SECONDS: Final = 1.0
 RACE_BLIND_SECONDS: Final = 30.0
-"""For a step with too few finished tasks to have a median."""
+"""When to race a task whose step has too few finished tasks to give a median."""
 THIRD_ATTEMPT_SECONDS: Final = 60.0
-"""The least that a second attempt runs before it is raced too. There is no fourth."""
+"""How long a second attempt must run before it is raced too. There is never a fourth attempt."""
 
 
 class Dispatcher:
@@ -38,11 +43,11 @@ class Dispatcher:
         self._first_places = {name: place for place, name in enumerate(stores)}
         self._by_priority = sorted(backlog.steps.values(), key=lambda state: state.step.tasks > 1)
         self._step_indexes: dict[str, BlobRef | None] = {}
-        """None while it is being written."""
+        """The step index of each large step that has finished, or None while it is being written."""
         self._seconds: defaultdict[str, list[float]] = defaultdict(list)
         self._postponed: dict[TaskId, float] = {}
         self._retries: dict[TaskId, None] = {}
-        """Tasks that failed. They go before all others, to a worker that `Blame` chooses."""
+        """Tasks that failed. They start before all others, on a worker that `Blame` chooses."""
 
     def enqueue(self, task: TaskId) -> None:
         self._backlog.steps[task.step].queue[task.number] = None
@@ -65,7 +70,7 @@ class Dispatcher:
         self._step_indexes[step] = step_index
 
     def forget_step_indexes(self, digests: Collection[str]) -> bool:
-        """Have any of these that are step_indexes written again. Returns whether there were some."""
+        """Forget any step index among these lost blobs, so that it is written again. False if none is."""
         steps = [
             step
             for step, step_index in self._step_indexes.items()
@@ -76,6 +81,7 @@ class Dispatcher:
         return bool(steps)
 
     def dispatch(self, now: float) -> None:
+        """Fill the free slots, first with retries and then with tasks that have become ready."""
         self._start_retries(now)
         open_steps = self._open_steps()
         for state in open_steps:
@@ -88,7 +94,7 @@ class Dispatcher:
                     self._start("started", task, worker, self._threads(state, worker, open_steps), now)
 
     def race(self, now: float) -> None:
-        """Give slots that nothing else wants to further attempts at stragglers, oldest first."""
+        """Use the slots that are still free for duplicate attempts at stragglers, oldest first."""
         for attempt in list(self._workers.attempts.values()):
             if not self._workers.idle_workers():
                 return
@@ -129,7 +135,7 @@ class Dispatcher:
         return [state for state in self._by_priority if state.queue and self._is_open(state)]
 
     def _pairings(self, state: StepState) -> Iterator[tuple[str, int]]:
-        """Workers and queued tasks. A machine first takes those whose blobs are on its own disk."""
+        """Pair idle workers with queued tasks. A worker first takes the tasks whose blobs are on its disk."""
         for worker in self._workers.idle() if state.step.tasks > 1 else ():
             if (number := self._local_task(state, worker)) is not None:
                 yield worker, number
@@ -144,18 +150,18 @@ class Dispatcher:
         return next((number for number in places if number in state.queue), None)
 
     def _threads(self, state: StepState, worker: str, open_steps: Sequence[StepState]) -> int:
-        """A fair share of the free slots, among the tasks that want one now or very soon."""
+        """How many cores the task gets: a fair share of the free slots, among the tasks that want one."""
         if not state.step.threaded:
             return 1
         others = sum(len(other.queue) for other in open_steps if other is not state)
         if state.step.tasks == 1:
-            # It cannot take up cores that fall idle later, and the others can.
+            # It gets at least half, because it cannot use cores that fall idle later and the others can.
             return self._workers.share(worker, 1 + bool(others))
         unstarted = len(state.due) - self._workers.under_way[state.step.name]
         return self._workers.share(worker, max(1, unstarted) + others)
 
     def _is_open(self, state: StepState) -> bool:
-        """Whether all that the whole step reads is there. Asks for the step_indexes that it lacks."""
+        """Whether the inputs that all the step's tasks share are there. Asks for any missing step index."""
         if not state.due:
             return False
         is_open = True
@@ -171,11 +177,12 @@ class Dispatcher:
         return is_open
 
     def _overdue_after(self, state: StepState) -> float:
+        """The seconds after which an attempt at this step counts as a straggler."""
         seconds = self._seconds[state.step.name]
-        # Racing a partition sooner would gain nothing: its receipt waits until its orders have expired.
+        # Racing a partition sooner would gain nothing, since its receipt waits for its requests to expire.
         shortest = REQUEST_EXPIRY_SECONDS if state.step.name == PARTITION_STEP else RACE_AT_LEAST_SECONDS
         if 2 * len(seconds) < state.step.tasks:
-            # The more machines stand waiting for a lone task, the less a wasted attempt matters.
+            # The more machines are waiting for a single task, the less a wasted attempt matters.
             waiting = self._workers.idle_workers() if state.step.tasks == 1 else 1
             shortest = max(shortest, RACE_BLIND_SECONDS / waiting)
         return max(shortest, RACE_MEDIANS * seconds[len(seconds) // 2] if seconds else 0)

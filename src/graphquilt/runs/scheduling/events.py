@@ -1,4 +1,4 @@
-"""The schedule's vocabulary. Events, named in the past tense, come in; instructions go out."""
+"""The events that a schedule is told about, and the instructions that it gives in return."""
 
 from dataclasses import dataclass
 from typing import NamedTuple, TypeAlias
@@ -21,7 +21,7 @@ class Left(NamedTuple):
 
 
 class StillRunning(NamedTuple):
-    """These attempts are still under way."""
+    """A worker has said that it is still running these attempts."""
 
     attempts: list[int]
 
@@ -37,17 +37,21 @@ class StepIndexWritten(NamedTuple):
 
 
 class Audited(NamedTuple):
+    """The answer to an `Audit`."""
+
     asked: list[BlobRef]
     lost: list[BlobRef]
 
 
 class CopiesEnsured(NamedTuple):
+    """The answer to `EnsureCopies`."""
+
     lost: list[BlobRef]
     short_of_copies: int
 
 
 class Ticked(NamedTuple):
-    """Time has passed."""
+    """Time has passed, so timeouts should be checked."""
 
     held_up: str | None = None
     """What the coordinator's own reads and writes are waiting for."""
@@ -65,41 +69,50 @@ class Start(NamedTuple):
 
 
 class Abort(NamedTuple):
-    """Kill the attempt's process. It then reports, as any attempt does."""
+    """Kill the attempt's process. The attempt then reports its outcome, as any other does."""
 
     attempt: int
     worker: str
 
 
 class Evict(NamedTuple):
+    """Disconnect a worker that has been silent for too long."""
+
     worker: str
 
 
 class Free(NamedTuple):
-    """Not before every earlier receipt is in the catalog: the next coordinator would need these again."""
+    """Delete these blobs, but only once every earlier receipt is in the catalog.
+
+    A coordinator that took over without those receipts would run their tasks again, and would need the blobs.
+    """
 
     refs: list[BlobRef]
 
 
 class WriteStepIndex(NamedTuple):
+    """Store the results of a large step in a blob, for the tasks that read them all."""
+
     step: str
     results: list[Result]
 
 
 class Audit(NamedTuple):
-    """A worker could not read these. See whether anyone can."""
+    """A worker could not read these blobs. Find out whether they are really lost, and repair them if not."""
 
     refs: list[BlobRef]
 
 
 class EnsureCopies(NamedTuple):
-    """Every task is done. See that what will be published has all its copies."""
+    """Every task is done. Make sure that each blob that will be published has all its copies."""
 
     refs: list[BlobRef]
 
 
 @dataclass(frozen=True)
 class End:
+    """End the run in this state."""
+
     state: State
     reason: str | None = None
     exit_code: int = 0
@@ -122,4 +135,4 @@ Instruction: TypeAlias = (
     | End
     | Replan
 )
-"""A receipt or an history_entry is an instruction to record it. Nothing follows an `End` or a `Replan`."""
+"""A `Receipt` or a `HistoryEntry` is an instruction to record it. Nothing follows an `End` or a `Replan`."""

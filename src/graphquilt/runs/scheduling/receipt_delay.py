@@ -1,7 +1,8 @@
-"""A partition is called saved only once no request to train it can still be obeyed.
+"""Holds back a partition's receipt until no request to train that partition can still be accepted.
 
-A paused worker may hold such an request in its socket, and would start a saved partition when it wakes.
-Orders expire, so the receipt waits for that. The partition's readers do not wait.
+We promise that a saved partition is never trained again. But a paused worker may have a request for it
+waiting in its socket, and would start it on waking. Requests expire, so the receipt waits until they have.
+The tasks that read the partition do not wait.
 """
 
 from typing import Final
@@ -14,14 +15,14 @@ EXPIRED_SECONDS: Final = REQUEST_EXPIRY_SECONDS + 0.5
 
 
 class ReceiptDelay:
-    """Receipts, and the freeing that depends on them, keep their order. So one that waits delays the rest."""
+    """Receipts and `Free` instructions stay in order here, so one that waits delays the rest."""
 
     def __init__(self, now: float, *, resumed: bool) -> None:
         self._waiting: list[Receipt | Free] = []
         self._until = now
         self._predecessors_orders_expire = now + EXPIRED_SECONDS if resumed else now
         self._expiries: dict[int, dict[int, float]] = {}
-        """By partition and by attempt, for each request that has had no answer."""
+        """When each unanswered request to train expires, by partition and then by attempt."""
 
     def __bool__(self) -> bool:
         return bool(self._waiting)

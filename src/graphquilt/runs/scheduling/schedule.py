@@ -1,7 +1,7 @@
-"""The coordinator's logic for one run: events in, instructions out, and no I/O.
+"""The coordinator's logic for one run. It takes events and returns instructions, and does no I/O.
 
-Nothing here waits for the catalog. A task's blobs are durable when it reports, and any repeat would give
-the same ones, so its readers start at once and its receipt follows in the next group commit.
+Nothing here waits for the catalog. A task's blobs are already durable when it reports, and a repeat would
+give the same bytes. So the tasks that read them start at once, and the receipt follows in the next commit.
 """
 
 import math
@@ -22,18 +22,18 @@ from graphquilt.runs.task_requests import TaskFailure, TaskSuccess
 from graphquilt.storage.blobs import BlobRef
 
 SILENT_SECONDS: Final = 2.5
-"""An attempt unheard for so long is started elsewhere."""
+"""A task is started on another worker when nothing has been heard of its attempt for this long."""
 EVICT_SECONDS: Final = 15.0
 PAUSE_SECONDS: Final = 1.0
 MAX_RETRY_SECONDS: Final = 5.0
 UNWANTED_SECONDS: Final = 5.0
-"""How long the loser of a race may go on. If it ends by then, its result checks the winner's."""
+"""How long the loser of a race may go on. If it ends in that time, the two results are compared."""
 GIVE_UP_SECONDS: Final = 3600.0
-"""A run fails once it has waited so long without finishing a task. Repeating the command resumes it."""
+"""A run fails once it has waited this long without finishing a task. Repeating the command resumes it."""
 
 
 class Schedule:
-    """Only `handle` changes it. Every time that it is given or gives is of one monotonic clock."""
+    """Only `handle` changes a schedule. All times that go in or come out are from one monotonic clock."""
 
     def __init__(
         self,
@@ -45,9 +45,10 @@ class Schedule:
         stores: Sequence[str] = (),
         health: WorkerHealth | None = None,
     ) -> None:
-        """`patience` is how many seconds to wait for a lost blob that is precious, or cannot be remade.
+        """Resume the run from the `receipts` that earlier coordinators recorded.
 
-        `stores` are the storage nodes, in the order in which the places of blobs are dealt to them.
+        `patience` is how many seconds to wait for a missing blob that we do not want to recompute, or cannot.
+        `stores` lists the storage nodes in the order in which blobs are assigned to them.
         """
         health = health or WorkerHealth()
         position = {step.name: at for at, step in enumerate(plan)}
@@ -58,20 +59,20 @@ class Schedule:
         self._out: list[Instruction] = []
         self._ended = False
         self.backlog = Backlog(run, plan)
-        # Attempts outlive their run, so their IDs must not start again from zero.
+        # An attempt can outlive its schedule, so the IDs must not start again from zero.
         self.workers = WorkerPool(first_attempt=int(now * 1e6))
         self._blame = Blame(self.workers, health)
         self._dispatcher = Dispatcher(run, self.backlog, self.workers, self._blame, stores, self._instruct)
         self._delay = ReceiptDelay(now, resumed=bool(receipts) and health.machines > 1)
         self._other_versions: dict[str, str] = {}
-        """The code version of each worker that cannot take part."""
+        """The workers that cannot take part, each with the code version that it has."""
         self._storage_waits: dict[TaskId, tuple[int, str]] = {}
-        """Tasks held up by storage: how many times, and the latest message."""
+        """For each task that is waiting for storage: how often it has failed, and the latest message."""
         self._errors: dict[TaskId, str] = {}
-        """Tasks that failed and have not yet started again."""
+        """A message for each task that has failed and has not yet succeeded."""
         self._auditing: set[BlobRef] = set()
         self._missed = (now, now)
-        """When something worth waiting for was first, and last, found missing."""
+        """When a blob that is worth waiting for was first found missing, and when it was last."""
         self._check_copies_at: float | None = now
         self._short_of_copies: str | None = None
         self._held_up: str | None = None
@@ -81,6 +82,7 @@ class Schedule:
 
     @property
     def waiting_for(self) -> str | None:
+        """What is holding the run up, in words for `status`, or None if nothing is."""
         if self._held_up:
             return self._held_up
         if not self.workers and not self.backlog.is_empty():
@@ -94,8 +96,9 @@ class Schedule:
         return self._short_of_copies or next(failures, None) or next(errors, None)
 
     def handle(self, happened: Iterable[Event], now: float) -> list[Instruction]:
+        """Apply the events in order, and return what should now be done."""
         if now - self._now > SILENT_SECONDS / 2:
-            # It was the coordinator that stood still, and the workers' messages may be yet to be read.
+            # The coordinator itself was paused. Workers' messages may be waiting unread, so nobody is blamed.
             self._waiting_since += now - self._now
             for attempt in self.workers.attempts.values():
                 attempt.started += now - self._now
@@ -213,12 +216,12 @@ class Schedule:
             self._fail(BrokenPromiseError(f"task {task}: {failure.message}"))
             return
         if not self.backlog.is_due(task):
-            return  # A loser of a race, which was aborted or whose inputs have been freed under it.
+            return  # It lost a race, and then was aborted or had its inputs freed.
         if failure.kind == "aborted":
             self._dispatcher.retry(task)  # It lost a race, and then the winner's blobs were lost.
             return
         self._out.append(HistoryEntry(self._now, "failed", attempt.worker, task))
-        # The fault may be this worker's alone, and failing fast would let it take every task.
+        # If the fault is this worker's alone, it would fail fast and so be given every task.
         self.workers.rest(attempt.worker, self._now + PAUSE_SECONDS)
         if failure.kind in ("unavailable", "lost"):
             self._on_held_up(attempt, failure)
@@ -241,6 +244,7 @@ class Schedule:
         self._give_up_if_stalled()
 
     def _on_unreadable(self, task: TaskId, failure: TaskFailure) -> None:
+        """A task could not read some blobs. Have ours audited, and in the end give up on any others."""
         digests = set(failure.digests)
         step_indexes = self._dispatcher.forget_step_indexes(digests)
         stored = [ref for ref in self.backlog.stored() if ref.digest in digests]
@@ -261,6 +265,7 @@ class Schedule:
             self.backlog.lose(lost)
 
     def _waited_enough(self) -> bool:
+        """Note that a blob is still missing, and say whether our patience has run out."""
         first, last = self._missed
         if self._now - last > self._patience / 3:
             first = self._now
@@ -305,7 +310,7 @@ class Schedule:
         self._out += map(events.Evict, sorted(evicted))
 
     def _abort_losers(self) -> None:
-        """Otherwise an attempt that never ends would keep its slots for ever."""
+        """Kill the attempts that lost a race, because one that never ends would keep its slots for ever."""
         outrun = {}
         for attempt in self.workers.attempts.values():
             if attempt.abort_at <= self._now:

@@ -1,4 +1,4 @@
-"""The workers as the schedule sees them: their slots, and the attempts that fill them."""
+"""The workers as the schedule sees them: their slots, and the attempts that fill those slots."""
 
 import itertools
 import math
@@ -11,25 +11,28 @@ from graphquilt.runs.records import TaskId
 
 @dataclass
 class Attempt:
+    """One try at a task on one worker."""
+
     id: int
     task: TaskId
     worker: str
     threads: int
     started: float
     heard: float
+    """When its worker last said that it was still running."""
     silent: bool = False
-    """It is no longer counted on, though its result is still welcome."""
+    """Its worker has been silent for too long to be relied on, although a result would still be used."""
     abort_at: float = math.inf
-    """Set once another attempt has finished the task."""
+    """When to kill it. This is set once another attempt has finished the task."""
     outrun: bool = False
-    """That other attempt began later."""
+    """Whether the attempt that finished the task had started later than this one."""
 
 
 @dataclass
 class _Worker:
     free: int
     warm: bool = False
-    """It has had a task, so it has connections to the storage nodes, and has read step_indexes."""
+    """It has had a task, so it already has connections to the storage nodes and cached step indexes."""
     attempts: set[int] = field(default_factory=set)
 
 
@@ -40,9 +43,9 @@ class WorkerPool:
         self._by_task: dict[TaskId, list[Attempt]] = {}
         self._workers: dict[str, _Worker] = {}
         self._idle: dict[tuple[int, bool], dict[str, None]] = {}
-        """Those that have free slots and are not resting: by how many and by warmth, longest unused first."""
+        """The workers that can take a task, by their free slots and whether they are warm, oldest first."""
         self.under_way: Counter[str] = Counter()
-        """Attempts at each step."""
+        """How many attempts are running in each step."""
         self._resting: dict[str, float] = {}
 
     def __len__(self) -> int:
@@ -59,6 +62,7 @@ class WorkerPool:
         self._set_free(name, slots)
 
     def leave(self, name: str) -> list[Attempt]:
+        """Remove a worker, and return the attempts that it was running."""
         if name not in self._workers:
             return []
         dropped = [self.end(attempt) for attempt in sorted(self._workers[name].attempts)]
@@ -68,7 +72,7 @@ class WorkerPool:
         return dropped
 
     def rest(self, name: str, until: float) -> None:
-        """Give it nothing new for a while."""
+        """Give this worker no new tasks until the given time."""
         self._resting[name] = until
         self._set_free(name, self._workers[name].free)
 
@@ -84,12 +88,12 @@ class WorkerPool:
         return [name for names in self._idle.values() for name in names]
 
     def pick(self, avoiding: Container[str] = ()) -> str | None:
-        """The worker with most free slots, and of those a warm one."""
+        """The worker with the most free slots, preferring a warm one."""
         names = (name for rank in sorted(self._idle, reverse=True) for name in self._idle[rank])
         return next((name for name in names if name not in avoiding), None)
 
     def share(self, name: str, competing_tasks: int) -> int:
-        """How many of this worker's slots one task may take, if `competing_tasks` tasks want slots."""
+        """How many of this worker's slots one task may take, when so many tasks want slots."""
         in_all = sum(free * len(names) for (free, _), names in self._idle.items())
         return max(1, min(in_all // competing_tasks, self._workers[name].free))
 
@@ -97,6 +101,7 @@ class WorkerPool:
         return self._by_task.get(task, [])
 
     def counted_on(self, task: TaskId) -> list[Attempt]:
+        """The attempts at this task whose workers have not gone silent."""
         return [attempt for attempt in self.attempts_at(task) if not attempt.silent]
 
     def begin(self, task: TaskId, name: str, threads: int, now: float) -> Attempt:
