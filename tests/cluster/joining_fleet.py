@@ -1,4 +1,4 @@
-"""A fleet dials a leader that is too busy to answer. Exits 0 if all of it joins, and nobody hangs up."""
+"""Many workers connect to a leader that is too busy to answer. Exits 0 if all join and none hangs up."""
 
 import asyncio
 import os

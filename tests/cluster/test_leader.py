@@ -1,4 +1,4 @@
-"""A leader's duties, in this process: no error in one of them may end it, or block the queue."""
+"""A leader's duties, run in this process. No error in one of them may end its term or block the queue."""
 
 import asyncio
 import os

@@ -1,4 +1,4 @@
-"""Machines that are up and yet fail, hang, or tell the wrong time."""
+"""Machines that are up but faulty: they fail their tasks, hang, or have the wrong time."""
 
 import asyncio
 import os

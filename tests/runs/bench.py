@@ -1,4 +1,4 @@
-"""Tells a schedule of events by hand, and collects its instructions."""
+"""Feeds a schedule with events that a test writes by hand, and collects its instructions."""
 
 from graphquilt.dataflow.tasks import Result, Step
 from graphquilt.runs.scheduling.blame import WorkerHealth

@@ -38,7 +38,7 @@ class Commands:
         return self.finish(self.start(*words, **env), expect)
 
     def finish(self, process: subprocess.Popen[str], expect: int = 0) -> str:
-        """Its pipes close only when every process that it started has ended too."""
+        """Wait for the command. Its pipes close only when every process that it started has ended too."""
         out, err = process.communicate()
         assert process.returncode == expect, err
         assert "Traceback" not in err
@@ -65,7 +65,7 @@ class Commands:
             return {receipt.task for receipt in ledger.receipts(stored.record, step)} if stored else set()
 
     def starts(self, run_id: str) -> Counter[TaskId]:
-        """As the workers wrote them down."""
+        """How often each task was started, according to the workers' own logs."""
         files = self.home.path.glob("nodes/*/task-starts.jsonl")
         lines = [json.loads(line) for file in files for line in file.read_text().splitlines()]
         return Counter(TaskId(s["step"], s["number"], s["segment"]) for s in lines if s["run"] == run_id)

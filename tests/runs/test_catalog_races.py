@@ -1,4 +1,4 @@
-"""Fencing, unknown outcomes and retention, with the other party's move made at the worst moment."""
+"""Fencing, unknown outcomes and retention, when another process acts at the worst possible moment."""
 
 from contextlib import closing
 

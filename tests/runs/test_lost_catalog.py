@@ -1,4 +1,4 @@
-"""A catalog that is missing, another's or old deletes nothing that it does not know."""
+"""A catalog that is missing, out of date or from another home must not delete data that it does not know."""
 
 import shutil
 from contextlib import closing

@@ -1,4 +1,4 @@
-"""Each race is written out as a list of events."""
+"""The schedule's behaviour, with each race written out as an ordered list of events."""
 
 from graphquilt.dataflow.tasks import Output, Result
 from graphquilt.runs.records import Receipt, TaskId

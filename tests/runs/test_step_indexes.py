@@ -1,4 +1,4 @@
-"""The list of a wide step's results, which is too long for two stores to serve to a whole fleet."""
+"""A step index holds the results of a large step, in pages that are spread over the stores."""
 
 import pytest
 

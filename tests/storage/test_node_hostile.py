@@ -1,4 +1,4 @@
-"""A storage node, approached by an ordinary HTTP client that means harm."""
+"""A storage node must withstand malicious requests from an ordinary HTTP client."""
 
 import hashlib
 import http.client

@@ -1,4 +1,4 @@
-"""A store obeys one catalog, and answers to one name."""
+"""A store accepts changes from only one catalog, and answers only to its own name."""
 
 import shutil
 from contextlib import closing

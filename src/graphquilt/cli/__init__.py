@@ -75,13 +75,13 @@ def main() -> None:
     try:
         app(prog_name="graphquilt")
     except GraphquiltError as error:
-        # While a run is patient, the same words are its reason for standing still.
+        # An error that starts with "waiting" is worded as a run's status, so here we say that we gave up.
         gave_up = "gave up " if str(error).startswith("waiting") else ""
         print(f"error: {gave_up}{error}", file=sys.stderr)
         sys.exit(error.exit_code)
     except OSError as error:
         if error.filename is None:
             raise
-        # A folder that cannot be made or a disk that is full is no bug of ours, and needs no traceback.
+        # A folder that cannot be made, or a full disk, is not a bug of ours and needs no traceback.
         print(f"error: {error.filename}: {error.strerror}", file=sys.stderr)
         sys.exit(UsageError.exit_code if isinstance(error, _BAD_PATH) else 1)

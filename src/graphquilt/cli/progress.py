@@ -42,7 +42,7 @@ def say(message: str) -> None:
 
 @contextmanager
 def showing_progress(ledger: Ledger, run: RunRecord) -> Iterator[threading.Thread]:
-    """On standard error, from a thread that ends with the run or with the block."""
+    """Show the run's progress on standard error, from a thread that ends with the run or with the block."""
     say(f"run {run.id}: {run.spec.snapshot.edge_rows:,} rows of edges, {run.partitions} partition(s)")
     with ExitStack() as stack:
         show: Callable[[_View], None] = _Lines().show
@@ -135,7 +135,7 @@ def _watch(ledger: Ledger, run: RunRecord, show: Callable[[_View], None], stop: 
 
 
 def _look(ledger: Ledger, run: RunRecord, earlier: Progress | None) -> _View:
-    """`earlier` is a run by which to judge the time that is left. Without it, none is shown."""
+    """Read the run's progress. The time left is judged by the `earlier` run, and is omitted without one."""
     progress = ledger.progress(run)
     return _View(
         stages=[stage for stage in stages(run, progress) if stage.tasks],
@@ -155,7 +155,9 @@ def _bars(view: _View) -> Table:
 
 
 class _Lines:
-    """A line when a stage ends, when something looks wrong, and when the run waits for something new."""
+    """Prints a line when a stage ends, when something looks wrong, and when the run waits for something
+    new.
+    """
 
     def __init__(self) -> None:
         self._ended: set[str] = set()

@@ -57,7 +57,7 @@ def run(
     with ExitStack() as stack:
         catalog, pool = stack.enter_context(closing(place.catalog())), None
         if place.cluster is None:
-            # First of all, so that the pipeline loads there while the snapshot is taken here.
+            # This starts first, so that the pipeline loads there while we take the snapshot here.
             pool = stack.enter_context(closing(ProcessPool(place.path, "local")))
             logs.configure(place.log_file)
 

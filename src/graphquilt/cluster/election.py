@@ -1,4 +1,9 @@
-"""Choosing one coordinator. The leader is a key under a lease, and its revision is the term's fence."""
+"""Elects one coordinator as the leader.
+
+The leader is whoever has written the catalog's key `leader`, which disappears if its lease is not renewed.
+The revision of that key is the *fence*, or fencing token: each of the leader's commits expects it, so a
+leader that has been replaced can write nothing.
+"""
 
 from collections.abc import Callable
 from contextlib import suppress
@@ -18,18 +23,20 @@ class _Claim(Frozen):
     name: str
     address: str
     lease: int
-    """Makes each claim unique, so that its maker can tell it from any other."""
+    """This makes each claim unique, so a candidate can tell whether the claim that it reads is its own."""
 
 
 class Leader(NamedTuple):
     name: str
     address: str
-    """Of its Dask scheduler."""
+    """The address of its Dask scheduler."""
     fence: int
 
 
 @dataclass(frozen=True)
 class Term:
+    """The period in which this process is the leader."""
+
     name: str
     fence: int
     lease: Lease
@@ -47,7 +54,10 @@ def leader(catalog: Catalog) -> Leader | None:
 
 
 def prefer(catalog: Catalog, code_version: str) -> None:
-    """Keep coordinators of other versions out of the next election, but not for long: ours may be gone."""
+    """Keep coordinators of other code versions out of the next election.
+
+    This lasts only a few seconds, because the coordinator that has the version may have died.
+    """
     catalog.commit(expect={}, put={PREFERRED: code_version.encode()}, lease=catalog.grant(PREFERRED_SECONDS))
 
 
@@ -59,7 +69,10 @@ def may_stand(catalog: Catalog, code_version: str) -> bool:
 def campaign(
     catalog: Catalog, name: str, address: str, *, seconds: int, is_dead: Callable[[Leader], bool]
 ) -> Term | None:
-    """One try. A leader known to be dead is replaced before its lease ends, which fencing makes safe."""
+    """Try once to become the leader, and return None if someone else is.
+
+    A leader that is known to be dead is replaced before its lease ends. Fencing makes that safe.
+    """
     incumbent = leader(catalog)
     if incumbent and not is_dead(incumbent):
         return None

@@ -1,4 +1,6 @@
-"""The embedded default: coordinator, scheduler and worker in the calling process, with no port open."""
+"""Runs without a cluster: the coordinator and one worker are in the calling process, and no port is
+opened.
+"""
 
 import asyncio
 import gc
@@ -27,7 +29,7 @@ from graphquilt.storage.blobs import Blobs
 LEASE_SECONDS: Final = 15
 POLL_SECONDS: Final = 0.1
 ROWS_PER_WORKER: Final = 50_000
-"""Below this, a process costs more than it saves."""
+"""With fewer rows than this for each, starting another task process costs more time than it saves."""
 
 
 def default_workers(run: RunRecord) -> int:
@@ -40,7 +42,10 @@ class Embedded:
         self._home, self._ledger, self._blobs, self._pool = home, ledger, blobs, pool
 
     def carry_out(self, run: RunRecord, workers: int, say: Callable[[str], None]) -> None:
-        """Returns once the run has ended, by this process's work or another's. Processes take turns."""
+        """Return once the run has ended, whether this process drove it or another did.
+
+        Processes that share a home take turns, by the same election that a cluster uses.
+        """
         gc.freeze()  # The libraries' objects would make every full collection, and the exit, slow.
         told = False
         while self._ledger.run(run.id).state == "running":
@@ -59,7 +64,7 @@ class Embedded:
                 retention.fail_abandoned(self._ledger, term.fence)
                 retention.clean_up(self._ledger, self._blobs, term.fence, self._home.config.keep_runs)
             except* DeposedError:
-                say("this process stood still and lost its turn; it will wait for another")
+                say("this process was paused and lost its turn; it will wait for another")
             finally:
                 term.lease.release()
 

@@ -1,4 +1,4 @@
-"""`graphquilt cluster status`: every node's state, promptly, whatever state the cluster is in."""
+"""`graphquilt cluster status`: the state of every node, reported promptly however broken the cluster is."""
 
 import threading
 from collections.abc import Iterator, Mapping, Sequence
@@ -34,7 +34,7 @@ class NodeStatus(Frozen):
     """The latest failure of a worker that the leader has rested, until it succeeds again."""
     version: str | None
     code_version: str | None
-    """Of the pipeline. A run's coordinator and workers must share it."""
+    """The version of its pipeline. A run's coordinator and workers must all have the same one."""
     pgid: int | None
     data_dir: str
     metrics_url: str
@@ -63,7 +63,7 @@ class ClusterStatus(Frozen):
 
 @dataclass
 class _CatalogView:
-    """As much as the catalog said in time."""
+    """Whatever the catalog managed to tell us before we stopped waiting."""
 
     leader: str | None = None
     identity: str | None = None
@@ -109,7 +109,7 @@ def cluster_status(home: Home) -> ClusterStatus:
 
 
 def _ask_catalog(home: Home, members: Sequence[Node]) -> _CatalogView:
-    """The catalog's client is patient and a person is not, so a read without a quorum is left behind."""
+    """Read the catalog in a thread that we can abandon, since without a quorum a read takes long to fail."""
     view = _CatalogView()
 
     def read() -> None:
@@ -127,7 +127,11 @@ def _ask_catalog(home: Home, members: Sequence[Node]) -> _CatalogView:
 
 
 def concerns(home: Home, answers: Mapping[str, NodeReport], catalog: str | None) -> list[str]:
-    """`answers` came from each node's address, whoever gave them. `catalog` is its identity, if known."""
+    """Warnings about mistakes that leave every node running and looking healthy.
+
+    `answers` has whatever answered at each node's address, even if that was another node. `catalog` is the
+    catalog's identity, if it is known.
+    """
     wrong = {name: report.name for name, report in answers.items() if not report.is_from(name)}
     own = {name: report for name, report in answers.items() if name not in wrong}
     return [

@@ -1,4 +1,4 @@
-"""A whole cluster on this machine: each node a process group with its own ports and folder, on loopback."""
+"""A whole cluster on this machine. Each node is a process group with its own loopback ports and folder."""
 
 import fcntl
 import os
@@ -32,7 +32,7 @@ _PATIENCE_WITH_PAUSED_SECONDS = 20
 
 
 def create(home: Home, workers: int | None = None, stores: int | None = None) -> None:
-    """Describe the cluster, unless that has been done, in which case any counts must agree with it."""
+    """Write the cluster's description. If there already is one, any counts that are given must match it."""
     find_etcd()
     with _locked(home.path / "locks" / ".create"):
         if not home.description_file.exists():
@@ -48,13 +48,14 @@ def create(home: Home, workers: int | None = None, stores: int | None = None) ->
 
 
 def up(home: Home) -> list[str]:
-    """Start the nodes that are down, and wait until all are ready. Returns the names of paused nodes.
+    """Start the nodes that are down, wait until all are ready, and return the names of any paused nodes.
 
-    Those are left as they are. The rest may need them, so then the wait is short, and its end no error.
+    Paused nodes are left as they are. The others may be unable to get ready without them, so in that case we
+    wait only briefly, and running out of time is not an error.
     """
     nodes = home.require_cluster().nodes
     if not any(processes.supervisor_pid(home, node.name) for node in nodes):
-        # On a new installation the coordinators compile the kernels, which each worker would else repeat.
+        # Workers start last, so that they find the kernels that the coordinators have just compiled.
         _bring_up(home, [node for node in nodes if node.roles != ("worker",)])
     return _bring_up(home, nodes)
 
@@ -73,7 +74,7 @@ def _bring_up(home: Home, nodes: Sequence[Node]) -> list[str]:
         # Nothing is ready before the catalog is, and asking every node would only slow its start.
         asked = [node for node in pending if "catalog" in node.roles] or pending
         answers = reports.ask(asked, tls)
-        # Not before every supervisor holds its lock, or `cluster down` would miss those still starting.
+        # Wait until every supervisor holds its lock, or `cluster down` would miss those still starting.
         if _has_no_catalog(answers) and all(processes.supervisor_pid(home, node.name) for node in nodes):
             raise UnavailableError(f"the catalog waits for {reports.NO_CATALOG}")
         ready |= {name for name, report in answers.items() if not report.waiting}
@@ -122,7 +123,7 @@ def log_file(home: Home, name: str) -> Path:
 
 
 def _ensure_started(home: Home, node: Node, started: dict[str, int]) -> bool:
-    """Whether it had to be started."""
+    """Start the node unless it is running or starting, and return whether we did."""
     if processes.supervisor_pid(home, node.name):
         return False
     if node.name in started:
@@ -153,7 +154,7 @@ def _describe(counts: dict[Role, int]) -> list[dict[str, object]]:
 
 
 def _take_base_ports(count: int) -> list[int]:
-    """Ports are handed out in rotation, machine-wide.
+    """Hand out ports in rotation, using a counter that all clusters on this machine share.
 
     A port that is free now may belong to a cluster that is just starting, or to a node that is down.
     """

@@ -1,4 +1,4 @@
-"""Prometheus metrics. A role defines its own with prometheus_client, and its supervisor serves them."""
+"""Passes Prometheus metrics from each role's process to the supervisor, which serves them all."""
 
 from collections.abc import Iterable, Mapping
 from multiprocessing.connection import Connection
@@ -8,18 +8,19 @@ from prometheus_client import Gauge, Metric, generate_latest
 from prometheus_client.parser import text_string_to_metric_families
 
 READY_NAME: Final = "graphquilt_ready"
-READY_HELP: Final = "1 while the role is at its post; for a worker, once it has joined."
+READY_HELP: Final = "1 while the role is ready. A worker is ready once it has joined the leader."
 READY: Final = Gauge(READY_NAME, READY_HELP)
 CODE_VERSION_NAME: Final = "graphquilt_code_version"
 _CODE_VERSION: Final = Gauge(CODE_VERSION_NAME, "1, with the version of the role's pipeline.", ["version"])
 
 
 def announce(code_version: str) -> None:
+    """In a role's process: publish the version of the pipeline that it has loaded."""
     _CODE_VERSION.labels(code_version).set(1)
 
 
 def code_version(families: Iterable[Metric]) -> str | None:
-    """What a role has announced."""
+    """The version that a role has announced in these metrics, if it has."""
     samples = (sample for family in families if family.name == CODE_VERSION_NAME for sample in family.samples)
     return next((sample.labels["version"] for sample in samples), None)
 
@@ -43,7 +44,7 @@ def scrape(role: Connection, timeout: float) -> list[Metric]:
 
 
 def merge(by_role: Mapping[str, Iterable[Metric]]) -> list[Metric]:
-    """One family for each name, with samples labelled by their role."""
+    """Combine the roles' metrics into one family for each name, with each sample labelled by its role."""
     merged: dict[str, Metric] = {}
     for role, families in by_role.items():
         for family in families:

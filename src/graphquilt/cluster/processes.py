@@ -1,4 +1,4 @@
-"""The processes of a node: children that die with their supervisor, and the lock that finds it."""
+"""Helpers for a node's processes: children that die with their supervisor, and the supervisor's lock."""
 
 import ctypes
 import fcntl
@@ -25,7 +25,7 @@ _FLOCK = struct.Struct("hhqqi4x")  # Linux's struct flock: type, whence, start, 
 def child(
     command: Sequence[str], *, env: Mapping[str, str] | None = None, pass_fds: Sequence[int] = ()
 ) -> Iterator[subprocess.Popen[bytes]]:
-    """A process in our own group, which is killed when the block ends or we do."""
+    """Start a process in our own group. It is killed when the block ends, or when we die."""
     parent = os.getpid()
 
     def die_with_parent() -> None:
@@ -43,7 +43,7 @@ def child(
 
 
 def attempts() -> Iterator[None]:
-    """For ever, with a pause that grows while attempts keep ending soon after they began."""
+    """Yield for ever, with a pause between attempts that grows while they keep ending quickly."""
     shortest, longest, steady = 0.1, 2.0, 5.0
     pause = shortest
     while True:
@@ -54,7 +54,7 @@ def attempts() -> Iterator[None]:
 
 
 def claim(home: Home, name: str) -> None:
-    """Be this node's only supervisor until the process ends."""
+    """Take the lock that makes this process the node's only supervisor. It lasts until the process ends."""
     path = _lock_file(home, name)
     path.parent.mkdir(exist_ok=True)
     descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
@@ -66,7 +66,7 @@ def claim(home: Home, name: str) -> None:
 
 
 def supervisor_pid(home: Home, name: str) -> int | None:
-    """The kernel names the lock's holder, so no old file and no reused pid can mislead us."""
+    """The process that holds the node's lock. We ask the kernel, so a stale file cannot mislead us."""
     try:
         with _lock_file(home, name).open("rb") as file:
             answer = fcntl.fcntl(file, fcntl.F_GETLK, _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0))
@@ -78,7 +78,7 @@ def supervisor_pid(home: Home, name: str) -> int | None:
 
 
 def is_paused(home: Home, name: str) -> bool:
-    """Known only for nodes on this machine."""
+    """Whether a signal has stopped the node's supervisor. This is known only for nodes on this machine."""
     pid = supervisor_pid(home, name)
     with suppress(psutil.NoSuchProcess):
         return pid is not None and psutil.Process(pid).status() == psutil.STATUS_STOPPED

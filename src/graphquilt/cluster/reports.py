@@ -1,4 +1,4 @@
-"""What a supervisor says about its node, and how to ask."""
+"""The report that a supervisor gives about its node, and the functions that ask for it."""
 
 import ssl
 from collections.abc import Mapping, Sequence
@@ -19,7 +19,7 @@ NO_CATALOG: Final = (
     "its data: every member's disk is empty. Mount their volumes, "
     "or start a new catalog with `graphquilt cluster found`"
 )
-"""The one thing that a member waits for which no amount of waiting brings."""
+"""What a catalog member says that it waits for when only an operator can help."""
 _TIMEOUT_SECONDS = 1.5
 
 DiskState = Literal["empty", "sound", "suspect"]
@@ -28,15 +28,15 @@ Permission = Literal["found", "resume"]
 
 
 class NodeReport(Frozen):
-    """During an upgrade it comes from another version, so new fields have defaults."""
+    """During an upgrade a report may come from an older version, so new fields must have defaults."""
 
     name: str | None = None
     pgid: int
     data_dir: str
     version: str | None = None
-    """The release that it runs."""
+    """The release of graphquilt that it runs."""
     code_version: str | None = None
-    """Of the pipeline, on a worker or a coordinator."""
+    """The version of its pipeline, if it is a worker or a coordinator."""
     waiting: dict[Role, str]
     """What each role that is not ready is waiting for."""
     catalog_disk: DiskState | None
@@ -51,7 +51,7 @@ class NodeReport(Frozen):
 
 
 def ask(nodes: Sequence[Node], tls: ssl.SSLContext) -> dict[str, NodeReport]:
-    """The reports of those that answer promptly, by name. An answer from the wrong node is no answer."""
+    """The reports of the nodes that answer promptly, by name. An answer from the wrong node is ignored."""
     return genuine(ask_addresses(nodes, tls))
 
 
@@ -60,7 +60,7 @@ def genuine(answers: Mapping[str, NodeReport]) -> dict[str, NodeReport]:
 
 
 def ask_addresses(nodes: Sequence[Node], tls: ssl.SSLContext) -> dict[str, NodeReport]:
-    """Whatever answers at each node's address."""
+    """The report of whichever node answers at each node's address."""
     with ThreadPoolExecutor(max_workers=128) as pool:
         reports = pool.map(lambda node: _ask_one(node, tls), nodes)
     return {node.name: report for node, report in zip(nodes, reports, strict=True) if report}

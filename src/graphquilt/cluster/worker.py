@@ -1,6 +1,6 @@
-"""The worker role: find the leader, work for it, and find the next.
+"""The worker role: find the leader, run its tasks, and find the next leader when it is gone.
 
-A worker asks the catalog only while it has no leader that answers, so a calm fleet leaves etcd alone.
+A worker reads the catalog only while its leader does not answer, so a healthy cluster puts no load on etcd.
 """
 
 import asyncio
@@ -23,9 +23,10 @@ log = logging.getLogger(__name__)
 DOUBT_SECONDS: Final = 1.5
 """How long a heartbeat may go unanswered before the catalog is asked who leads."""
 FLEET_READS_PER_SECOND: Final = 400
+"""How often all the workers together ask the catalog who leads, while they have no leader."""
 SHORTEST_POLL_SECONDS: Final = 0.2
 FLEET_JOINS_PER_SECOND: Final = 50
-"""A whole fleet knocking at once keeps a new leader busy with handshakes that have already timed out."""
+"""Workers spread out their joins, or a new leader would spend its time on handshakes that have timed out."""
 
 
 def serve(home: Home, name: str) -> None:
@@ -60,6 +61,7 @@ class _Follower:
                 await self._pause()
 
     async def _next_leader(self, after: election.Leader | None) -> election.Leader:
+        """Wait for a leader other than `after`, and return it."""
         while True:
             if after:
                 await self._pause()

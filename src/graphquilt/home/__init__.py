@@ -1,4 +1,4 @@
-"""A home: the folder that says which installation is meant.
+"""A home is the folder that says which installation a command is for. It may hold the following.
 
 graphquilt.toml     settings; optional
 cluster.toml        present only if the installation is a cluster
@@ -54,7 +54,7 @@ class Home:
 
     @cached_property
     def cluster(self) -> ClusterDescription | None:
-        """None for the embedded default."""
+        """The cluster's description, or None if this home is for embedded runs."""
         file = self.description_file
         return read_toml(file, ClusterDescription) if file.exists() else None
 
@@ -64,23 +64,28 @@ class Home:
         return self.cluster
 
     def spend_founding_token(self) -> None:
-        """In a home that is read-only it stays. The members then refuse it on their witnesses' word."""
+        """Delete the token. If the home is read-only it stays, but the witnesses then stop it from being
+        used.
+        """
         with suppress(OSError):
             self.founding_token.unlink()
             sync_folder(self.path)
 
     @property
     def log_file(self) -> Path | None:
-        """The embedded default keeps its logs off the terminal. A node's go to its standard error."""
+        """Where an embedded run logs, to keep the terminal clear. A cluster's nodes log to standard error."""
         return self.path / "log.jsonl" if self.cluster is None else None
 
     def data_dir(self, name: str) -> Path:
         return Path(os.environ.get(DATA_DIR_VARIABLE) or self.path / "nodes" / name)
 
-    # Backends are imported on demand, since most processes need only one of them, and supervisors none.
+    # Backends are imported on demand, since most processes need only one and supervisors need none.
 
     def catalog(self, *, start_over: bool = False) -> Catalog:
-        """A new connection, which the caller closes. Only `start_over` makes a catalog beside old blobs."""
+        """Open a connection, which the caller must close.
+
+        If there are blobs but the catalog is missing, a new one is created only with `start_over`.
+        """
         if self.cluster is None:
             from graphquilt.storage.sqlite import SqliteCatalog
 
@@ -94,7 +99,7 @@ class Home:
         return self.catalog_through(self.cluster.having("catalog"))
 
     def existing_catalog(self) -> Catalog:
-        """For those who only read, and must not make a home out of a mistyped path."""
+        """Like `catalog`, but for commands that must not create a home out of a mistyped path."""
         if self.cluster is None and not (self.embedded_catalog_file.exists() or self._blobs_folder.exists()):
             raise UsageError(f"{self.path} holds no run yet; start one with `graphquilt run`")
         return self.catalog()

@@ -42,14 +42,14 @@ class _Identity(NamedTuple):
 
 
 def create_credentials(credentials: Credentials) -> None:
-    """Those of the nodes and, inside them, those of the readers."""
+    """Create the nodes' credentials, with the readers' in a subfolder."""
     credentials.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     credentials.reader.folder.mkdir(mode=0o700, exist_ok=True)
     _certify(credentials, _Keys(_new_key(), _new_key(), _new_key()), earlier_reader_cas=[])
 
 
 def renew_credentials(credentials: Credentials) -> None:
-    """New dates for the same keys, so that old and new credentials trust each other meanwhile."""
+    """Issue new certificates for the same keys, so that old and new credentials trust each other."""
     if not credentials.is_node:
         raise UsageError(f"{credentials.folder} does not hold a node's credentials")
     _, *reader_cas = x509.load_pem_x509_certificates(credentials.ca_with_readers.read_bytes())
@@ -60,7 +60,8 @@ def renew_credentials(credentials: Credentials) -> None:
 def _certify(credentials: Credentials, keys: _Keys, earlier_reader_cas: list[x509.Certificate]) -> None:
     authority = x509.BasicConstraints(ca=True, path_length=0)
     node_ca = _issue(f"{NODE}-ca", keys.ca, None, authority)
-    # Its key is dropped here, so nobody can make it vouch for a node's name. TLS finds a CA by its name.
+    # The readers' CA key is thrown away, so nobody can use it to certify a node. Its name is random because
+    # TLS finds a CA by name, and earlier readers' CAs stay trusted.
     reader_ca = _issue(f"{READER}-ca-{secrets.token_hex(4)}", _new_key(), None, authority)
     earlier = b"".join(ca.public_bytes(serialization.Encoding.PEM) for ca in earlier_reader_cas)
     replace_file(credentials.ca_with_readers, node_ca.pem + reader_ca.pem + earlier)
@@ -71,12 +72,12 @@ def _certify(credentials: Credentials, keys: _Keys, earlier_reader_cas: list[x50
 
     name = x509.SubjectAlternativeName([x509.DNSName(NODE)])  # For clients that insist on checking one.
     _issue(NODE, keys.node, node_ca, _CLIENT_AND_SERVER, name).write(credentials.cert, credentials.key)
-    # Last, because it is this file's date that is reported.
+    # This is written last, because its date is the one that is reported as the expiry.
     node_ca.write(credentials.ca, credentials.ca_key)
 
 
 def issue_for_host(credentials: Credentials, host: str, certificate: Path, key: Path) -> None:
-    """A node's certificate that also names its host, as etcd's peers demand of each other."""
+    """Issue a node's certificate that also names its host, which etcd's peers require of each other."""
     node_ca = _Identity(
         x509.load_pem_x509_certificate(credentials.ca.read_bytes()), _read_key(credentials.ca_key)
     )

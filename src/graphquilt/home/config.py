@@ -1,4 +1,4 @@
-"""graphquilt.toml, and the reading of any TOML file so that a mistake in it is named."""
+"""The settings in graphquilt.toml, and a TOML reader whose errors name the setting that is wrong."""
 
 import tomllib
 from collections.abc import Mapping

@@ -18,12 +18,12 @@ class Credentials:
 
     @property
     def ca(self) -> Path:
-        """Vouches for nodes alone. Dask and etcd trust nothing else."""
+        """The CA that signs only for nodes. Dask and etcd trust nothing else."""
         return self.folder / "ca.pem"
 
     @property
     def ca_with_readers(self) -> Path:
-        """Vouches for readers too: for the ports that tell them from nodes."""
+        """The CAs of both nodes and readers, for the ports that serve both."""
         return self.folder / "ca-with-readers.pem"
 
     @property
@@ -47,13 +47,15 @@ class Credentials:
         return Credentials(self.folder / "reader")
 
     def expiry(self) -> datetime:
-        """The CA and the certificates beside it are always issued together, so its date is theirs too."""
+        """When the credentials expire. A CA and its certificates are issued together, so they share one
+        date.
+        """
         dates = (ssl.cert_time_to_seconds(str(ca["notAfter"])) for ca in self.client_context().get_ca_certs())
         return datetime.fromtimestamp(min(dates), UTC)
 
     def client_context(self) -> ssl.SSLContext:
         context = self._context(ssl.PROTOCOL_TLS_CLIENT, self.ca)
-        # All machines share one identity, so a host's name would prove nothing that the CA does not.
+        # All machines share one identity, so checking the host name would prove nothing more.
         context.check_hostname = False
         return context
 

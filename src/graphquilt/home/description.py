@@ -92,7 +92,7 @@ class ClusterDescription(Frozen):
         return [node for node in self.nodes if role in node.roles]
 
     def to_toml(self) -> str:
-        """Neighbours that differ only by a running number share one entry."""
+        """Write the description, with one entry for each run of nodes that differ only by a number."""
         groups: list[tuple[list[str], dict[str, object]]] = []
         for node in self.nodes:
             implied = {"name", "host"} if node.host == node.name else {"name"}
@@ -134,7 +134,7 @@ def _expand_entry(entry: object) -> list[object]:
 
 
 def _split_number(name: str) -> tuple[str, str, str]:
-    """Around the first run of digits, as in m17.example.com; or the last, in an IP address."""
+    """Split a name around its first number, as in m17.example.com, or around the last in an IP address."""
     match = re.fullmatch(r"([\d.]*\.)(\d+)()", name) or re.fullmatch(r"(\D*)(\d+)(.*)", name)
     return (match[1], match[2], match[3]) if match else (name, "", "")
 

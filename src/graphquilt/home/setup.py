@@ -13,7 +13,7 @@ from graphquilt.storage.durable import replace_file
 
 
 def create_cluster(home: Home, nodes: Iterable[Mapping[str, object]]) -> None:
-    """`nodes` are entries as in cluster.toml."""
+    """Write a new cluster's credentials and description. `nodes` are entries as in cluster.toml."""
     try:
         description = ClusterDescription.model_validate({"nodes": list(nodes)})
     except ValidationError as error:
@@ -23,13 +23,13 @@ def create_cluster(home: Home, nodes: Iterable[Mapping[str, object]]) -> None:
     replace_file(
         home.founding_token, b"This cluster may start its first catalog. The file is then removed.\n"
     )
-    # Last and atomically: it is this file that makes the folder a cluster.
+    # This is written last, and atomically, because it is this file that makes the folder a cluster.
     replace_file(home.description_file, description.to_toml().encode())
     home.cluster = description
 
 
 def create_reader(home: Home, reader: Home) -> None:
-    """The description, and credentials that cannot write."""
+    """Write a reader's home, which has the cluster's description and credentials that cannot write."""
     home.require_cluster()
     if not home.credentials.is_node:
         raise UsageError(f"{home.path} is itself a reader's home: copy it")

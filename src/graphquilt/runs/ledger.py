@@ -1,4 +1,4 @@
-"""The ledger is the runs as the catalog holds them. This module names every key, and these are the keys.
+"""The ledger reads and changes the runs in the catalog. These are the keys that it uses.
 
 runs/ID                        the RunRecord
 current                        the ID of the run that readers get
@@ -7,14 +7,14 @@ order                          how many snapshots were ever begun
 rollback                       what `order` was at the last rollback
 past/ID                        a PastRun, once the record is gone
 queue/ID                       present while the run's state is "running"
-leader                         the coordinator; its revision fences all that the coordinator writes
+leader                         the elected coordinator, whose every commit expects this key's revision
 preferred                      for a few seconds, the code version that the next leader should have
 failing                        the workers that the leader has rested, and why
 scrub                          the seconds that leaders have counted since the last scrub
 progress/SPACE                 the Progress
 clock/SPACE                    the seconds that count towards the run's deadline
-receipts/SPACE/STEP/TASK/LEG   a Receipt
-history/SPACE/BATCH            Incidents
+receipts/SPACE/STEP/TASK/N     the Receipt of segment N, under the run's `work_space`
+history/SPACE/BATCH            a list of HistoryEntry
 spaces/SPACE                   a note that lets retention sweep a space that no run owns
 holds/SPACE/LEASE              someone needs the run's blobs; the only keys that readers may write
 """

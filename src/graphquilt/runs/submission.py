@@ -105,7 +105,7 @@ class Submitter:
             try:
                 return self._snapshot_and_queue(request, settings, order, holds)
             except _SnapshotLostError:
-                self._say("this process stood still for so long that its snapshot may have been freed")
+                self._say("this process was paused for so long that its snapshot may have been freed")
         raise GraphquiltError(f"the snapshot was lost {SNAPSHOT_TRIES} times before the run could be queued")
 
     def _refuse_spent_id(self, run_id: str) -> None:

@@ -1,1 +1,5 @@
-"""Where bytes and facts are kept: immutable blobs, and a small transactional catalog."""
+"""The two kinds of storage, each with an embedded and a clustered implementation.
+
+blobs    large immutable data: `folder` on one machine, or `replicated` over storage nodes (`node`)
+catalog  small records that change: `sqlite` on one machine, or `etcd`
+"""

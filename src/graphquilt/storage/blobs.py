@@ -19,20 +19,20 @@ Bytes: TypeAlias = bytes | bytearray | memoryview | NDArray[Any]
 
 
 class BlobRef(NamedTuple):
-    """Names a blob. It does not list where the copies are, so it outlives any repair."""
+    """Names a blob. It does not say where the copies are, so it stays valid when a repair moves them."""
 
     space: str
-    """Whose blob it is, such as a run's. Spaces share nothing, so each can be freed alone."""
+    """The group that it belongs to, like a folder. Spaces share nothing, so each can be freed alone."""
     digest: str
     size: int
     salt: int
-    """Derived from the content; seeds the checksums of the parts."""
+    """A hash of the content, which seeds the checksums of its sections or rows."""
     count: int  # type: ignore[assignment]  # Hides tuple.count, which a ref has no use for.
     """How many sections or rows it has."""
     width: int
-    """Bytes in a table's row; 0 for sections."""
+    """The bytes in each row of a table, or 0 for a blob of sections."""
     place: int | None = None
-    """Its number among blobs that are read together, which are dealt evenly round the storage nodes."""
+    """Its number among blobs that are read together, which spreads those evenly over the storage nodes."""
 
 
 class Blobs(Protocol):
@@ -54,31 +54,37 @@ class Blobs(Protocol):
         """The given rows of one or more tables of one width, in the order asked, as (rows, width)."""
 
     def delete(self, refs: Sequence[BlobRef]) -> None:
-        """Best effort: a node that is down keeps its copy until a later sweep."""
+        """Delete what can be reached. A node that is down keeps its copy until a later sweep."""
 
     def sweep(self, space: str, keep: Sequence[BlobRef] = ()) -> None:
-        """Delete every other blob in the space. Best effort, and safe to repeat."""
+        """Delete every blob in the space except `keep`. It is safe to repeat, and skips nodes that are
+        down.
+        """
 
     def adopt(self) -> list[str]:
-        """Stamp every node as this catalog's, whoever owned it before. Returns those that did not answer."""
+        """Make this catalog the owner of every storage node, and return the nodes that did not answer."""
 
     def spaces(self) -> set[str]: ...
 
     def unreachable(self, seconds: float) -> list[str]:
-        """The nodes that do not answer within so long."""
+        """The nodes that do not answer within this time."""
 
     def audit(self, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = ()) -> list[int]:
-        """How many sound copies each blob has, `without` asking those nodes. Only if `deep` are they read."""
+        """Count each blob's sound copies, ignoring the nodes in `without`. Only a `deep` audit reads the
+        bytes.
+        """
 
     def rotten(self, refs: Sequence[BlobRef], *, without: Collection[str] = ()) -> list[BlobRef]:
-        """Those that have a corrupt copy, however many sound ones they also have. Reads the bytes."""
+        """Read every copy, and return the blobs that have a corrupt one, even if they also have sound
+        ones.
+        """
 
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
-        """Bring each blob back to `copies` sound copies where possible. Returns those with none."""
+        """Bring each blob back to `copies` sound copies if possible, and return those that have none."""
 
     @property
     def nodes(self) -> Sequence[str]:
-        """The machines that hold blobs. Place p goes to number p, modulo how many there are, if it can."""
+        """The storage nodes. A blob with place p prefers node number p, modulo the number of nodes."""
 
     @property
     def copies(self) -> int:

@@ -10,7 +10,7 @@ ABSENT = 0
 class Entry(NamedTuple):
     value: bytes
     revision: int
-    """Of the commit that last wrote it. Revisions only grow."""
+    """The revision of the commit that last wrote it. Revisions only ever grow."""
 
 
 class Catalog(Protocol):
@@ -38,10 +38,10 @@ class Catalog(Protocol):
     def delete_prefix(self, prefix: str) -> None: ...
 
     def grant(self, seconds: int) -> int:
-        """A lease that ends unless it is renewed within so many seconds."""
+        """Create a lease, which ends unless it is renewed within this many seconds."""
 
     def renew(self, lease: int) -> bool:
-        """False if the lease has ended."""
+        """Restart the lease's time. Returns False if it has already ended."""
 
     def revoke(self, lease: int) -> None: ...
 

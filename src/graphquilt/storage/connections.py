@@ -1,7 +1,8 @@
-"""Talking to many storage nodes at once, when some of them are dead, paused or slow.
+"""Sends requests to many storage nodes at once, when some of them may be dead, paused or slow.
 
-There are two clocks. A request that is *late* makes its node a suspect and lets the caller ask elsewhere,
-but it keeps running, because the node may only be busy. Only when `patience` runs out does it fail.
+Each request has two timeouts. After the short one it is *late*: its node becomes a suspect and the caller may
+ask another, but the request keeps running, because the node may only be busy. It fails only after the long
+one, which is called its *patience*.
 """
 
 import selectors
@@ -31,13 +32,13 @@ _PING = Request("POST", "/audit", wire.request_body([]))
 
 
 class Timing(NamedTuple):
-    """In seconds."""
+    """The timeouts of a request, in seconds."""
 
     late: float = 2.0
     patience: float = 15.0
-    """Of utter silence, before a read fails."""
+    """How long a node may be completely silent before a read fails."""
     disk_patience: float = 60.0
-    """The same, where the node must first sync or hash a whole blob."""
+    """The same, for requests in which the node must first sync or hash a whole blob."""
 
 
 class _Penalty(NamedTuple):
@@ -46,7 +47,7 @@ class _Penalty(NamedTuple):
 
 
 class StoreConnections:
-    """One client's connections, and its opinion of each node. Safe to share between threads."""
+    """One client's connections, and what it has learnt about each node. Threads may share it."""
 
     def __init__(self, stores: Mapping[str, str], tls: ssl.SSLContext, timing: Timing) -> None:
         wire.allow_many_sockets()
@@ -72,7 +73,7 @@ class StoreConnections:
             return self._silent | {node for node, penalty in self._penalties.items() if now < penalty.ends}
 
     def penalise(self, node: str) -> None:
-        """A slow or full node answers probes, so it is avoided for a time that doubles with each relapse."""
+        """Avoid a slow or full node for a time that doubles with each offence. Probes cannot detect these."""
         now = time.monotonic()
         with self._lock:
             last = self._penalties.get(node)
@@ -92,9 +93,9 @@ class StoreConnections:
     def broadcast(
         self, requests: Iterable[tuple[str, Request]], *, patient: bool = False, deep: bool = False
     ) -> set[str]:
-        """Returns the nodes that did not answer in full. Late ones are waited for only if `patient`.
+        """Send the requests, and return the nodes that did not answer in full.
 
-        `deep` says that a node must hash whole blobs between the parts of its answer.
+        Late nodes are waited for only if `patient`. `deep` allows time for a node to hash whole blobs.
         """
         with RequestGroup(self, self.timing.disk_patience if deep else self.timing.patience) as group:
             group.stride = 0
@@ -105,7 +106,7 @@ class StoreConnections:
         return {call.node for call in calls if not call.succeeded}
 
     def ping_all(self, seconds: float) -> list[str]:
-        """The nodes that do not answer within so long."""
+        """The nodes that do not answer within this time."""
         with RequestGroup(self, seconds) as group:
             calls = [group.start(node, _PING) for node in self.urls]
             for _ in group:
@@ -131,6 +132,7 @@ class StoreConnections:
                     links.pop().close()
 
     def _probe(self) -> None:
+        """In the background, ping the silent nodes until every one of them answers again."""
         while not self._closed.wait(_PROBE_SECONDS / 2):
             with self._lock:
                 silent = list(self._silent)
@@ -168,20 +170,22 @@ class _ActiveCall:
     progressed_at: float = field(default_factory=time.monotonic)
     progressed_to: int = 0
     watched: int | None = None
-    """The descriptor that the selector knows, which the link may since have closed."""
+    """The file descriptor that is registered with the selector. The link may have closed it since."""
 
 
 class RequestGroup:
-    """Requests that run together in the calling thread.
+    """Requests that run concurrently in the calling thread.
 
-    Iterating yields each call when it turns late and when it ends, and more may be started meanwhile.
-    Leaving the `with` block abandons those that still run.
+    Iterating yields each call when it becomes late and when it ends, and more calls may be started meanwhile.
+    Leaving the `with` block abandons those that are still running.
     """
 
     def __init__(self, stores: StoreConnections, patience: float) -> None:
         self.late_after = stores.timing.late
         self.stride = _STRIDE_BYTES
-        """Bytes that the requests must move, between them, to count as progress. A trickle is late too."""
+        """How many bytes the requests must move in all to count as progress, so that a trickle is late
+        too.
+        """
         self._stores = stores
         self._patience = patience
         self._selector = selectors.PollSelector()
@@ -207,7 +211,7 @@ class RequestGroup:
             elif self._waiting and len(self._active) < _IN_FLIGHT:
                 self._begin(self._waiting.popleft())
             else:
-                # Judged by the time before the poll, so that no node is blamed for our own slowness.
+                # Timeouts are judged by the time before the poll, so no node is blamed for our own slowness.
                 now = time.monotonic()
                 for key, _ in self._selector.select(_TICK_SECONDS):
                     self._advance(key.data)

@@ -1,4 +1,4 @@
-"""One copy of each blob, in one folder: what both a storage node and the embedded store stand on."""
+"""Keeps one copy of each blob as a file. Both a storage node and the embedded store are built on this."""
 
 import enum
 import hashlib
@@ -68,7 +68,7 @@ class Disk:
             draft.unlink(missing_ok=True)
             raise
         sync_folder(target.parent)
-        # Always, since whoever made the space's folder may not have synced its entry yet.
+        # The root is always synced, because whoever made the space's folder may not have done so yet.
         sync_folder(self._root)
 
     def section(self, space: str, digest: str, index: int) -> memoryview:
@@ -78,7 +78,7 @@ class Disk:
             return NOTHING
         try:
             start, end = _SPAN.unpack(os.pread(fd, _SPAN.size, HEADER.size + OFFSET.size * index))
-            # A rotten offset must not make us allocate terabytes. Small reads are spared the system call.
+            # A corrupt offset must not make us allocate terabytes. Small reads skip the check of the size.
             if end <= start or (end - start > 1 << 20 and end > os.fstat(fd).st_size):
                 return NOTHING
             stored = _read(fd, start, end)
@@ -89,7 +89,7 @@ class Disk:
             os.close(fd)
 
     def all_sections(self, space: str, digest: str, count: int, size: int) -> list[memoryview]:
-        """In one read. Threads that each make thousands of small ones spend their time passing the GIL."""
+        """Every section, in a single read. Threads that make thousands of small reads contend for the GIL."""
         try:
             with Path(self._path(space, digest)).open("rb", buffering=0) as file:
                 stored = _read(file.fileno(), 0, size)
@@ -175,7 +175,9 @@ def _read(fd: int, start: int, end: int) -> memoryview:
 
 
 def _move(draft: Path, target: Path) -> bool:
-    """False if the target's folder had to be made first. A sweep may remove an empty one at any time."""
+    """Rename the draft, or make its folder and return False. A sweep may remove an empty folder at any
+    time.
+    """
     try:
         draft.replace(target)
     except FileNotFoundError:

@@ -38,7 +38,7 @@ def write_checked(path: Path, text: str) -> None:
 
 
 def overwrite_checked(path: Path, text: str) -> None:
-    """Like `write_checked`, for a short text that changes often: it costs a single write of one sector."""
+    """Like `write_checked`, but for a short text that changes often. It writes a single sector in place."""
     if not path.exists():
         return write_checked(path, text)
     descriptor = os.open(path, os.O_WRONLY | os.O_DSYNC)

@@ -19,10 +19,10 @@ _MAX_OPERATIONS = 128
 _NESTED_OPERATIONS = 25
 _FIRST_TIMEOUT = 2.0
 _COMMIT_TIMEOUT = 5.0
-# A member that is cut off then says so at once, and before it has proposed anything.
+# With this header, a member that has no leader refuses at once, before it has proposed anything.
 NEEDS_LEADER = {"Grpc-Metadata-hasleader": "true"}
 
-# The gateway's status codes lump together errors that mean different things, so we go by the message.
+# etcd's status codes lump together errors with different meanings, so we match on the message.
 _NOT_PROPOSED = ("no leader", "too many requests", "not supported for learner")
 _TOO_LARGE = ("request is too large", "larger than max", "too many operations")
 
@@ -94,7 +94,7 @@ class EtcdCatalog:
         self._call("kv/deleterange", _span(prefix))
 
     def grant(self, seconds: int) -> int:
-        # Safe to repeat: a lease that nobody heard of holds no keys, and ends by itself.
+        # This is safe to repeat, because a lease that nobody heard about holds no keys and soon expires.
         return int(self._call("lease/grant", {"TTL": seconds})["ID"])
 
     def renew(self, lease: int) -> bool:
@@ -117,7 +117,7 @@ class EtcdCatalog:
         members = len(self._endpoints)
         for attempt in itertools.count(1):
             member = self._member
-            # Quick to leave a paused member, and more patient once all of them have seemed slow.
+            # The timeout starts short, to leave a paused member quickly, and grows if all of them seem slow.
             timeout = _FIRST_TIMEOUT * (1 + (attempt - 1) // members) if repeatable else _COMMIT_TIMEOUT
             try:
                 return self._post(f"{self._endpoints[member]}/v3/{route}", request, timeout)
@@ -183,7 +183,7 @@ def _span(prefix: str) -> Json:
 
 
 def _entries(reply: Json) -> dict[str, Entry]:
-    """A key that is not UTF-8 is none of ours, and must not stop us from reading those beside it."""
+    """Decode a reply. A key that is not UTF-8 is not ours, and must not stop us from reading the others."""
     return {
         b64decode(pair["key"]).decode(errors="backslashreplace"): Entry(
             b64decode(pair.get("value", "")), int(pair["mod_revision"])

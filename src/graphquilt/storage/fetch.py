@@ -1,4 +1,4 @@
-"""Reading many parts from whichever storage nodes turn out to have them."""
+"""Reads many sections or rows at once, from whichever storage nodes turn out to have them."""
 
 import random
 from collections import defaultdict
@@ -16,10 +16,10 @@ _WEIGHT_PER_REQUEST = 8 << 20
 
 
 class Fetch:
-    """One batched read. Items are numbered like `refs`, and each moves down its own blob's order of nodes.
+    """One batched read, with an item for each of `refs`. Each item tries its blob's nodes in order.
 
     `encode` makes the body of a request for some items, and `weights` says how many bytes each adds to it.
-    `accept` is given an item's part, and says whether it was sound.
+    `accept` is given the bytes that arrive for an item, and says whether they are sound.
     """
 
     def __init__(
@@ -85,7 +85,7 @@ class Fetch:
 
         def receive(part: memoryview) -> None:
             item = next(items, None)
-            # A second answer for an item is not even looked at, lest a corrupt one spoil the first.
+            # A second answer for an item is ignored, so that a corrupt one cannot overwrite the first.
             if item is not None and item in self._missing and self._accept(item, part):
                 self._missing.remove(item)
 
@@ -95,10 +95,10 @@ class Fetch:
 def _choose(
     ring: Ring, suspects: set[str], here: str | None, swap: bool, ref: BlobRef, attempt: int
 ) -> Sequence[str]:
-    """Whom to ask for a blob next. Readers share the load between its usual holders, and suspects wait."""
+    """The nodes to ask for a blob next. Readers share the load between its holders, and ask suspects last."""
     likely: Sequence[str] = ring.likely_holders(ref)
     if attempt >= len(likely):
-        # All the rest at once, since a miss costs next to nothing.
+        # Ask all the remaining nodes at once, since a miss costs almost nothing.
         return list(ring.order(ref))[attempt:] if attempt == len(likely) else ()
     if likely[0] != here and (swap or here in likely[:COPIES]):
         likely = (*likely[1::-1], *likely[2:])

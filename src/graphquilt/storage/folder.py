@@ -15,7 +15,7 @@ from graphquilt.storage.ownership import Stamp
 
 _MANY_SECTIONS = 16
 _ABANDONED_SECONDS = 600
-"""Other processes write to the folder too, so only a draft this old is surely nobody's."""
+"""Other processes write to the folder too, so a draft must be this old to count as abandoned."""
 
 
 class FolderBlobs:
@@ -67,7 +67,7 @@ class FolderBlobs:
             self._disk.delete(ref.space, ref.digest)
 
     def sweep(self, space: str, keep: Sequence[BlobRef] = ()) -> None:
-        # A sweep deletes what it cannot name, so it speaks for the catalog that is there now.
+        # A sweep deletes blobs without naming them, so it checks afresh which catalog it is acting for.
         self._catalog_identity.cache_clear()
         self._stamp.check(self._catalog_identity())
         self._disk.sweep(space, {ref.digest for ref in keep})

@@ -1,4 +1,4 @@
-"""The bytes of a blob, as docs/formats.md describes them: how they are made, and how parts are checked."""
+"""Encodes blobs and checks their parts. docs/formats.md describes the layout of the bytes."""
 
 import hashlib
 import struct
@@ -87,7 +87,7 @@ def open_rows(run: RowRun, stored: memoryview) -> bool:
 
 
 def check_sections(wanted: Sequence[tuple[BlobRef, int]]) -> None:
-    """A caller's mistake must not be taken for a lost blob."""
+    """Refuse a section that does not exist, so that a caller's mistake is not taken for a lost blob."""
     for ref, index in wanted:
         if ref.width or not 0 <= index < ref.count:
             raise UsageError(f"{ref} has no section {index}")
@@ -96,7 +96,9 @@ def check_sections(wanted: Sequence[tuple[BlobRef, int]]) -> None:
 def plan_gather(
     wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]],
 ) -> tuple[NDArray[np.uint8], list[RowRun]]:
-    """An empty result, and runs that fill it, each small enough to stay in a processor's cache."""
+    """An empty result, and the runs of rows that fill it. Each run is small enough for a processor's
+    cache.
+    """
     width = wanted[0][0].width if wanted else 0
     out = np.empty((sum(len(indices) for _, indices in wanted), width // 4), np.uint32)
     step = max(1, _RUN_BYTES // (width + ROW_CHECKSUM_BYTES))
@@ -121,8 +123,8 @@ def _flat(section: Bytes) -> memoryview:
 
 
 def _salt(content: memoryview, place: int | None) -> int:
-    # Like content in two places must be two blobs, or freeing one could take a copy of the other.
-    # 53 bits pass unharmed through any JSON reader and any signed column.
+    # Equal content in two places must give two blobs, or freeing one could delete a copy of the other. We
+    # keep 53 bits, because those pass unchanged through any JSON reader and any signed column.
     return xxh3_64_intdigest(content, seed=0 if place is None else place + 1) >> 11
 
 

@@ -1,7 +1,7 @@
-"""One request to one storage node, as a coroutine over a non-blocking TLS socket.
+"""Makes one request to one storage node, as a coroutine over a non-blocking TLS socket.
 
-This speaks only the narrow HTTP that our own node speaks. The usual clients either cost twice the processor
-for each byte, or block, and so need a thread for each request in active: see journal/storage-transport.md.
+This implements only the small part of HTTP that our own nodes use. The usual clients either take twice the
+CPU time for each byte, or block and so need a thread for each request. See journal/storage-transport.md.
 """
 
 import os
@@ -17,7 +17,7 @@ import numpy as np
 from graphquilt.storage import wire
 
 Steps: TypeAlias = Generator[int, None, None]
-"""Yields the selector event that it needs before it can go on."""
+"""A coroutine that yields the selector event that it needs before it can go on."""
 
 _RECORD_BYTES = 16 << 10
 _SEND_BYTES = 256 << 10
@@ -63,7 +63,7 @@ class Link:
             self._socket = None
 
     def exchange(self, request: Request) -> Steps:
-        """Raises OSError if it fails, after which the link must be closed."""
+        """Send the request and receive its reply. After an OSError the link must be closed."""
         if self._socket:
             try:
                 return (yield from self._send_and_receive(self._socket, request))
@@ -127,7 +127,9 @@ class Link:
                 self.moved += sent
 
     def _receive_head(self, connection: socket.socket) -> Steps:
-        """The node writes a head at the start of a TLS record, so one read has all of it."""
+        """Read the status line and headers. The node puts them at the start of a TLS record, so one read
+        is enough.
+        """
         while True:
             try:
                 record = connection.recv(_RECORD_BYTES)

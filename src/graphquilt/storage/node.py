@@ -1,4 +1,4 @@
-"""The storage node: one disk, served over mutual TLS. It knows nothing of other nodes."""
+"""The storage node, which serves one disk over mutual TLS. It knows nothing about the other nodes."""
 
 import errno
 import hashlib
@@ -34,7 +34,7 @@ _IDLE_SECONDS = 600
 _STALLED_SECONDS = 120
 _CHUNK_BYTES = 512 << 10
 _CHUNK_SECONDS = 0.25
-"""A slow disk still yields a chunk this often, so that the client can tell it from a dead one."""
+"""A chunk is sent at least this often, so that the client can tell a slow disk from a dead node."""
 _MAX_PART_OF_ROWS = 2 * wire.MAX_WIDTH
 _DISK_FULL = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _CHANGING_ROUTES = ("put", "delete", "sweep", "adopt")
@@ -55,7 +55,7 @@ class _RefusalError(Exception):
 
 
 def serve(name: str, data_dir: Path | str, host: str, port: int, tls: ssl.SSLContext) -> None:
-    """Serve until ended by any signal: there is nothing to flush. It forks, so give it a fresh process."""
+    """Serve until killed, as there is nothing to flush. This forks, so call it in a fresh process."""
     wire.allow_many_sockets()
     tls.verify_mode = ssl.CERT_REQUIRED
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
@@ -137,7 +137,10 @@ class _Handler(BaseHTTPRequestHandler):
             raise _RefusalError(HTTPStatus.NOT_FOUND, "no such route")
 
     def _check_identities(self, route: str) -> None:
-        """A client of the previous version names no store and no catalog. It may only read and put."""
+        """Check that the client means this store, and acts for the catalog that owns it.
+
+        A client of version 0.1 names neither, so it may read and put but not delete.
+        """
         meant, catalog = self.headers.get(wire.STORE_HEADER), self.headers.get(wire.CATALOG_HEADER, "")
         if meant not in (None, self._stamp.store):
             raise _RefusalError(HTTPStatus.MISDIRECTED_REQUEST, f"this address leads to {self._stamp.store}")
@@ -228,7 +231,7 @@ class _Handler(BaseHTTPRequestHandler):
                 self._disk.delete(space, digest)
                 yield NOTHING
         except GeneratorExit:
-            # The client has stopped waiting, and still wants the room back.
+            # The client has stopped waiting, but it still wants the blobs deleted.
             for space, digest in blobs:
                 self._disk.delete(space, digest)
 
@@ -238,7 +241,7 @@ class _Handler(BaseHTTPRequestHandler):
         yield NOTHING
 
     def _adopt(self, _listing: bytes, _: memoryview) -> _Parts:
-        """Checking the identities has already stamped the disk."""
+        """Nothing is left to do, because `_check_identities` has already recorded the new owner."""
         yield NOTHING
 
     _ROUTES: ClassVar[dict[str, Callable[["_Handler", bytes, memoryview], _Parts]]] = {
@@ -269,8 +272,8 @@ class _Handler(BaseHTTPRequestHandler):
         self.wfile.write(f"{head}Connection: close\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body)
 
     def _send_parts(self, parts: _Parts) -> None:
-        # Framing waits to go out with the next chunk: a small reply is then a single write, and a bad
-        # request can still be refused.
+        # The headers go out with the first chunk. A small reply then takes a single write, and a request that
+        # turns out to be bad can still be refused.
         framing = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
         for pieces, size, last in _chunks(parts):
             self._replying = True

@@ -1,7 +1,8 @@
-"""Which catalog a folder of blobs belongs to, and under which store's name.
+"""Records which catalog a folder of blobs belongs to, and which store's disk it is.
 
-Every catalog has a random identity. The first one to write to a store stamps it, and from then on the store
-takes writes and deletions from that catalog alone. journal/identity.md gives the reasons.
+Every catalog has a random identity. The first catalog to write to a store leaves that identity in a file, its
+*stamp*, and from then on the store accepts writes and deletions from no other. So a new or mistaken catalog
+cannot delete another's runs. journal/identity.md gives the reasons.
 """
 
 import fcntl
@@ -23,7 +24,7 @@ class WrongOwnerError(UsageError):
 
 
 def catalog_identity(catalog: Catalog) -> str:
-    """A catalog that has no identity yet, because it is new or was just upgraded, is given one."""
+    """The catalog's identity. One that has none yet, because it is new or was just upgraded, is given one."""
     while (entry := catalog.get(IDENTITY_KEY)) is None:
         with suppress(OutcomeUnknownError):
             catalog.commit(expect={IDENTITY_KEY: ABSENT}, put={IDENTITY_KEY: secrets.token_hex(8).encode()})
@@ -51,7 +52,7 @@ class Stamp:
         return Owner(*text.split(" ")) if text else None
 
     def check(self, catalog: str = "") -> None:
-        """Raises `WrongOwnerError` if the folder is another store's, or another catalog's than this one."""
+        """Raise `WrongOwnerError` if the folder belongs to another store or to another catalog."""
         if (owner := self.owner()) is None:
             return
         if owner.store != self.store:

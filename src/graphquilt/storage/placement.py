@@ -1,4 +1,6 @@
-"""Which storage nodes a blob prefers. Everyone works it out alike, so nobody has to be asked."""
+"""Decides which storage nodes a blob prefers. Every client computes the same answer, so no directory is
+needed.
+"""
 
 import hashlib
 import itertools
@@ -12,7 +14,7 @@ from graphquilt.storage.blobs import BlobRef
 
 COPIES = 2
 LIKELY_HOLDERS = 4
-"""Both copies are on this many of a blob's favourite nodes, unless three of those were down at once."""
+"""Both copies are among this many of a blob's preferred nodes, unless three of those were down at once."""
 _POINTS_PER_NODE = 256
 _REMEMBERED = 100_000
 
@@ -20,8 +22,8 @@ _REMEMBERED = 100_000
 class Ring:
     """Consistent hashing: adding or removing a node leaves the others in the same order for every blob.
 
-    A blob with a *place* first prefers two nodes that are dealt to it in turn. Hashing alone would give some
-    node three times its share of a step's few hundred blobs, and every reader would wait for that node.
+    A blob that has a *place* first prefers two nodes that are assigned round-robin. With hashing alone, some
+    node would get three times its share of a step's few hundred blobs, and every reader would wait for it.
     """
 
     def __init__(self, names: Iterable[str]) -> None:
@@ -36,7 +38,9 @@ class Ring:
         self._known: dict[BlobRef, tuple[str, ...]] = {}
 
     def likely_holders(self, ref: BlobRef) -> tuple[str, ...]:
-        """Remembered, because every task of a shuffle reads the same blobs."""
+        """The first few nodes of `order`. They are cached, since every task of a shuffle reads the same
+        blobs.
+        """
         holders = self._known.get(ref)
         if holders is None:
             if len(self._known) >= _REMEMBERED:
@@ -45,17 +49,17 @@ class Ring:
         return holders
 
     def order(self, ref: BlobRef) -> Iterator[str]:
-        """Every node once, the blob's favourite first. Only what is taken is worked out."""
+        """Yield every node once, starting with the one that the blob prefers most."""
         start = bisect(self._points, int(ref.digest[:16], 16))
         seen = set()
-        for owner in itertools.chain(self._dealt(ref), self._owners[start:], self._owners[:start]):
+        for owner in itertools.chain(self._round_robin(ref), self._owners[start:], self._owners[:start]):
             if owner not in seen:
                 seen.add(owner)
                 yield self.names[owner]
                 if len(seen) == len(self.names):
                     return
 
-    def _dealt(self, ref: BlobRef) -> tuple[int, ...]:
+    def _round_robin(self, ref: BlobRef) -> tuple[int, ...]:
         count = len(self.names)
         if ref.place is None or count < COPIES:
             return ()

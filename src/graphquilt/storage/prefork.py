@@ -14,7 +14,7 @@ from typing import NoReturn
 
 
 def fork_together(processes: int) -> int:
-    """Returns each process's number. When one ends they all do, so that from outside they are one."""
+    """Fork into this many processes, and return each one's number. When any of them ends, they all do."""
     parent_alive, held_by_parent = os.pipe()
     children_alive = []
     for number in range(1, processes):

@@ -29,11 +29,11 @@ log = logging.getLogger(__name__)
 
 _PARALLEL_REPAIRS = 4
 _FIRST_COPY_GRACE = 5
-"""When both of a put's nodes are slow, the cluster is most likely busy, and a third copy would not help."""
+"""A put waits this many times longer for its first copy. If both nodes are slow, a third would be too."""
 
 
 class ReplicatedBlobs:
-    """Implements `Blobs`. `stores` maps each node's name, which decides what it holds, to its URL."""
+    """Implements `Blobs`. `stores` maps each node's name to its URL. The names decide where blobs go."""
 
     copies = COPIES
 
@@ -45,7 +45,9 @@ class ReplicatedBlobs:
         timing: Timing | None = None,
         here: str | None = None,
     ) -> None:
-        """Only writers call `catalog_identity`. `here` names this machine, whose copies are read first."""
+        """`catalog_identity` is called only for writes. `here` names this machine, whose copies are read
+        first.
+        """
         self._catalog_identity = functools.cache(catalog_identity)
         self._stores = StoreConnections(stores, tls, timing or Timing())
         self._ring = Ring(stores)
@@ -105,7 +107,7 @@ class ReplicatedBlobs:
 
     def sweep(self, space: str, keep: Sequence[BlobRef] = ()) -> None:
         check_space(space)
-        # A sweep deletes what it cannot name, so it speaks for the catalog that is there now.
+        # A sweep deletes blobs without naming them, so it checks afresh which catalog it is acting for.
         self._catalog_identity.cache_clear()
         request = self._change("/sweep", [space, *{ref.digest for ref in keep}])
         self._tell((node, request) for node in self._stores.urls)
@@ -158,7 +160,7 @@ class ReplicatedBlobs:
         yield from (node for node in self._ring.order(ref) if node in suspects)
 
     def _store(self, blob: formats.Sealed, nodes: Iterator[str], copies: int) -> None:
-        """Write to the first nodes, and to one more for each that fails or is late."""
+        """Write to the first `copies` nodes, and to one more for each node that fails or is late."""
         path = f"/blobs/{blob.ref.space}/{blob.ref.digest}"
         request = Request("PUT", path, blob.data, catalog=self._catalog_identity())
         began = time.monotonic()
@@ -185,14 +187,18 @@ class ReplicatedBlobs:
         )
 
     def _tell(self, requests: Iterable[tuple[str, Request]]) -> None:
-        """Best effort: silent nodes are left out, unless there is nobody else."""
+        """Send the requests without insisting on answers. Silent nodes are left out, unless all are
+        silent.
+        """
         silent = self._stores.silent()
         if len(silent) == len(self._stores.urls):
             silent.clear()
         self._stores.broadcast((node, request) for node, request in requests if node not in silent)
 
     def _repair_one(self, findings: Findings) -> bool:
-        """False if there is no sound copy to start from."""
+        """Replace a blob's missing and corrupt copies. Returns False if it has no sound copy to start
+        from.
+        """
         ref, sound, rotten = findings
         if not sound:
             return False

@@ -24,8 +24,9 @@ CREATE TABLE IF NOT EXISTS clock (id INTEGER PRIMARY KEY, revision INTEGER);
 """
 _TICK = "INSERT INTO clock VALUES (0, 1) ON CONFLICT DO UPDATE SET revision = revision + 1 RETURNING revision"
 _IS_LIVE = "(ends - monotonic() BETWEEN 0 AND seconds + 1)"
-"""The processes of a machine share its monotonic clock. That clock starts again at each boot, so a lease
-that would outlast its own length dates from an earlier one."""
+"""The processes of a machine share its monotonic clock, but the clock restarts at each boot. So a lease
+that seems to have more time left than its whole length must date from before a boot.
+"""
 _LAST_CHARACTER = "\U0010ffff"
 
 
@@ -94,7 +95,9 @@ class SqliteCatalog:
             self._db.close()
 
     def _between(self, first: str, last: str) -> dict[str, Entry]:
-        """Takes no write lock: entries whose lease has ended are hidden, and the next write removes them."""
+        """Read without a write lock. Entries whose lease has ended are hidden, and the next write removes
+        them.
+        """
         query = f"""SELECT key, value, revision FROM entries LEFT JOIN leases ON lease = leases.id
                    WHERE key BETWEEN ? AND ? AND (lease IS NULL OR {_IS_LIVE}) ORDER BY key"""
         with self._lock, self._errors():

@@ -19,7 +19,7 @@ _SLOTS = {name: slot for slot, name in enumerate(_COUNTERS)}
 
 
 class StoreMetrics:
-    """A Prometheus collector. Make it before forking. Each process counts in a row of its own."""
+    """A Prometheus collector. Create it before forking, since each process counts in its own shared row."""
 
     def __init__(self, data_dir: Path, processes: int) -> None:
         self.process = 0

@@ -1,4 +1,4 @@
-"""Finding out which storage nodes hold each of many blobs."""
+"""Finds out which storage nodes hold each of many blobs."""
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
@@ -28,10 +28,10 @@ def survey(
     deep: bool,
     without: Collection[str] = (),
 ) -> list[Findings]:
-    """Ask each blob's favourite nodes, and then ever more about those that are short of copies.
+    """Ask each blob's preferred nodes, and then more and more nodes about those that are short of copies.
 
-    Silent nodes are waited for only where a blob would otherwise be declared lost, since that may make the
-    coordinator recompute it. Those that the caller would do `without` are never asked.
+    We wait for silent nodes only if a blob would otherwise be declared lost, since that may make the
+    coordinator recompute it. The nodes in `without` are never asked.
     """
     blobs = [Findings(ref, set(), set()) for ref in refs]
     everyone = set(stores.urls)

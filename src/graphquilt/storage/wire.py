@@ -22,14 +22,14 @@ CATALOG_HEADER = "Graphquilt-Catalog"
 """The identity of the catalog on whose behalf the client writes or deletes."""
 
 MAX_REQUEST_BYTES = 64 << 20
-"""Of anything but a put."""
+"""The limit for every request except a put."""
 NAMES_PER_REQUEST = 50_000
 MAX_BLOB_BYTES = 1 << 40
 MAX_WIDTH = 16 << 20
 
 LENGTH = struct.Struct("<Q")
 CHUNK_LINE = b"%016x\r\n"
-"""Of a fixed width, so that a client can read exactly that and then read the chunk straight into place."""
+"""A chunk's size has a fixed width, so a client can read just that and then read the chunk into place."""
 
 
 def request_body(items: Sequence[object], tail: Sequence[memoryview] = ()) -> memoryview:
@@ -52,13 +52,13 @@ def parts(chunk: memoryview) -> Iterator[memoryview]:
 
 
 def common_name(connection: ssl.SSLSocket) -> str | None:
-    """That of the other side's certificate, which is its role."""
+    """The common name in the other side's certificate, which says whether it is a node or a reader."""
     subject: Any = (connection.getpeercert() or {}).get("subject", ())
     return dict(pair for group in subject for pair in group).get("commonName")
 
 
 def allow_many_sockets() -> None:
-    """Every worker keeps a connection to every node, which a large fleet cannot do in the usual 1,024."""
+    """Raise the limit on open files. Every worker connects to every store, so 1,024 is too few."""
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     with suppress(ValueError, OSError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))

@@ -1,4 +1,4 @@
-"""The coordinator role: stand for election; once elected, drive the queued runs and look after storage."""
+"""The coordinator role: stand for election and, once elected, drive the queued runs and maintain storage."""
 
 import asyncio
 import gc
@@ -39,15 +39,15 @@ POLL_SECONDS: Final = 0.2
 REPAIR_SECONDS: Final = 3.0
 SPOT_CHECK_BLOBS: Final = 100
 FULL_CHECK_SHARE: Final = 0.01
-"""Of the leader's core, for checking every blob when no sample has given cause."""
+"""The share of a core to spend on checking every blob, when the samples have shown nothing wrong."""
 SCRUB_SECONDS: Final = 30.0
 SCRUB_OVERDUE_SECONDS: Final = 4 * 3600.0
 CLEAN_UP_SECONDS: Final = 60.0
 FAILING_SECONDS: Final = 1.0
 SET_ASIDE_SECONDS: Final = 60.0
-"""How long later runs go first, when a run can be neither driven nor marked as failed."""
+"""If a run can be neither driven nor marked as failed, later runs go first for this long."""
 LONGEST_REST_SECONDS: Final = 2 * 3600.0
-"""Of any job, however long it took."""
+"""The longest pause between two rounds of a background job, however long the job took."""
 
 LEADING = Gauge("graphquilt_leading", "1 while this coordinator is the leader.")
 WORKERS = Gauge("graphquilt_workers", "Workers that have joined the leader.")
@@ -77,7 +77,7 @@ def _standby_versions(home: Home, name: str) -> set[str]:
 
 
 def collect_rarely() -> None:
-    """Every garbage collection is a pause in dispatch, and the libraries' objects would make it long."""
+    """Collect garbage seldom. Each collection pauses dispatch, and the libraries' objects make it long."""
     gc.freeze()
     gc.set_threshold(50_000)
 
@@ -98,11 +98,12 @@ async def _serve(home: Home, name: str, ledger: Ledger, blobs: Blobs) -> None:
                 with LEADING.track_inprogress():
                     await _LeaderDuties(
                         ledger, blobs, engine, term, home.config.keep_runs, health, upgrades
-                    ).hold()
+                    ).perform()
             except* DeposedError:
                 log.warning("stepping down")
             finally:
-                # In a thread, since workers must not be kept from a successor by a catalog that is silent.
+                # This runs in a thread, so that a silent catalog cannot keep our workers from the next
+                # leader.
                 asyncio.get_running_loop().run_in_executor(None, term.lease.release)
 
 
@@ -110,7 +111,7 @@ async def _win_election(ledger: Ledger, name: str, address: str) -> Term:
     def campaign() -> Term | None:
         if not election.may_stand(ledger.catalog, _code_version()):
             return None
-        # We have the port, so a leader of our name is an earlier life of ours.
+        # We hold this node's port, so a leader with our name must be an earlier process, now dead.
         return election.campaign(
             ledger.catalog, name, address, seconds=LEASE_SECONDS, is_dead=lambda leader: leader.name == name
         )
@@ -125,7 +126,7 @@ async def _win_election(ledger: Ledger, name: str, address: str) -> Term:
 
 
 class _LeaderDuties:
-    """All that a leader does in one term."""
+    """Everything that a leader does during one term."""
 
     def __init__(
         self,
@@ -140,17 +141,18 @@ class _LeaderDuties:
         self._ledger, self._blobs, self._engine, self._term = ledger, blobs, engine, term
         self._keep_runs, self._health, self._upgrades = keep_runs, health, upgrades
         self._set_aside: dict[str, float] = {}
-        """Until when, by the run's space."""
+        """When each run that was set aside may be tried again, by its space."""
         self._failing: dict[str, str] | None = None
         self._driver: Driver | None = None
         self._inventory = Inventory(ledger, blobs)
-        self._lasting: list[BlobRef] = []
+        self._kept_blobs: list[BlobRef] = []
         self._full_check_due = 0.0
         self._scrub_counted_until = time.monotonic()
         self._run_ended = asyncio.Event()
         self._needs_cleanup = True
 
-    async def hold(self) -> None:
+    async def perform(self) -> None:
+        """Do the duties until the term ends, and then raise `DeposedError`."""
         async with asyncio.TaskGroup() as group:
             group.create_task(self._drive_runs())
             group.create_task(self._engine.watch())
@@ -202,7 +204,7 @@ class _LeaderDuties:
             await _repeat(runs.refresh, REFRESH_SECONDS, share=0.1)
 
     def _name_failing_workers(self) -> None:
-        """For `cluster status`. The key goes with the lease, as a new leader starts with no suspicions."""
+        """Record the rested workers for `cluster status`. The key ends with our lease, as do our strikes."""
         if (failing := self._health.failing()) != self._failing:
             put = {FAILING: REASONS.dump_json(failing)}
             self._ledger.catalog.commit(expect={LEADER: self._term.fence}, put=put, lease=self._term.lease.id)
@@ -217,30 +219,39 @@ class _LeaderDuties:
         WAITING.set(bool(progress and progress.waiting_for))
 
     def _wanted(self) -> list[BlobRef]:
-        self._lasting = self._inventory.refs()
+        """Every blob that must have all its copies, listed afresh."""
+        self._kept_blobs = self._inventory.refs()
         return self._last_known()
 
     def _last_known(self) -> list[BlobRef]:
         driver = self._driver
-        return list(dict.fromkeys(self._lasting + (driver.stored() if driver else [])))
+        return list(dict.fromkeys(self._kept_blobs + (driver.stored() if driver else [])))
 
     def _spot_check(self) -> bool:
-        """A lost storage node shows in a small sample, which is far cheaper to look for."""
+        """Whether a sample of the blobs have all their copies. A lost storage node shows even in a small
+        one.
+        """
         refs = self._last_known()
         sample = random.sample(refs, min(len(refs), SPOT_CHECK_BLOBS))
         return set(short_of_copies(self._blobs, sample)).isdisjoint(self._last_known())
 
     def _repair(self) -> None:
+        """Copy again the blobs that are short of copies. This asks what the stores have, without reading
+        it.
+        """
         if time.monotonic() < self._full_check_due and self._spot_check():
             return
         began = time.thread_time()
         lost = set(self._blobs.repair(self._wanted(), deep=False))
         self._full_check_due = time.monotonic() + (time.thread_time() - began) / FULL_CHECK_SHARE
-        # Most that seem lost were freed while we looked.
+        # Most blobs that seem lost were simply freed while we looked.
         BLOBS_LOST.set(len(lost.intersection(self._wanted())) if lost else 0)
 
     def _scrub(self) -> None:
-        """Between runs, which need the disks; but rot must not pile up where runs never stop."""
+        """Read every copy and repair the corrupt ones.
+
+        This waits for a gap between runs, which need the disks, unless it has already waited for hours.
+        """
         entry = self._ledger.catalog.get(SCRUB)
         unscrubbed = (float(entry.value) if entry else 0) + time.monotonic() - self._scrub_counted_until
         self._note_unscrubbed(unscrubbed)
@@ -252,12 +263,14 @@ class _LeaderDuties:
             log.error("the scrub found blobs with no sound copy", extra={"blobs": len(lost)})
 
     def _note_unscrubbed(self, seconds: float) -> None:
-        """In the catalog, or leaders that each last an hour would never find a scrub overdue."""
+        """Keep the count in the catalog, or leaders that each lasted an hour would never find a scrub
+        overdue.
+        """
         self._ledger.catalog.commit(expect={LEADER: self._term.fence}, put={SCRUB: b"%f" % seconds})
         self._scrub_counted_until = time.monotonic()
 
     def _clean_up(self) -> None:
-        """A run is disturbed only for what its predecessor left behind."""
+        """Apply retention. During a run, this happens only once, to delete what the previous run left."""
         if self._needs_cleanup or not self._driver:
             self._needs_cleanup = False
             retention.clean_up(self._ledger, self._blobs, self._term.fence, self._keep_runs)
@@ -266,7 +279,9 @@ class _LeaderDuties:
 async def _repeat(
     job: Callable[[], None], seconds: float, *, share: float, sooner: asyncio.Event | None = None
 ) -> None:
-    """Every so many `seconds`, but for no more than a `share` of the time."""
+    """Run the job every so many `seconds`, but for no more than a `share` of the time. `sooner` ends a
+    pause.
+    """
     sooner = sooner or asyncio.Event()
     while True:
         sooner.clear()
@@ -274,10 +289,10 @@ async def _repeat(
         try:
             await asyncio.to_thread(job)
         except GraphquiltError as error:
-            log.warning("job put off", extra={"job": job.__name__, "reason": str(error)})
+            log.warning("background job postponed", extra={"job": job.__name__, "reason": str(error)})
             began = time.monotonic()
-        except Exception:  # The next leader would meet it too, so it must not end this one.
-            log.exception("job failed", extra={"job": job.__name__})
+        except Exception:  # The next leader would meet this error too, so it must not end our term.
+            log.exception("background job failed", extra={"job": job.__name__})
         rest = min(max(seconds, (time.monotonic() - began) / share), LONGEST_REST_SECONDS)
         with suppress(TimeoutError):
             async with asyncio.timeout(rest):

@@ -1,4 +1,4 @@
-"""Metrics about the current run. Only the leader gives them, so that no standby's stale figure is scraped."""
+"""Prometheus metrics about the current run. Only the leader serves them, since a standby's would be stale."""
 
 import time
 from collections.abc import Iterator
@@ -23,7 +23,7 @@ _HOLDOUT_FIGURES: Final = {
 
 
 class RunMetrics(Collector):
-    """A scrape is answered from the last `refresh`, so that it never waits for the catalog."""
+    """Answers each scrape from the last `refresh`, so that a scrape never waits for the catalog."""
 
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
@@ -49,7 +49,7 @@ class RunMetrics(Collector):
         yield _gauge("runs_held", "Held runs that are newer than the current one.", held)
         if run is None or run.facts is None:
             return
-        # It spans machines and restarts, so only the wall clock can tell it. It decides nothing.
+        # An age spans machines and restarts, so it needs the wall clock. No decision depends on it.
         age = max(0.0, time.time() - run.snapshot_cost.started)
         yield _gauge("current_run_age_seconds", "Since the current run's snapshot was begun.", age)
         yield _gauge("current_run_nodes", "Nodes of the current run.", run.facts.nodes)
@@ -61,7 +61,7 @@ class RunMetrics(Collector):
 
 
 def _holdout_gauges(holdout: Holdout) -> Iterator[Metric]:
-    """One gauge for each figure. Its series with by="all" is of the whole sample."""
+    """One gauge for each figure. The series labelled by="all" covers the whole sample."""
     breakdowns: dict[str, dict[str, Recall]] = {"all": {"all": holdout}, **holdout.breakdowns}
     for figure, meaning in _HOLDOUT_FIGURES.items():
         gauge = GaugeMetricFamily(f"graphquilt_current_run_holdout_{figure}", meaning, labels=("by", "group"))

@@ -1,7 +1,8 @@
-"""Which code version carries out a run while the machines are upgraded one at a time.
+"""Decides which code version carries out a run while the machines are being upgraded one at a time.
 
-A run's tasks must all be of one version, and a coordinator can plan for its own alone. So the leader gives
-way to a standby that suits the run and the workers better, or starts the run again under its own version.
+All the tasks of a run must have one version, and a coordinator can build only its own version's plan. So if
+the versions differ, the leader either gives way to a standby that suits the run and the workers better, or
+starts the run again under its own version.
 """
 
 import asyncio
@@ -23,25 +24,26 @@ log = logging.getLogger(__name__)
 
 POLL_SECONDS: Final = 0.5
 HAND_OVER_SECONDS: Final = 3.0
-"""Time enough for a fair sample of the workers to join a new leader."""
+"""How long a new leader waits before giving way, so that a fair sample of the workers can join it."""
 RESTART_SECONDS: Final = 20.0
-"""Before finished work is thrown away. A coordinator of the run's version may only be restarting."""
+"""How long to wait before throwing work away, in case a coordinator of the run's version is restarting."""
 RESTART_ON_FEW_SECONDS: Final = 300.0
-"""The same, if most workers could not take part in the new start."""
+"""The same wait, for when most of the workers could not take part in the new start."""
 
 
 class Choice(NamedTuple):
     version: str
     after_seconds: float
-    """It is acted on once it has been the choice for so long."""
+    """The leader acts on the choice once it has stayed the same for this long."""
 
 
 def choose(
     run: str, own: str, standbys: Collection[str], workers: Counter[str], *, begun: bool
 ) -> Choice | None:
-    """Of the versions that have a coordinator, the one with most workers. None if there are no such workers.
+    """Among the versions that some coordinator has, choose the one with the most workers.
 
-    The workers of the run's version count double, since a change would throw their work away.
+    Workers of the run's version count double, because a change would throw their work away. The result is
+    None if no worker has any of those versions.
     """
     candidates = [
         version for version in (run, own, *sorted(standbys)) if version == own or version in standbys
@@ -55,7 +57,7 @@ def choose(
 
 
 class Upgrades:
-    """Of one leader. Its methods raise `DeposedError` once it has given way."""
+    """Applies `choose` for one leader. Its methods raise `DeposedError` once the leader has given way."""
 
     def __init__(
         self,
@@ -65,14 +67,14 @@ class Upgrades:
         workers: Callable[[], Counter[str]],
         standbys: Callable[[], Collection[str]],
     ) -> None:
-        """`workers` and `standbys` give the code versions of those that are up."""
+        """`workers` and `standbys` return the code versions of those that are up."""
         self._ledger, self._fence, self._own = ledger, fence, own
         self._workers, self._standbys = workers, standbys
         self._choice: tuple[str, Choice | None] | None = None
         self._chosen_at = 0.0
 
     async def wait_for_our_turn(self, run: RunRecord) -> GraphquiltError | None:
-        """Returns once this coordinator should drive the run, or with the error that should end it."""
+        """Return None once this coordinator should drive the run, or else the error that should end it."""
         if run.code_version == self._own:
             return None
         reason = (

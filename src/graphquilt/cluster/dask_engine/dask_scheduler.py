@@ -1,9 +1,12 @@
-"""A Dask scheduler in the coordinator's own process. It is disposable: each term starts a new one.
+"""A Dask scheduler inside the coordinator's process. It holds nothing durable, and each term starts a new
+one.
 
-Every attempt is one Dask task, pinned to the worker that the schedule chose and given only when a slot
-there is free, so nothing ever queues behind a stuck worker. An outcome comes back inside Dask's own
-notice that the task has finished, which spares a connection to each worker and a round trip for each task.
-Tasks go straight onto the scheduler: a Dask client would build, pickle and order a graph of them first.
+Every attempt is one Dask task. It is pinned to the worker that our schedule chose, and is sent only when that
+worker has a free slot, so nothing ever queues behind a stuck worker.
+
+Two shortcuts make this fast. Tasks are added straight to the scheduler, where a Dask client would first
+build, pickle and sort a graph of them. And an outcome comes back inside Dask's notice that the task has
+finished, which saves a connection to each worker and a round trip for each task.
 """
 
 import asyncio
@@ -31,14 +34,14 @@ SILENT_HEARTBEATS: Final = 2
 GRACE_SECONDS: Final = 5.0
 CLOSE_SECONDS: Final = 3.0
 _CLIENT: Final = "graphquilt"
-"""Dask runs only the tasks that some client wants."""
+"""Dask runs a task only if some client wants it, so we pose as a client of this name."""
 _FORGET_TASKS: Final = 32
-"""A worker is told to forget its finished tasks so many at a time, since each message costs the same."""
+"""A worker is told to forget its finished tasks in batches of this size, to save messages."""
 
 
 class _Scheduler(Scheduler):
     def start_http_server(self, *args: Any, **kwargs: Any) -> None:
-        """Dask's would ask nobody for credentials."""
+        """Start none, because Dask's HTTP server does not ask for credentials."""
 
     async def add_worker(self, comm: Any, **details: Any) -> None:
         # After a power cut or a partition, a worker is back before its old connection is known to be dead.
@@ -58,7 +61,7 @@ class _Scheduler(Scheduler):
 
 
 class DaskEngine(SchedulerPlugin):
-    """Implements `Engine`."""
+    """Implements the driver's `Engine`, and turns what Dask's scheduler sees into the schedule's events."""
 
     def __init__(self, scheduler: _Scheduler) -> None:
         self.address: str = scheduler.address
@@ -73,7 +76,7 @@ class DaskEngine(SchedulerPlugin):
         return len(self._names)
 
     def code_versions(self) -> Counter[str]:
-        """How many workers have each."""
+        """How many workers have each code version."""
         return Counter(_joined(self._scheduler.workers[address]).code_version for address in self._names)
 
     @contextmanager
@@ -123,13 +126,13 @@ class DaskEngine(SchedulerPlugin):
             await asyncio.sleep(1)
             before, checked = checked, dask_setup.steady_time()
             if checked - before > 3:
-                awake_since = checked  # The silence was our own.
+                awake_since = checked  # We were paused ourselves, so the workers are not to blame.
             limit = SILENT_HEARTBEATS * heartbeat_interval(self.workers) + GRACE_SECONDS
             workers = self._scheduler.workers.values()
             silent = [str(w.name) for w in workers if checked - max(w.last_seen, awake_since) > limit]
             await asyncio.gather(*map(self.evict, silent))
 
-    # What follows is called by the scheduler.
+    # Dask's scheduler calls the following methods, since we are its plugin.
 
     def add_worker(self, scheduler: Scheduler, worker: str) -> None:
         state = scheduler.workers[worker]
@@ -139,7 +142,7 @@ class DaskEngine(SchedulerPlugin):
 
     def remove_worker(self, scheduler: Scheduler, worker: str, **_: Any) -> None:
         if name := self._names.pop(worker, None):
-            # Or Dask would run them when the worker returns.
+            # Otherwise Dask would run these tasks when the worker returns.
             self._forget([*self._running.pop(name, ()), *self._finished.pop(name, ())])
             self._tell(events.Left(name))
 
@@ -151,7 +154,7 @@ class DaskEngine(SchedulerPlugin):
         self._running[name].discard(key)
         self._finished[name].append(key)
         if len(self._finished[name]) >= _FORGET_TASKS:
-            # Not from inside a transition.
+            # Dask does not allow this during a transition.
             asyncio.get_running_loop().call_soon(self._forget, self._finished.pop(name))
         self._tell(events.Reported(attempt, _outcome(details["metadata"]["outcome"])))
 
@@ -177,7 +180,7 @@ def _outcome(answer: bytes) -> Outcome:
 
 @asynccontextmanager
 async def dask_engine(**listen: Any) -> AsyncIterator[DaskEngine]:
-    """`listen` is where Dask's `Scheduler` takes workers. Without it, no port is opened at all."""
+    """Start a scheduler. `listen` says where it accepts workers, and without it no port is opened at all."""
     dask_setup.configure()
     scheduler = await _Scheduler(dashboard=False, extensions={}, **(listen or {"protocol": "inproc"}))
     try:
@@ -186,5 +189,5 @@ async def dask_engine(**listen: Any) -> AsyncIterator[DaskEngine]:
         yield engine
     finally:
         for stream in scheduler.stream_comms.values():
-            stream.abort()  # A goodbye would wait for workers that cannot answer.
+            stream.abort()  # Closing politely would wait for workers that cannot answer.
         await asyncio.wait_for(scheduler.close(), CLOSE_SECONDS)

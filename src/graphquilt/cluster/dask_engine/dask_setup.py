@@ -1,4 +1,4 @@
-"""How Dask is set up on both sides. It moves orders and outcomes; the decisions are the schedule's."""
+"""The configuration of Dask that the leader and the workers share."""
 
 import functools
 import logging
@@ -17,7 +17,7 @@ from tornado.ioloop import IOLoop
 from graphquilt.home import Credentials
 
 TOPIC: Final = "graphquilt"
-"""Of the events in which workers say which attempts are still under way."""
+"""The topic of the Dask events in which workers say which attempts are still running."""
 ABORT: Final = "abort-attempt"
 """The message that tells a worker to kill an attempt."""
 _EPOCH: Final = time.time() - time.monotonic()
@@ -25,7 +25,7 @@ _EPOCH: Final = time.time() - time.monotonic()
 _CONFIG: Final[dict[str, object]] = {
     "scheduler.work-stealing": False,
     "scheduler.worker-saturation": float("inf"),
-    "scheduler.worker-ttl": None,  # Its floor is a minute at 1,000 workers, so the engine has a watchdog.
+    "scheduler.worker-ttl": None,  # It is at least a minute with 1,000 workers, so the engine checks itself.
     "scheduler.active-memory-manager.start": False,
     "scheduler.http.routes": [],
     "worker.http.routes": [],
@@ -34,7 +34,7 @@ _CONFIG: Final[dict[str, object]] = {
     # A dead leader is not waited for so long: the worker sees the next one in the catalog.
     "comm.timeouts.connect": "60s",
     "comm.timeouts.tcp": "15s",
-    # The rest feed a dashboard that nobody can open, at a cost to every task or every idle second.
+    # The rest only feed a dashboard that we never start, and they slow down tasks or idle machines.
     "worker.profile.enabled": False,
     "diagnostics.computations.nframes": 0,
     "diagnostics.nvml": False,
@@ -48,7 +48,7 @@ _CONFIG: Final[dict[str, object]] = {
 
 
 class PromptSend(BatchedSend):
-    """Dask's stream gathers messages on a timer, which idles a slot and costs as much as the sending."""
+    """Sends each message at once. Dask's own stream waits on a timer, which leaves a slot idle meanwhile."""
 
     comm: Comm
 
@@ -67,15 +67,16 @@ class PromptSend(BatchedSend):
 
 
 def steady_time() -> float:
-    """Looks like the wall clock, and runs like the monotonic one."""
+    """A time that is close to the wall clock's, but advances with the monotonic clock."""
     return _EPOCH + time.monotonic()
 
 
 @functools.cache
 def _use_steady_time() -> None:
-    """Dask and Tornado time heartbeats, timeouts and pauses by the wall clock, and have no setting for it.
+    """Make Dask and Tornado use `steady_time`. They use the wall clock, and have no setting for this.
 
-    A step back would stop a worker's heartbeats for as long, and a step forward would end its timeouts.
+    If the wall clock stepped back, a worker would send no heartbeats until it had caught up. If it stepped
+    forward, every timeout would expire.
     """
     wall_time = distributed.metrics.time
     for name, module in list(sys.modules.items()):
@@ -87,7 +88,7 @@ def _use_steady_time() -> None:
 def configure() -> None:
     _use_steady_time()
     dask.config.set({f"distributed.{key}": value for key, value in _CONFIG.items()})
-    # Dask logs every lost peer at length, and to us that is routine.
+    # Dask logs every lost peer at length, but for us losing one is routine.
     logger = logging.getLogger("distributed")
     logger.handlers.clear()
     logger.propagate = True
@@ -96,7 +97,7 @@ def configure() -> None:
 
 
 def mutual_tls(credentials: Credentials) -> Security:
-    """An open Dask port runs any code, so this trusts the CA that does not vouch for readers."""
+    """Anyone who can connect to Dask can run code, so this trusts only the CA that signs for nodes."""
     files = {
         f"tls_{role}_{kind}": str(path)
         for role in ("scheduler", "worker")

@@ -1,4 +1,6 @@
-"""A Dask worker that hands each request to a child process, and keeps saying which it is working on."""
+"""A Dask worker that hands each request to a task process, and keeps telling the leader what it is
+running.
+"""
 
 import asyncio
 import time
@@ -37,10 +39,11 @@ class TaskWorker(Worker):
         )
 
     def start_http_server(self, *args: Any, **kwargs: Any) -> None:
-        """Dask's would ask nobody for credentials."""
+        """Start none, because Dask's HTTP server does not ask for credentials."""
 
     @property
     def seconds_unanswered(self) -> float:
+        """How long the oldest unanswered heartbeat has been waiting for the leader."""
         return time.monotonic() - self._unanswered_since if self._unanswered_since else 0
 
     async def heartbeat(self) -> None:
@@ -48,7 +51,9 @@ class TaskWorker(Worker):
         await super().heartbeat()
 
     async def answer(self, attempt: int, request: bytes) -> bytes:
-        """Always an outcome. Dask would keep an exception to itself, and the attempt would seem silent."""
+        """Return an outcome whatever happens. Dask would swallow an exception, and the attempt would seem
+        silent.
+        """
         expires = self._expiry(attempt)
         if time.monotonic() > expires:
             return LATE.model_dump_json().encode()
@@ -71,17 +76,20 @@ class TaskWorker(Worker):
             asking.cancel()
 
     def _expiry(self, attempt: int) -> float:
-        """By our monotonic clock. The request may have lain in a socket while this machine was paused."""
+        """When the request expires, by our monotonic clock.
+
+        This counts from when it was sent, since it may have waited in a socket while this machine was paused.
+        """
         sent: float = (self.state.tasks[task_key(attempt)].annotations or {})["sent"]
         offset = self.scheduler_delay if self._clock_offset is None else self._clock_offset
         return time.monotonic() + REQUEST_EXPIRY_SECONDS - (dask_setup.steady_time() + offset - sent)
 
     def _update_latency(self, latency: float) -> None:
-        """Dask calls this for each answer of the scheduler's, and swallows the failures."""
+        """Dask calls this for each heartbeat that is answered, which is our only way to know that it was."""
         self._unanswered_since = None
         super()._update_latency(latency)
         if latency < REQUEST_EXPIRY_SECONDS / 2:
-            # It works out the scheduler's clock next, and only a prompt answer tells that well.
+            # Dask next estimates the scheduler's clock, and only a prompt answer gives a good estimate.
             self.loop.add_callback(self._set_clock)
 
     def _set_clock(self) -> None:
@@ -100,7 +108,7 @@ def task_key(attempt: int) -> tuple[str, int]:
 
 
 async def perform(attempt: int, request: bytes) -> None:
-    """The one function that Dask runs."""
+    """The only function that Dask ever runs. The outcome travels back in the task's metadata."""
     worker = cast(TaskWorker, get_worker())
     outcome = await worker.answer(attempt, request)
     worker.state.tasks[task_key(attempt)].metadata["outcome"] = outcome
@@ -110,7 +118,7 @@ async def perform(attempt: int, request: bytes) -> None:
 async def working_for(
     address: str, pool: ProcessPool, code_version: str, *, name: str, slots: int, folder: Path, **listen: Any
 ) -> AsyncIterator[TaskWorker]:
-    """Leaving the block kills the tasks that are still running."""
+    """Join the scheduler at `address`. Leaving the block kills the tasks that are still running."""
     dask_setup.configure()
     worker = TaskWorker(
         address, pool, code_version, name=name, nthreads=slots, local_directory=str(folder), **listen

@@ -1,1 +1,1 @@
-"""Keeps a node's etcd member running, and never lets it vote from a disk that may have forgotten."""
+"""Keeps a node's etcd member running, and never lets it vote with a disk that may have lost writes."""

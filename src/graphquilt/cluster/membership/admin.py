@@ -1,4 +1,4 @@
-"""The calls that administer one etcd member, through its JSON gateway."""
+"""Administers one etcd member through its JSON API: its peers, its progress and its disk quota."""
 
 import logging
 from contextlib import suppress
@@ -20,7 +20,7 @@ class Identity(NamedTuple):
 
     id: str
     node: str
-    """Empty until it has started for the first time."""
+    """The node's name, which is empty until the member has started for the first time."""
     peer_url: str
     is_learner: bool
 
@@ -54,7 +54,7 @@ class Admin:
         )
 
     def confirm(self) -> None:
-        """A linearisable read, which proves that the member has a quorum and is up to date."""
+        """Make a linearisable read, which succeeds only if the member has a quorum and is up to date."""
         self._call("kv/range", key="AA==")
 
     def identities(self) -> list[Identity]:
@@ -101,7 +101,10 @@ class Admin:
 
 
 def make_room(member: Admin, quota_bytes: int) -> bool:
-    """False if the catalog is still too full to be written."""
+    """If etcd has filled its quota, drop its old revisions and clear the alarm that blocks all writes.
+
+    Returns False if the catalog is still too full to be written.
+    """
     if not (alarms := member.space_alarms()):
         return True
     with suppress(UnavailableError):  # Another member may have compacted this far already.
@@ -111,7 +114,7 @@ def make_room(member: Admin, quota_bytes: int) -> bool:
         return False
     if usage.file_bytes > _FULL_SHARE * quota_bytes:
         member.defragment()
-    # Other members' alarms too, since they may have left the cluster. One that is still full raises it again.
+    # Clear other members' alarms too, since they may have left. One that is still full raises it again.
     for alarm in alarms:
         member.clear_alarm(alarm)
     log.warning("the catalog was full, and dropping its old revisions has made room")

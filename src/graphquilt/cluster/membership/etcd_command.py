@@ -1,4 +1,4 @@
-"""etcd's command line."""
+"""Builds the command line that starts etcd."""
 
 import secrets
 import shutil
@@ -34,7 +34,7 @@ def find_etcd() -> str:
 def etcd_command(
     home: Home, node: Node, folder: Path, slot: str, peers: Mapping[str, str], *, found: bool
 ) -> list[str]:
-    """`peers` gives the other members' URLs. It and `found` matter only if the slot is empty."""
+    """`peers` has the other members' URLs. Both it and `found` matter only if the slot is empty."""
     credentials = home.credentials
     folder.mkdir(parents=True, exist_ok=True)
     certificate, key = folder / "host.pem", folder / "host.key"

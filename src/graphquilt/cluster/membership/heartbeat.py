@@ -1,4 +1,6 @@
-"""A running member's heartbeats: counted on its own disk first, and then told to its witnesses."""
+"""Sends a running member's heartbeats. Each count is written to its own disk before its witnesses are
+told.
+"""
 
 import logging
 import threading
@@ -18,7 +20,7 @@ log = logging.getLogger(__name__)
 
 _SECONDS: Final = 1.0
 _SLACK: Final = 3
-"""A witness that is no more than so many heartbeats behind still counts as listening."""
+"""A witness that is at most this many heartbeats behind still counts as listening."""
 
 
 class HeartbeatSender:
@@ -28,9 +30,9 @@ class HeartbeatSender:
         """The highest count that each witness has confirmed."""
 
     @contextmanager
-    def beating(self, slot: str) -> Iterator[None]:
+    def sending(self, slot: str) -> Iterator[None]:
         stop = threading.Event()
-        thread = threading.Thread(target=self._beat, args=(slot, stop), name="heartbeat", daemon=True)
+        thread = threading.Thread(target=self._send_until, args=(slot, stop), name="heartbeat", daemon=True)
         thread.start()
         try:
             yield
@@ -38,7 +40,7 @@ class HeartbeatSender:
             stop.set()
             thread.join()
 
-    def _beat(self, slot: str, stop: threading.Event) -> None:
+    def _send_until(self, slot: str, stop: threading.Event) -> None:
         count = self._disk.count(slot).heartbeats
         calls: dict[Node, Future[None]] = {}
         self._heard = {}

@@ -1,4 +1,4 @@
-"""One life of a node's etcd member: decide how it may start, start it, and watch it."""
+"""Runs a node's etcd member once: decides how it may start, starts it, and watches it until it ends."""
 
 import logging
 import subprocess
@@ -25,13 +25,13 @@ from graphquilt.home import Home, Node, Port
 log = logging.getLogger(__name__)
 
 _ELECTION_SECONDS = 3.0
-"""Two healthy members elect a leader within this time, so only then do we take it that they cannot."""
+"""Two healthy members elect a leader within this time, so we wait this long before assuming they cannot."""
 _TIMEOUT_SECONDS = 2.0
 _POLL_SECONDS = 0.05
 _WATCH_SECONDS = 1.0
 _ALARM_SECONDS = 5.0
 _PERMISSION_SECONDS = 10.0
-"""An operator's permission is for the state that the operator saw, so it soon lapses."""
+"""A permission expires quickly, because it applies to the state that the operator saw."""
 
 _CATCHING_UP = "its copy to catch up"
 _ROOM = "room: its data fills the quota, so raise catalog_quota_mib"
@@ -90,7 +90,7 @@ class Member:
             time.sleep(2 * _POLL_SECONDS)
 
     def _found(self) -> None:
-        """Alone. The others join as they would after a wipe, once its disk is sealed."""
+        """Start a new catalog with this member alone. The others join once its disk is sealed."""
         log.info("founding the catalog, as was requested")
         self.disk.wipe("a")
         with self._etcd("a", {}, found=True) as etcd:
@@ -103,6 +103,7 @@ class Member:
             self._watch(etcd, "a")
 
     def _resume(self) -> None:
+        """Start from our own disk, because the other members cannot form a quorum without us."""
         if (slot := self.disk.slot()) is None:
             return
         if self.disk.state() == "suspect":
@@ -113,7 +114,10 @@ class Member:
             self._watch(etcd, slot)
 
     def _rejoin(self, leader: Admin) -> None:
-        """The old identity goes last. Until then, it can still make up a quorum if another member fails."""
+        """Join a working catalog as a new member, and copy its data.
+
+        The old identity is removed last, so that until then it can complete a quorum if another member fails.
+        """
         log.info("joining the catalog as a new member", extra={"disk": self.disk.state()})
         self._waiting_for = _CATCHING_UP
         heartbeats = self._starter.highest_count()
@@ -155,13 +159,15 @@ class Member:
                     raise
 
     def _seal(self, slot: str, heartbeats: int) -> None:
-        """The count goes on from the last disk's, or the witnesses would take this one for older."""
+        """The count continues from the last disk's, or the witnesses would take this disk for an older
+        one.
+        """
         self.disk.record(slot, Count(heartbeats))
         self.disk.seal(slot)
 
     def _watch(self, etcd: Process, slot: str) -> None:
         self._home.spend_founding_token()
-        with self._heartbeats.beating(slot):
+        with self._heartbeats.sending(slot):
             if self._await_quorum(etcd):
                 self._serve(etcd)
 
@@ -197,7 +203,7 @@ class Member:
         return leader is not None and any(i.is_learner and self._is_mine(i) for i in leader.identities())
 
     def _leader(self) -> Admin | None:
-        """Whichever of the others leads a quorum."""
+        """The other member that leads a quorum, if there is one."""
         for node in self._others:
             admin = self._admin(node)
             with suppress(UnavailableError):
@@ -207,11 +213,13 @@ class Member:
         return None
 
     def _is_sealed(self, node: Node) -> bool:
-        """A founder that crashed before sealing would return as empty, and leave us without a quorum."""
+        """We join only a leader with a sealed disk. Any other would return empty after a crash, costing
+        the quorum.
+        """
         return any(report.catalog_disk == "sound" for report in reports.ask([node], self._tls).values())
 
     def _learner_place_is_free(self, leader: Admin) -> bool:
-        """etcd allows one learner at a time. Clear away one that nobody is going to promote."""
+        """etcd allows one learner at a time. This removes any learner that nobody is going to promote."""
         for learner in (identity for identity in leader.identities() if identity.is_learner):
             owners = [node for node in self._others if learner.peer_url in _peer_urls(node)]
             if any(r.waiting.get("catalog") == _CATCHING_UP for r in reports.ask(owners, self._tls).values()):

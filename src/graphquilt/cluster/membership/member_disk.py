@@ -1,7 +1,7 @@
-"""A member's folder, and the seal that tells its own disk from a restored copy.
+"""A catalog member's folder, and the *seal* that tells its original disk from a restored copy.
 
-Each identity that the member takes lives in one of two slots, with a folder and a peer port of its own, so
-that a new identity can catch up while the old one is still there to fall back on.
+The folder has two slots, each with its own data and peer port. A member that rejoins takes a new identity in
+the free slot, so it can catch up while its old identity is still there to fall back on.
 """
 
 import shutil
@@ -17,9 +17,9 @@ SLOTS: Final = {"a": Port.CATALOG_PEER_A, "b": Port.CATALOG_PEER_B}
 
 
 class MemberDisk:
-    """The seal names the slot in use and the change time of an empty file, which no file copy preserves.
+    """The seal names the slot in use, and the change time of an empty file. Copying files changes that time.
 
-    A snapshot of the whole volume does preserve it. That is told by the count of heartbeats in the slot.
+    A snapshot of the whole volume keeps the time, so it is detected by its old count of heartbeats instead.
     """
 
     def __init__(self, folder: Path) -> None:
@@ -28,7 +28,7 @@ class MemberDisk:
         self._empty_file = folder / "witness"
 
     def slot(self) -> str | None:
-        """The sealed slot, if it has a log. Without one, etcd would start blank under the old identity."""
+        """The sealed slot, if it has a log. Without a log, etcd would start empty under the old identity."""
         slot = self._read_seal().partition(" ")[0]
         return slot if slot in SLOTS and any((self.folder / slot).glob("member/wal/*.wal")) else None
 
@@ -50,7 +50,7 @@ class MemberDisk:
             self.wipe(other)
 
     def break_seal(self) -> None:
-        """From now on the disk is suspect, like a copy."""
+        """Mark the disk as suspect from now on, as if it were a copy."""
         self._empty_file.unlink(missing_ok=True)
         sync_folder(self.folder)
 

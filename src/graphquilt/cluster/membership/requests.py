@@ -1,4 +1,4 @@
-"""An operator's requests for the two starts that a member never makes on its own."""
+"""The two ways of starting the catalog that need an operator: `cluster found` and `cluster resume`."""
 
 import time
 from collections.abc import Sequence

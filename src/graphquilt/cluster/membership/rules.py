@@ -1,7 +1,8 @@
-"""How a member starts when the others have no quorum. When they have one, it always joins afresh.
+"""The rules for how a member starts when the others have no quorum. If they have one, it joins as a new
+member.
 
-Raft is safe only if a voter remembers what it has acknowledged. journal/etcd-membership.md and
-journal/identity.md have the options.
+Raft is safe only if every voter remembers what it has acknowledged, so a member whose disk may be old must
+not vote. journal/etcd-membership.md and journal/identity.md describe the options that we considered.
 """
 
 from collections.abc import Collection, Mapping
@@ -18,7 +19,7 @@ class Start(Enum):
 
 
 class Count(NamedTuple):
-    """What a member's disk says of its heartbeats."""
+    """The count of heartbeats that is recorded on a member's disk."""
 
     heartbeats: int = 0
     witnessed: bool = False
@@ -26,7 +27,7 @@ class Count(NamedTuple):
 
 
 class Age(Enum):
-    """Whether a disk is the last that its member had."""
+    """Whether a disk is the latest that its member had, or an older copy."""
 
     CURRENT = auto()
     OLD = auto()
@@ -38,7 +39,9 @@ def majority_of(voters: int) -> int:
 
 
 def age_of_disk(own: Count, remembered: Collection[int], witnesses: int) -> Age:
-    """`remembered` has a count for each of the `witnesses` that answered and has heard of this member."""
+    """Compare the disk's count with those `remembered` by the witnesses that answered and know this
+    member.
+    """
     if any(count > own.heartbeats for count in remembered):
         return Age.OLD
     # With so many answers, one of them comes from the majority that would have heard a later heartbeat.
@@ -47,7 +50,9 @@ def age_of_disk(own: Count, remembered: Collection[int], witnesses: int) -> Age:
 
 
 def start_without_quorum(me: str, disks: Mapping[str, DiskState | None], age: Age = Age.CURRENT) -> Start:
-    """`disks` has every member, in the description's order. None stands for one that does not answer."""
+    """`disks` has every member's disk, in the order of cluster.toml, with None for a member that is
+    silent.
+    """
     majority = majority_of(len(disks))
     sound = [name for name, state in disks.items() if state == "sound"]
     suspect = [name for name, state in disks.items() if state == "suspect"]
@@ -55,14 +60,14 @@ def start_without_quorum(me: str, disks: Mapping[str, DiskState | None], age: Ag
 
     if me in sound:
         if silent and age is not Age.CURRENT:
-            return Start.WAIT  # Only the silent one may know that this disk is a snapshot.
-        # Cut off from a majority, it could not help, and could not know that it is not needed.
+            return Start.WAIT  # The silent member may be the only one that knows that this disk is old.
+        # If it cannot reach a majority it cannot help, and the others may have a quorum without it.
         return Start.RESUME if len(disks) - len(silent) >= majority else Start.WAIT
     if silent:
-        return Start.WAIT  # The silent one may hold what this one has lost.
+        return Start.WAIT  # The silent member may hold what this one has lost.
     if not sound and not suspect:
         return Start.FOUND if me == next(iter(disks)) else Start.WAIT
-    # Most disks were replaced by copies, so nothing better will come. Only just enough of them take part:
-    # then no leader is elected without the votes of the sound disks, which refuse a shorter log.
+    # Most disks are restored copies, so waiting will not help. Only just enough copies take part to make a
+    # quorum. A leader then needs the votes of the sound disks, which refuse a candidate with a shorter log.
     missing = max(0, majority - len(sound))
     return Start.RESUME if me in suspect[:missing] else Start.WAIT

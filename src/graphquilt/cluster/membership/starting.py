@@ -1,4 +1,6 @@
-"""A member that finds no quorum gathers the evidence for the rules here, and says what it waits for."""
+"""Gathers the evidence that `rules` needs when a member finds no quorum, and explains what it is waiting
+for.
+"""
 
 import logging
 import ssl
@@ -44,13 +46,17 @@ class Starter:
         return Decision(start, self._why_it_waits(silent, age) if start is Start.WAIT else OTHERS)
 
     def highest_count(self) -> int:
-        """Of this member's heartbeats, as far as its disk and the witnesses that answer remember."""
+        """The highest count of this member's heartbeats that its disk, or any witness that answers,
+        remembers.
+        """
         slot = self._disk.slot()
         own = self._disk.count(slot).heartbeats if slot else 0
         return max([own, *self._remembered(reports.ask(self.witnesses, self._tls))])
 
     def _check_age(self, answers: Mapping[str, NodeReport]) -> Age:
-        """An old disk loses its seal, so that it stays suspect when the witness who knew is gone."""
+        """Judge the disk's age. An old disk loses its seal, so it stays suspect even if the witness goes
+        away.
+        """
         if (slot := self._disk.slot()) is None:
             return Age.UNKNOWN
         age = age_of_disk(self._disk.count(slot), self._remembered(answers), len(self.witnesses))
@@ -72,7 +78,8 @@ class Starter:
         start = start_without_quorum(self._node.name, disks)
         if asked == "found":
             return Decision(start)
-        # A copy of the token may outlive its use, so it is believed only where no catalog has ever been.
+        # A copy of the token may turn up after it was used, so we trust it only if no node knows of a
+        # catalog.
         used = any(report.heartbeats or report.store_catalog for report in answers.values())
         if used or not self._home.founding_token.exists():
             return Decision(Start.WAIT, reports.NO_CATALOG)

@@ -1,7 +1,8 @@
-"""The machines that remember how far each catalog member's disk had got.
+"""Witnesses are the machines that remember how far each catalog member's disk had got.
 
-A disk that comes back from a volume snapshot looks sound in every way, so the evidence that it is old has to
-be kept elsewhere. A running member counts heartbeats on its disk and tells each count to its witnesses.
+A disk that is restored from a volume snapshot looks sound in every way, so the evidence that it is old must
+be kept elsewhere. A running member therefore counts heartbeats on its disk, and tells each count to its
+witnesses. A disk whose count is lower than a witness remembers is an old copy.
 """
 
 import threading
@@ -22,7 +23,7 @@ class Heartbeat(Frozen):
 
 
 def store_witnesses(cluster: ClusterDescription) -> list[Node]:
-    """The witnesses besides the members, who all witness each other."""
+    """The storage nodes that act as witnesses. The catalog members also witness each other."""
     return [node for node in cluster.having("store") if "catalog" not in node.roles][:_STORE_WITNESSES]
 
 
@@ -39,7 +40,7 @@ class Witness:
         return {member: int(text) for member, text in found.items() if text}
 
     def hear(self, heartbeat: Heartbeat) -> Heartbeat:
-        """Returns the highest count heard, once it is durable."""
+        """Record a heartbeat durably, and return the highest count that this member has ever sent."""
         if heartbeat.member not in self._members:
             raise ValueError(f"{heartbeat.member!r} is no catalog member")
         with self._writing:

@@ -1,6 +1,6 @@
 """`graphquilt node`: runs one machine's roles, restarts them, and reports on them.
 
-There is no orderly shutdown. Every role must survive a power cut, so being killed is the way it stops.
+There is no orderly shutdown. Every role must survive a power cut anyway, so it is simply killed.
 """
 
 import logging
@@ -38,7 +38,7 @@ class Service(Protocol):
         """Start its process, and return once that has ended."""
 
     def waiting_for(self) -> str | None:
-        """None if it is ready."""
+        """What the role is waiting for, or None if it is ready."""
 
     def metrics(self) -> Iterable[Metric]: ...
 
@@ -48,7 +48,7 @@ def supervise(home: Home, name: str, data_dir: Path) -> None:
     if not home.credentials.is_node:
         raise UsageError(f"{home.credentials.folder} does not hold a node's credentials")
     if "coordinator" in node.roles or "catalog" in node.roles:
-        _ = home.config  # A mistake in it is named now, and not on the night that this node is elected.
+        _ = home.config  # Report a mistake in the settings now, and not when this node is elected.
     processes.claim(home, name)
     if os.getpgrp() != os.getpid():
         os.setpgrp()
@@ -64,7 +64,7 @@ def supervise(home: Home, name: str, data_dir: Path) -> None:
 class Supervisor:
     def __init__(self, home: Home, node: Node, data_dir: Path) -> None:
         self._home, self._node, self._data_dir = home, node, data_dir
-        self._credentials_expire = home.credentials.expiry()  # Of those that the roles are about to load.
+        self._credentials_expire = home.credentials.expiry()  # The roles are about to load these credentials.
         self.witness = Witness(home.require_cluster(), data_dir)
         self._version = version("graphquilt")
         self._starts = dict.fromkeys(node.roles, 0)
@@ -73,7 +73,7 @@ class Supervisor:
         }
         self.member, self.gateway = None, None
         if "catalog" in node.roles:
-            # Imported here to spare the other nodes, which are nearly all, an HTTP client.
+            # Imported here, so that the many nodes without this role need not load an HTTP client.
             from graphquilt.cluster.membership.member import Member
             from graphquilt.cluster.supervisor.gateway import Gateway
 
@@ -108,7 +108,7 @@ class Supervisor:
         )
 
     def collect(self) -> list[Metric]:
-        """As a Prometheus collector."""
+        """The metrics of every role. This method makes the supervisor a Prometheus collector."""
         expiry = GaugeMetricFamily(
             "graphquilt_credentials_expiry_timestamp_seconds",
             "When the certificates that this node has loaded expire.",
@@ -124,7 +124,7 @@ class Supervisor:
         return metrics.merge(by_role)
 
     def _spend_founding_token(self) -> None:
-        """Each machine has its own copy of the home, and none of them may keep the token once it is used."""
+        """Delete this machine's copy of the founding token once a catalog exists."""
         members, tls = self._home.require_cluster().having("catalog"), self._home.credentials.client_context()
         while self._home.founding_token.exists():
             time.sleep(_TOKEN_POLL_SECONDS)
@@ -139,5 +139,5 @@ class Supervisor:
                 self._data_dir.mkdir(parents=True, exist_ok=True)
                 self._services[role].run()
             except Exception:
-                # A full or missing disk, say. Giving up would need a person, and trying again does not.
+                # The disk may be full or missing. If we keep trying, nobody has to restart us afterwards.
                 log.exception("could not run a role", extra={"role": role})

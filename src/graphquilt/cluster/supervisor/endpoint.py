@@ -1,4 +1,4 @@
-"""The supervisor's port: /metrics, /report, catalog members' heartbeats and the readers' gateway."""
+"""The supervisor's HTTPS server: metrics, the node's report, catalog heartbeats and the readers' gateway."""
 
 import ssl
 from contextlib import suppress
@@ -66,13 +66,14 @@ class _Handler(BaseHTTPRequestHandler):
         if not length.isdecimal() or len(length) > 9 or int(length) > _MAX_REQUEST_BYTES:
             self.send_error(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, "request is too large")
         elif route in (HEARTBEAT_PATH, PERMIT_PATH):
-            self._send(*self._obey(route, addressee, self.rfile.read(int(length))))
+            self._send(*self._handle_node_request(route, addressee, self.rfile.read(int(length))))
         elif gateway:
             self._send(*gateway.forward(self.path, self.rfile.read(int(length))))
         else:
             self.send_error(HTTPStatus.NOT_FOUND)
 
-    def _obey(self, route: str, addressee: str, body: bytes) -> tuple[int, bytes]:
+    def _handle_node_request(self, route: str, addressee: str, body: bytes) -> tuple[int, bytes]:
+        """Handle a heartbeat or an operator's permission, which only nodes may send."""
         supervisor = self.server.supervisor
         if common_name(self.connection) != NODE:
             return HTTPStatus.FORBIDDEN, b"this needs a node's certificate"

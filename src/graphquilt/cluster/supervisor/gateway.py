@@ -1,8 +1,8 @@
-"""The readers' way into the catalog: the few calls of etcd's JSON protocol that reading needs.
+"""The gateway through which readers use the catalog. It allows only the few etcd calls that reading needs.
 
-Readers never reach etcd itself, whose permissions do not look inside a nested transaction. Each request is
-parsed strictly here and written out again, so etcd sees nothing that was not understood. What readers
-can add to etcd is bounded in size, in number and in rate, far below its quota.
+Readers never reach etcd itself, because etcd's permissions do not look inside a nested transaction. Each
+request is parsed strictly here and then written out again, so etcd sees nothing that we did not understand.
+What readers can add to etcd is limited in size, number and rate, to far below its quota.
 """
 
 import re
@@ -21,12 +21,12 @@ from graphquilt.settings import Frozen
 from graphquilt.storage.etcd import NEEDS_LEADER
 
 _LAST_READER_LEASE: Final = 2**32
-"""The numbers that etcd picks itself are far larger, so a reader cannot name a node's lease."""
+"""The IDs that etcd picks for nodes' leases are far larger, so a reader cannot name one of those."""
 _TIMEOUT_SECONDS: Final = 10
 _LONGEST_LEASE_SECONDS: Final = 600
 _LARGEST_PAGE: Final = 5000
 _WRITES_PER_SECOND: Final = 500
-"""Of leases granted or renewed and holds taken. Beyond this, requests wait their turn."""
+"""The limit on leases granted or renewed and holds taken. Requests beyond it wait their turn."""
 MAX_HOLDS: Final = 50_000
 
 _HOLD_KEY: Final = re.compile(rb"holds/[A-Za-z0-9][A-Za-z0-9._-]{0,127}/([0-9]+)")
@@ -94,7 +94,7 @@ _ALLOWED: Final[dict[str, type[Frozen]]] = {
 
 
 class Gateway:
-    """In front of this node's own member. Its errors use etcd's words, which the client goes by."""
+    """Forwards to this node's etcd member. Its errors use etcd's phrases, which the client recognises."""
 
     def __init__(self, node: Node, credentials: Credentials) -> None:
         self._http = httpx.Client(

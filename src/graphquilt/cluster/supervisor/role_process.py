@@ -1,4 +1,4 @@
-"""The process of one role. It imports that role alone."""
+"""The entry point of one role's process. It imports only that role's code."""
 
 import sys
 import threading

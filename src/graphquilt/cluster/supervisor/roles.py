@@ -1,4 +1,4 @@
-"""The roles that are Python processes, as their supervisor sees them."""
+"""Starts and watches the roles that are Python processes: the store, the worker and the coordinator."""
 
 import logging
 import os
@@ -28,7 +28,7 @@ class PythonRole:
         self._pipe: Connection | None = None
         self._pipe_lock = threading.Lock()
         self.code_version: str | None = None
-        """As of the latest scrape. Only workers and coordinators have one."""
+        """The version seen at the latest scrape. Only workers and coordinators have one."""
 
     def run(self) -> None:
         ours, theirs = Pipe()

@@ -1,4 +1,4 @@
-"""The process that loads the pipeline once, and forks a child for each socket that its worker sends."""
+"""The process that loads the pipeline once, and forks a task process for each socket that it is sent."""
 
 import gc
 import os
@@ -16,12 +16,13 @@ from graphquilt.runs.pipeline_loader import Pipeline, load_pipeline
 
 
 def main(home_path: str, name: str) -> None:
+    """Serve the worker whose socket is our standard input, and kill our children when it closes."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The worker decides what Ctrl-C means.
     home = Home(home_path)
     home.data_dir(name).mkdir(parents=True, exist_ok=True)
     logs.configure(home.log_file, node=name, role="task")
     pipeline = load_pipeline()
-    gc.freeze()  # Or each child's collector would touch, and so copy, every page.
+    gc.freeze()  # Otherwise each child's garbage collector would touch, and so copy, every page.
     worker = socket.socket(fileno=sys.stdin.fileno())
     children: set[int] = set()
     while fds := socket.recv_fds(worker, 1, 1)[1]:
@@ -41,14 +42,15 @@ def main(home_path: str, name: str) -> None:
         os.kill(pid, signal.SIGKILL)
     for pid in children:
         os.waitpid(pid, 0)
-    os._exit(0)  # The worker is waiting, and an orderly unloading of the compiler takes a while.
+    os._exit(0)  # We skip the orderly exit, since unloading the compiler is slow and the worker waits.
 
 
 def _serve(line: socket.socket, home: Home, name: str, pipeline: Pipeline) -> None:
+    """The life of a task process: say who we are, and then answer one request on each line."""
     with suppress(OSError):
         # When memory runs out, the kernel should take the task, and not the machine's other roles.
         Path("/proc/self/oom_score_adj").write_text("1000")
-    # Other machines' tasks wait for this machine's store, and the coordinator for its heartbeats.
+    # Tasks get the lowest priority, because other machines wait for this one's store and heartbeats.
     os.nice(19)
     with closing(home.blobs(here=name)) as blobs:
         executor = Executor(pipeline, blobs, home.data_dir(name) / "task-starts.jsonl")

@@ -1,7 +1,7 @@
-"""Telling a process that hangs from one that is slow.
+"""Tells a process that has hung from one that is merely slow.
 
-How long a task has run says nothing, since some take an hour and a starved machine stretches any of them.
-A process hangs if it neither uses a processor nor waits for one.
+The time that a task has run tells us nothing, since some tasks take an hour and an overloaded machine slows
+any of them. So we say that a process has hung if it is neither using a processor nor waiting for one.
 """
 
 import asyncio
@@ -16,11 +16,11 @@ T = TypeVar("T")
 
 LOOK_SECONDS: Final = 1.0
 IDLE_SECONDS: Final = 300.0
-"""Several times as long as any request to storage waits for an answer."""
+"""How long a process may be idle. This is several times the longest timeout of a request to storage."""
 STOPPED_SECONDS: Final = 10.0
-"""For a process that a signal has stopped, while its worker runs on."""
+"""How long a process may stay stopped by a signal while its worker is running."""
 PROGRESS_CPU_SECONDS: Final = 0.1
-"""Less than this may be the timers of its libraries' threads."""
+"""Less CPU time than this is not progress, since the timers of libraries' threads use a little."""
 
 
 class HungError(Exception):
@@ -35,7 +35,7 @@ class Sample(NamedTuple):
 
 
 class HangDetector:
-    """Of one process."""
+    """Watches one process."""
 
     def __init__(self, pid: int) -> None:
         self._pid = pid
@@ -43,7 +43,7 @@ class HangDetector:
         self._cpu_seconds = self._idle_seconds = self._stopped_seconds = 0.0
 
     async def guard(self, answer: Awaitable[T]) -> T:
-        """Awaits the process's answer, or raises `HungError`."""
+        """Await the process's answer, or raise `HungError`."""
         waiting = asyncio.ensure_future(answer)
         try:
             while not (await asyncio.wait([waiting], timeout=LOOK_SECONDS))[0]:
@@ -55,7 +55,10 @@ class HangDetector:
         return waiting.result()
 
     def judge(self, sample: Sample, now: float) -> None:
-        # Time in which we could not look does not count, for the whole machine may have been paused.
+        """Take one sample into account, and raise `HungError` if the process has now been idle for too
+        long.
+        """
+        # Time in which we could not look does not count, because the whole machine may have been paused.
         passed = 0 if self._looked is None else min(now - self._looked, 2 * LOOK_SECONDS)
         self._looked = now
         if sample.runnable or sample.cpu_seconds >= self._cpu_seconds + PROGRESS_CPU_SECONDS:

@@ -1,8 +1,4 @@
-"""The long-lived processes in which a worker's tasks run.
-
-A task that holds the GIL, leaks or is killed for its memory then harms only its own process. They are
-forked from a *fork_server* that has loaded the pipeline, so a new one is warm in milliseconds.
-"""
+"""A worker's pool of task processes, which it asks the fork server for as it needs them."""
 
 import asyncio
 import os
@@ -19,12 +15,12 @@ from graphquilt.cluster.task_processes.hangs import HangDetector, HungError
 _LONGEST_LINE: Final = 1 << 26
 _CLOSE_SECONDS: Final = 10.0
 _ENVIRONMENT: Final = {
-    # A slot is one core.
+    # Each task is given its cores by the schedule, so libraries must not start threads of their own.
     "OMP_NUM_THREADS": "1",
     "OPENBLAS_NUM_THREADS": "1",
     "MKL_NUM_THREADS": "1",
     "ARROW_IO_THREADS": "1",
-    # Left alone, glibc gives large arrays back at once, and every task faults their pages in afresh.
+    # By default glibc returns large arrays to the kernel at once, and the next task faults them in again.
     "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
     "MALLOC_TRIM_THRESHOLD_": str(512 << 20),
     "ARROW_DEFAULT_MEMORY_POOL": "system",
@@ -32,7 +28,7 @@ _ENVIRONMENT: Final = {
 
 
 class TaskProcessError(Exception):
-    pass
+    """A task's process died, hung or could not be started."""
 
 
 class _TaskProcess(NamedTuple):
@@ -42,21 +38,25 @@ class _TaskProcess(NamedTuple):
 
 
 class ProcessPool:
-    """Starts loading at once. All but `close` is for one event loop."""
+    """Starts its fork server at once. Every method but `close` must be called from one event loop."""
 
     def __init__(self, home: Path, name: str) -> None:
         self.name = name
         self.code_version = ""
-        """Of the pipeline that the fork_server loaded. Known once `warm` has returned."""
+        """The version of the pipeline that the fork server loaded. It is known once `warm` has returned."""
         self._command = [sys.executable, "-m", "graphquilt.cluster.nursery", str(home), name]
         self._idle: list[_TaskProcess] = []
         self._start_fork_server()
 
     async def warm(self) -> None:
+        """Wait until the pipeline has loaded, and start one process."""
         self._idle.append(await self._take())
 
     async def ask(self, request: bytes, expires: float) -> bytes:
-        """The child is killed if it hangs, or if this is cancelled, since nobody then wants its answer."""
+        """Have an idle process run the request, and return its answer.
+
+        The process is killed if it hangs, or if this call is cancelled, since nobody then wants its answer.
+        """
         child = await self._take()
         try:
             child.writer.write(b"%f %b\n" % (expires, request))
@@ -75,15 +75,15 @@ class ProcessPool:
         return answer
 
     def close_idle(self) -> None:
-        """Let the idle children go, before their event loop does."""
+        """Let the idle processes end. Call this before their event loop closes."""
         while self._idle:
             self._idle.pop().writer.close()
 
     def close(self) -> None:
-        """The fork_server takes the closing of its socket as the request to end, so our death ends it too."""
+        """The fork server ends when its socket closes, which also makes it end if we die."""
         self._socket.close()
         if not self._has_forked:
-            self._fork_server.kill()  # It may still be loading, and has no children to see to.
+            self._fork_server.kill()  # It may still be loading, and has no children to stop.
         with suppress(subprocess.TimeoutExpired):
             self._fork_server.wait(_CLOSE_SECONDS)
         self._fork_server.kill()
@@ -139,7 +139,7 @@ class ProcessPool:
 
 
 async def _read_line(reader: asyncio.StreamReader) -> bytes:
-    """Empty if the other process ended first."""
+    """Read a line, or return nothing if the other process ends first."""
     with suppress(ConnectionError, asyncio.IncompleteReadError):
         return await reader.readuntil()
     return b""

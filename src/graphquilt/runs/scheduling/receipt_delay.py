@@ -20,14 +20,14 @@ class ReceiptDelay:
     def __init__(self, now: float, *, resumed: bool) -> None:
         self._waiting: list[Receipt | Free] = []
         self._until = now
-        self._predecessors_orders_expire = now + EXPIRED_SECONDS if resumed else now
+        self._inherited_requests_expire = now + EXPIRED_SECONDS if resumed else now
         self._expiries: dict[int, dict[int, float]] = {}
         """When each unanswered request to train expires, by partition and then by attempt."""
 
     def __bool__(self) -> bool:
         return bool(self._waiting)
 
-    def ordered(self, start: Start, now: float) -> None:
+    def requested(self, start: Start, now: float) -> None:
         if (task := start.request.task).step == PARTITION_STEP:
             self._expiries.setdefault(task.number, {})[start.attempt] = now + EXPIRED_SECONDS
 
@@ -37,7 +37,7 @@ class ReceiptDelay:
     def add(self, item: Receipt | Free) -> None:
         if isinstance(item, Receipt) and item.task.step == PARTITION_STEP and not item.result.unfinished:
             expiries = self._expiries.pop(item.task.number, {}).values()
-            self._until = max(self._until, self._predecessors_orders_expire, *expiries)
+            self._until = max(self._until, self._inherited_requests_expire, *expiries)
         self._waiting.append(item)
 
     def release(self, now: float) -> list[Receipt | Free]:

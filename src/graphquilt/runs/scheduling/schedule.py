@@ -125,7 +125,7 @@ class Schedule:
 
     def _instruct(self, instruction: Instruction) -> None:
         if isinstance(instruction, events.Start):
-            self._delay.ordered(instruction, self._now)
+            self._delay.requested(instruction, self._now)
         self._out.append(instruction)
 
     def _apply(self, event: Event) -> None:
