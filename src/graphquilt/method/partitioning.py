@@ -1,38 +1,49 @@
-"""The cut: seeded by bisecting the frame, refined by votes, and balanced by prices.
+"""Balanced graph partitioning by label propagation, seeded by recursive bisection of the landmarks.
 
-Each round, a node's hyperedge votes on where the node should be, which gives it a few *bids*. The Social
-Hash Partitioner keeps the balance by pairing moves through a master. Here a crowded partition charges a
-price instead, found from a small sample of the bids, so that only one number a partition is shared.
+In each round a node's neighbours vote for the partitions that they are in, and the node *bids* for those
+with the most votes. Each partition has a *price*, and the node goes where its bid minus the price is highest.
+A crowded partition raises its price, and an empty one lowers it below zero. Prices are found from a small
+sample of the bids, so the workers need to share only one number for each partition.
 """
 
 import numpy as np
 
-from graphquilt.kernels.columns import F32, I32, I64
+from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.linalg import add_scaled, dot, inverse_length, set_scaled
 from graphquilt.kernels.randomness import below, fraction, mix
-from graphquilt.method.arcs import Arcs
+from graphquilt.method.arcs import MOST_ARCS, Arcs
 from graphquilt.settings import DIMENSION
 
 NOWHERE = -1
+"""The label of a node that does not vote."""
 
-WORK_OF_A_NODE = 4
-"""A node costs a partition as much as so many arcs."""
+WORK_OF_A_NODE = 40
+"""Training a node costs as much as training this many arcs, because of its negatives."""
 
 BIDS = 4
-"""A node bids for the three partitions with most votes, and one at random so that a crowd can always
-disperse. A bid is its votes * 2^16 + the partition."""
+"""A node bids for the three partitions with the most votes, and for one at random, so that prices can move
+it out of a crowded region or into an empty partition. A bid is stored as its votes * 2^16 + the partition."""
 
 _ALL_VOTES = 1024
-LOYALTY = 0.12
-"""A node's vote for where it is, against 1 for all its neighbours. It damps the swapping of places."""
-_SLACK = 1.05
-"""A partition's price rises only once it draws this much of an even share."""
+"""The votes of all of a node's neighbours add up to this."""
+_OWN_VOTE = 0.08
+"""A node's vote for its own partition, as a share of its neighbours' votes. Without it, neighbours would
+often swap partitions in every round."""
+_LEAST_LOAD, _MOST_LOAD = 0.9, 1.05
+"""The range in which prices keep a partition's work, as a share of the mean. With only an upper limit, the
+room to spare in all the partitions would be taken from the few least attractive, and would empty them."""
+_TOLERANCE = 0.02
+"""A price moves back towards zero only while the load is this far inside its range."""
+_WEIGHT_OF_OTHER_TYPES = 0.3
+"""In the cut, a landmark's links to other types should weigh at least this share of those to its own."""
+_MOST_GAIN = 8.0
+"""No link is strengthened by more than this factor, since a lone weak link may be an accident."""
 
 
 @kernel("f4[::1](f4[:, ::1], i4[::1], i8)")
 def _main_axis(vectors: F32, members: I32, seed: int) -> F32:
-    """Where members lie along an axis that parts them well, found by 2-means on a sample."""
+    """Each member's position along an axis that separates them well, found by 2-means on a sample."""
     axis, stride = np.zeros((3, DIMENSION), np.float32), len(members) // 2048 + 1
     for i in range(0, len(members), stride):
         add_scaled(axis, 0, stride / len(members), vectors, members[i])
@@ -53,7 +64,7 @@ def _main_axis(vectors: F32, members: I32, seed: int) -> F32:
 
 
 def bisect(vectors: F32, work: I64, partitions: int, seed: int) -> I32:
-    """Partitions of equal work, whose vectors lie close together."""
+    """Halve the vectors again and again, into compact partitions of equal work. Returns their labels."""
     labels = np.zeros(len(vectors), np.int32)
     pending = [(np.arange(len(vectors), dtype=np.int32), 0, partitions)]
     while pending:
@@ -69,43 +80,60 @@ def bisect(vectors: F32, work: I64, partitions: int, seed: int) -> I32:
 
 
 def firm_bids(labels: I32) -> I32:
+    """Bids that keep each node in the given partition, whatever the prices are."""
     return labels.repeat(BIDS).reshape(-1, BIDS)
 
 
-@kernel("i4[:, ::1](i8[::1], i4[::1], f4[::1], i4[::1], f8, i8, i8)")
-def _bid(
-    bounds: I64, heads: I32, weights: F32, labels: I32, loyalty: float, partitions: int, seed: int
-) -> I32:
+@kernel("i4[:, ::1](i8[::1], i4[::1], f4[::1], i4[::1], b1[::1], i8, i8)")
+def _bid(bounds: I64, heads: I32, weights: F32, labels: I32, pinned: Mask, partitions: int, seed: int) -> I32:
     bids = np.empty((len(bounds) - 1, BIDS), np.int32)
     tally, named = np.zeros(partitions + 1, np.float32), np.empty(partitions + 2, np.int32)
     for node in range(len(bids)):
-        count, whole, own = 1, 1e-20, mix(seed, node)
+        count, whole, draw = 1, 1e-20, mix(seed, node)
         named[0], tally[labels[node] + 1] = labels[node] + 1, 1e-30
         for arc in range(bounds[node], bounds[node + 1]):
-            place = labels[heads[arc]] + 1  # NOWHERE is tallied too, which spares a branch
+            place = labels[heads[arc]] + 1  # NOWHERE is tallied too, which saves a branch.
             named[count] = place
             count += tally[place] == 0
             tally[place] += weights[arc]
             whole += weights[arc]
-        # The jitter in the votes lets a price move just a part of a crowd of like nodes.
-        first = second = third = spare = (own & 31) << 16 | below(own, partitions)
+        # A little noise is added to the votes, so that a price can move some of many identical nodes.
+        own_vote = _OWN_VOTE + pinned[node]
+        first = second = third = spare = (draw & 31) << 16 | below(draw, partitions)
         for place in named[:count]:
-            share = tally[place] / whole + (loyalty if place - 1 == labels[node] else 0)
-            offer = int(share * _ALL_VOTES) + 32 + (mix(own, place) & 15) << 16 | place - 1
+            share = tally[place] / whole + (own_vote if place - 1 == labels[node] else 0)
+            offer = int(share * _ALL_VOTES) + 32 + (mix(draw, place) & 15) << 16 | place - 1
             third = max(third, min(second, offer))
             second, first, tally[place] = max(second, min(first, offer)), max(first, offer), 0
         bids[node] = first, second, third, spare
     return bids
 
 
-def bid(arcs: Arcs, labels: I32, partitions: int, seed: int, loyalty: float = LOYALTY) -> I32:
-    """(nodes, BIDS). `labels` has the partition, or NOWHERE, of the nodes and then of the other heads."""
-    return _bid(*arcs, labels, loyalty, partitions, seed)
+def bid(arcs: Arcs, labels: I32, pinned: Mask, partitions: int, seed: int) -> I32:
+    """Each node's bids, with the shape (nodes, BIDS).
+
+    `labels` has a partition, or NOWHERE, for the nodes and then for the other heads of their arcs. A `pinned`
+    node's own vote counts for more than all its neighbours' votes, so only a price can move it.
+    """
+    return _bid(*arcs, labels, pinned, partitions, seed)
+
+
+@kernel("b1[::1](i8[::1], i4[::1], f4[::1], f4[::1], i4[::1])")
+def above_their_neighbours(bounds: I64, heads: I32, weights: F32, degrees: F32, types: I32) -> Mask:
+    """Whether each node has a higher degree than most of its neighbours of other types, counted by weight."""
+    above = np.empty(len(bounds) - 1, np.bool_)
+    for node in range(len(above)):
+        margin = 0.0
+        for arc in range(bounds[node], bounds[node + 1]):
+            if types[heads[arc]] != types[node]:
+                margin += weights[arc] * np.sign(degrees[node] - degrees[heads[arc]])
+        above[node] = margin > 0
+    return above
 
 
 @kernel("i4[::1](i4[:, ::1], i4[::1])")
 def choose(bids: I32, prices: I32) -> I32:
-    """The partition of each node's best bid, after prices."""
+    """For each node, the partition where its bid minus the price is highest."""
     labels = np.empty(len(bids), np.int32)
     for node in range(len(bids)):
         best = -(1 << 60)
@@ -116,31 +144,67 @@ def choose(bids: I32, prices: I32) -> I32:
 
 
 def sample_by_work(work: I64, count: int) -> I64:
-    """`count` rows, each standing for an equal share of the work."""
+    """Choose `count` rows, with repeats, so that each stands for an equal share of the work."""
     running = np.cumsum(work)
     marks = (2 * np.arange(count if len(work) else 0) + 1) * work.sum() // (2 * count)
     return np.asarray(np.searchsorted(running, marks, side="right"))
 
 
-def clear_market(sample: I32, prices: I32) -> I32:
-    """Starting from `prices`, find some at which no partition draws much more than its share of the bids."""
+def find_prices(sample: I32, prices: I32) -> I32:
+    """Adjust the prices until each partition wins about an even share of the sampled bids.
+
+    A price stays at zero unless it is needed, since any other price moves nodes away from their neighbours.
+    """
     partitions = len(prices)
-    capacity = _SLACK * len(sample) / partitions
     steps, trend = np.full(partitions, 16.0), np.zeros(partitions)
     for _ in range(40):
-        excess = np.bincount(choose(sample, prices), minlength=partitions) / capacity - 1
-        direction = np.where(excess > 0, 1, np.where((excess < -0.02) & (prices > 0), -1, 0))
-        # Stride out while a price keeps going one way; shorten the step once it has overshot.
+        load = np.bincount(choose(sample, prices), minlength=partitions) * partitions / len(sample)
+        rising = (load > _MOST_LOAD) | ((prices < 0) & (load > _LEAST_LOAD + _TOLERANCE))
+        falling = (load < _LEAST_LOAD) | ((prices > 0) & (load < _MOST_LOAD - _TOLERANCE))
+        direction = rising.astype(np.float64) - falling
+        # A step grows while the price keeps going one way, and shrinks once the price has overshot.
         steps = np.clip(steps * np.where(direction * trend > 0, 1.3, 0.5), 1, 128)
-        prices, trend = np.maximum(prices + direction * steps, 0).astype(np.int32), direction
+        prices, trend = prices + np.rint(direction * steps).astype(np.int32), direction
     return prices
 
 
-def refine(arcs: Arcs, labels: I32, work: I64, partitions: int, seed: int) -> I32:
-    """The same rounds, on a graph that fits in one process."""
+@kernel("f4[::1](i8[::1], i4[::1], f4[::1], i4[::1])")
+def _weights_between_types(bounds: I64, heads: I32, weights: F32, types: I32) -> F32:
+    raised = weights.copy()
+    for node in range(len(bounds) - 1):
+        same, other = 0.0, 1e-20
+        for arc in range(bounds[node], bounds[node + 1]):
+            if types[heads[arc]] == types[node]:
+                same += weights[arc]
+            else:
+                other += weights[arc]
+        gain = min(max(_WEIGHT_OF_OTHER_TYPES * same / other, 1.0), _MOST_GAIN)
+        for arc in range(bounds[node], bounds[node + 1]):
+            if types[heads[arc]] != types[node]:
+                raised[arc] *= gain
+    return raised
+
+
+def tie_types_together(links: Arcs, types: I32) -> Arcs:
+    """Strengthen a landmark's links to other types, if they are weak beside those to its own type.
+
+    Most links join two landmarks of one type, such as two products with the same buyers. Yet most edges join
+    different types, and a cut that separated the products from their buyers would cut all of those.
+    """
+    return links._replace(weights=_weights_between_types(*links, types))
+
+
+def divide_landmarks(links: Arcs, regions: F32, degrees: F32, partitions: int, seed: int) -> I32:
+    """Give each landmark a first partition, by bisecting `regions` and then voting over the links.
+
+    A landmark with more edges attracts more nodes to its partition, but a hub attracts few for its degree,
+    because its neighbours lie everywhere. If hubs counted in full, some partitions would get only hubs.
+    """
+    work = np.sqrt(np.minimum(degrees, MOST_ARCS)).astype(np.int64)
+    labels, nobody = bisect(regions, work, partitions, seed), np.zeros(len(work), np.bool_)
     prices, sample = np.zeros(partitions, np.int32), sample_by_work(work, min(len(work), 200 * partitions))
     for turn in range(4):
-        bids = bid(arcs, labels, partitions, seed ^ turn)
-        prices = clear_market(bids[sample], prices)
+        bids = bid(links, labels, nobody, partitions, seed ^ turn)
+        prices = find_prices(bids[sample], prices)
         labels = choose(bids, prices)
     return labels

@@ -1,7 +1,7 @@
 """The cut stage: give each node to one partition, so that few arcs are cut and the work is even.
 
 This is label propagation, balanced by an auction. In each round a node bids for the partitions that its
-neighbours are in, and a partition that draws too many bids raises its price.
+neighbours are in, and each partition's price rises or falls until it wins about an even share.
 """
 
 from collections.abc import Sequence
@@ -10,7 +10,7 @@ from typing import Annotated
 import numpy as np
 
 from graphquilt.dataflow import Outputs, Shuffle, Table, Task, step
-from graphquilt.kernels.columns import I32, I64, Columns, Ragged, Weights, Width
+from graphquilt.kernels.columns import I32, I64, Columns, Mask, Ragged, Weights, Width
 from graphquilt.kernels.grouping import group
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import handles, partitioning
@@ -70,23 +70,35 @@ def vote(
     labels, voters = np.full(len(graph.handles), NOWHERE, np.int32), np.flatnonzero(voting)
     their_bids = look_up(last_bids, graph.handles.take(voters)).bids
     labels[voters] = partitioning.choose(their_bids, _or_free(task, last_prices))
-    # The landmarks stay put while the other nodes gather round them, or the two would swap places for ever.
-    loyalty = 1.0 if turn == 1 else partitioning.LOYALTY
     seed = derive(task.spec.settings.seed, "vote", turn, task.index)
-    bids = partitioning.bid(graph.arcs, labels, partitions, seed, loyalty)
+    bids = partitioning.bid(graph.arcs, labels, _pinned(graph, turn, start), partitions, seed)
 
-    # Only the last round's prices decide the balance, so only they need a large sample.
-    per_partition = 1000 if turn == ROUNDS else 250
+    # Only the last round's prices decide the balance, so only they need a large sample. A thousand bids
+    # measure a partition's load to 3%. One task reads them all, so it gets more only if partitions are few.
+    per_partition = min(max(1000, 2**20 // partitions), 4000) if turn == ROUNDS else 250
     count = -(-per_partition * partitions // shards)
     sample = partitioning.sample_by_work(graph.lengths + WORK_OF_A_NODE, count)
     return Voted(Table.write(task, Bids(bids)), sample=Bids(bids[sample]))
+
+
+def _pinned(graph: Graph, turn: int, start: Start) -> Mask:
+    """The nodes that keep their partition in this round.
+
+    If all nodes moved at once, shoppers would go where their products were, just as the products left for
+    where the shoppers were. So in the first round the landmarks stay put, and in the last round the side with
+    the higher degrees does. Last night's cut gets only the last round, so there every node is free to move.
+    """
+    if turn == ROUNDS and not start.same_cut:
+        degrees, types = handles.degrees(graph.handles), handles.types(graph.handles)
+        return partitioning.above_their_neighbours(*graph.arcs, degrees, types)
+    return np.full(len(graph.lengths), turn == 1)  # In the first round only landmarks have a partition.
 
 
 @step("cut", per="run")
 def price(task: Task, sample: Bids, last_prices: Prices | None) -> Prices:
     """Find prices at which this round's bids would fill the partitions evenly."""
     prices = _or_free(task, last_prices)
-    return Prices(partitioning.clear_market(sample.bids, prices) if len(sample.bids) else prices)
+    return Prices(partitioning.find_prices(sample.bids, prices) if len(sample.bids) else prices)
 
 
 def _or_free(task: Task, prices: Prices | None) -> I32:

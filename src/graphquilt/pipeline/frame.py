@@ -110,10 +110,10 @@ def sketch(task: Task, every: Landmarks, sizes: Sequence[ShardSize], newcomers: 
 
 def _divide(task: Task, nodes: I64, arcs: Arcs, codes: U8) -> I32:
     seed, partitions = derive(task.spec.settings.seed, "seeds"), layout(task.spec).partitions
-    work = np.sqrt(handles.degrees(nodes)).astype(np.int64)
-    regions = sketching.regions(arcs, codes, handles.types(nodes), task.threads)
-    rough = partitioning.bisect(regions, work, partitions, seed)
-    return partitioning.refine(arcs, rough, work, partitions, seed)
+    types = handles.types(nodes)
+    links = partitioning.tie_types_together(arcs, types)
+    regions = sketching.regions(links, codes, types, task.threads)
+    return partitioning.divide_landmarks(links, regions, handles.degrees(nodes), partitions, seed)
 
 
 @step("frame", per="run", threaded=True)

@@ -14,7 +14,6 @@ from graphquilt.kernels.linalg import aligned, lengths
 from graphquilt.kernels.quantization import Codes4, Codes8
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import gate, subgraph, training
-from graphquilt.method.partitioning import WORK_OF_A_NODE
 from graphquilt.method.subgraph import Anchors, Subgraph
 from graphquilt.method.training import Model
 from graphquilt.pipeline.common import Graph, Vectors
@@ -22,6 +21,7 @@ from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.pack import PackedAnchors, PartitionSize
 from graphquilt.settings import DIMENSION
 
+_ARCS_PER_NODE = 4
 _PAIRS_PER_WORK = {"frame": 1.5, "random": 3}
 _CHEAP_PAIRS = 500_000
 """A small partition is trained for longer, on up to so many pairs, which take a tenth of a second."""
@@ -115,7 +115,7 @@ def unpack(graph: Graph, packed: PackedAnchors, size: PartitionSize) -> tuple[Su
 
 def first_facts(task: Task, whole: Subgraph, size: PartitionSize, last_night: F32 | None) -> PartitionFacts:
     """The partition's figures before any training, which include how long an attempt is to be."""
-    work = size.arcs + WORK_OF_A_NODE * len(whole.owned)
+    work = size.arcs + _ARCS_PER_NODE * len(whole.owned)
     pairs = max(work * _PAIRS_PER_WORK[task.spec.settings.start], min(100_000 + 4 * work, _CHEAP_PAIRS))
     share = 1 if last_night is None else training.share_of_training(lengths(last_night) == 0)
     return PartitionFacts(

@@ -1,0 +1,35 @@
+"""Prices, bids and the first partitions of the landmarks."""
+
+import numpy as np
+
+from graphquilt.method import partitioning
+from graphquilt.method.arcs import Arcs
+
+
+def loads(labels, partitions):
+    return np.bincount(labels, minlength=partitions) * partitions / len(labels)
+
+
+def test_prices_fill_partitions_that_nobody_prefers():
+    """The others are all under the upper limit, so that limit alone would leave these nearly empty."""
+    random, partitions, unwanted = np.random.default_rng(0), 200, 4
+    places = random.integers(unwanted, partitions, (200_000, partitioning.BIDS))
+    places[:, -1] = random.integers(partitions, size=len(places))
+    bids = (random.integers([600, 300, 200, 32], size=places.shape) << 16 | places).astype(np.int32)
+    free = np.zeros(partitions, np.int32)
+    assert loads(partitioning.choose(bids, free), partitions).min() < 0.1
+    found = loads(partitioning.choose(bids, partitioning.find_prices(bids, free)), partitions)
+    assert 0.85 < found.min() < found.max() < 1.1
+
+
+def test_partitions_that_are_already_even_cost_nothing():
+    bids = partitioning.firm_bids(np.arange(800, dtype=np.int32) % 8)
+    assert not partitioning.find_prices(bids, np.zeros(8, np.int32)).any()
+
+
+def test_two_neighbours_swap_places_unless_one_is_pinned():
+    labels, free = np.array([0, 1], np.int32), np.zeros(2, np.int32)
+    pair = Arcs.of(labels, 1 - labels, np.ones(2, np.float32), 2)
+    above = partitioning.above_their_neighbours(*pair, np.array([9, 1], np.float32), types=labels)
+    for pinned, expected in ((np.zeros(2, bool), [1, 0]), (above, [0, 0])):
+        assert partitioning.choose(partitioning.bid(pair, labels, pinned, 2, 0), free).tolist() == expected

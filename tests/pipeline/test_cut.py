@@ -1,0 +1,30 @@
+"""The cut leaves no partition much smaller or larger than the others, and keeps neighbours together."""
+
+import numpy as np
+import pytest
+
+from benchmarks.shapes import communities, edge_table, star
+from graphquilt.method.partitioning import WORK_OF_A_NODE
+from tests.pipeline.embedding import embed
+
+
+def cut_of(folder, *tables, **settings):
+    """Each partition's work as a share of the mean, and the share of arcs that are cut."""
+    done = embed(folder, *tables, until="assign", **settings)
+    graph, owners = done.output("collect", 0, "graph"), done.output("assign", 0, "owners").partitions
+    work = np.bincount(owners, graph.lengths + WORK_OF_A_NODE, settings["partitions"])
+    return work / work.mean(), (owners[graph.arcs.tails()] != owners[graph.heads]).mean()
+
+
+@pytest.mark.parametrize("nodes_per_landmark", [None, 200])
+def test_hubs_leave_no_partition_nearly_empty(tmp_path, nodes_per_landmark):
+    hubs = [star(30_000)[:, hub::2] + np.array([[0], [40_000 + hub]]) for hub in range(6)]
+    edges = edge_table(*np.hstack([communities(30_000), *hubs]))
+    work, _ = cut_of(tmp_path, edges, partitions=64, nodes_per_landmark=nodes_per_landmark)
+    assert 0.8 < work.min() < work.max() < 1.2
+
+
+def test_shoppers_stay_with_their_products(tmp_path):
+    edges = edge_table(*communities(16_000, size=1000), src_type="shopper", dst_type="product")
+    _, arcs_cut = cut_of(tmp_path, edges, partitions=32)
+    assert arcs_cut < 0.55
