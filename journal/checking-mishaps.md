@@ -1,0 +1,80 @@
+# Checking mishaps
+
+[The checker](the-checker.md) found nothing wrong at `5e38b48`, and an outside test of that commit then found 24 defects. Most came
+from operators' commands, or from machines that were sick and not dead, and the checker tried neither. This entry is about
+teaching it those. Its author wrote none of the fixes, but read them in order to plant bugs in them.
+[The list of promises](../docs/promises.md) has the rules and the faults.
+
+## Choices
+
+- **The new faults have a deck of their own**, behind `--mishaps`. Adding them to the old deck would have changed what every
+  recorded seed means.
+- **A mishap lasts until a whole run has got through.** With a fixed length, a cluster that simply waited would pass.
+- **There is still no search for a linearisation.** A run becomes current by itself at most once, and each other time has a
+  command with a start and an end. So the old rules of order judge the sightings that no command explains, and
+  `switches_stick` judges the rest. A command that got no answer is allowed to take effect up to 30 s later.
+- **Clocks are stepped inside Python**, by 30 days, because the suite may not set the machine's clock. The step is so large that
+  it can be taken out of the workers' records of task starts again.
+- **Retention is judged group by group**, as [the documents](../docs/runs.md#retention) have it. The old rule let any three
+  later runs excuse a missing one. The clients now also list the runs after each of their own, so a loss is seen soon.
+
+One old expectation had to change. A run that is overtaken by a newer snapshot used to be published without becoming current,
+and is now held, with exit code 3. The checker accepts that only if a newer run or a rollback may really have come first.
+
+## Planted bugs
+
+Each was planted alone, with `python -m tests.faults plant FOLDER BUG`, and caught in its last trial. Four were missed at first:
+see [Wrong guesses](#wrong-guesses). `rollback-by-age` was then judged again from the same history. None of these trials is in the
+suite, because each takes minutes. The suite tests the rules on histories made by hand.
+
+| Bug | What is planted | The rule that caught it |
+|---|---|---|
+| `no-cancel` | `cancel` says that it worked, and does nothing | `cancelled_for_good` |
+| `no-hold` | No run is ever held | `held_until_promoted` |
+| `rollback-undone` | A run under way ignores a rollback | `switches_stick` |
+| `rollback-by-age` | A plain rollback goes to the next older published run | `rollbacks_avoid_rejected_runs` |
+| `eager-retention` | Only the last three runs and the current one are kept | `retention` |
+| `no-owner` | Stores obey any catalog, and it sweeps what it does not know | `strange_catalogs_delete_nothing` |
+| `founds-unasked` | Blank members found a catalog | `strange_catalogs_delete_nothing` |
+| `blames-the-run` | A task's first failure ends the run | `runs_finish_unaided` |
+| `waits-for-ever` | No task is raced, or taken for hung | `sick_machines_stop_no_run` |
+| `one-version` | A leader fails a run of another code version | `runs_finish_unaided` |
+| `wall-clock` | A task is timed from the worker's clock to the leader's | `times_are_sane` |
+
+## The long form
+
+The system at `7f7260f`, with 11 minutes of faults for each seed, on a machine whose load was about twice its cores. The two seeds
+were picked beforehand, because their first mishaps differ.
+
+| Seed | Runs | Mishaps | Other faults | Cancels, promotes and rollbacks | Lookups | Exports | Violations |
+|---|---|---|---|---|---|---|---|
+| 82 | 27 | 6 | 8 | 7 | 9,406 | 113 | none |
+| 121 | 27 | 6 | 7 | 7 | 8,792 | 107 | none |
+
+Between them they had 12 of the 14 mishaps. Of the other two, the sick worker is in the short form, and the hang of one worker
+passed in a separate trial. An earlier history, of seed 41, was cut short when other work filled the disk and the recorder could not
+write. Its one violation is an export that failed for lack of space.
+
+Coping can be slow. With the tasks of two of the four workers hanging, a run of about 6 s once took 99 s, and `status` gave no reason.
+
+## Wrong guesses
+
+Each of these left the checker passing while it tested nothing, and only a planted bug showed it.
+
+- **The commands did not race.** A new process takes a second or more to start, and a small run is driven in about two. In one
+  trial all four cancels came after the run's end, and `rollback-undone` was missed. Racing commands now come from a process that
+  has already imported the package, and are timed by the share of partitions that are saved.
+- **The sick worker was not sick.** With 4 MiB to spare, its processes ran every small task in memory that they already had, and
+  `blames-the-run` was missed. It now gets no more memory at all, and the fault counts only if `cluster status` names the worker.
+- **A rejected run had to be seen published before the rollback.** It seldom was, so `rollback-by-age` was missed. It is enough
+  that the run had been submitted.
+- **The only run that `eager-retention` could take too early was held by the slow reader.** The episode now publishes one more.
+
+## What it does not show
+
+- A run's total `seconds` is not judged if the client's or the leader's clock was stepped during it. The documents say that it is
+  then wrong. The times of its stages are judged always.
+- etcd's clock is never stepped, and neither is the one that TLS reads.
+- The newer version is the same code under another code version. No upgrade goes far enough to make a run start again.
+- A hung task is one that a signal has stopped. One that sleeps is killed only after five minutes, and has a test of its own.
+- Nothing checks that a cancelled run's blobs are freed, or tries a deadline, under this load.
