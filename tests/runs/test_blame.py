@@ -5,7 +5,7 @@ import pytest
 from graphquilt.runs.scheduling import blame
 from graphquilt.runs.scheduling.blame import WorkerHealth
 from graphquilt.runs.scheduling.events import End, Joined, Left, Start
-from tests.runs.bench import Bench, step
+from tests.runs.bench import PATIENCE, Bench, ref, step
 
 
 def fleet(names):
@@ -30,7 +30,7 @@ def workers_tried(bench):
     return [start.worker for start in bench.all(Start)]
 
 
-@pytest.mark.parametrize("kind", ["crash", "usage", "unavailable"])
+@pytest.mark.parametrize("kind", ["crash", "usage", "unavailable", "broken promise"])
 def test_a_sick_worker_is_rested_and_named_and_the_run_goes_on(kind):
     bench = play(Bench(step("x", 30), workers=fleet("abc")), lambda start: start.worker == "a", kind)
     assert not bench.all(End)
@@ -66,7 +66,7 @@ def test_the_last_worker_is_never_rested():
 def test_bad_input_is_blamed_once_other_machines_agree():
     bench = play(Bench(step("x", 1), workers=fleet("abcdefgh")), lambda start: True, "usage")
     assert bench.all(End) == [End("failed", "oh dear (on a, b, c, d)", 2)]
-    assert not bench.health.has_strikes("a")
+    assert not bench.health.with_strikes()
 
 
 def test_bad_input_is_not_retried_where_there_is_one_machine():
@@ -85,7 +85,7 @@ def test_the_first_worker_to_join_a_leader_cannot_fail_the_run_alone():
 def test_an_outage_of_storage_is_held_against_no_worker():
     bench = Bench(step("x", 30), workers=fleet("abc"))
     play(bench, lambda start: bench.now < 60, "unavailable", seconds=1)
-    assert not any(map(bench.health.has_strikes, "abc"))
+    assert not bench.health.with_strikes()
 
 
 def test_crashes_of_machines_are_not_held_against_a_task_as_its_own_are():
@@ -95,7 +95,7 @@ def test_crashes_of_machines_are_not_held_against_a_task_as_its_own_are():
         bench.tell(Left(worker), Joined(worker, 1, "toy"))
     earlier = len(bench.all(Start)) - 1
     play(bench, lambda start: True)
-    assert len(bench.all(Start)) - earlier >= blame.MAX_CRASHES
+    assert len(bench.all(Start)) - earlier == blame.MAX_CRASHES
     assert [(end.state, end.exit_code) for end in bench.all(End)] == [("failed", 1)]
 
 
@@ -114,3 +114,55 @@ def test_one_machine_that_dies_under_every_task_does_not_fail_the_run():
         bench.wait(1)
     assert not bench.all(End)
     assert "went down" in bench.health.failing()["a"]
+
+
+@pytest.mark.parametrize("kind", ["crash", "unavailable"])
+def test_a_sick_worker_is_named_before_any_long_task_has_finished_and_does_not_drain_the_queue(kind):
+    bench = Bench(step("x", 2000), workers=[(name, 8) for name in "abcdef"])
+    while bench.now < 300:
+        for start in bench.all(Start):
+            if start.worker == "a" and start.attempt in bench.schedule.workers.attempts:
+                bench.fail(start, kind)
+        bench.wait(1)
+    assert list(bench.health.failing()) == ["a"]
+    assert workers_tried(bench).count("a") < 100
+
+
+def test_a_worker_that_was_only_the_first_to_meet_bad_input_is_not_named():
+    bench = Bench(step("x", 100), workers=fleet("ab"))
+    play(bench, lambda start: start.worker == "a" or bench.now > 20, "usage", seconds=60)
+    assert [end.exit_code for end in bench.all(End)] == [2]
+    assert not bench.health.failing()
+
+
+def test_a_broken_invariant_ends_the_run_once_other_machines_agree():
+    bench = play(Bench(step("x", 1), workers=fleet("abcdef")), lambda start: True, "broken promise")
+    assert bench.all(End) == [End("failed", "task x/0/0: oh dear (on a, b, c, d)", 1)]
+
+
+def play_missing(bench, misses, seconds):
+    """Like `play`, but an attempt fails for want of a blob of last night's run."""
+    began = {}
+    while not (bench.all(End) or bench.schedule.backlog.is_empty()):
+        for attempt in list(bench.schedule.workers.attempts.values()):
+            start = next(start for start in reversed(bench.all(Start)) if start.attempt == attempt.id)
+            if misses(start):
+                bench.fail(start, "lost", ref("previous"))
+            elif bench.now >= began.setdefault(start.attempt, bench.now) + seconds:
+                bench.finish(start)
+        bench.wait(1)
+    return bench
+
+
+@pytest.mark.parametrize(("tasks", "seconds"), [(60, 5), (4, 2 * PATIENCE)])
+def test_one_worker_that_cannot_reach_a_blob_does_not_fail_the_run(tasks, seconds):
+    bench = Bench(step("x", tasks), workers=fleet("abc"))
+    play_missing(bench, lambda start: start.worker == "a" and start.request.task.number % 3 == 0, seconds)
+    assert bench.now > PATIENCE
+    assert not bench.all(End)
+
+
+def test_a_blob_that_no_worker_can_read_fails_the_run_when_patience_ends():
+    bench = play_missing(Bench(step("x", 9), workers=fleet("abcdef")), lambda start: True, 1)
+    assert "of the snapshot" in bench.all(End)[0].reason
+    assert PATIENCE <= bench.now < 2 * PATIENCE

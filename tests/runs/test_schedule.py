@@ -133,7 +133,7 @@ def test_a_duplicate_with_another_result_fails_the_run():
     bench.finish(second, facts={"differs": True})
     [end] = bench.all(End)
     assert end.state == "failed"
-    assert "x/0/0" in end.reason
+    assert "x/0/0 differs between a and b" in end.reason
 
 
 def test_a_run_says_what_it_waits_for():
@@ -211,6 +211,7 @@ def test_a_task_that_is_merely_long_is_left_to_finish():
     bench.wait(2 * limits.GIVE_UP_SECONDS)
     assert [start.worker for start in bench.all(Start)] == list("abc")
     assert not bench.all(End) + bench.all(Abort)
+    assert bench.schedule.waiting_for == "waiting for task x/0/0, which has run for 120 minutes on a, b, c"
 
 
 def test_attempts_that_never_end_are_aborted_once_a_third_has_finished():
@@ -263,3 +264,35 @@ def test_workers_of_another_code_version_get_no_tasks_and_the_run_says_so():
     assert bench.schedule.waiting_for == "waiting for a worker with code version toy, not next"
     bench.tell(Joined("b", 1, "toy"))
     assert [start.worker for start in bench.all(Start)] == ["b"]
+
+
+def test_few_tasks_of_a_wide_step_are_raced_before_any_has_finished():
+    bench = Bench(step("x", 200), workers=[(str(n), 8) for n in range(100)])
+    bench.wait(120)
+    assert 200 < len(bench.all(Start)) <= 210
+
+
+def test_a_retry_that_runs_well_is_not_said_to_wait_for_storage():
+    bench = Bench(step("x", 1))
+    bench.fail(bench.latest("x"), "unavailable")
+    bench.wait(20)
+    assert bench.schedule.waiting_for is None
+
+
+def test_retries_that_fail_slowly_are_still_reported_and_given_up():
+    bench = Bench(step("x", 1), workers=[("a", 1)])
+    while not bench.all(End):
+        bench.wait(100)
+        assert bench.now == 100 or "oh dear" in bench.schedule.waiting_for
+        bench.fail(bench.latest("x"), "unavailable")
+    assert limits.GIVE_UP_SECONDS <= bench.now < 2 * limits.GIVE_UP_SECONDS
+
+
+def test_each_saved_partition_that_goes_missing_is_waited_for_in_full():
+    bench = Bench(step("train", 8, keeps=("out",)), workers=[("a", 8)])
+    for start in bench.all(Start):
+        bench.finish(start)
+    for number in range(8):
+        bench.tell(CopiesEnsured([ref("train", number)], short_of_copies=1))
+        bench.wait(PATIENCE / 4)
+    assert len(bench.all(Start)) == 8

@@ -24,6 +24,9 @@ RACE_MEDIANS: Final = 2.0
 RACE_AT_LEAST_SECONDS: Final = 1.0
 RACE_BLIND_SECONDS: Final = 30.0
 """When to race a task whose step has too few finished tasks to give a median."""
+RACE_BLIND_SHARE: Final = 0.02
+"""The share of such a step that may be raced at once. It is small, as its tasks may all simply be long."""
+RACE_BLIND_AT_LEAST: Final = 4
 THIRD_ATTEMPT_SECONDS: Final = 60.0
 """How long a second attempt must run before it is raced too. There is never a fourth attempt."""
 
@@ -99,7 +102,7 @@ class Dispatcher:
             if not self._workers.idle_workers():
                 return
             task, state = attempt.task, self._backlog.steps[attempt.task.step]
-            if now - attempt.started <= (overdue := self._overdue_after(state)):
+            if not self._may_race(state) or now - attempt.started <= (overdue := self._overdue_after(state)):
                 continue
             running = self._workers.counted_on(task)
             third_is_due = len(running) == 2 and now - attempt.started > max(overdue, THIRD_ATTEMPT_SECONDS)
@@ -122,7 +125,7 @@ class Dispatcher:
             if not (is_wanted and state.is_ready(task.number) and self._is_open(state)):
                 del self._retries[task]
                 self.enqueue(task)
-            elif worker := self._blame.place(task):
+            elif worker := self._blame.place(task, now):
                 del self._retries[task]
                 self._start("started", task, worker, self._threads(state, worker, self._open_steps()), now)
                 if not self._workers.idle_workers():
@@ -176,12 +179,19 @@ class Dispatcher:
                     self._instruct(events.WriteStepIndex(name, source.results()))
         return is_open
 
+    def _has_median(self, state: StepState) -> bool:
+        return 2 * len(self._seconds[state.step.name]) >= state.step.tasks
+
+    def _may_race(self, state: StepState) -> bool:
+        allowed = max(RACE_BLIND_AT_LEAST, RACE_BLIND_SHARE * state.step.tasks)
+        return self._has_median(state) or self._workers.duplicates[state.step.name] < allowed
+
     def _overdue_after(self, state: StepState) -> float:
         """The seconds after which an attempt at this step counts as a straggler."""
         seconds = self._seconds[state.step.name]
         # Racing a partition sooner would gain nothing, since its receipt waits for its requests to expire.
         shortest = REQUEST_EXPIRY_SECONDS if state.step.name == PARTITION_STEP else RACE_AT_LEAST_SECONDS
-        if 2 * len(seconds) < state.step.tasks:
+        if not self._has_median(state):
             # The more machines are waiting for a single task, the less a wasted attempt matters.
             waiting = self._workers.idle_workers() if state.step.tasks == 1 else 1
             shortest = max(shortest, RACE_BLIND_SECONDS / waiting)

@@ -6,7 +6,7 @@ give the same bytes. So the tasks that read them start at once, and the receipt 
 
 import math
 from collections.abc import Iterable, Sequence
-from typing import Final
+from typing import Final, NamedTuple
 
 from graphquilt.dataflow.tasks import Replan, Step
 from graphquilt.errors import BrokenPromiseError, GraphquiltError, RefusedError
@@ -16,6 +16,7 @@ from graphquilt.runs.scheduling.backlog import Backlog
 from graphquilt.runs.scheduling.blame import Blame, WorkerHealth
 from graphquilt.runs.scheduling.dispatch import Dispatcher
 from graphquilt.runs.scheduling.events import End, Event, Instruction
+from graphquilt.runs.scheduling.missing_blobs import MissingBlobs
 from graphquilt.runs.scheduling.receipt_delay import ReceiptDelay
 from graphquilt.runs.scheduling.worker_pool import Attempt, WorkerPool
 from graphquilt.runs.task_requests import TaskFailure, TaskSuccess
@@ -30,6 +31,15 @@ UNWANTED_SECONDS: Final = 5.0
 """How long the loser of a race may go on. If it ends in that time, the two results are compared."""
 GIVE_UP_SECONDS: Final = 3600.0
 """A run fails once it has waited this long without finishing a task. Repeating the command resumes it."""
+LONG_TASK_SECONDS: Final = 3600.0
+"""`status` names a task that has run for this long, since it may be in an endless loop."""
+
+
+class _StorageWait(NamedTuple):
+    failures: int
+    message: str
+    recovered_after: float
+    """A retry that runs for this many seconds has got well past the point at which the last one failed."""
 
 
 class Schedule:
@@ -54,7 +64,7 @@ class Schedule:
         position = {step.name: at for at, step in enumerate(plan)}
         receipts = sorted(receipts, key=lambda receipt: (position[receipt.task.step], receipt.task))
         self._run = run
-        self._patience = patience
+        self._missing = MissingBlobs(patience)
         self._now = now
         self._out: list[Instruction] = []
         self._ended = False
@@ -66,13 +76,11 @@ class Schedule:
         self._delay = ReceiptDelay(now, resumed=bool(receipts) and health.machines > 1)
         self._other_versions: dict[str, str] = {}
         """The workers that cannot take part, each with the code version that it has."""
-        self._storage_waits: dict[TaskId, tuple[int, str]] = {}
-        """For each task that is waiting for storage: how often it has failed, and the latest message."""
+        self._storage_waits: dict[TaskId, _StorageWait] = {}
+        self._finished_on: dict[TaskId, str] = {}
         self._errors: dict[TaskId, str] = {}
         """A message for each task that has failed and has not yet succeeded."""
         self._auditing: set[BlobRef] = set()
-        self._missed = (now, now)
-        """When a blob that is worth waiting for was first found missing, and when it was last."""
         self._check_copies_at: float | None = now
         self._short_of_copies: str | None = None
         self._held_up: str | None = None
@@ -83,17 +91,30 @@ class Schedule:
     @property
     def waiting_for(self) -> str | None:
         """What is holding the run up, in words for `status`, or None if nothing is."""
+        return self._obstacle() or self._long_task()
+
+    def _obstacle(self) -> str | None:
         if self._held_up:
             return self._held_up
         if not self.workers and not self.backlog.is_empty():
             if others := ", ".join(sorted(set(self._other_versions.values()))):
                 return f"waiting for a worker with code version {self._run.code_version}, not {others}"
             return "waiting for a worker"
-        failures = (
-            message for task, (_, message) in self._storage_waits.items() if self.backlog.is_due(task)
-        )
+        failures = (wait.message for task, wait in self._storage_waits.items() if self._is_held_up(task))
         errors = (message for task, message in self._errors.items() if not self.workers.counted_on(task))
         return self._short_of_copies or next(failures, None) or next(errors, None)
+
+    def _is_held_up(self, task: TaskId) -> bool:
+        began_by = self._now - self._storage_waits[task].recovered_after
+        has_recovered = any(attempt.started < began_by for attempt in self.workers.counted_on(task))
+        return self.backlog.is_due(task) and not has_recovered
+
+    def _long_task(self) -> str | None:
+        oldest = next(iter(self.workers.attempts.values()), None)
+        if oldest is None or (seconds := self._now - oldest.started) < LONG_TASK_SECONDS:
+            return None
+        workers = ", ".join(attempt.worker for attempt in self.workers.attempts_at(oldest.task))
+        return f"waiting for task {oldest.task}, which has run for {seconds // 60:.0f} minutes on {workers}"
 
     def handle(self, happened: Iterable[Event], now: float) -> list[Instruction]:
         """Apply the events in order, and return what should now be done."""
@@ -150,6 +171,7 @@ class Schedule:
                 self._dispatcher.step_index_written(step, step_index)
             case events.Audited(asked, lost):
                 self._auditing.difference_update(asked)
+                self._missing.found(ref.digest for ref in set(asked).difference(lost))
                 self._on_lost(lost)
             case events.CopiesEnsured(lost, short_of_copies):
                 self._on_copies_ensured(lost, short_of_copies)
@@ -163,7 +185,8 @@ class Schedule:
         task, result = attempt.task, done.result
         known = self.backlog.result(task)
         if known is not None and known != result:
-            self._fail(BrokenPromiseError(f"task {task} gave {known!r}, and on {attempt.worker} {result!r}"))
+            workers = f"{self._finished_on[task]} and {attempt.worker}"
+            self._fail(BrokenPromiseError(f"task {task} differs between {workers}: {known!r}, {result!r}"))
             return
         if result.replan:  # It gets no receipt. After a crash, the task runs again and says the same.
             self._end(result.replan)
@@ -178,6 +201,7 @@ class Schedule:
             self._waiting_since = self._now
         self._storage_waits.pop(task, None)
         self._errors.pop(task, None)
+        self._missing.succeeded(task)
         self._blame.succeeded(attempt, self._now)
         for loser in self.workers.attempts_at(task):
             loser.outrun = loser.id < attempt.id
@@ -185,6 +209,7 @@ class Schedule:
         self._accept(receipt)
 
     def _accept(self, receipt: Receipt) -> None:
+        self._finished_on.setdefault(receipt.task, receipt.worker)
         self._dispatcher.measured(receipt.task.step, receipt.cost.seconds)
         if receipt.result.refusal is not None:
             self._end(End("refused", receipt.result.refusal, RefusedError.exit_code))
@@ -212,9 +237,6 @@ class Schedule:
 
     def _on_failure(self, attempt: Attempt, failure: TaskFailure) -> None:
         task = attempt.task
-        if failure.kind == "broken promise":
-            self._fail(BrokenPromiseError(f"task {task}: {failure.message}"))
-            return
         if not self.backlog.is_due(task):
             return  # It lost a race, and then was aborted or had its inputs freed.
         if failure.kind == "aborted":
@@ -234,46 +256,49 @@ class Schedule:
 
     def _on_held_up(self, attempt: Attempt, failure: TaskFailure) -> None:
         task = attempt.task
-        times = self._storage_waits.get(task, (0, ""))[0]
+        times = wait.failures if (wait := self._storage_waits.get(task)) else 0
         waiting = "" if failure.message.startswith("waiting") else "waiting for storage: "
-        self._storage_waits[task] = (times + 1, waiting + failure.message)
+        recovered_after = 2 * (self._now - attempt.started) + MAX_RETRY_SECONDS
+        self._storage_waits[task] = _StorageWait(times + 1, waiting + failure.message, recovered_after)
         self._dispatcher.postpone(task, self._now + min(0.1 * 2 ** min(times, 10), MAX_RETRY_SECONDS))
         self._blame.held_up(attempt, failure, self._now)
         if failure.kind == "lost":
-            self._on_unreadable(task, failure)
+            self._on_unreadable(attempt, failure)
         self._give_up_if_stalled()
 
-    def _on_unreadable(self, task: TaskId, failure: TaskFailure) -> None:
+    def _on_unreadable(self, attempt: Attempt, failure: TaskFailure) -> None:
         """A task could not read some blobs. Have ours audited, and in the end give up on any others."""
-        digests = set(failure.digests)
+        task, digests = attempt.task, set(failure.digests)
+        self._missing.missed(task, attempt.worker, digests, self._now)
         step_indexes = self._dispatcher.forget_step_indexes(digests)
         stored = [ref for ref in self.backlog.stored() if ref.digest in digests]
         if suspects := [ref for ref in stored if ref not in self._auditing]:
             self._auditing.update(suspects)
             self._out.append(events.Audit(suspects))
         being_remade = not self.backlog.steps[task.step].is_ready(task.number)
-        if not (step_indexes or stored or being_remade) and self._waited_enough():
+        if not (step_indexes or stored or being_remade) and any(map(self._is_gone_for_good, digests)):
             advice = "It is of the snapshot, which repeating the command puts back, or of the previous run"
             self._fail(GraphquiltError(f"task {task}: {failure.message}. {advice}"))
 
-    def _on_lost(self, lost: list[BlobRef]) -> None:
-        scratch = [ref for ref in lost if not self.backlog.is_retained(ref)]
-        if len(scratch) < len(lost) and not self._waited_enough():
-            lost = scratch
+    def _is_gone_for_good(self, digest: str) -> bool:
+        """One worker's word is not enough, since it may be the only one that cannot reach the blob."""
+        is_overdue = self._missing.is_overdue(digest, self._now)
+        return is_overdue and self._blame.is_confirmed_by(self._missing.missed_on(digest))
+
+    def _on_lost(self, missing: list[BlobRef]) -> None:
+        """Recompute scratch at once, and anything else when it has been waited for long enough."""
+        lost = [
+            ref
+            for ref in missing
+            if not self.backlog.is_retained(ref) or self._missing.is_overdue(ref.digest, self._now)
+        ]
         if lost:
+            self._missing.found(ref.digest for ref in lost)  # Their new copies get new clocks.
             self._short_of_copies = None
             self.backlog.lose(lost)
 
-    def _waited_enough(self) -> bool:
-        """Note that a blob is still missing, and say whether our patience has run out."""
-        first, last = self._missed
-        if self._now - last > self._patience / 3:
-            first = self._now
-        self._missed = (first, self._now)
-        return self._now - first >= self._patience
-
     def _give_up_if_stalled(self) -> None:
-        if self._now - self._waiting_since >= GIVE_UP_SECONDS and (reason := self.waiting_for):
+        if self._now - self._waiting_since >= GIVE_UP_SECONDS and (reason := self._obstacle()):
             minutes = f"{GIVE_UP_SECONDS / 60:.0f} minutes"
             self._fail(GraphquiltError(f"gave up after {minutes} {reason}. Repeat the command to resume"))
 
@@ -291,7 +316,8 @@ class Schedule:
         self._dispatcher.wake(self._now)
         self._watch_for_silence()
         self._abort_losers()
-        if not self.waiting_for:
+        # A retry that merely looks well must not restart the clock, or slow failures could go on for ever.
+        if not (any(map(self.backlog.is_due, self._storage_waits)) or self._obstacle()):
             self._waiting_since = self._now
         elif not self.workers.attempts:  # A long task that is under way may yet end the wait.
             self._give_up_if_stalled()

@@ -46,6 +46,8 @@ class WorkerPool:
         """The workers that can take a task, by their free slots and whether they are warm, oldest first."""
         self.under_way: Counter[str] = Counter()
         """How many attempts are running in each step."""
+        self.duplicates: Counter[str] = Counter()
+        """How many of those are second or third attempts at a task."""
         self._resting: dict[str, float] = {}
 
     def __len__(self) -> int:
@@ -54,8 +56,8 @@ class WorkerPool:
     def __contains__(self, name: str) -> bool:
         return name in self._workers
 
-    def names(self) -> set[str]:
-        return set(self._workers)
+    def has_any_besides(self, names: Container[str]) -> bool:
+        return any(name not in names for name in self._workers)
 
     def join(self, name: str, slots: int) -> None:
         self._workers.setdefault(name, _Worker(0))
@@ -111,10 +113,12 @@ class WorkerPool:
         self._workers[name].attempts.add(attempt.id)
         self._set_free(name, self._workers[name].free - threads)
         self.under_way[task.step] += 1
+        self.duplicates[task.step] += len(self._by_task[task]) > 1
         return attempt
 
     def end(self, attempt_id: int) -> Attempt:
         attempt = self.attempts.pop(attempt_id)
+        self.duplicates[attempt.task.step] -= len(self._by_task[attempt.task]) > 1
         self._by_task[attempt.task].remove(attempt)
         if not self._by_task[attempt.task]:
             del self._by_task[attempt.task]
