@@ -1,12 +1,11 @@
-"""What the coordinator costs a task and a barrier, with workers that only sleep.
+"""How much time does the coordinator add to each task and each step?
 
-    python benchmarks/dispatch.py --workers 512 --tasks 512 --seconds 0.5
+    python -m benchmarks dispatch --workers 512 --tasks 512 --seconds 0.5
 
 The schedule, the driver, Dask, TLS, the receipts and the step indexes are real. The workers share a few
 processes.
 """
 
-import argparse
 import asyncio
 import gc
 import multiprocessing
@@ -22,6 +21,7 @@ from types import SimpleNamespace
 import uvloop
 from distributed.security import Security
 
+from benchmarks.common import make_parser
 from graphquilt.cluster.coordinator import collect_rarely
 from graphquilt.cluster.dask_engine.dask_scheduler import dask_engine
 from graphquilt.cluster.dask_engine.dask_worker import working_for
@@ -115,8 +115,8 @@ async def measure(home: Home, workers: int, tasks: int, seconds: float) -> None:
     )
 
 
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
+def main() -> None:
+    parser = make_parser(__doc__)
     parser.add_argument("--workers", type=int, default=512)
     parser.add_argument("--tasks", type=int, default=512)
     parser.add_argument("--seconds", type=float, default=0.5)

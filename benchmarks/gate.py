@@ -1,12 +1,11 @@
-"""The alignment errors of sound partitions over many seeds, beside those of partitions broken on purpose.
+"""Does the gate pass every sound partition, and refuse those that are broken on purpose?
 
-    python -m benchmarks.gate --seeds 20 graphs/yelp:16 chain:20000:8 shapes:2000:4
+    python -m benchmarks gate --seeds 20 graphs/yelp:16 chain:20000:8 shapes:2000:4
 
-A graph is FOLDER:PARTITIONS or SHAPE:NODES:PARTITIONS, where "shapes" stands for every shape. Errors are
-those of the first attempt. Exits with 1 if a sound run is refused.
+A graph is FOLDER:PARTITIONS or SHAPE:NODES:PARTITIONS, where "shapes" stands for every shape. The table shows
+the alignment errors of first attempts, over many seeds. It exits with 1 if a sound run is refused.
 """
 
-import argparse
 import multiprocessing
 import sys
 import tempfile
@@ -19,6 +18,7 @@ from unittest import mock
 
 import numpy as np
 
+from benchmarks.common import make_parser
 from benchmarks.inprocess import Run, prepare, run
 from benchmarks.shapes import SHAPES, edge_table, write_graph
 from graphquilt.kernels.columns import F32
@@ -118,7 +118,7 @@ def _graphs(specs: list[str], folder: Path) -> list[tuple[str, Path, int]]:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = make_parser(__doc__)
     parser.add_argument("graphs", nargs="+")
     parser.add_argument("--seeds", type=int, default=20)
     parser.add_argument("--broken", type=int, default=2, help="partitions to break under each of 4 seeds")
@@ -138,7 +138,3 @@ def main() -> None:
             print("|", " | ".join(map(str, [name, *_summary(trials.get())])), "|", flush=True)
             refused |= any(trial["refusals"] for trial in trials.get())
     sys.exit(refused)
-
-
-if __name__ == "__main__":
-    main()

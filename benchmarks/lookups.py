@@ -1,31 +1,28 @@
-"""Latency of lookups with skewed keys on the current run of a home, also while a storage node fails.
+"""How long do lookups take on the current run of a home, also while a storage node fails?
 
-    python benchmarks/lookups.py --home DIR [--faults]
+    python -m benchmarks lookups --home DIR [--faults]
 
 Keys follow Zipf's law over a sample of the largest type. Every answer is compared with a scan's.
 With --faults, the home must be a local cluster: one storage node is paused a fifth of the way into one phase,
 and killed a fifth of the way into another. It is restarted afterwards.
 """
 
-import argparse
 import json
 import os
 import signal
 import subprocess
-import sys
 import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext
 
 import numpy as np
-from meter import print_table
 
 import graphquilt
+from benchmarks.common import GRAPHQUILT, make_parser, print_table
 from graphquilt.reading.run import Run
 from graphquilt.reading.shards import vectors_of
 
-GRAPHQUILT = (sys.executable, "-m", "graphquilt")
 SAMPLE = 200_000
 
 
@@ -74,11 +71,11 @@ def phase(run: Run, workload: Workload, keys: int, seconds: float) -> dict[str, 
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = make_parser(__doc__)
     parser.add_argument("--home", required=True)
     parser.add_argument("--faults", action="store_true")
-    parser.add_argument("--seconds", type=float, default=10, help="of each phase")
-    parser.add_argument("--keys", type=int, nargs="+", default=[1, 100], help="in one lookup")
+    parser.add_argument("--seconds", type=float, default=10, help="the length of each phase")
+    parser.add_argument("--keys", type=int, nargs="+", default=[1, 100], help="how many keys one lookup has")
     options = parser.parse_args()
     faults = {"one paused": signal.SIGSTOP, "one killed": signal.SIGKILL} if options.faults else {}
 
@@ -87,12 +84,8 @@ def main() -> None:
         workload, run_id, rows = Workload(run), run.id, []
     for name, fault in {"calm": None, **faults}.items():
         for keys in options.keys:
-            # A new reader each time, which has not yet learned to avoid the node.
+            # Each phase has a new reader, which has not yet learned to avoid the node.
             failure = failing_store(options.home, fault, options.seconds / 5) if fault else nullcontext()
             with graphquilt.open(options.home, run_id) as run, failure:
                 rows.append({"storage": name, **phase(run, workload, keys, options.seconds)})
     print_table(rows)
-
-
-if __name__ == "__main__":
-    main()

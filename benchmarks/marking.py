@@ -1,13 +1,13 @@
-"""Marking a run that was made in this process by the referee's exam."""
+"""Score a run that was made in this process as the referee would, without exporting it."""
 
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from inprocess import Published
-from referee import score
 
+from benchmarks.inprocess import Published
+from benchmarks.referee import score
 from graphquilt.kernels.columns import I32
 from graphquilt.kernels.keys import Keys
 
@@ -26,7 +26,7 @@ class Exam(score.Exam):
         self._types, self._ids = pc.list_element(parts, 0), pc.list_element(parts, 1)
 
     def rows(self, published: Published) -> I32:
-        """Of the nodes that the exam asks about."""
+        """The rows of the nodes that the referee scores."""
         return find(published, self._types, self._ids)
 
     def mark(self, published: Published, seams: Published | None = None) -> dict[str, float]:

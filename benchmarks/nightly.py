@@ -1,13 +1,13 @@
-"""Time the nightly run, from raw edges to exported vectors, and fail if its quality is under the floors.
+"""How long does the nightly run take, from raw edges to exported vectors, at the quality floor?
 
-    python benchmarks/nightly.py --edges 20e6 --partitions 32 --workers 8 --stores 3
+    python -m benchmarks nightly --edges 20e6 --partitions 32 --workers 8 --stores 3
 
 It uses only the command line, so it can time any version: put that version's src/ on PYTHONPATH.
 Wall time covers `run` and `export`. CPU time covers all processes, from the cluster's start to its end.
+It exits with 1 if a score is under its floor.
 Options that are not listed here go to `graphquilt run`. The last line printed is one JSON object.
 """
 
-import argparse
 import json
 import subprocess
 import sys
@@ -17,16 +17,16 @@ from dataclasses import asdict
 from pathlib import Path
 from typing import Any
 
-from meter import Meter, add_graph_options, chosen_graph, print_table, score
+from benchmarks.common import GRAPHQUILT, add_graph_options, chosen_graph, make_parser, print_table, score
+from benchmarks.meter import Meter
 
-GRAPHQUILT = (sys.executable, "-m", "graphquilt")
 FLOORS = {"community": 0.88, "department": 0.91, "link": 0.65, "seam_label": 0.85}
 FLOORS_HOLD_FROM_EDGES = 19e6
-"""They were set on the market at 20e6 edges. At 2e6, the peers too score far under the floor for link."""
+"""The floors were set on the market at 20e6 edges. At 2e6, the peers also score far under that for link."""
 
 
 def warm_up(scratch: Path) -> None:
-    """Numba compiles once for each installation, which is no part of a night."""
+    """Let Numba compile the kernels. It does so once for each installation, so that is not timed."""
     for command in (
         ["synth", scratch / "graph", "--edges=50000"],
         ["run", scratch / "graph", "--partitions=2", "--home", scratch / "home"],
@@ -42,7 +42,7 @@ def measure(
     cluster: Sequence[str] = (),
     run_options: Sequence[str] = (),
 ) -> dict[str, Any]:
-    """One run in a fresh home: embedded, unless there are options for `cluster up`."""
+    """Time one run in a new home, which is embedded unless there are options for `cluster up`."""
     with tempfile.TemporaryDirectory(dir=work) as scratch:
         warm_up(Path(scratch, "warm-up"))
         home, vectors = Path(scratch, "home"), Path(scratch, "vectors")
@@ -75,13 +75,11 @@ def measure(
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False
-    )
+    parser = make_parser(__doc__)
     add_graph_options(parser)
-    parser.add_argument("--workers", type=int, help="run on a local cluster with so many; else embedded")
+    parser.add_argument("--workers", type=int, help="use a local cluster with this many workers")
     parser.add_argument("--stores", type=int, default=3)
-    parser.add_argument("--cores", type=int, help="pin every process to so many cores")
+    parser.add_argument("--cores", type=int, help="pin every process to this many cores")
     options, run_options = parser.parse_known_args()
 
     cluster = [f"--workers={options.workers}", f"--stores={options.stores}"] if options.workers else []
@@ -96,7 +94,3 @@ def main() -> None:
     print_table([{"score": name, "value": scores[name], "floor": floors.get(name, "")} for name in scores])
     print(json.dumps({"under_floor": missed, **result}))
     sys.exit(1 if missed else 0)
-
-
-if __name__ == "__main__":
-    main()

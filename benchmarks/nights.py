@@ -1,14 +1,14 @@
-"""Night after night: each run continues the last, and is set beside a fresh run of the same graph.
+"""Do runs that continue one another stay as good as fresh runs, and do their vectors stay put?
 
-    python benchmarks/nights.py --edges 20e6 --nights 10
-    python benchmarks/nights.py --graph yelp --partitions 16
+    python -m benchmarks nights --edges 20e6 --nights 10
+    python -m benchmarks nights --graph yelp --partitions 16
 
+Each run continues the last, and is compared with a fresh run of the same graph.
 The market's nights come from `graphquilt synth`. On a given graph, 1% of the nodes are replaced each night,
 and 3.5% of the edges come or go. `cosine` is between the two nights' vectors of every node that stayed.
 The `new_` scores count only tonight's new nodes.
 """
 
-import argparse
 import shutil
 import tempfile
 from pathlib import Path
@@ -16,11 +16,11 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-from inprocess import Published, Run, prepare, run
-from marking import Exam
-from meter import print_table
-from referee.score import reciprocal_ranks, unit
 
+from benchmarks.common import make_parser, print_table
+from benchmarks.inprocess import Published, Run, prepare, run
+from benchmarks.marking import Exam
+from benchmarks.referee.score import reciprocal_ranks, unit
 from graphquilt.kernels.randomness import hashes
 from graphquilt.synth.recipe import Recipe
 from graphquilt.synth.writing import write_graph
@@ -55,12 +55,12 @@ def write_churned(graph: Path, out: Path, night: int) -> None:
         pq.write_table(_renamed(table, night), out / name)
 
 
-def cosine_of_stayers(before: Published, after: Published) -> float:
+def cosine_of_returning_nodes(before: Published, after: Published) -> float:
     rows = before.keys.find(after.keys)
     return float(np.einsum("ij,ij->i", before.vectors[rows[rows >= 0]], after.vectors[rows >= 0]).mean())
 
 
-def marks_of_newcomers(exam: Exam, before: Published, after: Published) -> dict[str, float]:
+def scores_of_new_nodes(exam: Exam, before: Published, after: Published) -> dict[str, float]:
     vectors, new = after.vectors[exam.rows(after)], exam.rows(before) < 0
     labels, labelled_new = exam.labels["community"].to_numpy(), new[exam.nodes]
     sums = np.zeros((labels.max() + 1, vectors.shape[1]), np.float32)
@@ -76,9 +76,9 @@ def marks_of_newcomers(exam: Exam, before: Published, after: Published) -> dict[
 def describe(exam: Exam, before: Published, tonight: Run) -> dict[str, object]:
     after, arcs = tonight.published(), tonight.facts("pack", "arcs")
     return {
-        "cosine": round(cosine_of_stayers(before, after), 3),
+        "cosine": round(cosine_of_returning_nodes(before, after), 3),
         **{name: mark for name, mark in exam.mark(after).items() if name != "seam_link"},
-        **marks_of_newcomers(exam, before, after),
+        **scores_of_new_nodes(exam, before, after),
         "cut": round(sum(tonight.facts("pack", "cut_arcs")) / sum(arcs), 3),
         "balance": round(max(arcs) / float(np.median(arcs)), 2),
         "worst_error": round(max(errors[0] for errors in tonight.facts("train", "errors")), 2),
@@ -87,7 +87,7 @@ def describe(exam: Exam, before: Published, tonight: Run) -> dict[str, object]:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = make_parser(__doc__)
     parser.add_argument("--edges", type=float, default=20e6)
     parser.add_argument("--graph", type=Path, help="a graph with its truth, in place of the market")
     parser.add_argument("--partitions", type=int)
@@ -119,7 +119,3 @@ def main() -> None:
             shutil.rmtree(graph)
             last = tonight
     print_table(rows)
-
-
-if __name__ == "__main__":
-    main()

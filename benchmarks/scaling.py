@@ -1,17 +1,16 @@
-"""Time the nightly run on a cluster of real machines, and plot such timings against the number of workers.
+"""How does the time of a run on real machines fall as workers are added?
 
     python benchmarks/referee/market.py market --edges 300e6
     graphquilt upload market store://market --home DIR
-    python benchmarks/scaling.py measure store://market --home DIR --truth market >> timings.jsonl
-    python benchmarks/scaling.py plot timings.jsonl docs/images/scaling.png
+    python -m benchmarks scaling measure store://market --home DIR --truth market >> timings.jsonl
+    python -m benchmarks scaling plot timings.jsonl docs/images/scaling.png
 
 `measure` prints one JSON object a run. With --truth, the last run is exported and scored; runs with the
-same digest have the same scores.
+same digest have the same scores. `plot` needs Matplotlib.
 """
 
 import json
 import subprocess
-import sys
 import tempfile
 import time
 import uuid
@@ -20,16 +19,12 @@ from pathlib import Path
 from statistics import median
 from typing import Any
 
-import typer
-from meter import score
-
+from benchmarks.common import GRAPHQUILT, make_parser, score
 from graphquilt.home import Home
-
-app = typer.Typer(add_completion=False)
 
 
 def graphquilt(*arguments: object) -> bytes:
-    return subprocess.check_output([sys.executable, "-m", "graphquilt", *map(str, arguments)])
+    return subprocess.check_output([*GRAPHQUILT, *map(str, arguments)])
 
 
 def timed_run(source: str, home: Path) -> dict[str, Any]:
@@ -48,8 +43,7 @@ def timed_run(source: str, home: Path) -> dict[str, Any]:
     }
 
 
-@app.command()
-def measure(source: str, home: Path = typer.Option(), runs: int = 3, truth: Path | None = None) -> None:  # noqa: B008
+def measure(source: str, home: Path, runs: int, truth: Path | None) -> None:
     for left in reversed(range(runs)):
         timing = timed_run(source, home)
         if truth and not left:
@@ -59,7 +53,6 @@ def measure(source: str, home: Path = typer.Option(), runs: int = 3, truth: Path
         print(json.dumps(timing), flush=True)
 
 
-@app.command()
 def plot(timings: Path, picture: Path) -> None:
     from matplotlib.figure import Figure
 
@@ -83,5 +76,19 @@ def plot(timings: Path, picture: Path) -> None:
     figure.savefig(picture, dpi=130)
 
 
-if __name__ == "__main__":
-    app()
+def main() -> None:
+    parser = make_parser(__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    measuring = commands.add_parser("measure", help="time some fresh runs on a cluster")
+    measuring.add_argument("source")
+    measuring.add_argument("--home", type=Path, required=True)
+    measuring.add_argument("--runs", type=int, default=3)
+    measuring.add_argument("--truth", type=Path, help="a local copy of the graph, with its truth")
+    plotting = commands.add_parser("plot", help="draw the timings against the number of workers")
+    plotting.add_argument("timings", type=Path)
+    plotting.add_argument("picture", type=Path)
+    options = parser.parse_args()
+    if options.command == "measure":
+        measure(options.source, options.home, options.runs, options.truth)
+    else:
+        plot(options.timings, options.picture)

@@ -1,4 +1,7 @@
-"""Small graphs of awkward shapes. Each takes about how many nodes to have, and gives (2, edges) ids."""
+"""Small graphs of awkward shapes.
+
+Each function takes a rough number of nodes, and returns the ids of the edges' ends with the shape (2, edges).
+"""
 
 from collections.abc import Callable
 from pathlib import Path

@@ -1,21 +1,20 @@
-"""Recall and speed of the index against exact search, on the current run of a home.
+"""How much of an exact search does the index find on the current run of a home, and how fast?
 
-    python benchmarks/similar.py --home DIR [--with-bias | --relation NAME]
+    python -m benchmarks similar --home DIR [--with-bias | --relation NAME]
 
 It covers every type that is large enough to be indexed, with queries of each type, and fails if the
 recall@10 of any pair is under 0.95. An index that the home lacks is built, and that is timed.
 """
 
-import argparse
 import statistics
 import sys
 import time
 from typing import Any
 
 import numpy as np
-from meter import print_table
 
 import graphquilt
+from benchmarks.common import make_parser, print_table
 from graphquilt.reading.run import Run
 from graphquilt.reading.search import SMALL_TYPE
 from graphquilt.reading.shards import vectors_of
@@ -51,7 +50,7 @@ def measure(run: Run, type: str, among: str, count: int, ranking: dict[str, Any]
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = make_parser(__doc__)
     parser.add_argument("--home", required=True)
     parser.add_argument("--queries", type=int, default=500)
     parser.add_argument("--with-bias", action="store_true")
@@ -72,7 +71,3 @@ def main() -> None:
         sys.exit(f"no type has over {SMALL_TYPE:,} nodes, so every search is exact")
     print_table(rows)
     sys.exit(any(row["recall@10"] < FLOOR for row in rows))
-
-
-if __name__ == "__main__":
-    main()

@@ -1,9 +1,10 @@
-"""Throughput and processor cost of the replicated blob store: three nodes and some clients, on loopback.
+"""How fast is the replicated blob store, and how much CPU time does a gigabyte cost?
 
-python -m benchmarks.storage [CLIENTS]
+    python -m benchmarks storage --clients 6
+
+It starts three storage nodes and the clients on this machine, and they talk over loopback.
 """
 
-import sys
 import tempfile
 import time
 from collections.abc import Callable
@@ -15,6 +16,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 
+from benchmarks.common import make_parser
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.replicated import ReplicatedBlobs
 from tests.storage.services import Authority, Stores
@@ -64,8 +66,11 @@ def measure(pool: ProcessPoolExecutor, stores: Stores, name: str, work: Callable
     return results
 
 
-def main(clients: int) -> None:
+def main() -> None:
     global blobs
+    parser = make_parser(__doc__)
+    parser.add_argument("--clients", type=int, default=6)
+    clients = parser.parse_args().clients
     with (
         tempfile.TemporaryDirectory() as folder,
         closing(Stores(Path(folder), Authority(Path(folder)), 3)) as stores,
@@ -73,12 +78,8 @@ def main(clients: int) -> None:
     ):
         with closing(stores.client()) as warm:
             warm.put_table("warm", CONTENT)
-        blobs = stores.client()  # Not yet connected, so each forked client makes its own connections.
+        blobs = stores.client()  # It has not connected yet, so each forked client will do so itself.
         refs = measure(pool, stores, "put_sections", put_sections, BLOBS)
         measure(pool, stores, "read_sections", partial(read_sections, refs), 3 * BLOBS)
         refs = measure(pool, stores, "put_table", put_table, BLOBS)
         measure(pool, stores, "gather_rows", partial(gather_rows, refs), 32)
-
-
-if __name__ == "__main__":
-    main(int(sys.argv[1]) if len(sys.argv) > 1 else 6)

@@ -1,11 +1,12 @@
-"""Run graphquilt and its peers one after another on the same cores, from Parquet in to Parquet out.
+"""How do we compare with PyTorch-BigGraph and Cleora, in time and quality, on the same cores?
 
     python3 -m venv .benchmarks/peers
     .benchmarks/peers/bin/pip install torch torchbiggraph 'setuptools<81' pycleora scipy pyarrow psutil
-    python benchmarks/versus_peers.py --peers-python .benchmarks/peers/bin/python --edges 20e6 --cores 8
+    python -m benchmarks versus_peers --peers-python .benchmarks/peers/bin/python --edges 20e6 --cores 8
 
-One meter times them all, start-up included, and one referee scores them. Options that are not listed here
-go to `graphquilt run`. The last line printed is one JSON list.
+The systems run one after another, from Parquet to Parquet. All are timed in the same way, with their
+start-up, and the referee scores them. Options that are not listed here go to `graphquilt run`.
+The last line printed is one JSON list.
 """
 
 import argparse
@@ -13,8 +14,16 @@ import json
 import tempfile
 from pathlib import Path
 
-import nightly
-from meter import REFEREE, Meter, add_graph_options, chosen_graph, print_table, score
+from benchmarks import nightly
+from benchmarks.common import (
+    REFEREE,
+    add_graph_options,
+    chosen_graph,
+    make_parser,
+    print_table,
+    score,
+)
+from benchmarks.meter import Meter
 
 PEERS = {
     "pbg": ["pbg"],
@@ -40,9 +49,7 @@ def measure_peer(name: str, graph: Path, options: argparse.Namespace) -> dict[st
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False
-    )
+    parser = make_parser(__doc__)
     add_graph_options(parser)
     parser.add_argument("--peers-python", required=True, help="an interpreter that has the peers installed")
     parser.add_argument("--peers", nargs="+", choices=PEERS, default=["pbg", "cleora-16-iterations"])
@@ -55,7 +62,3 @@ def main() -> None:
     rows += [measure_peer(name, graph, options) for name in options.peers]
     print_table(rows)
     print(json.dumps(rows))
-
-
-if __name__ == "__main__":
-    main()

@@ -1,18 +1,18 @@
-"""Whether a hub makes any task or partition much larger than its fellows.
+"""What does each step cost, and does any of its tasks take much longer than the others?
 
     graphquilt synth graph --edges 300e6 --hub-distinct
-    python benchmarks/hub.py --graph graph --partitions 512 --until pack
+    python -m benchmarks steps --graph graph --partitions 512 --until pack
 
-The steps run in process, with no engine or network. Each task runs twice and the lesser CPU time counts:
-else the slowest of hundreds is merely the first in its process, or one that met a busy moment.
+The steps run with no engine and no network. Each task runs twice, and the lesser CPU time counts. Otherwise
+the slowest of hundreds would merely be the first in its process, or one that met a busy moment.
 """
 
-import argparse
 import tempfile
 
 import numpy as np
-from inprocess import prepare, run
-from meter import add_graph_options, chosen_graph, print_table
+
+from benchmarks.common import add_graph_options, chosen_graph, make_parser, print_table
+from benchmarks.inprocess import prepare, run
 
 
 def describe(step: str, seconds: list[float], peaks: list[int]) -> dict[str, object]:
@@ -29,7 +29,7 @@ def describe(step: str, seconds: list[float], peaks: list[int]) -> dict[str, obj
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = make_parser(__doc__)
     add_graph_options(parser)
     parser.add_argument("--partitions", type=int)
     parser.add_argument("--until", help="the last step to run")
@@ -42,11 +42,3 @@ def main() -> None:
         done, again = (run(spec, blobs, options.processes, until=options.until) for _ in range(2))
     seconds = {step: np.minimum(done.seconds[step], again.seconds[step]).tolist() for step in done.results}
     print_table([describe(step, seconds[step], done.peaks[step]) for step in done.results])
-    for step, fact in (("pack", "arcs"), ("train", "work")):
-        if step in done.results:
-            sizes = done.facts(step, fact)
-            print(f"The largest partition has {max(sizes) / np.median(sizes):.2f} times the median's {fact}.")
-
-
-if __name__ == "__main__":
-    main()
