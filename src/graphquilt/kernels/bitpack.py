@@ -1,7 +1,8 @@
-"""Columns of integers in as few bits as they need, which halves what a run writes to disks and networks.
+"""Frame-of-reference bit packing of integer columns, which halves what a run writes to disks and networks.
 
-A column is cut into pieces. Each piece of each column is two words (its length and its width in bits; its
-least value) and then the values, less that least one.
+A column is cut into pieces, such as one for each task that will read it. A packed piece begins with two
+64-bit words. The first has its length and its width in bits, and the second has its least value. Then comes
+each value's difference from that least one, in as many bits as the width says.
 """
 
 from collections.abc import Sequence
@@ -15,7 +16,7 @@ from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import bounds_of
 
 Column: TypeAlias = NDArray[Any]
-"""int64, int32 or uint8."""
+"""An array of int64, int32 or uint8."""
 
 _KINDS = ("i8", "i4", "u1")
 _HEADER = 2
@@ -23,7 +24,7 @@ _HEADER = 2
 
 @kernel(*(f"i8[:, ::1]({kind}[::1], i8[::1])" for kind in _KINDS))
 def _measure(column: Column, bounds: I64) -> I64:
-    """Three rows: each piece's least value, its width, and its size in words."""
+    """Return three rows, which have each piece's least value, its width in bits and its size in words."""
     shapes = np.zeros((3, len(bounds) - 1), np.int64)
     for piece in range(len(bounds) - 1):
         values, width = column[bounds[piece] : bounds[piece + 1]], 0
@@ -73,7 +74,7 @@ def _read(words: I64, cursors: I64, column: Column) -> None:
 
 
 def pack(columns: Sequence[tuple[Column, I64]]) -> list[I64]:
-    """Takes (column, the bounds of its pieces). Returns one buffer for each piece, with all its columns."""
+    """Pack columns, each given with the bounds of its pieces. Buffer i holds piece i of every column."""
     columns = [(np.require(column, requirements=["C", "W"]), bounds) for column, bounds in columns]
     shapes = [_measure(column, bounds) for column, bounds in columns]
     starts = bounds_of(np.sum([shape[2] for shape in shapes], axis=0))
@@ -85,10 +86,10 @@ def pack(columns: Sequence[tuple[Column, I64]]) -> list[I64]:
 
 
 class Unpacker:
-    """Gives back the columns of some pieces in the order of packing, each with its pieces end to end."""
+    """Reads columns in the order in which they were packed, and joins the given pieces of each."""
 
     def __init__(self, pieces: Sequence[memoryview]) -> None:
-        padding = bytes(16)  # the kernel reads a little past a piece's last word
+        padding = bytes(16)  # The kernel reads a little past a piece's last word.
         self._words = np.frombuffer(bytearray().join([*pieces, padding]), np.int64)
         self._cursors = bounds_of([piece.nbytes // 8 for piece in pieces])[:-1]
 

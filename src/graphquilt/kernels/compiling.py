@@ -1,7 +1,7 @@
-"""How hot loops are compiled.
+"""The decorators that compile hot loops with Numba.
 
-Nothing here uses `fastmath`, BLAS or the C library's `exp`: each lets the processor decide the last bit,
-and a retry lands on another processor.
+No kernel uses `fastmath`, BLAS or the C library's `exp`. With any of those the last bit of a result depends
+on the processor, and a task that is retried on another machine must give the same bits.
 """
 
 import os
@@ -27,7 +27,7 @@ def kernel(*signatures: str) -> Callable[[Function], Function]:
 
 
 def inline(function: Function) -> Function:
-    """A part of a kernel. It borrows its arrays, which saves counting references in inner loops."""
+    """Compile a helper into the kernels that call it. It counts no references, so it cannot allocate."""
     return cast("Function", numba.njit(function, forceinline=True, error_model="numpy", _nrt=False))
 
 

@@ -55,5 +55,5 @@ def exp(values: ArrayLike) -> F64:
 
 
 def power(bases: ArrayLike, exponents: ArrayLike) -> F64:
-    """For positive bases."""
+    """Raise the bases, which must be positive, to the exponents."""
     return exp(log(bases) * np.asarray(exponents, np.float64))

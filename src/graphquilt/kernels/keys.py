@@ -1,4 +1,4 @@
-"""The identity of nodes: (type, id), compared exactly. Hashes only say where to look."""
+"""A node's key is its (type, id). Keys are compared exactly, and their hashes only say where to look."""
 
 from collections.abc import Sequence
 from typing import Self
@@ -25,7 +25,7 @@ def _hash_texts(text: U8, bounds: I64) -> I64:
 
 @kernel("u1[::1](u1[::1], i8[::1], i4[::1])")
 def _take_texts(text: U8, starts: I64, lengths: I32) -> U8:
-    """With no index for each byte: a shard's long ids can come to more than 2 GiB."""
+    """Gather strings without building an index for each byte, since a shard's ids can exceed 2 GiB."""
     taken, done = np.empty(lengths.sum(), np.uint8), 0
     for row, length in enumerate(lengths):
         for at in range(length):
@@ -51,19 +51,19 @@ def _place(hashes: I64, places: int) -> I32:
 
 
 class Keys(Columns):
-    """Columns of keys. Whether a type's ids are integers or strings is kept with the type's name."""
+    """Keys, stored by column. Whether a type's ids are integers or strings is kept with the type's name."""
 
     types: I32
-    """Places in a list of type names."""
+    """Each is an index into a list of type names."""
     words: I64
     """An integer id itself, or the hash of a string id."""
     lengths: I32
-    """Of each string id, in bytes; 0 for an integer."""
+    """The length of each string id in bytes, or 0 for an integer id."""
     text: Ragged[U8]
 
     @classmethod
     def of(cls, types: I32, ids: pa.Array) -> Self:
-        """`ids` is int64 or large_string, without nulls."""
+        """Make keys from Arrow ids, which must be int64 or large_string and have no nulls."""
         if pa.types.is_integer(ids.type) or not len(ids):
             words = np.array(ids.to_numpy(zero_copy_only=False), np.int64)
             return cls(types, words, np.zeros(len(ids), np.int32), np.empty(0, np.uint8))
@@ -96,12 +96,12 @@ class Keys(Columns):
         return Keys(self.types[rows], self.words[rows], lengths, text)
 
     def distinct(self) -> tuple[I32, I32]:
-        """The first row of each distinct key, and each row's place among those."""
+        """The first row of each distinct key, and each row's index among those."""
         bounds = bounds_of(self.lengths if len(self.text) else [])
         return distinct_keys(self.words, self.types, self.text, bounds)
 
     def find(self, wanted: "Keys") -> I32:
-        """The row of each wanted key among these distinct ones, or -1."""
+        """The row of each wanted key, or -1 if it is absent. These keys must be distinct."""
         codes = Keys.joined([self, wanted]).distinct()[1][len(self) :]
         return np.where(codes < len(self), codes, np.int32(-1))
 
@@ -110,5 +110,8 @@ class Keys(Columns):
         return _hash_keys(np.array([derive(name) for name in type_names], np.int64), self.types, self.words)
 
     def places(self, type_names: Sequence[str], count: int) -> I32:
-        """Spread over `count` equal ranges of a hash. Finer ranges nest in coarser ones."""
+        """Assign each key to one of `count` equal ranges of its hash.
+
+        If one count is a multiple of another, each of its ranges lies within one of the other's.
+        """
         return _place(self.hashes(type_names), count)

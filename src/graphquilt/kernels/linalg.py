@@ -1,4 +1,4 @@
-"""The little linear algebra that we need, with a fixed order of sums."""
+"""Linear algebra on vectors of 128 floats. Sums have a fixed order, so all processors give the same bits."""
 
 import numpy as np
 
@@ -10,7 +10,7 @@ from graphquilt.settings import DIMENSION
 
 @inline
 def dot(a: F32, i: int, b: F32, j: int) -> np.float32:
-    """Of the vectors a[i] and b[j]."""
+    """The dot product of the vectors a[i] and b[j]."""
     even = odd = splat(0)
     for k in range(0, DIMENSION, 2 * WIDTH):
         even = fma(load(a, i, k), load(b, j, k), even)
@@ -34,14 +34,14 @@ def set_scaled(a: F32, i: int, factor: float, b: F32, j: int) -> None:
 
 @inline
 def inverse_length(a: F32, i: int) -> float:
-    """Of a[i]; 0 if it has no direction."""
+    """One over the length of a[i], or 0 if it is too short to have a direction."""
     square = dot(a, i, a, i)
     return 1 / np.sqrt(square) if square > 1e-30 else 0.0
 
 
 @inline
 def multiply_into(out: F32, a: F32, b: F32, rows: int, inner: int, columns: int) -> None:
-    """out = a @ b, in whole tiles."""
+    """Compute out = a @ b. It works in whole tiles, so the arrays must be padded to multiples of `TILE`."""
     for i in range(0, rows, TILE[0]):
         for j in range(0, columns, TILE[1]):
             multiply_tile(out, a, b, i, j, inner)
@@ -66,7 +66,7 @@ def aligned(vectors: F32) -> F32:
 
 
 def multiply(a: F32, b: F32) -> F32:
-    """(n, k) @ (k, 128)"""
+    """The product a @ b, where `a` has the shape (n, k) and `b` has (k, 128)."""
     whole, b = len(a) - len(a) % TILE[0], aligned(b)
     out = empty_vectors(whole + TILE[0])
     _multiply(out, a[:whole], b)
@@ -75,7 +75,7 @@ def multiply(a: F32, b: F32) -> F32:
 
 
 def cross_products(a: F32, b: F32) -> F32:
-    """a.T @ b for two (n, 128) arrays, summed in blocks that stay in the cache."""
+    """The product a.T @ b of two (n, 128) arrays, summed in blocks that stay in the cache."""
     sums = np.zeros((DIMENSION, DIMENSION))
     for start in range(0, len(a), 256):
         sums += multiply(a[start : start + 256].T, b[start : start + 256])
@@ -96,7 +96,7 @@ def lengths(vectors: F32) -> F32:
 
 @kernel("f4[:, ::1](f4[:, ::1])")
 def unit(vectors: F32) -> F32:
-    """Scaled to length 1. A zero vector stays zero."""
+    """The vectors scaled to length 1. A zero vector stays zero."""
     result = np.empty(vectors.shape, np.float32)
     for i in range(len(vectors)):
         set_scaled(result, i, inverse_length(vectors, i), vectors, i)
@@ -104,7 +104,7 @@ def unit(vectors: F32) -> F32:
 
 
 @inline
-def _turn(rows: F32, i: int, j: int, cosine: float, sine: float) -> None:
+def _rotate_pair(rows: F32, i: int, j: int, cosine: float, sine: float) -> None:
     for k in range(0, DIMENSION, WIDTH):
         x, y = load(rows, i, k), load(rows, j, k)
         store(rows, i, k, splat(cosine) * x - splat(sine) * y)
@@ -112,28 +112,34 @@ def _turn(rows: F32, i: int, j: int, cosine: float, sine: float) -> None:
 
 
 @kernel("void(f4[:, ::1], f4[:, ::1])")
-def _orthogonalise(rows: F32, turns: F32) -> None:
-    """One-sided Jacobi: turn pairs of rows until all are orthogonal, and `turns` along with them."""
+def _orthogonalise(rows: F32, rotation: F32) -> None:
+    """The one-sided Jacobi method: rotate pairs of rows until all of them are orthogonal.
+
+    The same rotations are applied to `rotation`, which so records their product.
+    """
     for _ in range(30):
-        settled = True
+        converged = True
         for i in range(DIMENSION):
             for j in range(i + 1, DIMENSION):
                 ii, jj = np.float64(dot(rows, i, rows, i)), np.float64(dot(rows, j, rows, j))
                 ij = np.float64(dot(rows, i, rows, j))
                 if ij * ij > 1e-11 * ii * jj and min(ii, jj) > 1e-24:
-                    settled = False
+                    converged = False
                     ratio = (jj - ii) / (2 * ij)
                     tangent = (1 if ratio >= 0 else -1) / (abs(ratio) + np.sqrt(1 + ratio * ratio))
                     cosine = 1 / np.sqrt(1 + tangent * tangent)
-                    _turn(rows, i, j, cosine, cosine * tangent)
-                    _turn(turns, i, j, cosine, cosine * tangent)
-        if settled:
+                    _rotate_pair(rows, i, j, cosine, cosine * tangent)
+                    _rotate_pair(rotation, i, j, cosine, cosine * tangent)
+        if converged:
             return
 
 
 def svd(matrix: F32) -> tuple[F32, F32, F32]:
-    """(u, s, v) with matrix = u.T @ diag(s) @ v for a 128 x 128 matrix, in no order of size."""
+    """The singular value decomposition (u, s, v) of a 128 x 128 matrix, which equals u.T @ diag(s) @ v.
+
+    The singular values are not sorted.
+    """
     scale = np.abs(matrix).max() or np.float32(1)
-    rows, turns = aligned(matrix / scale), aligned(np.eye(DIMENSION, dtype=np.float32))
-    _orthogonalise(rows, turns)
-    return turns, lengths(rows) * scale, unit(rows)
+    rows, rotation = aligned(matrix / scale), aligned(np.eye(DIMENSION, dtype=np.float32))
+    _orthogonalise(rows, rotation)
+    return rotation, lengths(rows) * scale, unit(rows)

@@ -1,4 +1,8 @@
-"""Vectors in fewer bits: 128 signed integers, followed by the float32 that scales them."""
+"""Scalar quantization, which stores a vector in fewer bits.
+
+An 8-bit or 16-bit *code* is a row of 128 signed integers, followed by the float32 that scales them.
+A 4-bit code, which is called *coarse*, has no scale and keeps only the direction.
+"""
 
 from typing import Annotated, Any, TypeAlias
 
@@ -12,7 +16,7 @@ from graphquilt.kernels.simd import WIDTH, larger, largest, load, load_integers,
 from graphquilt.settings import DIMENSION
 
 WIDTH_8 = DIMENSION + 4
-"""Bytes in an 8-bit code."""
+"""The number of bytes in an 8-bit code."""
 
 _HALF = DIMENSION // 2
 
@@ -44,7 +48,7 @@ def _decode(integers: NDArray[Any], scales: F32, vectors: F32) -> None:
 
 
 def parts(codes: U8) -> tuple[NDArray[Any], F32]:
-    """Views of the integers (with the scale's bytes trailing each row) and of the scales."""
+    """Views of the codes' integers and of their scales. Each row of integers ends with its scale's bytes."""
     return codes.view(f"i{codes.shape[1] // DIMENSION}"), codes.view(np.float32)[:, -1]
 
 
@@ -53,7 +57,7 @@ def are_zero(codes: U8) -> Mask:
 
 
 def encode(vectors: F32, bits: int = 8) -> U8:
-    """Eight bits move a vector by under 1% of its length, and sixteen by under 0.01%."""
+    """Quantize the vectors. Eight bits move one by under 1% of its length, and sixteen by under 0.01%."""
     codes = np.empty((len(vectors), DIMENSION * bits // 8 + 4), np.uint8)
     _encode(vectors, 2 ** (bits - 1) - 1, *parts(codes))
     return codes
@@ -79,7 +83,7 @@ def coarsen(vectors: F32) -> U8:
 
 
 @kernel("void(u1[:, ::1], i1[:, ::1])")
-def _spread_nibbles(coarse: U8, integers: NDArray[Any]) -> None:
+def _unpack_nibbles(coarse: U8, integers: NDArray[Any]) -> None:
     for i in range(len(coarse)):
         for k in range(_HALF):
             integers[i, k] = 2 * (coarse[i, k] & 15) - 15
@@ -88,11 +92,11 @@ def _spread_nibbles(coarse: U8, integers: NDArray[Any]) -> None:
 
 
 def from_coarse(*blocks: U8) -> U8:
-    """The rows of some coarse tables, end to end, as 8-bit codes."""
+    """Convert some tables of 4-bit codes into one table of 8-bit codes."""
     table, done = np.empty((sum(map(len, blocks)), WIDTH_8), np.uint8), 0
     integers, scales = parts(table)
     for block in blocks:
-        _spread_nibbles(block, integers[done:])
+        _unpack_nibbles(block, integers[done:])
         done += len(block)
     scales[:] = 1 / (2 * _LEVELS_PER_UNIT)
     return table

@@ -1,4 +1,7 @@
-"""Random numbers as hashes of a seed and a counter, so that no state is shared and no order matters."""
+"""Counter-based random numbers: each is a hash of a seed and a counter.
+
+No generator has state, so the numbers do not depend on the thread that draws them or on their order.
+"""
 
 import hashlib
 
@@ -16,7 +19,7 @@ def derive(*parts: object) -> int:
 
 @inline
 def mix(seed: int, counter: int) -> int:
-    """63 random bits (SplitMix64)."""
+    """Hash the seed and the counter to 63 random bits, with SplitMix64."""
     z = np.uint64(seed) + np.uint64(counter) * np.uint64(0x9E3779B97F4A7C15)
     z = (z ^ (z >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
     z = (z ^ (z >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
@@ -25,13 +28,13 @@ def mix(seed: int, counter: int) -> int:
 
 @inline
 def below(bits: int, bound: int) -> int:
-    """A number under `bound` from the upper 31 of 63 bits. It never falls as `bits` grows."""
+    """Turn the upper 31 of 63 random bits into an integer under `bound`. It never falls as `bits` grows."""
     return (bits >> 32) * bound >> 31
 
 
 @inline
 def fraction(bits: int) -> float:
-    """A number in [0, 1) from the lower 24 bits."""
+    """Turn the lower 24 random bits into a number in [0, 1)."""
     return (bits & 0xFFFFFF) / 0x1000000
 
 
@@ -44,12 +47,12 @@ def hashes(seed: int, counters: I64) -> I64:
 
 
 @kernel("f4[:, ::1](i8, i8[::1])")
-def random_vectors(seed: int, names: I64) -> F32:
-    """A vector of about unit length for each name."""
-    vectors = np.empty((len(names), DIMENSION), np.float32)
+def random_vectors(seed: int, counters: I64) -> F32:
+    """A random vector of about unit length for each counter."""
+    vectors = np.empty((len(counters), DIMENSION), np.float32)
     spread = np.sqrt(12 / DIMENSION)
-    for i in range(len(names)):
-        own = mix(seed, names[i])
+    for i in range(len(counters)):
+        row_seed = mix(seed, counters[i])
         for j in range(DIMENSION):
-            vectors[i, j] = (fraction(mix(own, j)) - 0.5) * spread
+            vectors[i, j] = (fraction(mix(row_seed, j)) - 0.5) * spread
     return vectors

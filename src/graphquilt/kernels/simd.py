@@ -1,8 +1,12 @@
-"""Sixteen floats that kernels treat as one value.
+"""A SIMD vector of sixteen floats, as a Numba type, and the operations that kernels can apply to it.
 
-The width and the order of every sum are fixed here and not by the compiler, and a fused multiply-add is
-exactly rounded. So AVX-512 runs these at full speed, and AVX2, NEON or SSE2 give the very same bits.
-Nothing is bounds-checked, and rows must be contiguous.
+This module fixes the width and the order of every sum, which a compiler would choose to suit the processor,
+and a fused multiply-add is rounded alike everywhere. So AVX-512 runs these operations at full speed, and
+AVX2, NEON and SSE2 give the very same bits. No bounds are checked, and the rows of a matrix must be
+contiguous.
+
+A function marked `@intrinsic` runs when a kernel is compiled. It returns its signature, and a function that
+emits its LLVM instructions. A kernel calls it without the first parameter.
 """
 
 import operator
@@ -17,34 +21,35 @@ from numba.extending import intrinsic, lower_builtin, models, register_model, ty
 
 WIDTH = 16
 TILE = (8, 2 * WIDTH)
+"""The rows and columns of a matrix product that are computed at once."""
 
 _FLOATS = ir.VectorType(ir.FloatType(), WIDTH)
 _INT = ir.IntType(32)
 _INTS = ir.VectorType(_INT, WIDTH)
 
 
-class _Lanes(types.Type):
+class _Vector(types.Type):
     def __init__(self) -> None:
-        super().__init__(name="lanes")
+        super().__init__(name="simd_vector")
 
 
-_lanes = _Lanes()
+_vector = _Vector()
 
 
-@register_model(_Lanes)
-class _LanesModel(models.PrimitiveModel):
+@register_model(_Vector)
+class _VectorModel(models.PrimitiveModel):
     def __init__(self, manager: Any, kind: Any) -> None:
         super().__init__(manager, kind, _FLOATS)
 
 
 def _define(operation: Any, instruction: str) -> None:
-    """Let kernels use a Python operator on lanes."""
+    """Let kernels use a Python operator on SIMD vectors."""
 
     def emit(_: Any, builder: Any, __: Any, args: Any) -> Any:
         return getattr(builder, instruction)(*args)
 
-    type_callable(operation)(lambda _: lambda a, b: _lanes if a == b == _lanes else None)
-    lower_builtin(operation, _lanes, _lanes)(emit)
+    type_callable(operation)(lambda _: lambda a, b: _vector if a == b == _vector else None)
+    lower_builtin(operation, _vector, _vector)(emit)
 
 
 _define(operator.add, "fadd")
@@ -53,19 +58,19 @@ _define(operator.mul, "fmul")
 
 
 def _address(context: Any, builder: Any, signature: Any, args: Any) -> Any:
-    """Of matrix[row, column], which are the first three arguments."""
+    """The address of matrix[row, column], where those are the first three arguments."""
     matrix = context.make_array(signature.args[0])(context, builder, args[0])
     index = [context.cast(builder, args[i], signature.args[i], types.intp) for i in (1, 2)]
     return cgutils.get_item_pointer(context, builder, signature.args[0], matrix, index)
 
 
 def _beside(context: Any, builder: Any, kind: Any, matrix: Any, *at: tuple[Any, int]) -> Any:
-    """The address of matrix[row, column], each given as a value and a constant to add to it."""
+    """The address of matrix[row, column], where each index is given as a value and a constant offset."""
     index = [builder.add(value, value.type(step)) for value, step in at]
     return _address(context, builder, types.void(kind, types.intp, types.intp), [matrix, *index])
 
 
-def _as_lanes(builder: Any, address: Any) -> Any:
+def _vector_at(builder: Any, address: Any) -> Any:
     return builder.bitcast(address, _FLOATS.as_pointer())
 
 
@@ -86,7 +91,8 @@ def _larger(builder: Any, a: Any, b: Any) -> Any:
     return builder.select(builder.fcmp_ordered(">", a, b), a, b)
 
 
-def _fold(builder: Any, value: Any, combine: Any) -> Any:
+def _reduce(builder: Any, value: Any, combine: Any) -> Any:
+    """Combine the sixteen floats into one, by halves, so that the order is always the same."""
     for half in (8, 4, 2, 1):
         value = combine(value, _shuffle(builder, value, value, [i ^ half for i in range(WIDTH)]))
     return builder.extract_element(value, _INT(0))
@@ -94,17 +100,21 @@ def _fold(builder: Any, value: Any, combine: Any) -> Any:
 
 @intrinsic
 def load(_: Any, matrix: Any, row: Any, column: Any) -> Any:
+    """The sixteen floats that begin at matrix[row, column]."""
+
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
-        address = _as_lanes(builder, _address(context, builder, signature, args))
+        address = _vector_at(builder, _address(context, builder, signature, args))
         return builder.load(address, align=4)
 
-    return _lanes(matrix, row, column), emit
+    return _vector(matrix, row, column), emit
 
 
 @intrinsic
 def store(_: Any, matrix: Any, row: Any, column: Any, value: Any) -> Any:
+    """Write sixteen floats, beginning at matrix[row, column]."""
+
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
-        address = _as_lanes(builder, _address(context, builder, signature, args))
+        address = _vector_at(builder, _address(context, builder, signature, args))
         builder.store(args[3], address, align=4)
 
     return types.void(matrix, row, column, value), emit
@@ -112,18 +122,20 @@ def store(_: Any, matrix: Any, row: Any, column: Any, value: Any) -> Any:
 
 @intrinsic
 def load_integers(_: Any, matrix: Any, row: Any, column: Any) -> Any:
-    """Sixteen signed integers, as floats."""
+    """The sixteen signed integers that begin at matrix[row, column], converted to floats."""
 
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
         integers = ir.VectorType(ir.IntType(matrix.dtype.bitwidth), WIDTH)
         address = builder.bitcast(_address(context, builder, signature, args), integers.as_pointer())
         return builder.sitofp(builder.load(address, align=1), _FLOATS)
 
-    return _lanes(matrix, row, column), emit
+    return _vector(matrix, row, column), emit
 
 
 @intrinsic
 def prefetch(_: Any, matrix: Any, row: Any, column: Any) -> Any:
+    """Ask the processor to bring matrix[row, column] into its cache."""
+
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
         address = builder.bitcast(_address(context, builder, signature, args), cgutils.voidptr_t)
         kind = ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t, _INT, _INT, _INT])
@@ -140,28 +152,34 @@ def _spread(builder: Any, scalar: Any) -> Any:
 
 @intrinsic
 def splat(_: Any, value: Any) -> Any:
-    return _lanes(types.float32), lambda _, builder, __, args: _spread(builder, args[0])
+    """A vector with the same value in all sixteen places."""
+    return _vector(types.float32), lambda _, builder, __, args: _spread(builder, args[0])
 
 
 @intrinsic
 def fma(_: Any, a: Any, b: Any, c: Any) -> Any:
-    return _lanes(a, b, c), lambda _, builder, __, args: _fma(builder, *args)
+    """The fused multiply-add a * b + c, which rounds only once."""
+    return _vector(a, b, c), lambda _, builder, __, args: _fma(builder, *args)
 
 
 @intrinsic
 def larger(_: Any, a: Any, b: Any) -> Any:
-    return _lanes(a, b), lambda _, builder, __, args: _larger(builder, *args)
+    """The elementwise maximum of two vectors."""
+    return _vector(a, b), lambda _, builder, __, args: _larger(builder, *args)
 
 
 @intrinsic
 def total(_: Any, value: Any) -> Any:
-    return types.float32(value), lambda _, builder, __, args: _fold(builder, args[0], builder.fadd)
+    """The sum of a vector's floats."""
+    return types.float32(value), lambda _, builder, __, args: _reduce(builder, args[0], builder.fadd)
 
 
 @intrinsic
 def largest(_: Any, value: Any) -> Any:
+    """The maximum of a vector's floats."""
+
     def emit(_: Any, builder: Any, __: Any, args: Any) -> Any:
-        return _fold(builder, args[0], lambda a, b: _larger(builder, a, b))
+        return _reduce(builder, args[0], lambda a, b: _larger(builder, a, b))
 
     return types.float32(value), emit
 
@@ -177,7 +195,7 @@ def exp(_: Any, value: Any) -> Any:
             power = builder.fmul(power, power)
         return power
 
-    return _lanes(value), emit
+    return _vector(value), emit
 
 
 @intrinsic
@@ -196,12 +214,12 @@ def multiply_tile(_: Any, out: Any, a: Any, b: Any, row: Any, column: Any, inner
             sums = {at: cgutils.alloca_once_value(builder, _constant(0)) for at in product(downs, acrosses)}
             with cgutils.for_range(builder, inner) as loop:
                 k = loop.index, 0
-                lines = {j: builder.load(_as_lanes(builder, b(k, (column, j))), align=4) for j in acrosses}
+                lines = {j: builder.load(_vector_at(builder, b(k, (column, j))), align=4) for j in acrosses}
                 for (i, j), cell in sums.items():
                     factor = _spread(builder, builder.load(a((row, i), k)))
                     builder.store(_fma(builder, factor, lines[j], builder.load(cell)), cell)
             for (i, j), cell in sums.items():
-                builder.store(builder.load(cell), _as_lanes(builder, out((row, i), (column, j))), align=4)
+                builder.store(builder.load(cell), _vector_at(builder, out((row, i), (column, j))), align=4)
 
     return types.void(out, a, b, types.intp, types.intp, types.intp), emit
 
@@ -214,13 +232,13 @@ def transpose_tile(_: Any, source: Any, row: Any, column: Any, target: Any) -> A
         source, target = (partial(_beside, context, builder, signature.args[i], args[i]) for i in (0, 3))
         row, column = args[1:3]
         lines = [
-            builder.load(_as_lanes(builder, source((row, i), (column, 0))), align=4) for i in range(WIDTH)
+            builder.load(_vector_at(builder, source((row, i), (column, 0))), align=4) for i in range(WIDTH)
         ]
         low = [i // 2 + WIDTH * (i % 2) for i in range(WIDTH)]
         halves = low, [i + WIDTH // 2 for i in low]
-        for _ in range(4):  # four perfect shuffles of sixteen lines are a transposition
+        for _ in range(4):  # Four perfect shuffles of sixteen lines transpose them.
             lines = [_shuffle(builder, lines[i], lines[i + 8], half) for i in range(8) for half in halves]
         for i, line in enumerate(lines):
-            builder.store(line, _as_lanes(builder, target((column, i), (row, 0))), align=4)
+            builder.store(line, _vector_at(builder, target((column, i), (row, 0))), align=4)
 
     return types.void(source, types.intp, types.intp, target), emit

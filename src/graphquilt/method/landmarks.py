@@ -15,10 +15,10 @@ MOST_LANDMARKS = 1 << 23
 LINKS = 32
 """The most links that a landmark keeps."""
 MOST_COOCCURRENCES = 1024
-"""How many counts with other landmarks its links are chosen from."""
+"""About how many co-occurrences are sampled for a landmark. Its links are chosen from those."""
 
 _PARTNERS = 3
-"""How many others a landmark meets in one neighbourhood. All pairs would grow with the square of its size."""
+"""How many others a landmark is paired with in one neighbourhood. Taking all pairs would be quadratic."""
 _PAIRS_PER_LANDMARK = 150
 
 
@@ -35,9 +35,10 @@ def quota(nodes: int, shards: int, nodes_per_landmark: int | None = None) -> int
 
 
 def choose(degrees: I64, types: I32, quota: int) -> Mask:
-    """Mostly the best-connected nodes; but also each type's best, and a few from anywhere.
+    """Choose about `quota` landmarks, most of them for their high degree.
 
-    The nodes come in random order. The last kind gives sparse regions and islands their share.
+    The best-connected nodes of each type are taken too, so that a rare type has some. So are a few random
+    nodes, which gives sparse regions and islands their share. The nodes must come in a random order.
     """
     by_degree = np.argsort(-degrees, kind="stable")
     chosen = np.zeros(len(degrees), np.bool_)
@@ -52,10 +53,10 @@ def choose(degrees: I64, types: I32, quota: int) -> Mask:
 
 @kernel("i4[:, ::1](i8[::1], i4[::1], i8, i8, i8, i8)")
 def cooccurrences(bounds: I64, heads: I32, targets: int, landmarks: int, most: int, seed: int) -> I32:
-    """(2, pairs): a sample of the pairs of landmarks that lie in one neighbourhood.
+    """Sample pairs of landmarks that lie in one neighbourhood. The result has the shape (2, pairs).
 
-    Every head is a landmark, as are the nodes under `landmarks`, whose rows among the targets are their
-    own numbers. No landmark gets more than `most` cooccurrences here, so a hub cannot swamp the shuffle.
+    Every head must be a landmark. So are the first `landmarks` nodes, and node i is the head i. No landmark
+    gets more than `most` pairs from other nodes' neighbourhoods, so a hub cannot swamp the shuffle.
     """
     pairs = np.empty((2, (_PARTNERS + 2) * len(heads)), np.int32)
     sent, count = np.zeros(targets, np.int32), 0
@@ -73,7 +74,11 @@ def cooccurrences(bounds: I64, heads: I32, targets: int, landmarks: int, most: i
 
 
 def strongest_links(ranks: I32, others: I64, landmarks: int) -> I64:
-    """(landmarks, LINKS): each link is the other's handle * 256 + how often they met; 0 is no link."""
+    """Link each landmark to those that it occurs with most, with popular ones counting for less.
+
+    The result has the shape (landmarks, LINKS). A link is stored as the other landmark's handle * 256 + the
+    number of co-occurrences, and 0 means no link.
+    """
     firsts, codes_of_others = distinct(others)
     pairs, repeats = distinct(ranks.astype(np.int64) * len(firsts) + codes_of_others)
     ranks, others, counts = ranks[pairs], others[pairs], np.bincount(repeats, minlength=len(pairs))
@@ -93,7 +98,7 @@ def others_of(links: I64) -> I64:
 
 
 def linked(links: I64, rows: I32, known: I64) -> Arcs:
-    """The links of the given rows as arcs both ways, among the nodes whose handles are `known`."""
+    """Turn the links of the given rows into arcs both ways, among the nodes whose handles are `known`."""
     owners, places = np.nonzero(links)
     links = links[owners, places]
     heads = distinct(np.concatenate([known, others_of(links)]))[1][len(known) :]
@@ -108,7 +113,8 @@ def _fill_link_graph(links: I64, firsts: I64, damping: F32, bounds: I64, heads: 
     shards, bits = len(firsts) - 1, 0
     while 1 << bits < shards:
         bits += 1
-    for filling in (False, True):  # while it is filled, bounds[i + 1] is where the next arc of i goes
+    # The first pass counts the arcs. In the second, bounds[i + 1] is where the next arc of i goes.
+    for filling in (False, True):
         for tail in range(len(links)):
             for link in links[tail]:
                 if link:
@@ -124,9 +130,9 @@ def _fill_link_graph(links: I64, firsts: I64, damping: F32, bounds: I64, heads: 
 
 
 def link_graph(links: I64, known: I64, firsts: I64) -> Arcs:
-    """All the links as damped arcs both ways. Shard s has the landmarks firsts[s]:firsts[s + 1].
+    """Turn all the links into damped arcs both ways. Shard s has the landmarks firsts[s]:firsts[s + 1].
 
-    Unlike `linked`, it needs no table of handles and no copy of the arcs, which are gigabytes here.
+    Unlike `linked`, it needs no hash table of handles and no copy of the arcs, which would take gigabytes.
     """
     count, bounds = 2 * np.count_nonzero(links), np.zeros(len(links) + 2, np.int64)
     heads, weights = np.empty(count, np.int32), np.empty(count, np.float32)

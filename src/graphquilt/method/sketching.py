@@ -1,7 +1,8 @@
-"""A rough frame by diffusion over the landmarks' links, which finds coarse structure sooner than training.
+"""The sketch: rough vectors for the landmarks, made by diffusing random vectors over their links.
 
-Everything waits for it. So the vectors stay 8-bit codes, and are floats only a block at a time, while that
-block is in the cache. Blocks owe nothing to each other, so any number of threads gives the same bits.
+Diffusion finds the graph's coarse structure sooner than training does. The whole run waits for it, so it is
+built for speed: the vectors are kept as 8-bit codes, and only a block that fits the cache is decoded at a
+time. The blocks are independent of each other, so any number of threads gives the same bits.
 """
 
 from collections.abc import Callable
@@ -21,17 +22,18 @@ from graphquilt.method.smoothing import surroundings, weighted_sums, whiten, whi
 
 _BLOCK = 1024
 _SAMPLE = slice(0, 8192)
-"""Landmarks are in the order of a hash, so the first ones stand for all."""
+"""Landmarks are in the order of a hash, so the first ones are a fair sample."""
 _WHITENINGS = 3
 _DIFFUSIONS_PER_WHITENING = 3
 _BLURS = 3
-"""More would cut fewer edges still, but cost a little of the finest structure: see journal/the-cut.md."""
+"""More blurring would cut fewer edges, but lose some of the finest structure: see journal/the-cut.md."""
 
 _Rows = Callable[[Any], F32]
-"""Works out the vectors of a slice of the landmarks."""
+"""A function that computes the vectors of a slice of the landmarks."""
 
 
-def _tabulate(rows: _Rows, count: int, threads: int) -> U8:
+def _encode_all(rows: _Rows, count: int, threads: int) -> U8:
+    """Compute the vectors of all the landmarks, block by block, and store them as 8-bit codes."""
     table = np.empty((count, quantization.WIDTH_8), np.uint8)
 
     def fill(thread: int) -> None:
@@ -43,59 +45,66 @@ def _tabulate(rows: _Rows, count: int, threads: int) -> U8:
     return table
 
 
-def _blend(arcs: Arcs, table: U8, own_weight: float, block: slice) -> F32:
-    """The table holds unit vectors, as does the result."""
+def _diffuse(arcs: Arcs, table: U8, own_weight: float, block: slice) -> F32:
+    """Mix each unit vector of the block with the mean direction of its neighbours, and normalise it."""
     some = arcs._replace(bounds=arcs.bounds[block.start : block.stop + 1])
     around = unit(weighted_sums(some, *quantization.parts(table)))
     return unit(around + np.float32(own_weight) * quantization.decode(table[block]))
 
 
 def _whitened(rows: _Rows) -> _Rows:
-    """In full, which is twice as far as `whitening` goes. Less leaves a small frame too few directions."""
+    """Whiten the vectors fully, so that a small frame does not collapse into a few directions.
+
+    `whitening` goes only half of the way, so its matrix is squared.
+    """
     transform = whitening(rows(_SAMPLE))
     transform[:-1] = multiply(transform[:-1], transform[:-1])
     return lambda block: whiten(rows(block), transform)
 
 
 def _without_types(rows: _Rows, types: I32) -> _Rows:
-    """Each less its type's mean, so that what is left says where a node is and not what it is."""
+    """Subtract its type's mean from each vector, so that it says where a node is and not what type it is."""
     members = np.eye(handles.TYPES, dtype=np.float32)[types[_SAMPLE]].T
     means = multiply(members, rows(_SAMPLE)) / (members.sum(axis=1, keepdims=True) + 1)
     return lambda block: unit(rows(block) - means.take(types[block], axis=0))
 
 
-def sketch(arcs: Arcs, names: I64, seed: int, threads: int) -> U8:
-    """From noise. Whitening keeps all the vectors from running together."""
-    table = _tabulate(lambda block: random_vectors(seed, names[block]), arcs.nodes, threads)
+def sketch(arcs: Arcs, numbers: I64, seed: int, threads: int) -> U8:
+    """Diffuse random vectors, and whiten them now and then so that they do not all converge to one."""
+    table = _encode_all(lambda block: random_vectors(seed, numbers[block]), arcs.nodes, threads)
     for _ in range(_WHITENINGS):
         for _ in range(_DIFFUSIONS_PER_WHITENING - 1):
-            table = _tabulate(partial(_blend, arcs, table, 0.5), arcs.nodes, threads)
-        table = _tabulate(_whitened(partial(_blend, arcs, table, 0.5)), arcs.nodes, threads)
-    quantization.parts(table)[1][:] *= 2  # about the length that training would give them
+            table = _encode_all(partial(_diffuse, arcs, table, 0.5), arcs.nodes, threads)
+        table = _encode_all(_whitened(partial(_diffuse, arcs, table, 0.5)), arcs.nodes, threads)
+    quantization.parts(table)[1][:] *= 2  # This is about the length that training would give them.
     return table
 
 
-def place_newcomers(arcs: Arcs, last_night: U8, names: I64, seed: int) -> U8:
-    """Landmarks that have no vector yet go among their neighbours."""
+def place_newcomers(arcs: Arcs, last_night: U8, numbers: I64, seed: int) -> U8:
+    """Give each landmark that has no vector from last night one that lies among its neighbours."""
     new, table = np.flatnonzero(quantization.are_zero(last_night)).astype(np.int32), last_night.copy()
-    noise = np.float32(0.1) * random_vectors(seed, names[new])
+    noise = np.float32(0.1) * random_vectors(seed, numbers[new])
     table[new] = quantization.encode(surroundings(arcs.of_nodes(new), last_night) + noise)
     return table
 
 
 def regions(arcs: Arcs, vectors: U8, types: I32, threads: int) -> F32:
-    """The vectors blurred, until little is left but the coarse structure that a cut should follow.
+    """Blur the vectors until little is left but the coarse structure that a cut should follow.
 
-    Most links join landmarks of one type. Left in, that would part the shoppers from their products.
+    Most links join landmarks of one type, so blurring would bring out the types, and the cut would separate
+    shoppers from their products. Each type's mean is therefore removed.
     """
-    table = _tabulate(lambda block: unit(quantization.decode(vectors[block])), arcs.nodes, threads)
+    table = _encode_all(lambda block: unit(quantization.decode(vectors[block])), arcs.nodes, threads)
     for _ in range(_BLURS):
-        table = _tabulate(_without_types(partial(_blend, arcs, table, 0.1), types), arcs.nodes, threads)
+        table = _encode_all(_without_types(partial(_diffuse, arcs, table, 0.1), types), arcs.nodes, threads)
     return quantization.decode(table)
 
 
 def agreement(arcs: Arcs, vectors: U8, types: I32) -> float:
-    """From 0 for vectors made for another graph, to 1 if a link always joins nearer ones than chance does."""
+    """How well the vectors suit the links.
+
+    It is about 0 for vectors of another graph, and 1 if linked landmarks are always nearer than random ones.
+    """
     places = _without_types(lambda rows: unit(quantization.decode(vectors[rows])), types)
     probes, known = (
         np.arange(0, len(arcs.heads), len(arcs.heads) // 100_000 + 1),
@@ -104,6 +113,6 @@ def agreement(arcs: Arcs, vectors: U8, types: I32) -> float:
     tails, heads = np.searchsorted(arcs.bounds, probes, side="right") - 1, arcs.heads[probes]
     others = np.roll(heads, len(heads) // 2)
     nearer = np.sign(row_dots(places(tails), places(heads) - places(others)))
-    judged = nearer[known[tails] & known[heads] & known[others]]
-    # A few returning landmarks are no ground to build on, however well they agree.
-    return float(judged.sum(dtype=np.float64) / max(len(judged), len(nearer) / 4, 1))
+    compared = nearer[known[tails] & known[heads] & known[others]]
+    # If only a few landmarks had a vector, the result is scaled down, however well those agree.
+    return float(compared.sum(dtype=np.float64) / max(len(compared), len(nearer) / 4, 1))

@@ -21,14 +21,14 @@ _FEWEST_LANDMARKS_FOR_THREADS: Final = 500_000
 
 
 class Fleet(NamedTuple):
-    """Like machines, each both a store and a worker."""
+    """A fleet of identical machines, each of which is both a store and a worker."""
 
     machines: int
     cores: int
     memory_gib: float
     gbit: float
     slowness: float = 1.0
-    """CPU time, against the reference machines'."""
+    """The CPU time that a task takes here, divided by what it takes on the reference machines."""
 
 
 @dataclass(frozen=True)
@@ -53,7 +53,7 @@ class Job:
         return min(self.shards, MOST_SCORERS) if over == "scorers" else widths[over]
 
     def growth(self, of: str) -> float:
-        """Against the reference run."""
+        """How many times larger this job is than the reference run, in the given respect."""
         return {
             "edges": self.edges / rates.EDGES,
             "nodes": self.nodes / rates.NODES,
@@ -70,11 +70,11 @@ class StepCost(NamedTuple):
     bound_by: str
     cpu_seconds: float
     network_gb: float
-    """In the whole fleet."""
+    """This is the traffic of the whole fleet."""
     disk_gb: float
-    """On each machine, with every copy and the input, but no earlier run."""
+    """This is for each machine. It includes the input and every copy, but no earlier run."""
     memory_gib: float
-    """On each machine."""
+    """This is for each machine."""
 
 
 class Estimate(NamedTuple):
@@ -84,7 +84,11 @@ class Estimate(NamedTuple):
 
 
 def _largeness(rate: Rate, job: Job) -> tuple[float, float]:
-    """From 0 for the reference's tasks to 1 for large ones, and a task's size over a large one's."""
+    """Return two measures of the size of the step's tasks.
+
+    The first runs from 0 for the reference run's tasks to 1 for production's, on a logarithmic scale. The
+    second is a task's size divided by that of one in production.
+    """
     if rate.grows_with == "landmarks":
         size, small, large = float(job.landmarks), rates.LANDMARKS, float(MOST_LANDMARKS)
     else:
@@ -114,9 +118,9 @@ def _cost(rate: Rate, job: Job, fleet: Fleet) -> StepCost:
         + moved * rates.CPU_SECONDS_A_GB_MOVED
         + tasks * (sum(sources) * rates.CPU_SECONDS_A_PART + requests * rates.CPU_SECONDS_A_REQUEST)
     )
-    # Each process first fetches the lists of its sources' results. Each page lies on a few stores.
-    fetched = processes * rates.ROSTER_BYTES_A_TASK / 1e9 * (1 - 1 / fleet.machines)
-    rosters, pages = fetched * sum(sources), fetched * sum(min(n, rates.ROSTER_PAGE) for n in sources)
+    # Each process first fetches the index of every step that it reads. A page of one lies on a few stores.
+    fetched = processes * rates.INDEX_BYTES_A_TASK / 1e9 * (1 - 1 / fleet.machines)
+    indexes, pages = fetched * sum(sources), fetched * sum(min(n, rates.INDEX_PAGE) for n in sources)
     needs = {
         "cpu": cpu / processes / _threads(rate, job, fleet),
         "network": moved / machines / link,
@@ -124,17 +128,17 @@ def _cost(rate: Rate, job: Job, fleet: Fleet) -> StepCost:
         "coordinator": tasks * rates.COORDINATOR_SECONDS_A_TASK * fleet.slowness,
     }
     bound_by = max(needs, key=needs.__getitem__)
-    # Stragglers need rivals for the machine's time, or for its link. A lone task has neither.
+    # A task straggles when others compete for its machine or its link, so a lone task does not.
     lateness = rates.STRAGGLING * (1 - 1 / processes) * min(fleet.machines / 8, 1)
     typical = max(cpu, moved / link) / tasks
-    waiting = rates.BARRIER_SECONDS + max(pages / copies, rosters / fleet.machines) / link
+    waiting = rates.BARRIER_SECONDS + max(pages / copies, indexes / fleet.machines) / link
     at_once = math.ceil(processes / fleet.machines)
     return StepCost(
         *(rate.step, rate.stage, tasks),
         seconds=needs[bound_by] + lateness * typical + waiting,
         bound_by=bound_by if needs[bound_by] > waiting else "barriers",
         cpu_seconds=cpu,
-        network_gb=moved + rosters,
+        network_gb=moved + indexes,
         disk_gb=(rate.stored_gb + rates.INPUT_GB) * job.growth("edges") * copies / fleet.machines,
         memory_gib=fleet.cores * rates.PROCESS_GIB + at_once * rate.large_task_gib * size,
     )
@@ -150,6 +154,6 @@ def estimate(job: Job, fleet: Fleet) -> Estimate:
 
 
 def fewest_machines(job: Job, fleet: Fleet, seconds: float) -> int | None:
-    """Of the fleet's kind, to be done in time. None if no number of them is."""
+    """The fewest machines of the fleet's kind that finish in time, or None if no number of them does."""
     counts = range(1, MOST_MACHINES + 1)
     return next((n for n in counts if estimate(job, fleet._replace(machines=n)).seconds <= seconds), None)

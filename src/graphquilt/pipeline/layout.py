@@ -1,4 +1,7 @@
-"""How a run is divided. It follows from the snapshot and the settings, never from the fleet."""
+"""How many shards and partitions a run has.
+
+This depends on the graph and the settings but never on the fleet, so that every fleet gives the same bits.
+"""
 
 from typing import NamedTuple
 
@@ -9,11 +12,13 @@ from graphquilt.settings import RunSettings
 _BYTES_PER_ROW = 400
 """The most memory that any task takes for each input row of its share, measured with slack."""
 _BYTES_PER_NODE = 4000
-"""And for each node, which decides in a sparse graph. Unlisted nodes count once `census` has run."""
+"""The same for each node, which is the greater need in a sparse graph. Nodes that the input does not list
+are counted only once `census` has run."""
 _QUICK_ROWS = 680_000
+"""A task with this many input rows takes a few seconds."""
 _ENOUGH_PARTITIONS = 512
 _ENOUGH_SHARDS = 256
-"""Fewer, because a shard's tasks are light and mostly exchange."""
+"""There are fewer shards than partitions, because a shard's tasks compute little and mostly move data."""
 _MOST_PARTITIONS = 1 << 16
 """A bid names its partition in 16 bits."""
 MOST_SCORERS = 1024
@@ -22,7 +27,7 @@ MOST_SCORERS = 1024
 
 class Layout(NamedTuple):
     shards: int
-    """Nodes are numbered, and published, in shards by the hash of their key. A power of two."""
+    """Nodes are numbered and published in shards, by the hash of their key. This is a power of two."""
     partitions: int
 
     @property
@@ -40,9 +45,10 @@ def layout(spec: RunSpec) -> Layout:
 
 
 def layout_for(edge_rows: int, node_rows: int, nodes: int, settings: RunSettings) -> Layout:
-    """Tasks of a few seconds until there are enough for a large fleet; then as large as memory allows.
+    """Divide the graph into tasks of a few seconds, until there are enough for a large fleet.
 
-    An exchange has tasks x tasks parts, so more tasks than that would cost more than they gain.
+    Beyond that, tasks grow as large as memory allows. A shuffle has a part for every pair of tasks, so more
+    tasks would cost more than they gain.
     """
     rows = edge_rows + node_rows
     memory = max(rows * _BYTES_PER_ROW, max(node_rows, nodes) * _BYTES_PER_NODE)

@@ -2,8 +2,8 @@
 
 The reference is the market graph at 300e6 edges, on 144 one-core cloud machines (Zen 5) that are each a
 store and a worker. The rows of train and stitch_halo are from a later run on like machines. The columns on
-large tasks come from benchmarks/production.py. What counting degrees adds to parse, number and publish is
-scaled up from a run at 20e6 edges.
+large tasks come from benchmarks/production.py, which is in commit 5e38b48. What counting degrees adds to
+parse, number and publish is scaled up from a run at 20e6 edges.
 """
 
 from typing import Final, Literal, NamedTuple
@@ -20,24 +20,25 @@ LARGE_TASK_ROWS: Final = 5e6
 START_SECONDS: Final = 0.6
 BARRIER_SECONDS: Final = 0.1
 STRAGGLING: Final = 2.2
-"""A step outlasts its even share of the work by so many typical tasks."""
+"""A step outlasts its even share of the work by the time of this many typical tasks."""
 COORDINATOR_SECONDS_A_TASK: Final = 1.2e-3
 CPU_SECONDS_A_GB_MOVED: Final = 8.5
-"""Outside the tasks: the network stack at both ends, here with a tunnel, and the store with its TLS."""
+"""This is spent outside the tasks, by the store with its TLS and by both ends' tunnelled network stacks."""
 CPU_SECONDS_A_PART: Final = 40e-6
 CPU_SECONDS_A_REQUEST: Final = 200e-6
-ROSTER_BYTES_A_TASK: Final = 150
-ROSTER_PAGE: Final = 512
+INDEX_BYTES_A_TASK: Final = 150
+INDEX_PAGE: Final = 512
+"""A step's index lists the results of its tasks, in pages of this many."""
 DISK_GB_A_SECOND: Final = 0.2
-"""Assumed, and not measured: a modest cloud disk, writing."""
+"""The writing rate of a modest cloud disk. It is assumed, and was not measured."""
 INPUT_GB: Final = 3.3
 PROCESS_GIB: Final = 0.4
 THREADS_EFFICIENCY: Final = 0.15
-"""What each further thread adds to the sketch and the frame: eight were twice as fast as one."""
+"""The speed that each further thread adds to the sketch and the frame. Eight were twice as fast as one."""
 
 
 class Rate(NamedTuple):
-    """One step of the reference run. Gigabytes are of one copy."""
+    """What one step of the reference run cost. The gigabytes count only one copy."""
 
     step: str
     stage: Stage
@@ -45,12 +46,12 @@ class Rate(NamedTuple):
     grows_with: Literal["edges", "nodes", "landmarks", "shards"]
     cpu_seconds: float
     slowdown: float
-    """Of large tasks, whose rows miss the cache."""
+    """How much slower large tasks are for each row, because their rows miss the cache."""
     written_gb: float
     read_gb: float
-    """From other machines."""
+    """This counts only what is read from other machines."""
     more_read: float
-    """In a huge graph, a task's nodes share fewer neighbours, so it gathers more rows an arc."""
+    """How much more a task reads for each arc in a huge graph, where its nodes share fewer neighbours."""
     sources: tuple[Literal["splits", "shards", "partitions", "scorers"], ...]
     """A task reads a part from every task of a step of each of these widths."""
     stored_gb: float
