@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from graphquilt.kernels.linalg import unit
+from graphquilt.kernels.quantization import decode, encode
 from graphquilt.kernels.ranking import Exclusions, count_better
 
 
@@ -20,17 +21,19 @@ def test_counts_match_scoring_every_candidate(candidates, asked, query_length):
         target_rows=rng.integers(-1, candidates, asked, np.int32),
     )
 
-    better = queries @ vectors.T + biases >= bars[:, None]
+    codes = encode(vectors, bits=16)
+    better = queries @ unit(decode(codes)).T + biases >= bars[:, None]
     for query, (own_list, target) in enumerate(
         zip(excluded.list_of_query, excluded.target_rows, strict=True)
     ):
         better[query, excluded.rows[excluded.lists == own_list]] = False
         better[query] &= np.arange(candidates) != target
-    found = count_better(queries, bars, vectors, biases, excluded, 20)
+    found = count_better(queries, bars, codes, biases, excluded, 20)
     assert found.tolist() == better.sum(axis=1).clip(max=20).tolist()
 
 
 def test_a_target_loses_a_tie_so_collapsed_vectors_do_not_look_perfect():
     vectors = unit(np.tile(np.random.default_rng(0).normal(size=128).astype("f4"), (50, 1)))
     only_itself = Exclusions(np.zeros(1, "i8"), np.zeros(0, "i8"), np.zeros(0, "i4"), np.zeros(1, "i4"))
-    assert count_better(vectors[:1], np.ones(1, "f4"), vectors, np.zeros(50, "f4"), only_itself, 99) == [49]
+    codes = encode(vectors, bits=16)
+    assert count_better(vectors[:1], np.ones(1, "f4"), codes, np.zeros(50, "f4"), only_itself, 99) == [49]

@@ -5,15 +5,24 @@ falling bias, so a query can stop early either way: when enough of them have bea
 the biases that are left are too low for any to do so.
 """
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from graphquilt.kernels.columns import F32, I32, I64
+from graphquilt.kernels import quantization
+from graphquilt.kernels.columns import F32, I32, I64, U8
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.grouping import inverse
-from graphquilt.kernels.linalg import aligned, empty_vectors, lengths, multiply_into, set_scaled
-from graphquilt.kernels.simd import TILE, WIDTH, transpose_tile
+from graphquilt.kernels.linalg import (
+    aligned,
+    empty_vectors,
+    inverse_length,
+    lengths,
+    multiply_into,
+    set_scaled,
+)
+from graphquilt.kernels.simd import TILE, WIDTH, load_integers, store, transpose_tile
 from graphquilt.settings import DIMENSION
 
 _BLOCK = DIMENSION
@@ -34,9 +43,12 @@ class Exclusions(NamedTuple):
 
 
 def count_better(
-    queries: F32, target_scores: F32, vectors: F32, biases: F32, excluded: Exclusions, most: int
+    queries: F32, target_scores: F32, codes: U8, biases: F32, excluded: Exclusions, most: int
 ) -> I32:
-    """For each query, how many of the unit `vectors` score as well as its target does, up to `most`."""
+    """For each query, how many candidates score as well as its target does, up to `most`.
+
+    The candidates are the unit vectors of these 16-bit codes. Only those that are visited are decoded.
+    """
     order = _falling(biases)
     positions = np.append(inverse(order), np.int32(-1))
     # One sort puts the lists one after another, each in the order in which candidates are visited.
@@ -47,8 +59,8 @@ def count_better(
     limits = np.stack([bars, bars - lengths(queries) - _ROUNDING], axis=1)
     padded = aligned(np.pad(queries, ((0, TILE[0]), (0, 0))))
     buffers = empty_vectors(_BLOCK), empty_vectors(_BLOCK), empty_vectors(TILE[0])
-    skipped = skips.astype(np.int32)
-    return _scan(padded, limits, cursors, skipped, vectors, order, biases.take(order), most, *buffers)
+    skipped, integers = skips.astype(np.int32), quantization.parts(codes)[0]
+    return _scan(padded, limits, cursors, skipped, integers, order, biases.take(order), most, *buffers)
 
 
 def _falling(values: F32) -> I32:
@@ -58,10 +70,12 @@ def _falling(values: F32) -> I32:
 
 
 @inline
-def _load_block(vectors: F32, order: I32, start: int, count: int, block: F32, columns: F32) -> None:
+def _load_block(integers: NDArray[Any], order: I32, start: int, count: int, block: F32, columns: F32) -> None:
     """Make the next `count` candidates the first columns of `columns`."""
     for j in range(count):
-        set_scaled(block, j, np.float32(1), vectors, order[start + j])  # type: ignore[arg-type]
+        for k in range(0, DIMENSION, WIDTH):
+            store(block, j, k, load_integers(integers, order[start + j], k))
+        set_scaled(block, j, inverse_length(block, j), block, j)
     for j in range(0, _BLOCK, WIDTH):
         for k in range(0, DIMENSION, WIDTH):
             transpose_tile(block, j, k, columns)
@@ -78,7 +92,7 @@ def _strike_out(scores: F32, row: int, start: int, cursors: I64, query: int, ski
 
 
 @kernel(
-    "i4[::1](f4[:, ::1], f4[:, ::1], i8[:, ::1], i4[::1], f4[:, ::1], i4[::1], f4[::1], i8,"
+    "i4[::1](f4[:, ::1], f4[:, ::1], i8[:, ::1], i4[::1], i2[:, ::1], i4[::1], f4[::1], i8,"
     " f4[:, ::1], f4[:, ::1], f4[:, ::1])"
 )
 def _scan(
@@ -86,7 +100,7 @@ def _scan(
     limits: F32,
     cursors: I64,
     skipped: I32,
-    vectors: F32,
+    integers: NDArray[Any],
     order: I32,
     biases: F32,
     most: int,
@@ -106,11 +120,11 @@ def _scan(
             if counts[query_at[at]] >= most or biases[start] < limits[query_at[at], 1]:
                 still_open -= 1
                 query_at[at] = query_at[still_open]
-                set_scaled(queries, at, np.float32(1), queries, still_open)  # type: ignore[arg-type]
+                set_scaled(queries, at, 1.0, queries, still_open)
         if not still_open:
             break
         block_biases = biases[start : start + _BLOCK]
-        _load_block(vectors, order, start, len(block_biases), block, columns)
+        _load_block(integers, order, start, len(block_biases), block, columns)
         for first in range(0, still_open, TILE[0]):
             multiply_into(scores, queries[first:], columns, TILE[0], DIMENSION, _BLOCK)
             for row in range(min(TILE[0], still_open - first)):

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from graphquilt.dataflow import Shuffle, Table, Task, step
-from graphquilt.kernels.columns import F32, F64, I32, I64, Columns, Mask
+from graphquilt.kernels.columns import F32, F64, I32, I64, U8, Columns, Mask
 from graphquilt.kernels.linalg import row_dots
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.kernels.ranking import Exclusions, count_better
@@ -69,7 +69,7 @@ class _Candidates(NamedTuple):
 
     type: int
     numbers: I64
-    vectors: F32
+    codes: U8
     base_bias: F32
     degrees: Degrees
 
@@ -134,7 +134,7 @@ def _read(
         ranks = np.flatnonzero(listing.types == kind)
         numbers, rows = ranks * layout(task.spec).shards + shard, listing.rows[ranks]
         codes = table.gather_grouped(np.array([0, len(rows)]), rows).codes
-        yield _Candidates(kind, numbers, published_vectors(codes), base_bias[rows], by_relation.take(rows))
+        yield _Candidates(kind, numbers, codes, base_bias[rows], by_relation.take(rows))
 
 
 def _count(
@@ -152,8 +152,8 @@ def _count(
     # With queries of zero only the bias counts, so the same search ranks by popularity.
     no_queries, popularity = np.zeros_like(queries), _popularity(degrees, nodes.numbers)
     return (
-        count_better(queries, asked.target_scores[some], nodes.vectors, biases, skipped, TOP),
-        count_better(no_queries, asked.target_popularity[some], nodes.vectors, popularity, skipped, TOP),
+        count_better(queries, asked.target_scores[some], nodes.codes, biases, skipped, TOP),
+        count_better(no_queries, asked.target_popularity[some], nodes.codes, popularity, skipped, TOP),
     )
 
 

@@ -1,0 +1,28 @@
+"""What share of a finished run's time went on scoring itself.
+
+    graphquilt status --home DIR --json | python benchmarks/holdout.py
+
+It counts the three steps that exist only for the score. Choosing and setting aside the sample is done within
+other steps: compare those with a run that has `holdout_share = 0`, or profile them.
+"""
+
+import json
+import sys
+
+STEPS = ("choose_questions", "rank_targets", "score")
+
+
+def main() -> None:
+    status = json.load(sys.stdin)
+    steps = {step["name"]: step for step in status["steps"]}
+    all_cpu = sum(stage["cpu_seconds"] for stage in status["stages"])
+    cpu = sum(steps[name]["cpu_seconds"] for name in STEPS)
+    # Choosing the questions runs beside other steps, so only the time after `publish` is added to the run.
+    wall = steps["score"]["ended"] - steps["publish"]["ended"]
+    print(f"CPU: {cpu:.2f} s of {all_cpu:.1f} s, which is {cpu / all_cpu:.1%}")
+    print(f"wall: {wall:.2f} s of {status['seconds']:.1f} s, which is {wall / status['seconds']:.1%}")
+    print({name: value for name, value in status["holdout"].items() if not name.startswith("by_")})
+
+
+if __name__ == "__main__":
+    main()
