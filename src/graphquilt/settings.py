@@ -47,7 +47,7 @@ class RunSettings(Frozen):
         0.002, ge=0, le=0.5, description="The share of edges kept out of training to score the run; 0 is off."
     )
     holdout_edges: int = Field(
-        4096, ge=1, le=100_000, description="On a large graph, the share is lowered to give about this many."
+        3000, ge=1, le=100_000, description="On a large graph, the share is lowered to give about this many."
     )
 
 
