@@ -21,7 +21,7 @@ _ENOUGH_SHARDS = 256
 """There are fewer shards than partitions, because a shard's tasks compute little and mostly move data."""
 _MOST_PARTITIONS = 1 << 16
 """A bid names its partition in 16 bits."""
-MOST_SCORERS = 1024
+MOST_SCORERS = 2048
 """Every scorer reads every question, so more of them would spend more on reading than on ranking."""
 
 

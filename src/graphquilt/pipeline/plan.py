@@ -20,7 +20,7 @@ from graphquilt.pipeline.train import train
 
 __all__ = ["CODE_VERSION", "layout", "plan"]
 
-CODE_VERSION = "15"
+CODE_VERSION = "16"
 """Raise this whenever the bytes of any task change, since a run cannot be resumed across versions."""
 
 

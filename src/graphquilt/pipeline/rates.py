@@ -65,11 +65,11 @@ _PA: Final = "partitions"
 _SC: Final = "scorers"
 
 RATES: Final = (
-    Rate("parse", "index", _IN, "edges", 69, 1.0, 4.1, 3.3, 1.0, (), 4.1, 1.0),
+    Rate("parse", "index", _IN, "edges", 72, 1.0, 4.1, 3.3, 1.0, (), 4.1, 1.0),
     Rate("list_labels", "index", "one", "shards", 0.01, 1.0, 0.0, 0.0, 1.0, (_IN,), 4.0, 0.0),
     Rate("number", "index", _SH, "edges", 28, 1.0, 1.9, 2.5, 1.2, (_IN,), 6.0, 0.2),
     Rate("census", "index", "one", "shards", 0.01, 1.0, 0.0, 0.0, 1.0, (_SH,), 5.8, 0.0),
-    Rate("route", "index", _IN, "edges", 43, 1.1, 4.2, 1.8, 1.2, (_SH,), 8.0, 0.7),
+    Rate("route", "index", _IN, "edges", 48, 1.1, 4.2, 1.8, 1.2, (_SH,), 8.0, 0.7),
     Rate("choose_questions", "index", "one", "shards", 0.01, 1.0, 0.0, 0.0, 1.0, (_IN,), 8.0, 0.0),
     Rate("collect", "index", _SH, "edges", 53, 1.3, 3.4, 4.2, 1.0, (_IN,), 7.8, 0.6),
     Rate("link", "frame", _SH, "edges", 10, 1.0, 0.04, 0.3, 4.0, (_SH,), 3.6, 0.1),
@@ -91,7 +91,7 @@ RATES: Final = (
     Rate("stitch_halo", "stitch", _PA, "edges", 26, 1.3, 1.1, 1.6, 1.3, (_PA,), 6.4, 0.7),
     Rate("stitch", "stitch", _PA, "edges", 36, 1.3, 2.1, 13.0, 1.3, (_PA,), 8.5, 0.8),
     Rate("fit_whitening", "stitch", "one", "shards", 0.1, 1.0, 0.0, 0.0, 1.0, (_PA,), 5.7, 0.0),
-    Rate("publish", "publish", _SH, "nodes", 27, 1.2, 4.7, 2.2, 1.0, (_PA,), 10.3, 0.4),
+    Rate("publish", "publish", _SH, "nodes", 27, 1.2, 4.8, 2.2, 1.0, (_PA,), 10.3, 0.4),
     Rate("rank_targets", "publish", _SC, "nodes", 10, 1.0, 0.0, 0.6, 1.0, (_IN, _SH), 10.3, 0.0),
     Rate("score", "publish", "one", "shards", 0.02, 1.0, 0.0, 0.0, 1.0, (_SH, _SC), 7.8, 0.0),
     Rate("write_manifest", "publish", "one", "shards", 0.02, 1.0, 0.0, 0.0, 1.0, (_SH, _PA), 7.8, 0.0),
