@@ -105,7 +105,9 @@ def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> R
             id=run_id,
             order=len(ledger.all_stored()),
             space=space,
-            spec=RunSpec(snapshot=snapshot, settings=RunSettings()),
+            spec=RunSpec(
+                snapshot=snapshot, settings=RunSettings(), previous=nothing if "continues" in fields else None
+            ),
             code_version="test",
             partitions=4,
             snapshot_cost=Cost(started=1e9, seconds=1, cpu_seconds=1),
