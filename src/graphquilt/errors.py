@@ -7,6 +7,7 @@ GraphquiltError                 exit code 1
 ├── RefusedError                exit code 3: a partition would not align
 ├── UnavailableError            a retry may succeed
 │   └── OutcomeUnknownError     a write may or may not have happened: read it back
+├── UnreadableRecordError       a newer version wrote it
 ├── BlobLostError               no sound copy was found
 └── BrokenPromiseError          a bug of ours, never retried
 """
@@ -69,6 +70,11 @@ class UnavailableError(GraphquiltError):
 
 class OutcomeUnknownError(UnavailableError):
     """A write was sent and no answer came, so it may or may not have been applied."""
+
+
+class UnreadableRecordError(GraphquiltError):
+    def __init__(self, run_id: str) -> None:
+        super().__init__(f"this version cannot read the record of run {run_id}: upgrade this machine")
 
 
 class BlobLostError(GraphquiltError):

@@ -21,7 +21,7 @@ def test_a_reader_carries_on_without_a_storage_node_or_the_catalog(cluster, tmp_
 
     with graphquilt.open(tmp_path / "reader") as run:
         with closing(cluster.home.catalog()) as catalog:
-            assert Ledger(catalog).held_spaces() == {"run-night-1"}
+            assert Ledger(catalog).holds.spaces() == {"run-night-1"}
         np.testing.assert_allclose(run.vectors("product", ids), vectors, atol=1e-4)
 
         cluster.pause("store-0")

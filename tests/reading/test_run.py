@@ -160,10 +160,10 @@ def test_a_reader_stays_on_its_run(run, tmp_path):
 def test_a_reader_holds_its_run_until_closed_or_forgotten(run, tmp_path, ledger):
     forgotten = graphquilt.open(tmp_path)
     run.close()
-    assert ledger.held_spaces() == {"run-night-1"}
+    assert ledger.holds.spaces() == {"run-night-1"}
     del forgotten
     gc.collect()
-    assert ledger.held_spaces() == set()
+    assert ledger.holds.spaces() == set()
     with pytest.raises(UsageError, match="closed"):
         run.vectors("seller", [17])
 
@@ -173,7 +173,7 @@ def test_a_lapsed_hold_is_taken_again(tmp_path, ledger, monkeypatch):
     publish(tmp_path, NODES)
     with closing(pin.Pin(tmp_path, None)) as pinned:
         pinned._hold.release()
-        while not ledger.held_spaces():
+        while not ledger.holds.spaces():
             pinned.closed.wait(0.01)
 
 

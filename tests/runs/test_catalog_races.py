@@ -9,7 +9,7 @@ from graphquilt.errors import OutcomeUnknownError, UsageError
 from graphquilt.runs.execution.catalog_writer import CatalogWriter, DeposedError
 from graphquilt.runs.ledger import Ledger, run_key
 from graphquilt.runs.maintenance.retention import clean_up
-from graphquilt.runs.records import Progress
+from graphquilt.runs.records import Progress, Terms
 from graphquilt.storage.folder import FolderBlobs
 from graphquilt.storage.sqlite import SqliteCatalog
 from tests.runs.simulation import MemoryBlobs, Simulation, toy_run
@@ -42,7 +42,13 @@ def elect(ledger):
 
 
 def add_run(ledger, order, **fields):
-    fields = {"id": f"r{order}", "order": order, "space": f"run-{order}", **fields}
+    fields = {
+        "id": f"r{order}",
+        "order": order,
+        "space": f"run-{order}",
+        "terms": Terms(fresh=True),
+        **fields,
+    }
     run = toy_run(MemoryBlobs(), 1).model_copy(update=fields)
     ledger.catalog.commit(expect={}, put={run_key(run.id): run.model_dump_json().encode()})
     return run
@@ -150,9 +156,9 @@ def test_a_run_that_another_continues_is_spared(ledger, blobs, two_runs):
 
 def test_only_a_snapshot_whose_client_has_gone_is_swept(ledger, blobs, elect):
     for space in ("run-abandoned", "run-uploading", "graph-stored"):
-        ledger.begin_space(space)
+        ledger.holds.note_begun(space)
         blobs.put_sections(space, [b"edges"])
-    hold = ledger.hold_space("run-uploading", {})
+    hold = ledger.holds.take("run-uploading", {})
     clean_up(ledger, blobs, elect(), keep_runs=1)
     hold.release()
     assert blobs.spaces() == {"run-uploading", "graph-stored"}
@@ -169,6 +175,6 @@ def test_a_reader_whose_hold_got_no_answer_is_not_turned_away(ledger, monkeypatc
 
     before_next_commit(monkeypatch, ledger, lose_the_answer)
     hold = ledger.hold(run.id)
-    assert ledger.held_spaces() == {run.space}
+    assert ledger.holds.spaces() == {run.space}
     hold.release()
-    assert ledger.held_spaces() == set()
+    assert ledger.holds.spaces() == set()

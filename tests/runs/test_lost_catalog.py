@@ -69,7 +69,7 @@ def test_a_catalog_from_before_a_run_was_queued_spares_what_that_run_made(home: 
     tidy_up(home)
     assert home.blobs().spaces() == SPACES
     with closing(home.catalog()) as catalog:
-        Ledger(catalog).begin_space("run-1")
+        Ledger(catalog).holds.note_begun("run-1")
     tidy_up(home)
     assert home.blobs().spaces() == SPACES
 
@@ -80,7 +80,7 @@ def test_deleting_the_unknown_spares_stored_graphs_and_snapshots_under_way(
     (tmp_path / "edges.csv").write_text("src,dst\n1,2\n")
     with closing(home.catalog()) as catalog:
         StoredGraphs(catalog, home.blobs()).upload(str(tmp_path / "edges.csv"), "store://known")
-        hold = Ledger(catalog).hold_space("run-2", {})
+        hold = Ledger(catalog).holds.take("run-2", {})
         home.blobs().put_sections("run-2", [b"snapshot"])
         known = home.blobs().spaces() - SPACES
         adopt(home, "--delete-unknown")
@@ -92,6 +92,6 @@ def test_the_notes_on_spaces_do_not_pile_up(home: Home) -> None:
     with closing(home.catalog()) as catalog:
         ledger = Ledger(catalog)
         for number in range(NOTES_KEPT + 2):
-            ledger.begin_space(f"run-x{number}")
+            ledger.holds.note_begun(f"run-x{number}")
         tidy_up(home)
-        assert list(ledger.space_notes()) == [f"run-x{number}" for number in range(2, NOTES_KEPT + 2)]
+        assert list(ledger.holds.notes()) == [f"run-x{number}" for number in range(2, NOTES_KEPT + 2)]

@@ -141,8 +141,10 @@ def cancel(run_id: RunArgument, home: HomeOption) -> None:
     from graphquilt.runs.maintenance.retention import free_cancelled
 
     with _ledger(home) as ledger, closing(Home(home).blobs()) as blobs:
-        record = ledger.cancel(run_id)
+        record = None if ledger.cancel_submission(run_id) else ledger.cancel(run_id)
         typer.echo(f"run {run_id} is cancelled")
+        if record is None:
+            return  # Its client stops at its next check, and retention frees what it had copied.
         try:
             free_cancelled(ledger, blobs, record)
         except UnavailableError as error:
@@ -152,8 +154,12 @@ def cancel(run_id: RunArgument, home: HomeOption) -> None:
 def promote(run_id: RunArgument, home: HomeOption) -> None:
     """Make a held run the current one, atomically."""
     with _ledger(home) as ledger:
+        before = ledger.current()
         ledger.promote(run_id)
-    typer.echo(f"run {run_id} is current")
+        typer.echo(f"run {run_id} is current")
+        if before and before.order > ledger.run(run_id).order:
+            undo = f"`graphquilt rollback {before.id}` undoes this"
+            typer.echo(f"warning: it replaced run {before.id}, which is newer; {undo}", err=True)
 
 
 def rollback(

@@ -11,10 +11,10 @@ from dataclasses import dataclass
 from typing import Final, NamedTuple
 
 from graphquilt.errors import OutcomeUnknownError
-from graphquilt.runs.leases import Lease
 from graphquilt.runs.ledger import LEADER, PREFERRED
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import ABSENT, Catalog
+from graphquilt.storage.leases import Lease
 
 PREFERRED_SECONDS: Final = 10
 

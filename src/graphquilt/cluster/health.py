@@ -69,6 +69,7 @@ class _CatalogView:
     identity: str | None = None
     """Empty if the catalog has never written to a store."""
     failing: dict[str, str] = field(default_factory=dict)
+    unreadable_runs: list[str] = field(default_factory=list)
 
 
 def cluster_status(home: Home) -> ClusterStatus:
@@ -104,7 +105,8 @@ def cluster_status(home: Home) -> ClusterStatus:
         )
 
     return ClusterStatus(
-        nodes=[status(node) for node in nodes], warnings=concerns(home, heard, known.identity)
+        nodes=[status(node) for node in nodes],
+        warnings=[*concerns(home, heard, known.identity), *_unreadable(known.unreadable_runs)],
     )
 
 
@@ -119,6 +121,7 @@ def _ask_catalog(home: Home, members: Sequence[Node]) -> _CatalogView:
             identity = catalog.get(IDENTITY_KEY)
             view.identity = identity.value.decode() if identity else ""
             view.failing = Ledger(catalog).failing_workers()
+            view.unreadable_runs = list(Ledger(catalog).records()[1])
 
     reader = threading.Thread(target=read, daemon=True)
     reader.start()
@@ -147,6 +150,14 @@ def _foreign_stores(answers: Mapping[str, NodeReport], catalog: str | None) -> I
         yield (
             f"another catalog owns {_some(foreign)}, so nothing can be written there: "
             "bring that catalog back, or start over with `graphquilt adopt`"
+        )
+
+
+def _unreadable(runs: list[str]) -> Iterator[str]:
+    if runs:
+        yield (
+            f"this version cannot read the record of {_some(runs)}. A coordinator of this version keeps "
+            "such a run, but neither drives nor repairs it: finish the upgrade"
         )
 
 

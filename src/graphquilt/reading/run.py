@@ -194,7 +194,7 @@ class Run:
                 folder = root / self._pin.record.space / name
                 if not folder.exists():
                     approximate.drop_indexes(
-                        root, {run.space for run in ledger.runs()} | ledger.held_spaces()
+                        root, {run.space for run in ledger.runs()} | ledger.holds.spaces()
                     )
                     scan = partial(self.scan, kind.name, relation)
                     approximate.build_index(folder, kind, scan, with_bias=with_bias)

@@ -35,6 +35,8 @@ class Figures:
     """It was to continue a run, and found none of its own nodes there."""
     started_afresh: bool = False
     """It was to continue a run, and a replan made it start from nothing."""
+    other_lineage: bool = False
+    """It continues neither the run that it would replace nor a relative of it, so its drift says nothing."""
 
 
 def concerns(tonight: Figures, last_night: Figures, limits: CheckSettings) -> list[str]:
@@ -71,7 +73,9 @@ def _shrinkage(what: str, before: int, after: int, limits: CheckSettings) -> Ite
 
 def _drift(tonight: Figures, _: Figures, limits: CheckSettings) -> Iterator[str]:
     """Unrelated vectors have a drift of 1, so that is what a graph of wholly new nodes counts as."""
-    if tonight.started_afresh and limits.max_drift < 1:
+    if tonight.other_lineage and limits.max_drift < 1:
+        yield "it does not follow on from that run, so their vectors are unrelated"
+    elif tonight.started_afresh and limits.max_drift < 1:
         yield "it could not continue the previous run, so its vectors are unrelated to that run's"
     elif tonight.continued_no_node and limits.max_drift < 1:
         yield "it has no node in common with the run that it continues"

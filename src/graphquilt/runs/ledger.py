@@ -5,7 +5,8 @@ current                        the ID of the run that readers get
 succession                     the IDs of the runs that were current in turn, less those rolled back
 order                          how many snapshots were ever begun
 rollback                       what `order` was at the last rollback
-past/ID                        a PastRun, once the record is gone
+past/ID                        a PastRun, from when the ID is first submitted
+rejected/FINGERPRINT           present if a rollback rejected this input, until a run of it is current again
 queue/ID                       present while the run's state is "running"
 leader                         the elected coordinator, whose every commit expects this key's revision
 preferred                      for a few seconds, the code version that the next leader should have
@@ -26,24 +27,29 @@ from typing import Any, Final, NamedTuple
 
 from pydantic import TypeAdapter, ValidationError
 
-from graphquilt.errors import OutcomeUnknownError, UsageError
-from graphquilt.runs.leases import Lease
-from graphquilt.runs.records import PARTITION_STEP, HistoryEntry, PastRun, Progress, Receipt, RunRecord
+from graphquilt.errors import UnreadableRecordError, UsageError
+from graphquilt.runs.records import (
+    PARTITION_STEP,
+    HistoryEntry,
+    PastRun,
+    Progress,
+    Receipt,
+    RunOutline,
+    RunRecord,
+)
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.catalog import ABSENT, Catalog
+from graphquilt.storage.holds import FREED, Holds, space_key
+from graphquilt.storage.leases import Lease
 
 CURRENT: Final = "current"
 SUCCESSION: Final = "succession"
 ORDER: Final = "order"
 ROLLBACK: Final = "rollback"
 LEADER: Final = "leader"
-BEGUN: Final = b"begun"
-FREED: Final = b"freed"
 PREFERRED: Final = "preferred"
 FAILING: Final = "failing"
 SCRUB: Final = "scrub"
-HOLD_SECONDS: Final = 120
-HOLD_TRIES: Final = 3
 SUCCESSION_LENGTH: Final = 100
 FORGOTTEN: Final = "~"
 """A run whose ID has been freed waits for retention under an ID that contains this character."""
@@ -67,10 +73,6 @@ def clock_key(run: RunRecord) -> str:
     return f"clock/{run.space}"
 
 
-def hold_key(space: str, lease: Lease) -> str:
-    return f"holds/{space}/{lease.id}"
-
-
 def progress_key(run: RunRecord) -> str:
     return f"progress/{run.space}"
 
@@ -83,8 +85,8 @@ def history_prefix(run: RunRecord) -> str:
     return f"history/{run.space}/"
 
 
-def space_key(space: str) -> str:
-    return f"spaces/{space}"
+def _rejected_key(run: RunRecord) -> str:
+    return f"rejected/{run.spec.snapshot.fingerprint}"
 
 
 def _ending_with(succession: list[str], run_id: str) -> list[str]:
@@ -103,17 +105,28 @@ class Ledger:
     """Reads and changes runs. Each change is a compare-and-swap, so any number of processes may do so."""
 
     def __init__(self, catalog: Catalog) -> None:
-        self.catalog = catalog
+        self.catalog, self.holds = catalog, Holds(catalog)
 
     def stored(self, run_id: str) -> Stored | None:
         entry = self.catalog.get(run_key(run_id))
-        return entry and Stored(RunRecord.model_validate_json(entry.value), entry.revision)
+        try:
+            return entry and Stored(RunRecord.model_validate_json(entry.value), entry.revision)
+        except ValidationError as error:
+            raise UnreadableRecordError(run_id) from error
+
+    def records(self) -> tuple[list[Stored], dict[str, RunOutline]]:
+        """The records that this version can read, oldest first, and what it can tell of the others, by ID."""
+        readable, unreadable = [], {}
+        for key, (value, revision) in self.catalog.scan(run_key("")).items():
+            try:
+                readable.append(Stored(RunRecord.model_validate_json(value), revision))
+            except ValidationError:
+                unreadable[key.removeprefix(run_key(""))] = RunOutline.of(value)
+        return sorted(readable, key=lambda stored: stored.record.order), unreadable
 
     def all_stored(self) -> list[Stored]:
-        """Every record, oldest first, including the retired ones."""
-        entries = self.catalog.scan(run_key("")).values()
-        found = [Stored(RunRecord.model_validate_json(value), revision) for value, revision in entries]
-        return sorted(found, key=lambda stored: stored.record.order)
+        """Every record that this version can read, oldest first, including the retired ones."""
+        return self.records()[0]
 
     def find(self, run_id: str) -> Stored:
         stored = self.stored(run_id)
@@ -162,11 +175,23 @@ class Ledger:
         """How many runs had been begun at the last rollback."""
         return self._count(ROLLBACK)[0]
 
-    def take_order(self) -> int:
-        """Take the next number from the counter that puts runs in order."""
+    def is_rejected(self, run: RunRecord) -> bool:
+        """Whether a rollback rejected a run that had the same input as this one."""
+        return self.catalog.get(_rejected_key(run)) is not None
+
+    def take_order(self, run_id: str, source: str) -> int:
+        """Take the next number from the counter that puts runs in order.
+
+        The same commit remembers the submission, so it keeps its place even if its snapshot is never taken.
+        """
+        key = past_key(run_id)
         while True:
             count, revision = self._count(ORDER)
-            if self.catalog.commit(expect={ORDER: revision}, put={ORDER: b"%d" % (count + 1)}):
+            expect, put = {ORDER: revision}, {ORDER: b"%d" % (count + 1)}
+            if self.catalog.get(key) is None:
+                expect[key] = ABSENT
+                put[key] = PastRun.begun(count + 1, source).model_dump_json().encode()
+            if self.catalog.commit(expect=expect, put=put):
                 return count + 1
 
     def _count(self, key: str) -> tuple[int, int]:
@@ -174,15 +199,18 @@ class Ledger:
         return (int(entry.value), entry.revision) if entry else (0, ABSENT)
 
     def past(self) -> dict[str, PastRun]:
-        """What is remembered of the runs that have been removed, by ID."""
-        entries = self.catalog.scan(past_key("")).items()
-        return {key.removeprefix(past_key("")): PastRun.model_validate_json(e.value) for key, e in entries}
+        """What is remembered of each ID that was ever submitted, apart from its record."""
+        found = {}
+        for key, entry in self.catalog.scan(past_key("")).items():
+            with suppress(ValidationError):
+                found[key.removeprefix(past_key(""))] = PastRun.model_validate_json(entry.value)
+        return found
 
     def unfinished(self) -> list[Stored]:
         """The runs that have not ended, oldest first. A record that this version cannot read is skipped."""
         found = []
         for key in self.catalog.scan(queue_key("")):
-            with suppress(ValidationError):
+            with suppress(UnreadableRecordError):
                 found.append(self.stored(key.removeprefix(queue_key(""))))
         running = [stored for stored in found if stored and stored.record.state == "running"]
         return sorted(running, key=lambda stored: stored.record.order)
@@ -215,8 +243,10 @@ class Ledger:
 
     def history(self, run: RunRecord) -> list[HistoryEntry]:
         """Every start of a task, failure, lost worker and change of coordinator, in order of time."""
-        batches = self.catalog.scan(history_prefix(run)).values()
-        history = (entry for batch in batches for entry in HISTORY_ENTRIES.validate_json(batch.value))
+        history = []
+        for batch in self.catalog.scan(history_prefix(run)).values():
+            with suppress(ValidationError):  # A newer version may have written a new kind of entry.
+                history += HISTORY_ENTRIES.validate_json(batch.value)
         return sorted(history, key=lambda entry: entry.time)
 
     def change(
@@ -233,16 +263,18 @@ class Ledger:
         Returns False if someone else has changed the record, or any of the keys in `expect`.
         """
         record = stored.record.model_copy(update=fields)
-        put = {run_key(record.id): record.model_dump_json().encode(), **(also_put or {})}
+        put, delete = {run_key(record.id): record.model_dump_json().encode()}, []
         expect = {run_key(record.id): stored.revision, **expect}
         if make_current:
             expect.setdefault(CURRENT, self.pointer()[1])
             succession = _ending_with(self.succession(), record.id)[-SUCCESSION_LENGTH:]
             put |= {CURRENT: record.id.encode(), SUCCESSION: " ".join(succession).encode()}
-        if running := record.state == "running":
+            delete.append(_rejected_key(record))
+        if record.state == "running":
             put[queue_key(record.id)] = b"1"
-        delete = [] if running else [queue_key(record.id), clock_key(record)]
-        return self.catalog.commit(expect=expect, put=put, delete=delete) is not None
+        else:
+            delete += [queue_key(record.id), clock_key(record)]
+        return self.catalog.commit(expect=expect, put={**put, **(also_put or {})}, delete=delete) is not None
 
     def failed_on_bad_input(self, run: RunRecord) -> bool:
         """Whether bad input stopped the run before it had any work that is worth resuming."""
@@ -275,9 +307,21 @@ class Ledger:
             self.catalog.delete_prefix(receipts_prefix(run.model_copy(update={"restarts": restarts})))
 
     def _past_run_entry(self, run: RunRecord) -> dict[str, bytes]:
-        fingerprint, free = run.spec.snapshot.fingerprint, self.failed_on_bad_input(run)
-        past = PastRun(input_order=run.input_order, fingerprint=fingerprint, id_is_free=free)
+        past = PastRun.of(run, id_is_free=self.failed_on_bad_input(run))
         return {past_key(run.id): past.model_dump_json().encode()}
+
+    def cancel_submission(self, run_id: str) -> bool:
+        """Cancel a run that has been submitted and not yet queued. Returns False if there is no such run."""
+        key = past_key(run_id)
+        while (entry := self.catalog.get(key)) and self.stored(run_id) is None:
+            past = PastRun.model_validate_json(entry.value)
+            if past.cancelled or not past.id_is_free:
+                return past.cancelled
+            value = past.model_copy(update={"id_is_free": False, "cancelled": True}).model_dump_json()
+            self.catalog.commit(
+                expect={key: entry.revision, run_key(run_id): ABSENT}, put={key: value.encode()}
+            )
+        return False
 
     def cancel(self, run_id: str) -> RunRecord:
         """End a run for good. The coordinator that is driving it notices, and can no longer publish it."""
@@ -302,48 +346,28 @@ class Ledger:
         """Make a published run the current one. Runs that have already begun will be held when they end."""
         while (stored := self.find(run_id)).record.state == "published":
             begun, revision = self._count(ORDER)
-            if self.change(
-                stored, expect={ORDER: revision}, make_current=True, also_put={ROLLBACK: b"%d" % begun}
-            ):
+            expect = {ORDER: revision, CURRENT: self.pointer()[1]}
+            put = {ROLLBACK: b"%d" % begun, **self._rejections(stored.record)}
+            if self.change(stored, expect=expect, make_current=True, also_put=put):
                 return
         state = stored.record.state
         hint = f"; `graphquilt promote {run_id}` makes it current" if state == "held" else ""
         raise UsageError(f"run {run_id} is {state}: only a published run can be rolled back to{hint}")
 
+    def _rejections(self, target: RunRecord) -> dict[str, bytes]:
+        """The keys to write so that neither the runs which a rollback leaves nor their inputs come back."""
+        succession, runs = self.succession(), {run.id: run for run in self.runs()}
+        if target.id in succession:
+            kept = succession[: succession.index(target.id)]
+        else:
+            kept = [run_id for run_id in succession if run_id in runs and runs[run_id].order < target.order]
+        rejected = {_rejected_key(runs[run_id]) for run_id in runs.keys() & set(succession) - set(kept)}
+        put = dict.fromkeys(rejected - {_rejected_key(target)}, b"1")
+        return put | {SUCCESSION: " ".join([*kept, target.id][-SUCCESSION_LENGTH:]).encode()}
+
     def hold(self, run_id: str) -> Lease:
         """Keep retention from deleting a run until the lease is released or its holder dies."""
         while True:
             record, revision = self.find(run_id)
-            if lease := self.hold_space(record.space, {run_key(run_id): revision}):
+            if lease := self.holds.take(record.space, {run_key(run_id): revision}):
                 return lease
-
-    def hold_space(self, space: str, expect: Mapping[str, int]) -> Lease | None:
-        lease = Lease(self.catalog, HOLD_SECONDS)
-        held = None
-        try:
-            held = self._commit_hold(space, expect, lease)
-        finally:
-            if held is None:
-                lease.release()
-        return None if held is None else lease
-
-    def _commit_hold(self, space: str, expect: Mapping[str, int], lease: Lease) -> int | None:
-        """Writing a hold twice does no harm, so a commit that gets no answer is simply repeated."""
-        put = {hold_key(space, lease): b"1"}
-        for _ in range(HOLD_TRIES - 1):
-            with suppress(OutcomeUnknownError):
-                return self.catalog.commit(expect=expect, put=put, lease=lease.id)
-        return self.catalog.commit(expect=expect, put=put, lease=lease.id)
-
-    def begin_space(self, space: str) -> None:
-        """Note that a snapshot is about to be written here, so that it can be deleted if no run follows."""
-        self.catalog.commit(expect={space_key(space): ABSENT}, put={space_key(space): BEGUN})
-
-    def space_notes(self) -> dict[str, bytes]:
-        """The note for each space, which is BEGUN or FREED, oldest first."""
-        notes = sorted(self.catalog.scan(space_key("")).items(), key=lambda note: note[1].revision)
-        return {key.removeprefix(space_key("")): entry.value for key, entry in notes}
-
-    def held_spaces(self) -> set[str]:
-        """The spaces that someone holds. Readers write these keys, so their form is not trusted."""
-        return {key.removeprefix("holds/").partition("/")[0] for key in self.catalog.scan("holds/")}

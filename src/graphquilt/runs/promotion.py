@@ -4,10 +4,11 @@ from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from typing import Final
 
+from graphquilt.inputs.splits import Snapshot
 from graphquilt.pipeline.facts import Census
 from graphquilt.runs import checks
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.records import CENSUS_STEP, RunRecord
+from graphquilt.runs.records import CENSUS_STEP, PastRun, RunRecord, normalised
 
 _CONCERNS_KEPT: Final = 10
 
@@ -16,7 +17,7 @@ def concerns(ledger: Ledger, run: RunRecord, current: RunRecord | None) -> tuple
     """The reasons why `run` should not replace `current`, as far as they are known yet."""
     if current is None:
         return ()
-    found = list(_out_of_order(run, current, ledger.last_rollback()))
+    found = list(_out_of_order(ledger, run, current))
     if not run.terms.fresh:
         found += checks.concerns(*comparison(ledger, run, current), run.terms.checks)
     if len(found) > _CONCERNS_KEPT:
@@ -35,7 +36,8 @@ def comparison(ledger: Ledger, run: RunRecord, other: RunRecord) -> tuple[checks
     theirs = _figures(other, census(ledger, other))
     if theirs.nodes is None and other.id == run.continues:
         theirs = replace(theirs, nodes=run.continued_nodes)
-    return _figures(run, census(ledger, run)), theirs
+    ours = _figures(run, census(ledger, run))
+    return replace(ours, other_lineage=not run.shares_lineage_with(other)), theirs
 
 
 def census(ledger: Ledger, run: RunRecord) -> Census | None:
@@ -59,10 +61,31 @@ def _figures(run: RunRecord, census: Census | None) -> checks.Figures:
     )
 
 
-def _out_of_order(run: RunRecord, current: RunRecord, last_rollback: int) -> Iterator[str]:
-    if run.order <= last_rollback:
+def _out_of_order(ledger: Ledger, run: RunRecord, current: RunRecord) -> Iterator[str]:
+    if run.order <= ledger.last_rollback():
         yield "it was begun before the last rollback"
     if run.order < current.order:
         yield f"run {current.id} has a newer snapshot"
-    elif run.input_order < current.input_order and not run.terms.fresh:
-        yield f"its input or its ID was first submitted before the input of run {current.id}"
+    elif not run.terms.fresh and run.spec.snapshot.fingerprint != current.spec.snapshot.fingerprint:
+        if ledger.is_rejected(run):
+            yield "a rollback rejected a run of the same input"
+        elif run.input_order < current.input_order:
+            yield f"its input, its ID or its path was first submitted before the input of run {current.id}"
+
+
+def first_submitted(ledger: Ledger, run_id: str, snapshot: Snapshot, order: int) -> int | None:
+    """The order of the earliest submission that had this input, this ID or this source.
+
+    Old data must not pass for new because it is submitted under another ID, or again after a correction.
+    """
+    earlier = [*ledger.past().items(), *((run.id, PastRun.of(run)) for run, _ in ledger.all_stored())]
+    same = [
+        past for past_id, past in earlier if past_id == run_id or past.fingerprint == snapshot.fingerprint
+    ]
+    source, current = normalised(snapshot.source), ledger.current()
+    same_source = [past for _, past in earlier if past.source == source]
+    # A path such as /data/latest gets new data every night, so it says nothing about the data's age.
+    is_reused = len({past.fingerprint for past in same_source if past.published}) > 1
+    if not is_reused and not (current and normalised(current.spec.snapshot.source) == source):
+        same += same_source
+    return min((past.input_order for past in same if past.input_order < order), default=None)

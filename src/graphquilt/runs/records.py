@@ -6,11 +6,13 @@ begins at its snapshot and is advanced by each leader's monotonic clock. So a ma
 wrong cannot distort them.
 """
 
-from typing import Final, Literal, NamedTuple, TypeAlias
+from pathlib import PurePosixPath
+from typing import Final, Literal, NamedTuple, Self, TypeAlias
 
-from pydantic import Field
+from pydantic import Field, ValidationError
 
 from graphquilt.dataflow.tasks import Result, RunSpec, Stage
+from graphquilt.errors import brief
 from graphquilt.pipeline.facts import RunFacts
 from graphquilt.settings import CheckSettings, Frozen
 from graphquilt.storage.blobs import BlobRef
@@ -74,17 +76,55 @@ class Terms(Frozen):
     """Whether the run neither continues the current one nor is compared with it."""
     promote: bool = True
     deadline: float | None = None
-    """The seconds that it may take, from when it was queued or resumed."""
+    """The seconds that it may take, from when it was submitted or resumed."""
     checks: CheckSettings = Field(default_factory=CheckSettings.model_construct)
 
 
+def normalised(source: str) -> str:
+    """A path or URL in the form in which two are compared, so that `./graph/` is the same as `graph`."""
+    return str(PurePosixPath(brief(source)))
+
+
 class PastRun(Frozen):
-    """What is remembered of a run after its record is gone, so that its input is recognised as old."""
+    """What is remembered of a run before and after it has a record, so that old input is recognised."""
 
     input_order: int
     fingerprint: str
+    """This is empty if no snapshot was recorded."""
     id_is_free: bool
-    """Whether its ID may be used again, as it may if bad input stopped it before it saved anything."""
+    """Whether its ID may be used again, as it may if it was stopped by bad input or was never queued."""
+    source: str = ""
+    published: bool = False
+    cancelled: bool = False
+    """Whether it was cancelled before it could be queued."""
+
+    @classmethod
+    def begun(cls, order: int, source: str) -> Self:
+        return cls(input_order=order, fingerprint="", id_is_free=True, source=normalised(source))
+
+    @classmethod
+    def of(cls, run: "RunRecord", *, id_is_free: bool = False) -> Self:
+        return cls(
+            input_order=run.input_order,
+            fingerprint=run.spec.snapshot.fingerprint,
+            id_is_free=id_is_free,
+            source=normalised(run.spec.snapshot.source),
+            published=run.state == "published",
+        )
+
+
+class RunOutline(Frozen):
+    """As much of a record that this version cannot read as retention needs in order to do it no harm."""
+
+    space: str = ""
+    continues: str | None = None
+
+    @classmethod
+    def of(cls, record: bytes) -> Self:
+        try:
+            return cls.model_validate_json(record, extra="ignore")
+        except ValidationError:
+            return cls()
 
 
 class RunRecord(Frozen):
@@ -94,7 +134,7 @@ class RunRecord(Frozen):
     order: int
     """A number from a counter, taken just before the snapshot. It tells which of two snapshots is newer."""
     first_submitted: int | None = None
-    """The `order` of an earlier run that had the same input or the same ID, if there was one."""
+    """The `order` of an earlier run that had the same input, ID or source, if there was one."""
     space: str
     """The space that holds its snapshot, and prefixes its other spaces. Unlike an ID, it is never reused."""
     spec: RunSpec
@@ -110,6 +150,8 @@ class RunRecord(Frozen):
     partitions: int
     continues: str | None = None
     """The ID of the run that it was submitted to continue. It stays if a replan drops `spec.previous`."""
+    continued_lineage: str | None = None
+    """That run's `lineage`."""
     continued_nodes: dict[str, int] | None = None
     """That run's nodes by type, from its manifest, if it is too old to have a census."""
     snapshot_cost: Cost
@@ -140,6 +182,17 @@ class RunRecord(Frozen):
     def builds_on(self) -> str | None:
         """The ID of the run whose vectors this one really starts from."""
         return self.continues if self.spec.previous else None
+
+    @property
+    def lineage(self) -> str:
+        """A name that runs share if their vectors are comparable, because each followed on from another."""
+        drift = self.facts.drift if self.facts and self.builds_on else None
+        followed_on = drift is not None and drift <= self.terms.checks.max_drift
+        return self.continued_lineage if followed_on and self.continued_lineage else self.space
+
+    def shares_lineage_with(self, other: "RunRecord") -> bool:
+        """Whether it continues `other`, or a run whose vectors are comparable with those of `other`."""
+        return self.continues == other.id or self.continued_lineage == other.lineage
 
     @property
     def work_space(self) -> str:

@@ -1,6 +1,7 @@
 """The client's side of a run: take a snapshot and queue the run, or rejoin the run that has this ID."""
 
 import logging
+import math
 import re
 import secrets
 import time
@@ -15,13 +16,17 @@ from graphquilt.errors import BlobLostError, GraphquiltError, UnavailableError, 
 from graphquilt.home.config import Config
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.splits import Snapshot
-from graphquilt.runs.leases import Lease
-from graphquilt.runs.ledger import Ledger, hold_key, queue_key, run_key
+from graphquilt.inputs.stored import is_stored
+from graphquilt.runs import promotion
+from graphquilt.runs.ledger import LEADER, Ledger, clock_key, past_key, queue_key, run_key
 from graphquilt.runs.pipeline_loader import load_pipeline
-from graphquilt.runs.records import SPACE_PREFIX, Cost, RunRecord, Terms
+from graphquilt.runs.records import SPACE_PREFIX, Cost, PastRun, RunRecord, Terms
+from graphquilt.runs.scheduling.schedule import GIVE_UP_SECONDS
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.catalog import ABSENT
+from graphquilt.storage.holds import hold_key
+from graphquilt.storage.leases import Lease
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -61,11 +66,13 @@ class Submitter:
     def __init__(self, ledger: Ledger, blobs: Blobs, config: Config, say: Callable[[str], None]) -> None:
         """`say` is called with a message whenever the submission has to wait for something."""
         self._ledger, self._blobs, self._config, self._say = ledger, blobs, config, say
+        self._began, self._deadline = time.monotonic(), math.inf
 
     @contextmanager
     def submitted(self, request: Request) -> Iterator[RunRecord]:
         """Yield the run, which is queued unless it has ended. Retention spares it inside the block."""
         settings = self._config.run_settings(request.overrides)
+        self._began, self._deadline = time.monotonic(), request.deadline or math.inf
         with ExitStack() as holds:
             record = None
             self._with_retries(lambda: self._free_id_after_bad_input(request.run_id))
@@ -77,17 +84,31 @@ class Submitter:
             yield record
 
     def wait(self, run_id: str, poll_seconds: float = 0.1) -> RunRecord:
-        while (record := self._with_retries(lambda: self._ledger.run(run_id))).state == "running":
+        while (record := self._with_retries(lambda: self._poll(run_id))).state == "running":
             time.sleep(poll_seconds)
         return record
 
+    def _poll(self, run_id: str) -> RunRecord:
+        """Only a leader can end a run, so waiting without one needs a limit of its own."""
+        has_leader = self._ledger.catalog.get(LEADER) is not None
+        record = self._ledger.run(run_id)
+        if record.state == "running" and not has_leader:
+            raise UnavailableError(f"waiting for a coordinator; run {run_id} stays queued")
+        return record
+
     def _with_retries(self, job: Callable[[], T]) -> T:
-        """Repeat a job for as long as the machines that it needs are down, and say so now and then."""
-        reminder_due = 0.0
+        """Repeat a job while the machines that it needs are down, for an hour or until the run's deadline."""
+        reminder_due, first_try = 0.0, time.monotonic()
         while True:
             try:
                 return job()
             except UnavailableError as error:
+                if time.monotonic() - self._began >= self._deadline:
+                    raise GraphquiltError(f"the run's deadline passed: {error}") from error
+                if time.monotonic() - first_try >= GIVE_UP_SECONDS:
+                    raise GraphquiltError(
+                        f"gave up after {GIVE_UP_SECONDS / 60:.0f} minutes: {error}"
+                    ) from error
                 if time.monotonic() >= reminder_due:
                     self._say(str(error))
                     reminder_due = time.monotonic() + REMINDER_SECONDS
@@ -100,7 +121,7 @@ class Submitter:
     def _submit(self, request: Request, settings: RunSettings, holds: ExitStack) -> RunRecord | None:
         """Queue a new run. Returns None if another client used this ID first."""
         self._with_retries(lambda: self._refuse_spent_id(request.run_id))
-        order = self._with_retries(self._ledger.take_order)
+        order = self._with_retries(lambda: self._ledger.take_order(request.run_id, request.source))
         for _ in range(SNAPSHOT_TRIES):
             try:
                 return self._snapshot_and_queue(request, settings, order, holds)
@@ -108,21 +129,28 @@ class Submitter:
                 self._say("this process was paused for so long that its snapshot may have been freed")
         raise GraphquiltError(f"the snapshot was lost {SNAPSHOT_TRIES} times before the run could be queued")
 
-    def _refuse_spent_id(self, run_id: str) -> None:
-        if (past := self._ledger.past().get(run_id)) and not past.id_is_free:
+    def _refuse_spent_id(self, run_id: str) -> int:
+        """Refuse an ID that was cancelled or has ended, or else return the revision of its `past` key."""
+        if (entry := self._ledger.catalog.get(past_key(run_id))) is None:
+            return ABSENT
+        past = PastRun.model_validate_json(entry.value)
+        if past.cancelled:
+            raise GraphquiltError(f"run {run_id} was cancelled before it was queued: use a new run ID")
+        if not past.id_is_free:
             raise UsageError(f"run {run_id} ended earlier, and retention has removed it: use a new run ID")
+        return entry.revision
 
     def _snapshot_and_queue(
         self, request: Request, settings: RunSettings, order: int, holds: ExitStack
     ) -> RunRecord | None:
         space = SPACE_PREFIX + secrets.token_hex(8)
         # Until the run is recorded, only this hold shows that the space was not left by a dead client.
-        if not (hold := self._with_retries(lambda: self._ledger.hold_space(space, {}))):
+        if not (hold := self._with_retries(lambda: self._ledger.holds.take(space, {}))):
             raise _SnapshotLostError
         holds.callback(hold.release)
-        self._with_retries(lambda: self._ledger.begin_space(space))
+        self._with_retries(lambda: self._ledger.holds.note_begun(space))
         started, began, cpu = time.time(), time.monotonic(), time.process_time()
-        snapshot = self._with_retries(lambda: self._snapshot(request.source, space))
+        snapshot = self._with_retries(lambda: self._snapshot_unless_cancelled(request, space))
         cost = Cost(started=started, seconds=time.monotonic() - began, cpu_seconds=time.process_time() - cpu)
         crash_point("before-submission")
         spec = RunSpec(snapshot=snapshot, settings=settings)
@@ -130,6 +158,10 @@ class Submitter:
             self._with_retries(lambda: self._try_to_queue(request, order, space, hold, spec, cost))
         crash_point("after-submission")
         return stored.record if stored.record.space == space else None
+
+    def _snapshot_unless_cancelled(self, request: Request, space: str) -> Snapshot:
+        self._refuse_spent_id(request.run_id)
+        return self._snapshot(request.source, space)
 
     def _snapshot(self, source: str, space: str) -> Snapshot:
         return take_snapshot(source, self._blobs, space, self._config.input, self._ledger.catalog)
@@ -140,8 +172,8 @@ class Submitter:
         pipeline, catalog = load_pipeline(), self._ledger.catalog
         if (held := catalog.get(hold_key(space, hold))) is None:
             raise _SnapshotLostError
-        self._refuse_spent_id(request.run_id)
         expect = {run_key(request.run_id): ABSENT, hold_key(space, hold): held.revision}
+        expect[past_key(request.run_id)] = self._refuse_spent_id(request.run_id)
         previous = None if request.fresh else self._ledger.pointer()[0]
         if previous:
             expect[run_key(previous.record.id)] = previous.revision
@@ -149,12 +181,13 @@ class Submitter:
         record = RunRecord(
             id=request.run_id,
             order=order,
-            first_submitted=self._first_submitted(request.run_id, spec.snapshot, order),
+            first_submitted=promotion.first_submitted(self._ledger, request.run_id, spec.snapshot, order),
             space=space,
             spec=spec,
             code_version=str(pipeline.CODE_VERSION),
             partitions=pipeline.layout(spec).partitions,
             continues=previous.record.id if previous else None,
+            continued_lineage=previous.record.lineage if previous else None,
             continued_nodes=self._nodes_without_census(previous.record) if previous else None,
             snapshot_cost=cost,
             terms=Terms(
@@ -165,6 +198,7 @@ class Submitter:
             ),
         )
         put = {run_key(record.id): record.model_dump_json().encode(), queue_key(record.id): b"1"}
+        put[clock_key(record)] = b"%f" % (time.monotonic() - self._began)
         catalog.commit(expect=expect, put=put)
 
     def _nodes_without_census(self, run: RunRecord) -> dict[str, int] | None:
@@ -173,18 +207,6 @@ class Submitter:
         from graphquilt.pipeline.published import Manifest  # It loads the compiler, which is slow.
 
         return {kind.name: kind.nodes for kind in Manifest.read(self._blobs, run.manifest).types}
-
-    def _first_submitted(self, run_id: str, snapshot: Snapshot, order: int) -> int | None:
-        """The order of the earliest run that had this input or this ID.
-
-        Old data must not pass for new because it is submitted under another ID, or again after a correction.
-        """
-        runs = [stored.record for stored in self._ledger.all_stored()]
-        orders = [run.input_order for run in runs if run.spec.snapshot.fingerprint == snapshot.fingerprint]
-        for past_id, past in self._ledger.past().items():
-            if past_id == run_id or past.fingerprint == snapshot.fingerprint:
-                orders.append(past.input_order)
-        return min((earlier for earlier in orders if earlier < order), default=None)
 
     def _rejoin(self, request: Request) -> RunRecord:
         record = self._ledger.run(request.run_id)
@@ -215,6 +237,9 @@ class Submitter:
             log.warning("the snapshot's listing is lost")
         if self._snapshot(snapshot.source, record.space) != snapshot:
             raise GraphquiltError(f"the snapshot of run {record.id} is lost: use a new run ID")
+        refs = snapshot_blobs(self._blobs, snapshot)
+        if is_stored(snapshot.source) and not all(self._blobs.audit(refs, deep=True)):
+            raise GraphquiltError(f"part of {snapshot.source} is lost: store it again, and then repeat this")
 
 
 def _amended(terms: Terms, request: Request) -> Terms:

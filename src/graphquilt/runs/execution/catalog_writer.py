@@ -23,7 +23,9 @@ from graphquilt.runs.ledger import (
     history_prefix,
     progress_key,
     receipts_prefix,
+    run_key,
 )
+from graphquilt.runs.pipeline_loader import Pipeline
 from graphquilt.runs.records import HistoryEntry, Progress, Receipt, RunRecord, State, StepProgress
 from graphquilt.runs.scheduling.events import End
 
@@ -112,6 +114,30 @@ class CatalogWriter:
 
     def say_waiting(self, reason: str) -> None:
         self.write([], [], self._ledger.progress(self._run).model_copy(update={"waiting_for": reason}))
+
+    def continue_current(self, pipeline: Pipeline) -> RunRecord:
+        """Make a run that has done no work yet continue the current run, if that is of another lineage.
+
+        A fresh run, or the very first, may have become current while this one was queued.
+        """
+        while (stored := self._ours()) and (run := stored.record).state == "running":
+            current, _ = self._ledger.pointer()
+            if not current or run.terms.fresh or run.restarts or run.shares_lineage_with(current.record):
+                return run
+            if run.order < current.record.order or self._ledger.receipts(run):
+                return run
+            spec = run.spec.model_copy(update={"previous": current.record.manifest})
+            if not self._ledger.change(
+                stored,
+                expect={LEADER: self._fence, run_key(current.record.id): current.revision},
+                spec=spec,
+                partitions=pipeline.layout(spec).partitions,
+                continues=current.record.id,
+                continued_lineage=current.record.lineage,
+                continued_nodes=None,
+            ):
+                self._check_fence()
+        return self._run
 
     def restart(self, spec: RunSpec, code_version: str, partitions: int, why: str) -> RunRecord | None:
         """Abandon the run's work and keep its snapshot, in one commit. Returns None if the run has ended."""

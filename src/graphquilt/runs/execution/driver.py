@@ -131,6 +131,7 @@ class Driver:
 
     async def _find_end(self, pipeline: Pipeline) -> End:
         """Follow the plan, starting again for a new code version or a replan, until the run should end."""
+        self.run = await self._with_retries(partial(self._writer.continue_current, pipeline))
         spec, version = self.run.spec, str(pipeline.CODE_VERSION)
         why = f"with code version {version} in place of {self.run.code_version}"
         while True:

@@ -55,7 +55,7 @@ class Inventory:
 
     def refs(self) -> list[BlobRef]:
         """All such blobs, except the new ones of the run that is being driven, which its driver knows."""
-        known, held = {}, self._ledger.held_spaces()
+        known, held = {}, self._ledger.holds.spaces()
         for run, _ in self._ledger.all_stored():
             key = (run.work_space, run.state, run.ended)
             if not run.retired or run.space in held:

@@ -16,9 +16,10 @@ from typing import Final
 from graphquilt.crashpoints import crash_point
 from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
 from graphquilt.inputs.stored import StoredGraphs
-from graphquilt.runs.ledger import CURRENT, FREED, LEADER, Ledger, Stored, receipts_prefix, space_key
+from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored, receipts_prefix
 from graphquilt.runs.records import PARTITION_STEP, SPACE_PREFIX, RunRecord
 from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.holds import FREED, space_key
 
 log = logging.getLogger(__name__)
 
@@ -33,18 +34,26 @@ def clean_up(ledger: Ledger, blobs: Blobs, fence: int, keep_runs: int) -> None:
     # A client holds a space before it writes there, and records the run before it releases the hold. So if we
     # read in this order, any space that is in use shows up among the holds or among the runs.
     spaces = {space for space in blobs.spaces() if space.startswith(SPACE_PREFIX)}
-    held = ledger.held_spaces()
-    runs = ledger.all_stored()
+    runs, held = _runs_and_holds(ledger)
     for stored in runs:
         record = stored.record
         own = {space for space in spaces if record.owns(space)}
         spaces -= own
         if record.retired:
-            if not _is_wanted(record, ledger.held_spaces(), runs):
+            if not _is_wanted(record, held | ledger.holds.spaces(), runs):
                 _purge(ledger, blobs, stored, own, fence)
         elif record.state not in ("running", "failed"):
             _drop_scratch(ledger, blobs, record, own)
     sweep_orphans(ledger, blobs, spaces - held)
+
+
+def _runs_and_holds(ledger: Ledger) -> tuple[list[Stored], set[str]]:
+    """The records, and the spaces that are held. An unreadable one holds its own run and the one before."""
+    held = ledger.holds.spaces()
+    runs, unreadable = ledger.records()
+    continued = {outline.continues for outline in unreadable.values()}
+    held |= {outline.space for outline in unreadable.values()}
+    return runs, held | {run.space for run, _ in runs if run.id in continued}
 
 
 def free_cancelled(ledger: Ledger, blobs: Blobs, record: RunRecord) -> None:
@@ -58,7 +67,7 @@ def free_cancelled(ledger: Ledger, blobs: Blobs, record: RunRecord) -> None:
 def fail_abandoned(ledger: Ledger, fence: int) -> None:
     """Fail the embedded runs whose client has gone, since nobody else will drive them."""
     running = [stored for stored in ledger.all_stored() if stored.record.state == "running"]
-    held = ledger.held_spaces()
+    held = ledger.holds.spaces()
     for stored in running:
         if stored.record.space not in held:
             reason = "interrupted: repeat the command with this run ID to resume it"
@@ -69,9 +78,9 @@ def fail_abandoned(ledger: Ledger, fence: int) -> None:
 
 def _retire(ledger: Ledger, fence: int, keep_runs: int) -> None:
     current, pointer = ledger.pointer()
-    runs = [stored for stored in ledger.all_stored() if not stored.record.retired]
+    runs, held = _runs_and_holds(ledger)
+    runs = [stored for stored in runs if not stored.record.retired]
     spared = _spared([record for record, _ in runs], current, ledger.succession(), keep_runs)
-    held = ledger.held_spaces()
     for stored in reversed(runs):
         record = stored.record
         if record.id not in spared and record.state != "running" and not _is_wanted(record, held, runs):
@@ -123,7 +132,7 @@ def sweep_orphans(ledger: Ledger, blobs: Blobs, orphans: Collection[str]) -> Non
     It is not enough that the catalog does not know a space. The catalog may be new, or may have been restored
     from a time before the space was written.
     """
-    notes = ledger.space_notes()
+    notes = ledger.holds.notes()
     unknown = {space for space in orphans if not _is_accounted_for(space, notes)}
     for space in set(orphans) - unknown:
         blobs.sweep(space)
@@ -136,8 +145,8 @@ def sweep_orphans(ledger: Ledger, blobs: Blobs, orphans: Collection[str]) -> Non
 def unknown_spaces(ledger: Ledger, blobs: Blobs) -> list[str]:
     """The spaces of runs and stored graphs that the catalog has no record of."""
     spaces = blobs.spaces()  # These are read first, for the reason that `clean_up` gives.
-    known = ledger.held_spaces()
-    known |= {run.space for run, _ in ledger.all_stored()}
+    runs, known = _runs_and_holds(ledger)
+    known |= {run.space for run, _ in runs}
     spaces -= StoredGraphs(ledger.catalog, blobs).spaces()
     ours = (space for space in spaces if space.startswith((SPACE_PREFIX, GRAPH_SPACE_PREFIX)))
     return sorted(space for space in ours if not any(_is_within(space, other) for other in known))

@@ -1,0 +1,63 @@
+"""Holds and notes, which tell retention what it may do with a space that no record in the catalog owns.
+
+A writer holds its space and notes that it has begun. If it dies, the hold ends with its lease, and the note
+proves that the space is a leftover and not something that the catalog has merely never heard of.
+"""
+
+from collections.abc import Mapping
+from contextlib import suppress
+from typing import Final
+
+from graphquilt.errors import OutcomeUnknownError
+from graphquilt.storage.catalog import ABSENT, Catalog
+from graphquilt.storage.leases import Lease
+
+BEGUN: Final = b"begun"
+FREED: Final = b"freed"
+HOLD_SECONDS: Final = 120
+HOLD_TRIES: Final = 3
+
+
+def hold_key(space: str, lease: Lease) -> str:
+    return f"holds/{space}/{lease.id}"
+
+
+def space_key(space: str) -> str:
+    return f"spaces/{space}"
+
+
+class Holds:
+    def __init__(self, catalog: Catalog) -> None:
+        self._catalog = catalog
+
+    def take(self, space: str, expect: Mapping[str, int]) -> Lease | None:
+        """Hold a space until the lease is released or its holder dies. Returns None if `expect` fails."""
+        lease = Lease(self._catalog, HOLD_SECONDS)
+        held = None
+        try:
+            held = self._commit(space, expect, lease)
+        finally:
+            if held is None:
+                lease.release()
+        return None if held is None else lease
+
+    def _commit(self, space: str, expect: Mapping[str, int], lease: Lease) -> int | None:
+        """Writing a hold twice does no harm, so a commit that gets no answer is simply repeated."""
+        put = {hold_key(space, lease): b"1"}
+        for _ in range(HOLD_TRIES - 1):
+            with suppress(OutcomeUnknownError):
+                return self._catalog.commit(expect=expect, put=put, lease=lease.id)
+        return self._catalog.commit(expect=expect, put=put, lease=lease.id)
+
+    def spaces(self) -> set[str]:
+        """The spaces that someone holds. Readers write these keys, so their form is not trusted."""
+        return {key.removeprefix("holds/").partition("/")[0] for key in self._catalog.scan("holds/")}
+
+    def note_begun(self, space: str) -> None:
+        """Note that this space is about to be written, so that it can be deleted if no record follows."""
+        self._catalog.commit(expect={space_key(space): ABSENT}, put={space_key(space): BEGUN})
+
+    def notes(self) -> dict[str, bytes]:
+        """The note for each space, which is BEGUN or FREED, oldest first."""
+        notes = sorted(self._catalog.scan(space_key("")).items(), key=lambda note: note[1].revision)
+        return {key.removeprefix(space_key("")): entry.value for key, entry in notes}
