@@ -159,3 +159,14 @@ def test_a_large_fleet_spreads_its_joins(monkeypatch):
     asyncio.run(join_all())
     seconds = Counter(int(call.args[0]) for call in sleep.call_args_list)
     assert max(seconds.values()) < 3 * worker.FLEET_JOINS_PER_SECOND
+
+
+def test_a_clean_up_that_fails_is_tried_again_during_the_next_run(ledger, elect, tmp_path, monkeypatch):
+    clean_up = Mock(side_effect=[OSError, None])
+    monkeypatch.setattr(coordinator.retention, "clean_up", clean_up)
+    duties = leader_duties(ledger, FolderBlobs(tmp_path / "blobs"), elect())
+    duties._driver = Mock()
+    for _ in range(3):
+        with suppress(OSError):
+            duties._clean_up()
+    assert clean_up.call_count == 2

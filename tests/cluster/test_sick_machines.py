@@ -145,6 +145,7 @@ def test_stepped_clocks_change_neither_the_run_nor_its_times(cli, idle_cluster, 
         assert status["digest"] == DIGEST
         assert 0 <= status["steps"][0]["started"] - status["started"] < 1800
         assert all(0 <= stage["seconds"] < 1800 for stage in status["stages"])
+        assert 0 < status["seconds"] < 1800
 
 
 def test_dask_and_tornado_do_not_follow_the_wall_clock():

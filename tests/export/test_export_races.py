@@ -1,6 +1,9 @@
 """However two exports to one place interleave, `_SUCCESS` never stands over wrong files."""
 
 import itertools
+import os
+import subprocess
+import sys
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,8 +19,8 @@ def claim(run, parts=1):
     return Claim(run_id=run, digest=run, parts=parts, files=("type/shared", f"type/{run}"))
 
 
-def export(out, claim, part=0):
-    with exporting(out, claim, part) as place:
+def export(out, claim, part=0, **options):
+    with exporting(out, claim, part, **options) as place:
         for name in claim.files[part :: claim.parts]:
             with place.writing(name) as path:
                 path.write_text(claim.run_id)
@@ -130,3 +133,47 @@ def test_other_urls_are_refused(tmp_path, monkeypatch, url):
     monkeypatch.chdir(tmp_path)
     with pytest.raises(UsageError, match="taken for a URL"):
         export(url, claim("a"))
+
+
+def test_an_export_to_s3_can_take_over_from_a_killed_one(s3_url, caplog):
+    with pytest.raises(KeyboardInterrupt), exporting(s3_url, claim("a"), 0):
+        raise KeyboardInterrupt
+    export(s3_url, claim("a"))
+    assert f"{s3_url}/{WRITING}" in caplog.text
+    export(s3_url, claim("b"), take_over=True)
+    export(s3_url, claim("c"))
+    assert finished_run(s3_url) == "c"
+
+
+def test_the_draft_of_a_killed_export_is_removed_by_the_next_and_a_live_one_is_not(tmp_path):
+    out = str(tmp_path / "out")
+    killed = "import os, sys; from tests.export.test_export_races import *\n"
+    killed += "with exporting(sys.argv[1], claim('a'), 0): os._exit(0)"
+    subprocess.run([sys.executable, "-c", killed, out], check=True, cwd=Path(__file__).parents[2])
+    [dead] = tmp_path.iterdir()
+    with exporting(out, claim("b"), 0):
+        [live] = tmp_path.iterdir()
+        export(out, claim("c"))
+        assert live.exists() and not dead.exists()
+    assert [path.name for path in tmp_path.iterdir()] == ["out"]
+
+
+def test_the_old_export_stays_if_the_new_one_cannot_be_renamed_into_place(tmp_path, monkeypatch):
+    def rename(path, target):
+        if path.name == "new":
+            raise OSError("no room")
+        return path.replace(target)
+
+    export(out := str(tmp_path / "out"), claim("a"))
+    monkeypatch.setattr(Path, "rename", rename)
+    with pytest.raises(UsageError, match="no room"):
+        export(out, claim("b"))
+    assert finished_run(out) == "a"
+
+
+def test_every_file_is_synced_before_success_is(tmp_path, monkeypatch):
+    synced = []
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
+    export(str(out := tmp_path / "out"), claim("a"))
+    before = synced[: synced.index((out / SUCCESS).stat().st_ino)]
+    assert {path.stat().st_ino for path in out.rglob("*") if path.name != SUCCESS} <= set(before)

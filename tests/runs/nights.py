@@ -1,5 +1,8 @@
 """A home in which submissions and the catalog are real, and the coordinator's part is scripted."""
 
+from typer.testing import CliRunner
+
+from graphquilt.cli import app
 from graphquilt.cluster.election import campaign
 from graphquilt.dataflow.tasks import Result
 from graphquilt.home import Config
@@ -63,3 +66,6 @@ class Nights:
     @property
     def current(self):
         return self.ledger.current().id
+
+    def command(self, *words):
+        return CliRunner().invoke(app, [*words, "--home", str(self.folder / "home")])

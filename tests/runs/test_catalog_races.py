@@ -6,6 +6,7 @@ import pytest
 
 from graphquilt.cluster.election import campaign, leader
 from graphquilt.errors import OutcomeUnknownError, UsageError
+from graphquilt.inputs.stored import Part, StoredGraphs
 from graphquilt.runs.execution.catalog_writer import CatalogWriter, DeposedError
 from graphquilt.runs.ledger import Ledger, run_key
 from graphquilt.runs.maintenance.retention import clean_up
@@ -155,13 +156,15 @@ def test_a_run_that_another_continues_is_spared(ledger, blobs, two_runs):
 
 
 def test_only_a_snapshot_whose_client_has_gone_is_swept(ledger, blobs, elect):
-    for space in ("run-abandoned", "run-uploading", "graph-stored"):
+    StoredGraphs(ledger.catalog, blobs).add_part("store://g", Part(), lambda _: [])
+    [stored] = blobs.spaces()
+    for space in ("run-abandoned", "run-uploading", stored):
         ledger.holds.note_begun(space)
         blobs.put_sections(space, [b"edges"])
     hold = ledger.holds.take("run-uploading", {})
     clean_up(ledger, blobs, elect(), keep_runs=1)
     hold.release()
-    assert blobs.spaces() == {"run-uploading", "graph-stored"}
+    assert blobs.spaces() == {"run-uploading", stored}
 
 
 @pytest.mark.parametrize("applied", [False, True])

@@ -8,11 +8,11 @@ import pytest
 from typer.testing import CliRunner
 
 from graphquilt.cli import app
-from graphquilt.errors import UsageError
+from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.maintenance.retention import NOTES_KEPT, clean_up
+from graphquilt.runs.maintenance.retention import NOTES_KEPT, clean_up, sweeper
 
 SPACES = {"run-1-train", "graph-retail"}
 
@@ -95,3 +95,11 @@ def test_the_notes_on_spaces_do_not_pile_up(home: Home) -> None:
             ledger.holds.note_begun(f"run-x{number}")
         tidy_up(home)
         assert list(ledger.holds.notes()) == [f"run-x{number}" for number in range(2, NOTES_KEPT + 2)]
+
+
+def test_what_one_catalog_decided_is_not_deleted_in_the_name_of_another(home: Home, tmp_path: Path) -> None:
+    with closing(Home(tmp_path / "other").catalog()) as other:
+        sweep = sweeper(Ledger(other), home.blobs())
+    with pytest.raises(UnavailableError, match="catalog was replaced"):
+        sweep("run-1-train", ())
+    assert home.blobs().spaces() == SPACES

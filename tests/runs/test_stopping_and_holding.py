@@ -1,7 +1,9 @@
 """`cancel`, `promote`, deadlines and Ctrl-C, through the real command line."""
 
 import signal
+import threading
 from contextlib import closing
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import psutil
 import pytest
@@ -92,6 +94,63 @@ def test_a_stuck_run_on_a_cluster_outlasts_ctrl_c_and_cancel_frees_the_queue(
         }
     [space] = spaces
     eventually(lambda: not list(cli.home.path.glob(f"nodes/*/store/{space}*/*")))
+
+
+@pytest.fixture
+def breakable_s3(monkeypatch):
+    """Serves one small graph under every name. Once the event is set, it answers every GET with 500."""
+    data, broken = b"1,2\n2,3\n", threading.Event()
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_HEAD(self):
+            self.answer(200, 0, len(data) - 1)
+
+        def do_GET(self):
+            first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))
+            self.answer(500 if broken.is_set() else 206, first, last)
+            self.wfile.write(data[first : last + 1])
+
+        def answer(self, code, first, last):
+            self.send_response_only(code)
+            self.send_header("ETag", '"1"')
+            self.send_header("Last-Modified", "Mon, 04 Jan 2027 00:00:00 GMT")
+            self.send_header("Content-Length", str(last + 1 - first))
+            self.send_header("Content-Range", f"bytes {first}-{last}/{len(data)}")
+            self.end_headers()
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{server.server_port}")
+        for name in ("AWS_REGION", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"):
+            monkeypatch.setenv(name, "x")
+        yield broken
+        server.shutdown()
+
+
+def test_a_run_that_waits_for_its_input_outlasts_a_restart_and_cancel_frees_the_queue(
+    idle_cluster, breakable_s3, tmp_path, monkeypatch
+):
+    real = {PIPELINE_VARIABLE: "graphquilt.pipeline.plan"}
+    monkeypatch.setenv(PIPELINE_VARIABLE, real[PIPELINE_VARIABLE])
+    idle_cluster.up()
+    cli = Commands(tmp_path, idle_cluster.home)
+    cli.call("run", "s3://graphs/edges.csv", "--run-id", "control", **real)
+    idle_cluster.kill(*idle_cluster.names("worker"))
+    client = cli.start("run", "s3://graphs/edges.csv", "--run-id", "stuck", **real)
+    eventually(lambda: '"stuck"' in cli.call("runs", "--json"))
+    breakable_s3.set()
+    idle_cluster.up()
+    eventually(lambda: "s3://graphs/edges.csv" in (cli.status("stuck")["reason"] or ""))
+    client.kill()
+    cli.finish(client, KILLED)
+    idle_cluster.down()
+    idle_cluster.up()
+    assert cli.status("stuck")["state"] == "running"
+    cli.call("cancel", "stuck")
+    waiting = cli.start_run("next", **real)
+    eventually(lambda: waiting.poll() is not None, seconds=60)
+    cli.finish(waiting)
+    assert (cli.current(), cli.status("stuck")["state"]) == ("next", "cancelled")
 
 
 def test_exit_codes_tell_a_run_that_a_check_held_from_one_held_on_purpose(cli):

@@ -3,9 +3,7 @@
 import json
 
 import pytest
-from typer.testing import CliRunner
 
-from graphquilt.cli import app
 from graphquilt.errors import GraphquiltError, UnavailableError, UnreadableRecordError, UsageError
 from graphquilt.home import Config
 from graphquilt.runs import submission
@@ -15,10 +13,6 @@ from graphquilt.runs.maintenance.retention import unknown_spaces
 from graphquilt.runs.submission import Request, Submitter
 from tests.runs import toy
 from tests.runs.nights import FULL, HALF
-
-
-def command(nights, *words):
-    return CliRunner().invoke(app, [*words, "--home", str(nights.folder / "home")])
 
 
 @pytest.mark.parametrize("again", [{"run_id": "mon", "path": "moved"}, {"run_id": "retry", "path": "mon"}])
@@ -93,9 +87,9 @@ def test_promoting_a_run_over_a_newer_one_says_so(nights):
     nights.publish("sun")
     nights.complete(nights.submit("mon"), HALF)
     nights.publish("tue")
-    assert "replaced run tue, which is newer" in command(nights, "promote", "mon").stderr
+    assert "replaced run tue, which is newer" in nights.command("promote", "mon").stderr
     nights.complete(nights.submit("wed", promote=False))
-    assert not command(nights, "promote", "wed").stderr
+    assert not nights.command("promote", "wed").stderr
 
 
 @pytest.mark.parametrize("how", [{"fresh": True}, {}], ids=["fresh", "drifted"])
@@ -154,15 +148,15 @@ def test_the_snapshot_counts_towards_the_deadline(nights):
 
 
 def test_cancel_ends_a_snapshot_that_is_waiting(nights, silent_input):
-    silent_input(lambda: command(nights, "cancel", "mon"))
+    silent_input(lambda: nights.command("cancel", "mon"))
     with pytest.raises(GraphquiltError, match="was cancelled"):
         nights.submit("mon")
-    assert command(nights, "cancel", "mon").exit_code == 0
-    assert isinstance(command(nights, "cancel", "typo").exception, UsageError)
+    assert nights.command("cancel", "mon").exit_code == 0
+    assert isinstance(nights.command("cancel", "typo").exception, UsageError)
 
 
 def test_a_run_that_is_cancelled_during_its_snapshot_is_never_queued(nights, pause):
-    pause(lambda: command(nights, "cancel", "mon"))
+    pause(lambda: nights.command("cancel", "mon"))
     with pytest.raises(GraphquiltError, match="was cancelled"):
         nights.submit("mon")
     assert (nights.clean_up(keep=1), nights.blobs.spaces()) == ([], set())

@@ -18,16 +18,17 @@ def adopt(
 ) -> None:
     """Start over: give the stores to this home's catalog, after the one that they belonged to was lost."""
     from graphquilt.runs.ledger import Ledger
-    from graphquilt.runs.maintenance.retention import unknown_spaces
+    from graphquilt.runs.maintenance.retention import sweeper, unknown_spaces
 
     place = Home(home)
     if not place.path.is_dir():
         raise UsageError(f"there is no home at {place.path}")
     with closing(place.catalog(start_over=True)) as catalog, closing(place.blobs()) as blobs:
         missed = blobs.adopt()
+        sweep = sweeper(Ledger(catalog), blobs)
         unknown = unknown_spaces(Ledger(catalog), blobs)
         for space in unknown if delete_unknown else ():
-            blobs.sweep(space)
+            sweep(space, ())
     if unknown:
         fate = "were deleted" if delete_unknown else "are kept, and `--delete-unknown` would delete them"
         print(

@@ -26,6 +26,9 @@ def export(
         Literal["parquet", "npy", "word2vec"], typer.Option(help="The kind of files to write.")
     ] = "parquet",
     part: Annotated[str, typer.Option(metavar="I/N", help="Write share I of N, counted from 0.")] = "0/1",
+    take_over: Annotated[
+        bool, typer.Option("--take-over", help="In S3, displace an export that was killed.")
+    ] = False,
 ) -> None:
     """Write a run's vectors, biases and degrees as files."""
     from graphquilt.export.writers import export
@@ -34,7 +37,13 @@ def export(
         raise UsageError(f"--part must look like 3/16, found {part!r}")
     with graphquilt.open(home, run_id) as run:
         written = export(
-            run, out, types=types or (), relation=relation, format=format, part=(int(share[1]), int(share[2]))
+            run,
+            out,
+            types=types or (),
+            relation=relation,
+            format=format,
+            part=(int(share[1]), int(share[2])),
+            take_over=take_over,
         )
     typer.echo(f"exported {written:,} vectors of run {run.id} to {out}")
     if not run.has_bias:

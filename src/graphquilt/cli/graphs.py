@@ -79,9 +79,21 @@ def graphs(
     """List the stored graphs, or remove one."""
     with _stored_graphs(Home(home)) as stored:
         if remove:
+            _refuse_if_in_use(Home(home), remove)
             stored.remove(remove)
         for url in stored.urls():
             print(_describe(stored, url))
+
+
+def _refuse_if_in_use(home: Home, url: str) -> None:
+    from graphquilt.runs.ledger import Ledger
+
+    with closing(home.catalog()) as catalog:
+        for run in Ledger(catalog).runs():
+            if run.state in ("running", "failed") and run.spec.snapshot.source == url:
+                raise UsageError(
+                    f"run {run.id} ({run.state}) still needs {url}: finish it or cancel it first"
+                )
 
 
 def _describe(stored: "StoredGraphs", url: str) -> str:

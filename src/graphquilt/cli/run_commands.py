@@ -115,13 +115,14 @@ def runs(home: HomeOption, as_json: JsonOption = False) -> None:
 
     with _ledger(home) as ledger:
         records, current = ledger.runs(), ledger.current()
+        seconds = {record.id: elapsed(record, ledger.progress(record)) for record in records}
     rows = [
         {
             "run_id": record.id,
             "state": record.state,
             "current": current is not None and record.id == current.id,
             "started": time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(record.snapshot_cost.started)),
-            "seconds": round(elapsed(record), 1),
+            "seconds": round(seconds[record.id], 1),
             "nodes": record.facts.nodes if record.facts else None,
             "continues": record.builds_on,
         }

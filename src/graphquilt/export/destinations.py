@@ -11,7 +11,9 @@ A process first makes its `_WRITING` marker and then looks for those of others, 
 least one sees the other. It goes on only once no process of a different export can still change the place.
 """
 
+import fcntl
 import hashlib
+import logging
 import os
 import shutil
 import socket
@@ -27,12 +29,16 @@ from pydantic import ValidationError
 from graphquilt.errors import UsageError
 from graphquilt.paths import local_path
 from graphquilt.settings import Frozen
+from graphquilt.storage.durable import sync_folder
+
+log = logging.getLogger(__name__)
 
 CLAIM: Final = "_EXPORT"
 SUCCESS: Final = "_SUCCESS"
 WRITING: Final = "_WRITING-"
 _DRAFT: Final = ".graphquilt-draft-"
 _EVICTION_TRIES: Final = 10
+_IF_GONE: Final = "If its process is certainly gone, export with --take-over"
 
 
 class Claim(Frozen):
@@ -116,8 +122,12 @@ class Folder:
     def writing(self, name: str) -> Iterator[Path]:
         draft = self.path / self.marker / uuid.uuid4().hex
         yield draft
+        with draft.open("rb") as file:  # Or a power cut could leave `_SUCCESS` over a short file.
+            os.fsync(file.fileno())
         (self.path / name).parent.mkdir(exist_ok=True)
         draft.replace(self.path / name)
+        for folder in {(self.path / name).parent, self.path}:
+            sync_folder(folder)
 
     def delete(self, names: set[str]) -> None:
         discarded = self.path / self.marker / "discarded"
@@ -128,6 +138,7 @@ class Folder:
         for folder in {(self.path / name).parent for name in names} - {self.path}:
             with suppress(OSError):
                 folder.rmdir()
+        sync_folder(self.path)
 
 
 def _files_and_markers(folder: Path) -> Iterator[Path]:
@@ -143,12 +154,14 @@ class Bucket:
     """An S3 prefix as a destination.
 
     Nothing can stop a paused writer from uploading later, so its marker keeps other exports out instead.
+    With `take_over`, the user vouches that any such writer is dead.
     """
 
-    def __init__(self, url: str, marker: str) -> None:
+    def __init__(self, url: str, marker: str, *, take_over: bool = False) -> None:
         from graphquilt.inputs import s3
 
         self._s3, self._url, self.marker = s3, url.rstrip("/"), marker
+        self._take_over = take_over
 
     def __str__(self) -> str:
         return self._url
@@ -165,7 +178,9 @@ class Bucket:
         self.delete({self.marker})
 
     def evict(self, marker: str) -> bool:
-        return False
+        if self._take_over:
+            self.delete({marker})
+        return self._take_over
 
     def names(self) -> set[str]:
         return {found.url.removeprefix(f"{self._url}/") for found in self._s3.list_under(self._url)}
@@ -186,12 +201,14 @@ class Bucket:
 
 
 @contextmanager
-def exporting(out: str, claim: Claim, part: int) -> Iterator[Destination]:
+def exporting(out: str, claim: Claim, part: int, *, take_over: bool = False) -> Iterator[Destination]:
     """Prepare `out` for the claim's files and yield it. If the block succeeds, mark this part as done."""
     marker = claim.writer_prefix + uuid.uuid4().hex[:16]
     if out.startswith("s3://"):
-        with _marked(Bucket(out, marker), claim, part) as bucket:
+        with _marked(Bucket(out, marker, take_over=take_over), claim, part) as bucket:
             yield bucket
+        if claim.parts == 1 and (left := [name for name in bucket.names() if name.startswith(WRITING)]):
+            log.warning("%s/%s will keep other exports out. %s", bucket, min(left), _IF_GONE)
         return
     path = local_path(out, "an export goes to a local folder or an s3:// URL").expanduser().resolve()
     try:
@@ -216,15 +233,37 @@ def _renamed_into_place(place: Folder) -> Iterator[Folder]:
     The markers of anyone who is writing to the older folder move away with it, which stops those writers.
     """
     _earlier_claim(place)
-    temporary = Path(tempfile.mkdtemp(prefix=_DRAFT, dir=place.path.parent))
-    try:
+    with _draft_folder(place.path) as temporary:
         yield Folder(temporary / "new", place.marker)
         _earlier_claim(place)  # Someone may have put a file there in the meantime.
         if place.path.exists():
             place.path.rename(temporary / "old")
-        (temporary / "new").rename(place.path)
+        try:
+            (temporary / "new").rename(place.path)
+        except BaseException:
+            with suppress(OSError):
+                (temporary / "old").rename(place.path)
+            raise
+        sync_folder(place.path.parent)
+
+
+@contextmanager
+def _draft_folder(place: Path) -> Iterator[Path]:
+    """A new folder beside the place. It is locked while in use, so a later export can tell if it is dead."""
+    prefix = f"{_DRAFT}{hashlib.sha256(os.fsencode(place.name)).hexdigest()[:8]}-"
+    for other in list(place.parent.glob(f"{prefix}*")):
+        with suppress(OSError), (other / "lock").open("a") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            # Renaming it first stops its writer, should that be alive on a file system with no shared locks.
+            shutil.rmtree(other.rename(other.with_name(prefix + uuid.uuid4().hex[:16])))
+    folder = Path(tempfile.mkdtemp(prefix=prefix, dir=place.parent))
+    try:
+        with (folder / "lock").open("a") as lock:
+            with suppress(OSError):  # Where there are no locks, no draft is ever taken for dead.
+                fcntl.flock(lock, fcntl.LOCK_EX)
+            yield folder
     finally:
-        shutil.rmtree(temporary)
+        shutil.rmtree(folder, ignore_errors=True)
 
 
 @contextmanager
@@ -250,7 +289,7 @@ def _exclude_other_exports(place: Destination, claim: Claim) -> None:
         if is_other and not (claim.parts == 1 and place.evict(name)):
             raise UsageError(
                 f"another export is being written to {place}. Wait for it, or choose a new place. "
-                f"If its process is certainly gone, delete {place}/{name}"
+                f"{_IF_GONE}, or delete {place}/{name}"
             )
 
 

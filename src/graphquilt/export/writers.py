@@ -48,11 +48,13 @@ def export(
     relation: str | None = None,
     format: Format = "parquet",
     part: tuple[int, int] = (0, 1),
+    take_over: bool = False,
 ) -> int:
     """Write all types, or those named, to a folder or an s3:// URL. Returns how many vectors were written.
 
     Biases and degrees are for the `relation`, or for all relations together if none is named.
     With `part=(i, n)`, this is the i-th of n machines that export together, counted from 0.
+    With `take_over`, the markers that killed exports left in S3 are deleted.
     """
     index, parts = part
     if not 0 <= index < parts:
@@ -63,7 +65,8 @@ def export(
     files = tuple(name for job in jobs for name in job.files)
     claim = Claim(run_id=run.id, digest=run.digest, relation=relation, parts=parts, files=files)
     threads = min(_MOST_THREADS, pa.cpu_count())
-    with exporting(os.fspath(out), claim, index) as place, ThreadPoolExecutor(threads) as pool:
+    destination = exporting(os.fspath(out), claim, index, take_over=take_over)
+    with destination as place, ThreadPoolExecutor(threads) as pool:
         return sum(pool.map(lambda job: job.write(place), jobs[index::parts]))
 
 

@@ -3,28 +3,30 @@
 A graph is written in parts, perhaps by many machines at once. Each attempt at a part copies its files into
 a space of its own, and then tries to claim the part's key in the catalog. So a part is there whole or not at
 all, and an attempt that fails or comes second can be swept away without touching anyone else's blobs.
+An attempt holds its space while it writes, and nobody sweeps a space that is held.
 """
 
 import re
 import secrets
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from typing import NamedTuple, TypeAlias
 
 from pydantic import TypeAdapter
 
-from graphquilt.errors import BadInputError, OutcomeUnknownError, UsageError
+from graphquilt.errors import BadInputError, BlobLostError, GraphquiltError, OutcomeUnknownError, UsageError
 from graphquilt.inputs import parquet, schema, sources
 from graphquilt.inputs.files import InputFile, Metadata, is_text
 from graphquilt.inputs.sources import SourceFile
 from graphquilt.settings import Frozen, InputSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import ABSENT, Catalog
+from graphquilt.storage.holds import Holds, hold_key, space_key
 
 SCHEME = "store://"
 SPACE_PREFIX = "graph-"
-"""Spaces with this prefix belong to stored graphs, so the clean-up after a run must leave them alone."""
+"""Spaces with this prefix belong to stored graphs, and not to runs."""
 _KEYS = "graphs/"
 
 
@@ -82,7 +84,7 @@ def _contents(files: Sequence[StoredFile]) -> list[tuple[str, int, str]]:
 
 class StoredGraphs:
     def __init__(self, catalog: Catalog, blobs: Blobs) -> None:
-        self._catalog, self._blobs = catalog, blobs
+        self._catalog, self._blobs, self._holds = catalog, blobs, Holds(catalog)
 
     def upload(self, source: str, url: str) -> None:
         files = sources.find_files(source)
@@ -91,18 +93,21 @@ class StoredGraphs:
     def add_part(self, url: str, part: Part, produce: Callable[[Copy], list[StoredFile]]) -> None:
         """Store the files that `produce` passes to its argument and returns.
 
-        This is safe to repeat with the same files. A stored graph never changes, so other files are refused.
+        This is safe to repeat with the same files, and puts back any that are lost. A stored graph never
+        changes, so other files are refused.
         """
         another = UsageError(f"{url} holds another graph: remove it first, or choose a new name")
         if any((old.part.of, old.part.origin) != (part.of, part.origin) for old in self._entries(url)):
             raise another
         key, prefix = f"{_KEYS}{_name(url)}/{part.index}", f"{_space_prefix(url)}{part.index}-"
-        if self._catalog.get(key) is None:
+        if (stored := self._catalog.get(key)) is None:
             files = self._attempt(key, prefix + secrets.token_hex(8), part, produce)
-        else:
+        elif self._is_intact(entry := _Entry.model_validate_json(stored.value)):
             files = produce(partial(_copy, put=None))
+        else:  # The same files make the same blobs, so the snapshots that refer to them are mended too.
+            files, _ = self._write(entry.files.space, produce)
         # The spaces are listed first. If the key is taken after that, none but its own can ever be needed.
-        attempts = {space for space in self._blobs.spaces() if space.startswith(prefix)}
+        attempts = self._unheld_spaces(prefix)
         if (stored := self._catalog.get(key)) is None:
             raise UsageError(f"{url} was removed while it was being stored")
         winner = _Entry.model_validate_json(stored.value)
@@ -115,17 +120,42 @@ class StoredGraphs:
         self, key: str, space: str, part: Part, produce: Callable[[Copy], list[StoredFile]]
     ) -> list[StoredFile]:
         """When this returns, the key is taken, by this attempt or by one that was faster."""
-        try:
-            files = produce(partial(_copy, put=partial(self._blobs.put_sections, space)))
-            listing = self._blobs.put_sections(space, [_FILE_LIST.dump_json(files)])
-        except BaseException:
-            self._blobs.sweep(space)
-            raise
-        value = _Entry(part=part, files=listing).model_dump_json().encode()
-        while self._catalog.get(key) is None:
-            with suppress(OutcomeUnknownError):
-                self._catalog.commit(expect={key: ABSENT}, put={key: value})
+        with ExitStack() as stack:
+            if hold := self._holds.take(space, {}):
+                stack.callback(hold.release)
+            self._holds.note_begun(space)
+            try:
+                files, listing = self._write(space, produce)
+            except BaseException:
+                self._blobs.sweep(space)
+                raise
+            put = {key: _Entry(part=part, files=listing).model_dump_json().encode()}
+            while self._catalog.get(key) is None:
+                if not hold or not (held := self._catalog.get(hold_key(space, hold))):
+                    raise GraphquiltError(
+                        "this process was paused so long that its copies may be gone: repeat it"
+                    )
+                expect = {key: ABSENT, hold_key(space, hold): held.revision}
+                with suppress(OutcomeUnknownError):
+                    self._catalog.commit(expect=expect, put=put, delete=[space_key(space)])
         return files
+
+    def _write(
+        self, space: str, produce: Callable[[Copy], list[StoredFile]]
+    ) -> tuple[list[StoredFile], BlobRef]:
+        """Copy a part's files into a space. Returns them, and the blob that lists them."""
+        files = produce(partial(_copy, put=partial(self._blobs.put_sections, space)))
+        return files, self._blobs.put_sections(space, [_FILE_LIST.dump_json(files)])
+
+    def _is_intact(self, entry: _Entry) -> bool:
+        try:
+            return all(self._blobs.audit(self._refs([entry]), deep=True))
+        except BlobLostError:
+            return False
+
+    def _unheld_spaces(self, prefix: str) -> set[str]:
+        spaces = {space for space in self._blobs.spaces() if space.startswith(prefix)}
+        return spaces - self._holds.spaces()
 
     def files(self, url: str) -> list[StoredFile]:
         """List the graph's files in the same order as a folder's. An incomplete graph is refused."""
@@ -150,13 +180,15 @@ class StoredGraphs:
 
     def blobs(self, url: str) -> list[BlobRef]:
         """List the blobs of the parts stored so far, so that lost copies of them can be repaired."""
-        entries = self._entries(url)
+        return self._refs(self._entries(url))
+
+    def _refs(self, entries: Sequence[_Entry]) -> list[BlobRef]:
         copies = (extent.blob for file, _ in self._files(entries) for extent in file.extents)
         return list(dict.fromkeys([*(entry.files for entry in entries), *copies]))
 
     def remove(self, url: str) -> None:
         """The name is deleted first, so an interruption leaves only blobs, which a second try frees."""
-        spaces = {space for space in self._blobs.spaces() if space.startswith(_space_prefix(url))}
+        spaces = self._unheld_spaces(_space_prefix(url))
         spaces |= {entry.files.space for entry in self._entries(url)}  # Version 0.1.0 named them otherwise.
         self._catalog.delete_prefix(f"{_KEYS}{_name(url)}/")
         for space in spaces:

@@ -63,6 +63,8 @@ class RunStatus(Frozen):
     continues: str | None
     settings: RunSettings
     started: float
+    ended: float | None
+    """This and `started` are dates, which come from the wall clocks of different machines."""
     seconds: float
     stages: list[StageStatus]
     steps: tuple[StepProgress, ...]
@@ -103,15 +105,19 @@ def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
         continues=run.builds_on,
         settings=run.spec.settings,
         started=run.snapshot_cost.started,
-        seconds=elapsed(run),
+        ended=run.ended,
+        seconds=elapsed(run, progress),
         stages=stages(run, progress),
         steps=progress.steps,
         partitions=_partitions(run, ledger.receipts(run, PARTITION_STEP)),
     )
 
 
-def elapsed(run: RunRecord) -> float:
-    return max(0.0, (run.ended or time.time()) - run.snapshot_cost.started)
+def elapsed(run: RunRecord, progress: Progress) -> float:
+    """A complete run is timed on its own timeline. For any other, only the wall clock can give a figure."""
+    ends = [step.ended for step in progress.steps if step.ended]
+    ended = max(ends) if ends and run.has_vectors else run.ended or time.time()
+    return max(0.0, ended - run.snapshot_cost.started)
 
 
 def stages(run: RunRecord, progress: Progress) -> list[StageStatus]:

@@ -56,9 +56,11 @@ class Blobs(Protocol):
     def delete(self, refs: Sequence[BlobRef]) -> None:
         """Delete what can be reached. A node that is down keeps its copy until a later sweep."""
 
-    def sweep(self, space: str, keep: Sequence[BlobRef] = ()) -> None:
-        """Delete every blob in the space except `keep`. It is safe to repeat, and skips nodes that are
-        down.
+    def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: str | None = None) -> None:
+        """Delete every blob in the space except `keep`. It is safe to repeat, and skips nodes that are down.
+
+        `decided_by` is the identity of the catalog whose records allowed this. If another catalog has taken
+        its place since, nothing is deleted.
         """
 
     def adopt(self) -> list[str]:

@@ -11,7 +11,7 @@ from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage import formats
 from graphquilt.storage.blobs import BlobRef, Bytes
 from graphquilt.storage.disk import Copy, Disk
-from graphquilt.storage.ownership import Stamp
+from graphquilt.storage.ownership import Stamp, check_same_catalog
 
 _MANY_SECTIONS = 16
 _ABANDONED_SECONDS = 600
@@ -66,9 +66,10 @@ class FolderBlobs:
         for ref in refs:
             self._disk.delete(ref.space, ref.digest)
 
-    def sweep(self, space: str, keep: Sequence[BlobRef] = ()) -> None:
+    def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: str | None = None) -> None:
         # A sweep deletes blobs without naming them, so it checks afresh which catalog it is acting for.
         self._catalog_identity.cache_clear()
+        check_same_catalog(decided_by, self._catalog_identity())
         self._stamp.check(self._catalog_identity())
         self._disk.sweep(space, {ref.digest for ref in keep})
         self._disk.drop_drafts(older_than=_ABANDONED_SECONDS)

@@ -12,7 +12,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
-from graphquilt.errors import OutcomeUnknownError, UsageError
+from graphquilt.errors import OutcomeUnknownError, UnavailableError, UsageError
 from graphquilt.storage.catalog import ABSENT, Catalog
 from graphquilt.storage.durable import make_folder, read_checked, write_checked
 
@@ -29,6 +29,11 @@ def catalog_identity(catalog: Catalog) -> str:
         with suppress(OutcomeUnknownError):
             catalog.commit(expect={IDENTITY_KEY: ABSENT}, put={IDENTITY_KEY: secrets.token_hex(8).encode()})
     return entry.value.decode()
+
+
+def check_same_catalog(decided_by: str | None, now: str) -> None:
+    if decided_by not in (None, now):
+        raise UnavailableError("the catalog was replaced after a deletion was decided, so nothing is deleted")
 
 
 class Owner(NamedTuple):

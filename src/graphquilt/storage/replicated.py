@@ -22,6 +22,7 @@ from graphquilt.storage.connections import Call, RequestGroup, StoreConnections,
 from graphquilt.storage.disk import check_space
 from graphquilt.storage.fetch import Fetch
 from graphquilt.storage.links import Request
+from graphquilt.storage.ownership import check_same_catalog
 from graphquilt.storage.placement import COPIES, Ring
 from graphquilt.storage.survey import Findings, survey
 
@@ -105,11 +106,12 @@ class ReplicatedBlobs:
                 for at in range(0, len(share), wire.NAMES_PER_REQUEST)
             )
 
-    def sweep(self, space: str, keep: Sequence[BlobRef] = ()) -> None:
+    def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: str | None = None) -> None:
         check_space(space)
         # A sweep deletes blobs without naming them, so it checks afresh which catalog it is acting for.
         self._catalog_identity.cache_clear()
         request = self._change("/sweep", [space, *{ref.digest for ref in keep}])
+        check_same_catalog(decided_by, request.catalog)
         self._tell((node, request) for node in self._stores.urls)
 
     def adopt(self) -> list[str]:

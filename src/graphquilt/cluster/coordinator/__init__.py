@@ -149,7 +149,9 @@ class _LeaderDuties:
         self._full_check_due = 0.0
         self._scrub_counted_until = time.monotonic()
         self._run_ended = asyncio.Event()
-        self._needs_cleanup = True
+        self._runs_ended = 0
+        self._cleaned_up_after: int | None = None
+        """How many runs had ended when the last clean-up that succeeded began."""
 
     async def perform(self) -> None:
         """Do the duties until the term ends, and then raise `DeposedError`."""
@@ -177,7 +179,7 @@ class _LeaderDuties:
             except* Exception:
                 log.exception("setting a run aside", extra={"run": run.id})
                 self._set_aside[run.space] = time.monotonic() + SET_ASIDE_SECONDS
-            self._driver, self._needs_cleanup = None, True
+            self._driver, self._runs_ended = None, self._runs_ended + 1
             self._run_ended.set()
 
     async def _drive(self, run: RunRecord) -> State:
@@ -271,9 +273,9 @@ class _LeaderDuties:
 
     def _clean_up(self) -> None:
         """Apply retention. During a run, this happens only once, to delete what the previous run left."""
-        if self._needs_cleanup or not self._driver:
-            self._needs_cleanup = False
+        if (ended := self._runs_ended) != self._cleaned_up_after or not self._driver:
             retention.clean_up(self._ledger, self._blobs, self._term.fence, self._keep_runs)
+            self._cleaned_up_after = ended
 
 
 async def _repeat(

@@ -1,4 +1,4 @@
-"""Frees disk space by deleting old runs, the scratch of finished runs, and snapshots that never became runs.
+"""Frees disk space by deleting old runs, the scratch of finished runs, and abandoned snapshots and uploads.
 
 A run is removed in two phases. First it is *retired*, by a compare-and-swap on its record. A new hold, a
 rollback and a run that would continue it all expect that record to be unchanged, so they fail from then on.
@@ -10,16 +10,18 @@ a coordinator that has lost its leadership does it.
 
 import logging
 import time
-from collections.abc import Collection, Sequence
-from typing import Final
+from collections.abc import Callable, Collection, Sequence
+from functools import partial
+from typing import Final, TypeAlias
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored, receipts_prefix
 from graphquilt.runs.records import PARTITION_STEP, SPACE_PREFIX, RunRecord
-from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.holds import FREED, space_key
+from graphquilt.storage.ownership import IDENTITY_KEY
 
 log = logging.getLogger(__name__)
 
@@ -27,24 +29,35 @@ NOTES_KEPT: Final = 200
 """A store that is down for more runs than this keeps its leftovers until `adopt --delete-unknown`."""
 _PRUNED_AT_ONCE: Final = 100
 
+Sweep: TypeAlias = Callable[[str, Sequence[BlobRef]], None]
+"""Deletes every blob in a space except the given ones."""
+
+
+def sweeper(ledger: Ledger, blobs: Blobs) -> Sweep:
+    """Call this before deciding what to delete. If the catalog is then swapped, nothing is deleted."""
+    identity = ledger.catalog.get(IDENTITY_KEY)
+    return partial(blobs.sweep, decided_by=identity.value.decode() if identity else "")
+
 
 def clean_up(ledger: Ledger, blobs: Blobs, fence: int, keep_runs: int) -> None:
     """Make one pass over all runs and spaces, and delete whatever is no longer needed."""
+    sweep = sweeper(ledger, blobs)
     _retire(ledger, fence, keep_runs)
     # A client holds a space before it writes there, and records the run before it releases the hold. So if we
     # read in this order, any space that is in use shows up among the holds or among the runs.
-    spaces = {space for space in blobs.spaces() if space.startswith(SPACE_PREFIX)}
+    spaces = {space for space in blobs.spaces() if space.startswith((SPACE_PREFIX, GRAPH_SPACE_PREFIX))}
     runs, held = _runs_and_holds(ledger)
+    spaces -= StoredGraphs(ledger.catalog, blobs).spaces()
     for stored in runs:
         record = stored.record
         own = {space for space in spaces if record.owns(space)}
         spaces -= own
         if record.retired:
             if not _is_wanted(record, held | ledger.holds.spaces(), runs):
-                _purge(ledger, blobs, stored, own, fence)
+                _purge(ledger, sweep, stored, own, fence)
         elif record.state not in ("running", "failed"):
-            _drop_scratch(ledger, blobs, record, own)
-    sweep_orphans(ledger, blobs, spaces - held)
+            _drop_scratch(ledger, sweep, record, own)
+    _sweep_orphans(ledger, sweep, spaces - held)
 
 
 def _runs_and_holds(ledger: Ledger) -> tuple[list[Stored], set[str]]:
@@ -61,7 +74,8 @@ def free_cancelled(ledger: Ledger, blobs: Blobs, record: RunRecord) -> None:
 
     Its tasks may still write a few more, which `clean_up` deletes later.
     """
-    _drop_scratch(ledger, blobs, record, {space for space in blobs.spaces() if record.owns(space)})
+    spaces = {space for space in blobs.spaces() if record.owns(space)}
+    _drop_scratch(ledger, sweeper(ledger, blobs), record, spaces)
 
 
 def fail_abandoned(ledger: Ledger, fence: int) -> None:
@@ -108,25 +122,25 @@ def _is_wanted(record: RunRecord, held: set[str], runs: Sequence[Stored]) -> boo
     )
 
 
-def _drop_scratch(ledger: Ledger, blobs: Blobs, record: RunRecord, spaces: set[str]) -> None:
+def _drop_scratch(ledger: Ledger, sweep: Sweep, record: RunRecord, spaces: set[str]) -> None:
     ledger.delete_earlier_receipts(record)
     receipts = ledger.receipts(record)
     kept = ledger.kept(record)
     for space in sorted(spaces):
-        blobs.sweep(space, [ref for ref in kept if ref.space == space])
+        sweep(space, [ref for ref in kept if ref.space == space])
         crash_point("while-sweeping")
     keeping = {receipt.task.step for receipt in receipts if receipt.keeps} | {PARTITION_STEP}
     for step in {receipt.task.step for receipt in receipts} - keeping:
         ledger.catalog.delete_prefix(receipts_prefix(record, step))
 
 
-def _purge(ledger: Ledger, blobs: Blobs, stored: Stored, spaces: set[str], fence: int) -> None:
+def _purge(ledger: Ledger, sweep: Sweep, stored: Stored, spaces: set[str], fence: int) -> None:
     for space in spaces:
-        blobs.sweep(space)
+        sweep(space, ())
     ledger.erase(stored, fence)
 
 
-def sweep_orphans(ledger: Ledger, blobs: Blobs, orphans: Collection[str]) -> None:
+def _sweep_orphans(ledger: Ledger, sweep: Sweep, orphans: Collection[str]) -> None:
     """Delete those `orphans`, which no record owns and nobody holds, that the catalog has a note about.
 
     It is not enough that the catalog does not know a space. The catalog may be new, or may have been restored
@@ -135,7 +149,7 @@ def sweep_orphans(ledger: Ledger, blobs: Blobs, orphans: Collection[str]) -> Non
     notes = ledger.holds.notes()
     unknown = {space for space in orphans if not _is_accounted_for(space, notes)}
     for space in set(orphans) - unknown:
-        blobs.sweep(space)
+        sweep(space, ())
     if unknown:
         log.warning("keeping spaces that this catalog knows nothing of", extra={"spaces": len(unknown)})
     if old := list(notes)[:-NOTES_KEPT][:_PRUNED_AT_ONCE]:

@@ -1,0 +1,78 @@
+"""An upload beside retention, `adopt`, `graphs --remove` and the runs that read it."""
+
+import pytest
+
+from graphquilt.errors import GraphquiltError, UsageError
+from graphquilt.home import Config
+from graphquilt.inputs import sources
+from graphquilt.inputs.stored import Part, StoredGraphs
+from graphquilt.runs.submission import Request, Submitter
+
+URL = "store://g"
+
+
+@pytest.fixture
+def graphs(nights):
+    return StoredGraphs(nights.ledger.catalog, nights.blobs)
+
+
+@pytest.fixture
+def upload(nights, graphs):
+    """Something can be made to happen between the copying and the commit."""
+    (source := nights.folder / "g.csv").write_text("src,dst\na,b\n")
+
+    def upload(meanwhile=lambda: None):
+        def produce(copy):
+            files = copy(sources.find_files(str(source)))
+            meanwhile()
+            return files
+
+        graphs.add_part(URL, Part(), produce)
+
+    return upload
+
+
+def submit(nights):
+    with Submitter(nights.ledger, nights.blobs, Config(), print).submitted(Request(URL, "mon")):
+        pass
+
+
+def test_an_upload_under_way_is_swept_by_nobody(nights, graphs, upload):
+    def sweep():
+        assert nights.command("adopt", "--delete-unknown").exit_code == 0
+        graphs.remove(URL)
+        nights.clean_up(keep=1)
+
+    upload(sweep)
+    nights.clean_up(keep=1)
+    assert all(nights.blobs.audit(graphs.blobs(URL), deep=True))
+
+
+def test_an_upload_whose_hold_lapsed_fails_and_retention_frees_its_copies(nights, graphs, upload):
+    def stand_still():
+        for key in nights.ledger.catalog.scan("holds/"):
+            nights.ledger.catalog.revoke(int(key.rpartition("/")[2]))
+
+    with pytest.raises(GraphquiltError, match="paused"):
+        upload(stand_still)
+    assert nights.blobs.spaces()
+    nights.clean_up(keep=1)
+    assert (graphs.urls(), nights.blobs.spaces()) == ([], set())
+
+
+@pytest.mark.parametrize("lost", [0, 1], ids=["the listing", "a file"])
+def test_repeating_an_upload_puts_lost_blobs_back(nights, graphs, upload, lost):
+    upload()
+    refs = graphs.blobs(URL)
+    nights.blobs.delete([refs[lost]])
+    upload()
+    assert all(nights.blobs.audit(refs, deep=True))
+
+
+def test_a_graph_is_not_removed_while_a_run_needs_it(nights, graphs, upload):
+    upload()
+    submit(nights)
+    assert isinstance(nights.command("graphs", "--remove", URL).exception, UsageError)
+    nights.ledger.cancel("mon")
+    nights.command("graphs", "--remove", URL)
+    assert graphs.urls() == []
