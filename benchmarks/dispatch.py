@@ -34,7 +34,7 @@ from graphquilt.runs.execution.driver import Driver
 from graphquilt.runs.ledger import Ledger, run_key
 from graphquilt.runs.records import Cost, RunRecord
 from graphquilt.runs.scheduling.blame import WorkerHealth
-from graphquilt.runs.task_requests import TaskSuccess
+from graphquilt.runs.task_requests import TaskFailure, TaskSuccess
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import BlobRef
 
@@ -58,7 +58,12 @@ class Sleeper:
         )
 
 
-def host_workers(address: str, names: range, seconds: float, folder: Path, tls: Security) -> None:
+class SickWorker:
+    async def ask(self, request: bytes, expires: float) -> bytes:
+        return TaskFailure(kind="crash", message="MemoryError").model_dump_json().encode()
+
+
+def host_workers(address: str, names: range, seconds: float, sick: int, folder: Path, tls: Security) -> None:
     async def work() -> None:
         async with AsyncExitStack() as stack:
             for name in names:
@@ -69,7 +74,8 @@ def host_workers(address: str, names: range, seconds: float, folder: Path, tls: 
                     "host": "127.0.0.1",
                     "security": tls,
                 }
-                await stack.enter_async_context(working_for(address, Sleeper(seconds), "1", **options))
+                pool = SickWorker() if name < sick else Sleeper(seconds)
+                await stack.enter_async_context(working_for(address, pool, "1", **options))
             gc.freeze()
             await asyncio.Event().wait()
 
@@ -86,7 +92,7 @@ def submit(ledger: Ledger) -> RunRecord:
     return run
 
 
-async def measure(home: Home, workers: int, tasks: int, seconds: float) -> None:
+async def measure(home: Home, workers: int, tasks: int, seconds: float, sick: int) -> None:
     names = [f"step-{number}" for number in range(STEPS)]
     plan = [Step(names[0], "index", tasks, print)]
     plan += [Step(name, "index", tasks, print, (Output(before),)) for before, name in pairwise(names)]
@@ -96,7 +102,14 @@ async def measure(home: Home, workers: int, tasks: int, seconds: float) -> None:
         port = probe.getsockname()[1]
     async with dask_engine(host="127.0.0.1", port=port, protocol="tls", security=tls) as engine:
         for first in range(PROCESSES):
-            share = (f"tls://127.0.0.1:{port}", range(first, workers, PROCESSES), seconds, home.path, tls)
+            share = (
+                f"tls://127.0.0.1:{port}",
+                range(first, workers, PROCESSES),
+                seconds,
+                sick,
+                home.path,
+                tls,
+            )
             multiprocessing.get_context("spawn").Process(target=host_workers, args=share, daemon=True).start()
         while engine.workers < workers:
             await asyncio.sleep(0.1)
@@ -120,7 +133,8 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=512)
     parser.add_argument("--tasks", type=int, default=512)
     parser.add_argument("--seconds", type=float, default=0.5)
+    parser.add_argument("--sick", type=int, default=0, help="workers that fail every task at once")
     options = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     with tempfile.TemporaryDirectory() as folder:
-        uvloop.run(measure(Home(folder), options.workers, options.tasks, options.seconds))
+        uvloop.run(measure(Home(folder), options.workers, options.tasks, options.seconds, options.sick))

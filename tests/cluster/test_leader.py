@@ -5,16 +5,19 @@ import os
 import subprocess
 import sys
 from collections import Counter
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager, nullcontext, suppress
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from graphquilt.cluster import coordinator, worker
+from graphquilt.cluster import coordinator, reachability, worker
+from graphquilt.cluster.coordinator import handover as handovers
+from graphquilt.cluster.coordinator.handover import Handover, UnfitError
 from graphquilt.cluster.election import campaign
 from graphquilt.runs.execution import driver
 from graphquilt.runs.execution.catalog_writer import CatalogWriter, DeposedError
 from graphquilt.runs.ledger import Ledger, queue_key, run_key
+from graphquilt.runs.records import HistoryEntry
 from graphquilt.runs.scheduling.blame import WorkerHealth
 from graphquilt.storage.folder import FolderBlobs
 from graphquilt.storage.sqlite import SqliteCatalog
@@ -51,9 +54,10 @@ def queue(ledger, order):
     return run
 
 
-def leader_duties(ledger, blobs, term, engine=None):
+def leader_duties(ledger, blobs, term, engine=None, name="one", standbys=()):
+    handover = Handover(name, ledger, Mock(nodes=()), lambda: standbys)
     upgrades = AsyncMock(wait_for_our_turn=AsyncMock(return_value=None))
-    return coordinator._LeaderDuties(ledger, blobs, engine, term, 1, WorkerHealth(), upgrades)
+    return coordinator._LeaderDuties(ledger, blobs, engine, term, 1, WorkerHealth(), upgrades, handover)
 
 
 async def until(condition, duty):
@@ -94,6 +98,55 @@ def test_runs_that_break_the_coordinator_hold_up_no_later_run(ledger, elect, tmp
     leader = leader_duties(ledger, FolderBlobs(tmp_path / "blobs"), elect(), Mock(listening=listening))
     asyncio.run(until(lambda: ledger.run("r3").state == "failed", leader._drive_runs()))
     assert ledger.run("r3").reason.startswith("the coordinator failed: RuntimeError")
+
+
+@pytest.mark.parametrize("fault", ["error", "no workers"])
+def test_a_fault_of_the_leader_is_blamed_on_the_run_only_if_a_standby_meets_it_too(
+    ledger, elect, tmp_path, monkeypatch, fault
+):
+    monkeypatch.setattr(coordinator, "load_pipeline", lambda: toy)
+    monkeypatch.setattr(driver, "RETRY_SECONDS", 0)
+    if fault == "error":
+        engine = Mock(listening=Mock(side_effect=MemoryError))
+    else:
+        engine = Mock(listening=nullcontext, workers=0)
+        monkeypatch.setattr(coordinator, "NO_WORKERS_SECONDS", 0)
+    queue(ledger, 1)
+    blobs = FolderBlobs(tmp_path / "blobs")
+
+    first = leader_duties(ledger, blobs, elect(), engine, "first", standbys=[Mock()])
+    with pytest.raises(ExceptionGroup) as raised:
+        asyncio.run(first._drive_runs())
+    assert raised.group_contains(UnfitError)
+    assert ledger.run("r1").state == "running"
+    assert list(ledger.handovers()) == ["first"]
+
+    second = leader_duties(ledger, blobs, elect(), engine, "second", standbys=[Mock()])
+    state = "failed" if fault == "error" else "running"
+    asyncio.run(
+        until(lambda: not ledger.handovers() and ledger.run("r1").state == state, second._drive_runs())
+    )
+    first._handover.withdraw_note()
+
+
+@pytest.mark.parametrize(("theirs", "gives_way"), [([], True), (["a"], True), (["a", "c"], False)])
+def test_a_leader_gives_way_only_to_a_standby_that_reaches_more_stores(
+    ledger, monkeypatch, theirs, gives_way
+):
+    blobs = Mock(nodes=["a", "b", "c"], unreachable=lambda seconds: ["a", "b"])
+    standbys = Mock(return_value=[Mock(unreachable={"coordinator": dict.fromkeys(theirs, 0.0)})])
+    monkeypatch.setattr(reachability, "CUT_OFF_SECONDS", 0)
+    monkeypatch.setattr(handovers, "PING_SECONDS", 0)
+    watch = Handover("one", ledger, blobs, standbys).watch_stores()
+    with pytest.raises(UnfitError) if gives_way else nullcontext():
+        asyncio.run(watch if gives_way else until(lambda: standbys.call_count > 3, watch))
+
+
+def test_a_new_leader_continues_the_timeline_without_reading_the_history(ledger, elect, monkeypatch):
+    run, term = queue(ledger, 1), elect()
+    CatalogWriter(ledger, run, term.fence).write([], [HistoryEntry(500.0, "worker lost", "a")], None)
+    monkeypatch.delattr(Ledger, "history")
+    assert driver.Driver(run, ledger, Mock(), Mock(), term, WorkerHealth())._timeline_so_far([]) == 500
 
 
 def test_a_restart_that_is_interrupted_leaves_receipts_that_nobody_resumes_from(ledger, elect, monkeypatch):

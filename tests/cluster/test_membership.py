@@ -121,6 +121,66 @@ def test_a_forgetful_member_forms_no_quorum_with_one_that_lags(members: LocalClu
     assert_whole(members, {"known to A and B alone"})
 
 
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_a_forgetful_member_forms_no_quorum_with_one_that_lags_when_no_store_is_a_witness(
+    idle_cluster: LocalCluster, disk: str
+) -> None:
+    """The stores are needed to found the catalog, and are then stopped. Nobody waits to be witnessed."""
+    cluster = idle_cluster
+    cluster.start(*MEMBERS, *cluster.names("store"))
+    cluster.wait_until_ready(*MEMBERS)
+    cluster.kill(*cluster.names("store"))
+    cluster.back_up(A)
+    cluster.kill(C)
+    write(cluster, "known to A and B alone", through=B)
+    cluster.pause(B)
+    cluster.kill(A)
+    cluster.restore(A) if disk == "old" else cluster.wipe(A)
+    cluster.start(A, C)
+
+    # Both have seen that B is silent, and have decided what to do about it.
+    await_reason(cluster, A, B)
+    await_reason(cluster, C, f"{B}, since its own disk may be an old copy")
+    for name in (C, A):
+        with pytest.raises(UnavailableError):
+            keys(cluster, name, patience=6)
+
+    cluster.resume(B)
+    assert_whole(cluster, {"known to A and B alone"})
+
+
+def test_the_seal_alone_keeps_a_restored_member_from_voting(members: LocalCluster) -> None:
+    """Its disk is given the latest count of heartbeats, so that the witnesses cannot tell that it is old."""
+    members.back_up(A)
+    members.kill(C)
+    write(members, "known to A and B alone", through=B)
+    members.pause(B)
+    members.kill(A)
+    disk = disk_of(members, A)
+    latest = disk.count(disk.slot())
+    members.restore(A)
+    disk.record(disk.slot(), latest)
+    members.start(A, C)
+
+    await_reason(members, A, "its own disk is an old copy")
+    await_reason(members, C, "a quorum")
+    with pytest.raises(UnavailableError):
+        keys(members, C, patience=6)
+
+    members.resume(B)
+    assert_whole(members, {"known to A and B alone"})
+
+
+def test_a_member_reports_the_peers_that_it_cannot_reach(members: LocalCluster) -> None:
+    def unreachable() -> list[str]:
+        return list(members.report(A).unreachable["catalog"])
+
+    members.kill(C)
+    eventually(lambda: unreachable() == [C])
+    members.start(C)
+    eventually(lambda: unreachable() == [])
+
+
 def test_a_snapshot_that_keeps_the_seal_forms_no_quorum_with_one_that_lags(
     members: LocalCluster, tmp_path: Path
 ) -> None:

@@ -2,23 +2,29 @@
 
 import asyncio
 import os
+import re
+import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from contextlib import closing
 from unittest.mock import Mock
 
 import pytest
 
+from graphquilt.cluster import local
 from graphquilt.cluster.health import cluster_status
 from graphquilt.cluster.task_processes import hangs
 from graphquilt.cluster.task_processes.hangs import HangDetector, HungError, Sample
 from graphquilt.cluster.task_processes.process_pool import ProcessPool, TaskProcessError
 from graphquilt.errors import LONGEST_MESSAGE
+from graphquilt.home import Home
 from graphquilt.runs.execution.executor import Executor
 from graphquilt.runs.records import TaskId
 from graphquilt.runs.task_requests import LATE, OUTCOME, TaskRequest
+from graphquilt.storage import connections
 from tests.local_cluster import eventually
 from tests.runs import toy
 from tests.runs.commands import Commands, toy_environment
@@ -69,6 +75,24 @@ def test_a_pause_of_the_whole_machine_does_not_count_as_a_hang():
     detector = HangDetector(0)
     for now in (0, 3600, 7200):
         detector.judge(Sample(1.0, runnable=False, stopped=True), now)
+
+
+def test_a_task_that_has_seen_a_store_down_falls_idle_when_it_hangs(monkeypatch):
+    """Pings in the background would use the processor, which the detector takes for progress."""
+
+    def is_probing():
+        return any(thread.name == "probe-stores" for thread in set(threading.enumerate()) - earlier)
+
+    monkeypatch.setattr(connections, "_UNUSED_SECONDS", 2)
+    earlier = set(threading.enumerate())
+    with closing(
+        connections.StoreConnections({"a": "https://127.0.0.1:1"}, Mock(), connections.Timing())
+    ) as stores:
+        stores.mark_silent("a")
+        eventually(lambda: not is_probing())
+        monkeypatch.setattr(connections, "_UNUSED_SECONDS", 600)
+        assert stores.suspects() == {"a"}
+        assert is_probing()
 
 
 def test_a_hung_task_is_killed_and_tried_again_when_embedded(tmp_path):
@@ -127,6 +151,33 @@ def test_bad_input_is_blamed_if_workers_agree_and_a_worker_if_they_do_not(cli, i
     eventually(lambda: failing() == ["worker-0"])
     assert "keeps failing" in cli.call("cluster", "status")
     assert idle_cluster.leader() == leader
+
+
+def test_a_leader_that_cannot_reach_the_stores_gives_way_and_is_named(cli, idle_cluster, tmp_path):
+    """Its own cluster.toml has wrong addresses for them, as stale DNS would give it."""
+    sick, standby = idle_cluster.names("coordinator")
+    stale = Home(tmp_path / "stale")
+    shutil.copytree(cli.home.credentials.folder, stale.credentials.folder)
+    entries = cli.home.description_file.read_text().split("[[nodes]]")
+    entries = [re.sub("host = .*", 'host = "127.0.0.9"', e) if '"store"' in e else e for e in entries]
+    stale.description_file.write_text("[[nodes]]".join(entries))
+    idle_cluster.start(
+        *(node.name for node in idle_cluster.description.nodes if "coordinator" not in node.roles)
+    )
+    pid = local.start(stale, sick)
+    try:
+        eventually(lambda: idle_cluster.leader() == sick)
+        idle_cluster.start(standby)
+        cli.run("a")
+        assert idle_cluster.leader() == standby
+        eventually(lambda: f"coordinator on {sick} cannot reach store-0" in cli.call("cluster", "status"))
+    finally:
+        local.kill_groups({pid})
+
+
+def test_task_processes_write_without_asking_the_catalog(tmp_path):
+    """At the first step, thousands of them would connect to one member at the same moment."""
+    Commands(tmp_path).run("a", TOY_FAULT="no catalog")
 
 
 def test_stepped_clocks_change_neither_the_run_nor_its_times(cli, idle_cluster, tmp_path, monkeypatch):

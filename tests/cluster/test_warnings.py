@@ -1,5 +1,6 @@
 """What `cluster status` warns of, and the renewal of credentials."""
 
+import re
 from contextlib import closing
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -28,6 +29,26 @@ def test_a_wrong_address_and_a_store_of_another_catalog_are_named(idle_cluster: 
     address, catalog = concerns(idle_cluster.home, answers, "ours")
     assert address.startswith("store-1's address leads to store-0")
     assert catalog.startswith("another catalog owns store-2,")
+
+
+def test_members_that_are_ready_and_cannot_reach_each_other_are_named(idle_cluster: LocalCluster) -> None:
+    def warnings(a_misses_b: float, b_misses_a: float) -> list[str]:
+        answers = {
+            "a": report("a", unreachable={"catalog": {"b": a_misses_b, "down": 600}}),
+            "b": report("b", unreachable={"catalog": {"a": b_misses_a, "down": 600}}),
+        }
+        return concerns(idle_cluster.home, answers, None)
+
+    assert warnings(60, 60) == ["a and b cannot reach each other: one more fault may stop the catalog"]
+    assert warnings(60, 1) == []
+
+
+def test_stores_that_share_a_host_are_named_unless_it_is_loopback(idle_cluster: LocalCluster) -> None:
+    assert concerns(idle_cluster.home, {}, None) == []
+    file = idle_cluster.home.description_file
+    file.write_text(re.sub("host = .*", 'host = "m7"', file.read_text()))
+    (warning,) = concerns(Home(idle_cluster.home.path), {}, None)
+    assert warning.startswith("the stores store-0, store-1, store-2 share the host m7")
 
 
 def test_credentials_are_renewed_one_machine_at_a_time(

@@ -13,6 +13,7 @@ from types import SimpleNamespace
 
 from graphquilt.dataflow.tasks import Output, Replan, Result, RunSpec, Step, Task
 from graphquilt.errors import BadInputError
+from graphquilt.home import Home
 from graphquilt.pipeline.facts import Census, PartitionFacts, RunFacts
 from graphquilt.storage.blobs import BlobRef
 
@@ -76,6 +77,8 @@ def _scatter(task: Task) -> Result:
         raise BadInputError("edges/0.parquet, column src: has nulls")
     if os.environ.get("TOY_FAULT") == "monstrous message":
         raise BadInputError("the type " + "\udcff" * 3_000_000 + " has mixed ids")
+    if os.environ.get("TOY_FAULT") == "no catalog":
+        Home.catalog = None
     task.blobs.read_sections([(task.spec.snapshot.listing, 0)])
     previous = [task.spec.previous] if task.spec.previous else []
     return Result(blobs={"out": _mix(task, "scatter", previous)})

@@ -1,6 +1,7 @@
 """`graphquilt cluster status`: the state of every node, reported promptly however broken the cluster is."""
 
 import threading
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
@@ -8,10 +9,12 @@ from datetime import UTC, datetime, timedelta
 from typing import Final
 
 from graphquilt.cluster import election, processes, reports
+from graphquilt.cluster.reachability import cut_off_from
 from graphquilt.cluster.reports import NodeReport
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port, Role
 from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.records import HandoverNote
 from graphquilt.settings import Frozen
 from graphquilt.storage.ownership import IDENTITY_KEY
 
@@ -70,6 +73,7 @@ class _CatalogView:
     """Empty if the catalog has never written to a store."""
     failing: dict[str, str] = field(default_factory=dict)
     unreadable_runs: list[str] = field(default_factory=list)
+    handovers: dict[str, HandoverNote] = field(default_factory=dict)
 
 
 def cluster_status(home: Home) -> ClusterStatus:
@@ -104,9 +108,10 @@ def cluster_status(home: Home) -> ClusterStatus:
             metrics_url=f"{node.url(Port.SUPERVISOR)}/metrics",
         )
 
+    suspects = [f"the coordinator on {name} may be faulty: {n.reason}" for name, n in known.handovers.items()]
     return ClusterStatus(
         nodes=[status(node) for node in nodes],
-        warnings=[*concerns(home, heard, known.identity), *_unreadable(known.unreadable_runs)],
+        warnings=[*suspects, *concerns(home, heard, known.identity), *_unreadable(known.unreadable_runs)],
     )
 
 
@@ -122,6 +127,7 @@ def _ask_catalog(home: Home, members: Sequence[Node]) -> _CatalogView:
             view.identity = identity.value.decode() if identity else ""
             view.failing = Ledger(catalog).failing_workers()
             view.unreadable_runs = list(Ledger(catalog).records()[1])
+            view.handovers = Ledger(catalog).handovers()
 
     reader = threading.Thread(target=read, daemon=True)
     reader.start()
@@ -140,6 +146,8 @@ def concerns(home: Home, answers: Mapping[str, NodeReport], catalog: str | None)
     return [
         *(f"{name}'s address leads to {other}: check cluster.toml and DNS" for name, other in wrong.items()),
         *_foreign_stores(own, catalog),
+        *_broken_links(own),
+        *_shared_hosts(home.require_cluster().having("store")),
         *_expiring(home, own),
     ]
 
@@ -159,6 +167,31 @@ def _unreadable(runs: list[str]) -> Iterator[str]:
             f"this version cannot read the record of {_some(runs)}. A coordinator of this version keeps "
             "such a run, but neither drives nor repairs it: finish the upgrade"
         )
+
+
+def _broken_links(answers: Mapping[str, NodeReport]) -> Iterator[str]:
+    """Nodes that are ready and yet cannot reach each other. A node that is down needs no warning."""
+
+    def cut_off(name: str, role: Role, their_role: Role) -> list[str]:
+        others = cut_off_from(answers[name].unreachable.get(role, {}))
+        return [other for other in others if other in answers and their_role not in answers[other].waiting]
+
+    for name in answers:
+        for peer in cut_off(name, "catalog", "catalog"):
+            # Both must say so, because one of them may not yet have noticed that the other has returned.
+            if name < peer and name in cut_off(peer, "catalog", "catalog"):
+                yield f"{name} and {peer} cannot reach each other: one more fault may stop the catalog"
+        if stores := cut_off(name, "coordinator", "store"):
+            yield f"the coordinator on {name} cannot reach {_some(stores)}: check its DNS and firewall"
+
+
+def _shared_hosts(stores: Sequence[Node]) -> Iterator[str]:
+    by_host = defaultdict(list)
+    for store in stores:
+        by_host[store.host.lower()].append(store.name)
+    for host, names in by_host.items():
+        if len(names) > 1 and not (host == "localhost" or host.startswith("127.")):
+            yield f"the stores {_some(names)} share the host {host}, so losing it may lose both copies"
 
 
 def _expiring(home: Home, answers: Mapping[str, NodeReport]) -> Iterator[str]:

@@ -45,6 +45,8 @@ class NodeReport(Frozen):
     store_catalog: str = ""
     """The identity of the catalog that its store belongs to, once it has been written to."""
     credentials_expire: datetime | None = None
+    unreachable: dict[Role, dict[str, float]] = Field(default_factory=dict)
+    """For how many seconds its catalog member has not reached each peer, and its coordinator each store."""
 
     def is_from(self, name: str) -> bool:
         return self.name in (name, None)

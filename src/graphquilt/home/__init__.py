@@ -12,7 +12,7 @@ indexes/            what readers built to search large types; safe to delete
 """
 
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from functools import cached_property
 from pathlib import Path
@@ -23,9 +23,9 @@ from graphquilt.home.config import Config, read_toml
 from graphquilt.home.credentials import Credentials
 from graphquilt.home.description import ClusterDescription, Node, Port, Role
 from graphquilt.paths import local_path
+from graphquilt.storage import ownership
 from graphquilt.storage.catalog import Catalog
 from graphquilt.storage.durable import sync_folder
-from graphquilt.storage.ownership import catalog_identity
 
 if TYPE_CHECKING:
     from graphquilt.storage.blobs import Blobs  # It would bring NumPy into every supervisor.
@@ -111,12 +111,22 @@ class Home:
         port = Port.CATALOG if self.credentials.is_node else Port.SUPERVISOR
         return EtcdCatalog([member.url(port) for member in members], self.credentials.client_context())
 
-    def blobs(self, *, late: float | None = None, here: str | None = None) -> "Blobs":
-        """A new client. `late` is how many seconds a storage node may take before another is asked too."""
+    def blobs(
+        self,
+        *,
+        late: float | None = None,
+        here: str | None = None,
+        catalog_identity: Callable[[], str] | None = None,
+    ) -> "Blobs":
+        """A new client. `late` is how many seconds a storage node may take before another is asked too.
+
+        A writer asks the catalog for its identity, unless `catalog_identity` has another way to learn it.
+        """
+        catalog_identity = catalog_identity or self.catalog_identity
         if self.cluster is None:
             from graphquilt.storage.folder import FolderBlobs
 
-            return FolderBlobs(self._blobs_folder, self._catalog_identity)
+            return FolderBlobs(self._blobs_folder, catalog_identity)
         from graphquilt.storage.connections import Timing
         from graphquilt.storage.replicated import ReplicatedBlobs
 
@@ -124,11 +134,11 @@ class Home:
         return ReplicatedBlobs(
             stores,
             self.credentials.client_context(),
-            self._catalog_identity,
+            catalog_identity,
             Timing(late) if late else None,
             here,
         )
 
-    def _catalog_identity(self) -> str:
+    def catalog_identity(self) -> str:
         with closing(self.catalog()) as catalog:
-            return catalog_identity(catalog)
+            return ownership.catalog_identity(catalog)

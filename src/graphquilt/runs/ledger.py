@@ -11,8 +11,10 @@ queue/ID                       present while the run's state is "running"
 leader                         the elected coordinator, whose every commit expects this key's revision
 preferred                      for a few seconds, the code version that the next leader should have
 failing                        the workers that the leader has rested, and why
+handover/NAME                  a HandoverNote, while that coordinator is suspected of a fault
 scrub                          the seconds that leaders have counted since the last scrub
 progress/SPACE                 the Progress
+timeline/SPACE                 the latest time in the run's history
 clock/SPACE                    the seconds that count towards the run's deadline
 receipts/SPACE/STEP/TASK/N     the Receipt of segment N, under the run's `work_space`
 history/SPACE/BATCH            a list of HistoryEntry
@@ -30,6 +32,7 @@ from pydantic import TypeAdapter, ValidationError
 from graphquilt.errors import UnreadableRecordError, UsageError
 from graphquilt.runs.records import (
     PARTITION_STEP,
+    HandoverNote,
     HistoryEntry,
     PastRun,
     Progress,
@@ -71,6 +74,14 @@ def past_key(run_id: str) -> str:
 
 def clock_key(run: RunRecord) -> str:
     return f"clock/{run.space}"
+
+
+def timeline_key(run: RunRecord) -> str:
+    return f"timeline/{run.space}"
+
+
+def handover_key(coordinator: str) -> str:
+    return f"handover/{coordinator}"
 
 
 def progress_key(run: RunRecord) -> str:
@@ -222,6 +233,17 @@ class Ledger:
         entry = self.catalog.get(FAILING)
         return REASONS.validate_json(entry.value) if entry else {}
 
+    def handovers(self) -> dict[str, HandoverNote]:
+        """The notes of the coordinators that gave way, by their names."""
+        prefix = handover_key("")
+        entries = self.catalog.scan(prefix).items()
+        return {key.removeprefix(prefix): HandoverNote.model_validate_json(e.value) for key, e in entries}
+
+    def latest_in_history(self, run: RunRecord) -> float:
+        """The time of the run's latest history entry, without reading a history that may be very long."""
+        entry = self.catalog.get(timeline_key(run))
+        return float(entry.value) if entry else 0
+
     def seconds_used(self, run: RunRecord) -> float:
         """How much of its deadline the run has used."""
         entry = self.catalog.get(clock_key(run))
@@ -299,7 +321,7 @@ class Ledger:
         self.catalog.delete_prefix(receipts_prefix(record))
         self.catalog.delete_prefix(history_prefix(record))
         expect = {LEADER: fence, key: stored.revision}
-        self.catalog.commit(expect=expect, put=put, delete=[key, progress_key(record)])
+        self.catalog.commit(expect=expect, put=put, delete=[key, progress_key(record), timeline_key(record)])
 
     def delete_earlier_receipts(self, run: RunRecord) -> None:
         """Delete the receipts from before the run's last restart, which nobody will ever read again."""

@@ -207,6 +207,13 @@ class RunRecord(Frozen):
         return space.startswith(self.space)
 
 
+class HandoverNote(Frozen):
+    """Left by a leader that could not drive a run, and gave way so that a standby could try."""
+
+    space: str
+    reason: str
+
+
 class StepProgress(Frozen):
     """The receipts of one step, summed up."""
 

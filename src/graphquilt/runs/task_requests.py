@@ -38,6 +38,8 @@ class TaskRequest(Frozen):
     own: dict[str, Result]
     last_segment: Result | None
     threads: int
+    catalog: str = ""
+    """The catalog's identity, which stores demand of writers. Thousands of tasks need not ask the catalog."""
 
 
 class TaskSuccess(Frozen):

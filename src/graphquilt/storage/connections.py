@@ -25,6 +25,8 @@ _IDLE_LINKS = 4
 _TICK_SECONDS = 0.1
 _STRIDE_BYTES = 2 << 20
 _PROBE_SECONDS = 0.5
+_UNUSED_SECONDS = 30.0
+"""Probing rests once nobody has asked for its findings for this long. Or a hung task would look busy."""
 _FIRST_PENALTY = 1.0
 _LONGEST_PENALTY = 32.0
 _FORGIVEN_SECONDS = 60.0
@@ -60,16 +62,19 @@ class StoreConnections:
         self._lock = threading.Lock()
         self._closed = threading.Event()
         self._probing = False
+        self._probe_until = 0.0
 
     def silent(self) -> set[str]:
         """Nodes that failed or were late, and have not answered a probe since."""
         with self._lock:
+            self._keep_probing()
             return set(self._silent)
 
     def suspects(self) -> set[str]:
         """Nodes to read from and write to only when no others will do."""
         now = time.monotonic()
         with self._lock:
+            self._keep_probing()
             return self._silent | {node for node, penalty in self._penalties.items() if now < penalty.ends}
 
     def penalise(self, node: str) -> None:
@@ -86,9 +91,8 @@ class StoreConnections:
     def mark_silent(self, node: str) -> None:
         with self._lock:
             self._silent.add(node)
-            if not self._probing:
-                self._probing = True
-                threading.Thread(target=self._probe, name="probe-stores", daemon=True).start()
+            if not self._probing:  # A failed probe comes here too, and must not prolong the probing.
+                self._keep_probing()
 
     def broadcast(
         self, requests: Iterable[tuple[str, Request]], *, patient: bool = False, deep: bool = False
@@ -131,12 +135,19 @@ class StoreConnections:
                 while links:
                     links.pop().close()
 
+    def _keep_probing(self) -> None:
+        """The caller holds the lock."""
+        self._probe_until = time.monotonic() + _UNUSED_SECONDS
+        if self._silent and not self._probing:
+            self._probing = True
+            threading.Thread(target=self._probe, name="probe-stores", daemon=True).start()
+
     def _probe(self) -> None:
         """In the background, ping the silent nodes until every one of them answers again."""
         while not self._closed.wait(_PROBE_SECONDS / 2):
             with self._lock:
                 silent = list(self._silent)
-                if not silent:
+                if not silent or time.monotonic() > self._probe_until:
                     self._probing = False
                     return
             # If our certificate is refused, the next real request will say so.

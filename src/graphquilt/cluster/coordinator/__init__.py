@@ -14,6 +14,7 @@ import uvloop
 from prometheus_client import Counter, Gauge
 
 from graphquilt.cluster import election, metrics, reports
+from graphquilt.cluster.coordinator.handover import PING_SECONDS, Handover, UnfitError
 from graphquilt.cluster.coordinator.run_metrics import REFRESH_SECONDS, RunMetrics
 from graphquilt.cluster.coordinator.upgrades import Upgrades
 from graphquilt.cluster.dask_engine import dask_setup
@@ -46,6 +47,10 @@ CLEAN_UP_SECONDS: Final = 60.0
 FAILING_SECONDS: Final = 1.0
 SET_ASIDE_SECONDS: Final = 60.0
 """If a run can be neither driven nor marked as failed, later runs go first for this long."""
+STAND_ASIDE_SECONDS: Final = 15.0
+"""A leader that gave way as unfit stays out of elections for this long, so that a standby wins."""
+NO_WORKERS_SECONDS: Final = 60.0
+"""If no worker joins for this long, a standby is tried, since workers may be unable to reach this machine."""
 LONGEST_REST_SECONDS: Final = 2 * 3600.0
 """The longest pause between two rounds of a background job, however long the job took."""
 
@@ -70,10 +75,15 @@ def _code_version() -> str:
     return str(load_pipeline().CODE_VERSION)
 
 
-def _standby_versions(home: Home, name: str) -> set[str]:
+def _standbys(home: Home, name: str) -> list[reports.NodeReport]:
+    """The reports of the other coordinators that are ready to be elected."""
     others = [node for node in home.require_cluster().having("coordinator") if node.name != name]
     answers = reports.ask(others, home.credentials.client_context()).values()
-    return {a.code_version for a in answers if a.code_version and "coordinator" not in a.waiting}
+    return [report for report in answers if "coordinator" not in report.waiting]
+
+
+def _standby_versions(home: Home, name: str) -> set[str]:
+    return {report.code_version for report in _standbys(home, name) if report.code_version}
 
 
 def collect_rarely() -> None:
@@ -83,10 +93,24 @@ def collect_rarely() -> None:
 
 
 async def _serve(home: Home, name: str, ledger: Ledger, blobs: Blobs) -> None:
+    def standbys_like_us() -> list[reports.NodeReport]:
+        # One of another version would hand the run straight back.
+        return [report for report in _standbys(home, name) if report.code_version == _code_version()]
+
+    handover = Handover(name, ledger, blobs, standbys_like_us)
+    await asyncio.gather(
+        _repeat(handover.ping_stores, PING_SECONDS, share=1),
+        _lead_when_elected(home, name, ledger, blobs, handover),
+    )
+
+
+async def _lead_when_elected(home: Home, name: str, ledger: Ledger, blobs: Blobs, handover: Handover) -> None:
     node = home.require_cluster().node(name)
     tls = dask_setup.mutual_tls(home.credentials)
     port = node.port_of(Port.SCHEDULER)
+    stand_aside_until = 0.0
     while True:
+        await asyncio.sleep(max(0, stand_aside_until - time.monotonic()))
         # The scheduler is up before the election, so that workers can join the moment they learn of it.
         async with dask_engine(host=node.listen, port=port, protocol="tls", security=tls) as engine:
             term = await _win_election(ledger, name, node.url(Port.SCHEDULER, "tls"))
@@ -97,8 +121,10 @@ async def _serve(home: Home, name: str, ledger: Ledger, blobs: Blobs) -> None:
             try:
                 with LEADING.track_inprogress():
                     await _LeaderDuties(
-                        ledger, blobs, engine, term, home.config.keep_runs, health, upgrades
+                        ledger, blobs, engine, term, home.config.keep_runs, health, upgrades, handover
                     ).perform()
+            except* UnfitError:
+                stand_aside_until = time.monotonic() + STAND_ASIDE_SECONDS
             except* DeposedError:
                 log.warning("stepping down")
             finally:
@@ -117,8 +143,11 @@ async def _win_election(ledger: Ledger, name: str, address: str) -> Term:
         )
 
     while True:
-        with suppress(UnavailableError):
+        try:
             term = await asyncio.to_thread(campaign)
+        except UnavailableError:
+            metrics.READY.set(0)  # A leader must not give way to a standby that cannot be elected.
+        else:
             metrics.READY.set(1)
             if term:
                 return term
@@ -137,9 +166,11 @@ class _LeaderDuties:
         keep_runs: int,
         health: WorkerHealth,
         upgrades: Upgrades,
+        handover: Handover,
     ) -> None:
         self._ledger, self._blobs, self._engine, self._term = ledger, blobs, engine, term
         self._keep_runs, self._health, self._upgrades = keep_runs, health, upgrades
+        self._handover = handover
         self._set_aside: dict[str, float] = {}
         """When each run that was set aside may be tried again, by its space."""
         self._failing: dict[str, str] | None = None
@@ -158,6 +189,7 @@ class _LeaderDuties:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._drive_runs())
             group.create_task(self._engine.watch())
+            group.create_task(self._handover.watch_stores())
             group.create_task(self._measure_runs())
             group.create_task(_repeat(self._repair, REPAIR_SECONDS, share=0.2))
             group.create_task(_repeat(self._scrub, SCRUB_SECONDS, share=0.02))
@@ -187,10 +219,24 @@ class _LeaderDuties:
         if gave_up := await self._upgrades.wait_for_our_turn(run):
             return await driver.fail(gave_up)
         async with asyncio.TaskGroup() as group:
-            watch = group.create_task(self._upgrades.watch(run))
-            state = await driver.drive(load_pipeline())
-            watch.cancel()
+            watches = [
+                group.create_task(job) for job in (self._upgrades.watch(run), self._watch_workers(run))
+            ]
+            state = await driver.drive(load_pipeline(), partial(self._handover.ask_for_second_opinion, run))
+            for watch in watches:
+                watch.cancel()
+        if state != "failed":
+            await asyncio.to_thread(self._handover.withdraw_note)
         return state
+
+    async def _watch_workers(self, run: RunRecord) -> None:
+        last_seen = time.monotonic()
+        while time.monotonic() - last_seen < NO_WORKERS_SECONDS:
+            await asyncio.sleep(POLL_SECONDS)
+            if self._engine.workers:
+                last_seen = time.monotonic()
+        with suppress(UnavailableError):
+            await asyncio.to_thread(self._handover.ask_for_second_opinion, run, "no worker could join it")
 
     async def _next_run(self) -> RunRecord:
         while True:

@@ -1,6 +1,7 @@
 """Administers one etcd member through its JSON API: its peers, its progress and its disk quota."""
 
 import logging
+import re
 from contextlib import suppress
 from typing import Any, Final, NamedTuple
 
@@ -13,6 +14,7 @@ _MAINTENANCE_SECONDS: Final = 300
 log = logging.getLogger(__name__)
 
 _FULL_SHARE: Final = 0.9
+_ACTIVE_PEER: Final = re.compile(r'^etcd_network_active_peers\{.*Remote="(\w+)"\} [1-9]', re.MULTILINE)
 
 
 class Identity(NamedTuple):
@@ -59,6 +61,16 @@ class Admin:
 
     def identities(self) -> list[Identity]:
         return _identities(self._call("cluster/member/list"))
+
+    def unreachable_peers(self) -> list[str]:
+        """The other members to which this one has no working connection. Only etcd's metrics tell."""
+        try:
+            text = self._http.get(f"{self.node.url(Port.CATALOG)}/metrics").raise_for_status().text
+        except httpx.HTTPError as error:
+            raise UnavailableError(f"{self.node.name} did not give its metrics: {error!r}") from error
+        active = {int(peer, 16) for peer in _ACTIVE_PEER.findall(text)}
+        peers = (peer for peer in self.identities() if peer.node not in ("", self.node.name))
+        return [peer.node for peer in peers if int(peer.id) not in active]
 
     def add_learner(self, peer_url: str) -> list[Identity]:
         return _identities(self._call("cluster/member/add", peerURLs=[peer_url], isLearner=True))

@@ -18,6 +18,7 @@ from graphquilt.cluster.membership.heartbeat import HeartbeatSender
 from graphquilt.cluster.membership.member_disk import SLOTS, MemberDisk
 from graphquilt.cluster.membership.rules import Count, Start
 from graphquilt.cluster.membership.starting import OTHERS, Starter
+from graphquilt.cluster.reachability import Unreachable
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port
@@ -52,6 +53,7 @@ class Member:
         self._waiting_for: str | None = OTHERS
         self._permission: reports.Permission | None = None
         self._permitted_until = 0.0
+        self._peers = Unreachable()
 
     def run(self) -> None:
         try:
@@ -60,9 +62,13 @@ class Member:
             log.warning("the catalog member will start again: %s", error)
         finally:
             self._waiting_for = OTHERS
+            self._peers.update(())
 
     def waiting_for(self) -> str | None:
         return self._waiting_for
+
+    def unreachable(self) -> dict[str, float]:
+        return self._peers.seconds()
 
     def permit(self, permission: reports.Permission) -> None:
         self._permission, self._permitted_until = permission, time.monotonic() + _PERMISSION_SECONDS
@@ -190,6 +196,8 @@ class Member:
             if time.monotonic() > due:
                 with suppress(UnavailableError):
                     self._waiting_for = None if make_room(me, quota) else _ROOM
+                with suppress(UnavailableError):
+                    self._peers.update(me.unreachable_peers())
                 due = time.monotonic() + _ALARM_SECONDS
 
     def _while_sound(self, etcd: Process, pause: float) -> Iterator[None]:

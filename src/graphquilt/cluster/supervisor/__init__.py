@@ -40,6 +40,9 @@ class Service(Protocol):
     def waiting_for(self) -> str | None:
         """What the role is waiting for, or None if it is ready."""
 
+    def unreachable(self) -> dict[str, float]:
+        """The nodes that it watches and cannot reach, each with the seconds for which that has been so."""
+
     def metrics(self) -> Iterable[Metric]: ...
 
 
@@ -105,6 +108,7 @@ class Supervisor:
             heartbeats=heartbeats,
             store_catalog=owner.catalog if owner else "",
             credentials_expire=self._credentials_expire,
+            unreachable={role: service.unreachable() for role, service in self._services.items()},
         )
 
     def collect(self) -> list[Metric]:

@@ -29,6 +29,7 @@ class PythonRole:
         self._pipe_lock = threading.Lock()
         self.code_version: str | None = None
         """The version seen at the latest scrape. Only workers and coordinators have one."""
+        self._unreachable: dict[str, float] = {}
 
     def run(self) -> None:
         ours, theirs = Pipe()
@@ -50,7 +51,12 @@ class PythonRole:
         with self._pipe_lock:
             families = metrics.scrape(self._pipe, _TIMEOUT_SECONDS) if self._pipe else []
         self.code_version = metrics.code_version(families) or self.code_version
+        self._unreachable = metrics.unreachable(families)
         return families
+
+    def unreachable(self) -> dict[str, float]:
+        """As of the latest scrape."""
+        return self._unreachable
 
     def _why_the_store_is_closed(self) -> str:
         try:

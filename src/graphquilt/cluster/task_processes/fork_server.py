@@ -52,8 +52,12 @@ def _serve(line: socket.socket, home: Home, name: str, pipeline: Pipeline) -> No
         Path("/proc/self/oom_score_adj").write_text("1000")
     # Tasks get the lowest priority, because other machines wait for this one's store and heartbeats.
     os.nice(19)
-    with closing(home.blobs(here=name)) as blobs:
-        executor = Executor(pipeline, blobs, home.data_dir(name) / "task-starts.jsonl")
+
+    def catalog_identity() -> str:
+        return executor.catalog or home.catalog_identity()
+
+    with closing(home.blobs(here=name, catalog_identity=catalog_identity)) as blobs:
+        executor: Executor = Executor(pipeline, blobs, home.data_dir(name) / "task-starts.jsonl")
         line.sendall(f"{os.getpid()} {pipeline.CODE_VERSION}\n".encode())
         for request in line.makefile("rb"):
             expires, request = request.split(b" ", 1)

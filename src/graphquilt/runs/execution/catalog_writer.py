@@ -24,6 +24,7 @@ from graphquilt.runs.ledger import (
     progress_key,
     receipts_prefix,
     run_key,
+    timeline_key,
 )
 from graphquilt.runs.pipeline_loader import Pipeline
 from graphquilt.runs.records import HistoryEntry, Progress, Receipt, RunRecord, State, StepProgress
@@ -75,7 +76,7 @@ class CatalogWriter:
         self, receipts: Sequence[Receipt], history: Sequence[HistoryEntry], progress: Progress | None
     ) -> None:
         """Commit in order, so that the catalog never has a receipt without those of the task's inputs."""
-        entries = []
+        entries = [(timeline_key(self._run), b"%f" % history[-1].time)] if history else []
         for at in range(0, len(history), HISTORY_ENTRIES_PER_KEY):
             key = f"{history_prefix(self._run)}{history[0].time:.6f}-{self._fence}-{at}"
             entries.append((key, HISTORY_ENTRIES.dump_json(list(history[at : at + HISTORY_ENTRIES_PER_KEY]))))

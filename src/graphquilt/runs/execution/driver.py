@@ -26,6 +26,7 @@ from graphquilt.runs.scheduling.events import End, Event, Instruction
 from graphquilt.runs.scheduling.schedule import Schedule
 from graphquilt.runs.task_requests import write_step_index
 from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.ownership import catalog_identity
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -102,10 +103,11 @@ class Driver:
         """The blobs that the run still needs."""
         return self._schedule.backlog.stored() if self._schedule else []
 
-    async def drive(self, pipeline: Pipeline) -> State:
+    async def drive(self, pipeline: Pipeline, give_way: Callable[[str], None] | None = None) -> State:
         """Drive the run, and return the state in which it ended.
 
-        An unexpected error fails the run and spares the coordinator, since the next one would meet it too.
+        An unexpected error may come from the run or from this machine. So before it fails the run, `give_way`
+        is called with the reason, and may raise `DeposedError` to let another coordinator try.
         """
         with logs.context(run=self.run.id):
             log.info("driving")
@@ -119,7 +121,10 @@ class Driver:
                     log.exception("cannot drive the run")
                     failures.append(_causes(error)[0])
                 await asyncio.sleep(RETRY_SECONDS)
-            return await self._conclude(End("failed", f"the coordinator failed: {describe(failures[-1])}", 1))
+            reason = describe(failures[-1])
+            if give_way:
+                await self._with_retries(partial(give_way, reason))
+            return await self._conclude(End("failed", f"the coordinator failed: {reason}", 1))
 
     async def fail(self, error: GraphquiltError) -> State:
         return await self._conclude(End("failed", str(error), error.exit_code))
@@ -155,13 +160,13 @@ class Driver:
     def _timeline_so_far(self, receipts: Sequence[Receipt]) -> float:
         """The latest time that any earlier coordinator recorded for this run."""
         costs = [self.run.snapshot_cost, *(receipt.cost for receipt in receipts)]
-        history = [entry.time for entry in self._ledger.history(self.run)]
-        return max([cost.started + cost.seconds for cost in costs] + history)
+        return max(self._ledger.latest_in_history(self.run), *(cost.started + cost.seconds for cost in costs))
 
     async def _follow(self, plan: list[Step]) -> End | Replan:
         """Run one schedule for this plan, resuming from the receipts in the catalog."""
         self._inbox, self._unwritten, self._group = [], [], asyncio.TaskGroup()
         receipts = await self._with_retries(lambda: self._ledger.receipts(self.run))
+        catalog = await self._with_retries(lambda: catalog_identity(self._ledger.catalog))
         self._timeline_offset = (
             await self._with_retries(lambda: self._timeline_so_far(receipts)) - time.monotonic()
         )
@@ -170,7 +175,7 @@ class Driver:
         tracker.add(receipts)
         patience = PATIENCE_SECONDS if self._blobs.copies > 1 else 0
         schedule = self._schedule = Schedule(
-            self.run, plan, receipts, time.monotonic(), patience, self._blobs.nodes, self._health
+            self.run, plan, receipts, time.monotonic(), patience, self._blobs.nodes, self._health, catalog
         )
         self._carry_out(HistoryEntry(time.monotonic(), "coordinator", self._term.name))
         ended = asyncio.Event()

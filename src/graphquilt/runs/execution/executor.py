@@ -40,6 +40,8 @@ class Executor:
         self._step_index = lru_cache(_STEP_INDEXES_CACHED)(partial(read_step_index, blobs))
         self._spec: RunSpec | None = None
         self._steps: dict[str, Step] = {}
+        self.catalog = ""
+        """The catalog's identity, as the latest request gave it. An older leader gives none."""
 
     def answer(self, request: bytes, expires: float) -> bytes:
         """Take a request as JSON and return an outcome as JSON, whatever goes wrong.
@@ -96,6 +98,7 @@ class Executor:
         if request.spec != self._spec:
             self._steps = {step.name: step for step in self._pipeline.plan(request.spec)}
             self._spec = request.spec
+        self.catalog = request.catalog
         step = self._steps[request.task.step]
         with logs.context(run=request.run_id, stage=step.stage, task=str(request.task)):
             self._note_start(request, started)

@@ -39,10 +39,11 @@ class Dispatcher:
         workers: WorkerPool,
         blame: Blame,
         stores: Sequence[str],
+        catalog: str,
         instruct: Callable[[events.Instruction], None],
     ) -> None:
         self._run, self._backlog, self._workers, self._blame = run, backlog, workers, blame
-        self._instruct = instruct
+        self._catalog, self._instruct = catalog, instruct
         self._first_places = {name: place for place, name in enumerate(stores)}
         self._by_priority = sorted(backlog.steps.values(), key=lambda state: state.step.tasks > 1)
         self._step_indexes: dict[str, BlobRef | None] = {}
@@ -216,6 +217,7 @@ class Dispatcher:
             own={source.step.name: source.segments[task.number][-1] for source in state.reads_own},
             last_segment=state.segments[task.number][task.segment - 1] if task.segment else None,
             threads=threads,
+            catalog=self._catalog,
         )
         self._instruct(events.Start(self._workers.begin(task, worker, threads, now).id, worker, request))
         self._instruct(HistoryEntry(now, kind, worker, task))

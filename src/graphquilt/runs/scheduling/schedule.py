@@ -54,11 +54,13 @@ class Schedule:
         patience: float,
         stores: Sequence[str] = (),
         health: WorkerHealth | None = None,
+        catalog: str = "",
     ) -> None:
         """Resume the run from the `receipts` that earlier coordinators recorded.
 
         `patience` is how many seconds to wait for a missing blob that we do not want to recompute, or cannot.
         `stores` lists the storage nodes in the order in which blobs are assigned to them.
+        `catalog` is the catalog's identity, which is passed on to the tasks.
         """
         health = health or WorkerHealth()
         position = {step.name: at for at, step in enumerate(plan)}
@@ -72,7 +74,9 @@ class Schedule:
         # An attempt can outlive its schedule, so the IDs must not start again from zero.
         self.workers = WorkerPool(first_attempt=int(now * 1e6))
         self._blame = Blame(self.workers, health)
-        self._dispatcher = Dispatcher(run, self.backlog, self.workers, self._blame, stores, self._instruct)
+        self._dispatcher = Dispatcher(
+            run, self.backlog, self.workers, self._blame, stores, catalog, self._instruct
+        )
         self._delay = ReceiptDelay(now, resumed=bool(receipts) and health.machines > 1)
         self._other_versions: dict[str, str] = {}
         """The workers that cannot take part, each with the code version that it has."""
