@@ -17,10 +17,10 @@ from graphquilt.cluster.reachability import Unreachable, cut_off_from
 from graphquilt.cluster.reports import NodeReport
 from graphquilt.errors import brief
 from graphquilt.runs.execution.catalog_writer import DeposedError
-from graphquilt.runs.leases import Lease
 from graphquilt.runs.ledger import Ledger, handover_key
 from graphquilt.runs.records import HandoverNote, RunRecord
 from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.leases import Lease
 
 log = logging.getLogger(__name__)
 
