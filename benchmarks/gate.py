@@ -21,8 +21,11 @@ import numpy as np
 from benchmarks.common import make_parser
 from benchmarks.inprocess import Run, prepare, run
 from benchmarks.shapes import SHAPES, edge_table, write_graph
+from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import F32
+from graphquilt.kernels.linalg import unit
 from graphquilt.method import gate, training
+from graphquilt.method.model import Model
 from graphquilt.method.subgraph import Subgraph
 from graphquilt.pipeline import train
 
@@ -32,9 +35,12 @@ Damage = Callable[[], AbstractContextManager[Any]]
 def after_training(spoil: Callable[[Subgraph, F32], None]) -> Damage:
     align = gate.align
 
-    def spoiled(piece: Subgraph, vectors: F32) -> tuple[F32, float]:
-        spoil(piece, vectors)
-        return align(piece, vectors)
+    def spoiled(piece: Subgraph, model: Model, *rest: Any) -> gate.Alignment:
+        spoil(piece, model.vectors)
+        fixed_point.set_rows(
+            model.table, np.arange(piece.size, dtype=np.int32), unit(np.nan_to_num(model.vectors))
+        )
+        return align(piece, model, *rest)
 
     return lambda: mock.patch.object(gate, "align", spoiled)
 
@@ -56,10 +62,10 @@ def _flatten(piece: Subgraph, vectors: F32) -> None:
 def _scramble() -> AbstractContextManager[Any]:
     unpack = train.unpack
 
-    def scrambled(*inputs: Any) -> Any:
-        whole, *rest = unpack(*inputs)
+    def scrambled(*inputs: Any, alone: bool) -> Subgraph:
+        whole = unpack(*inputs, alone=alone)
         frame = np.random.default_rng(0).permutation(whole.anchors.frame)
-        return replace(whole, anchors=whole.anchors._replace(frame=frame)), *rest
+        return replace(whole, anchors=whole.anchors._replace(frame=frame))
 
     return mock.patch.object(train, "unpack", scrambled)
 

@@ -37,9 +37,12 @@ class RunSettings(Frozen):
     start: Literal["frame", "random"] = Field("frame", description="Where a partition's vectors start.")
     effort: float = Field(1.0, ge=0, description="Scales the length of each partition's training.")
     checkpoint_pairs: int = Field(
-        400_000_000, ge=1000, description="The most training that a crash can undo: a few minutes."
+        400_000_000, ge=1000, description="A crash undoes the training of at most so many arcs."
     )
-    stitches: int = Field(2, ge=0, le=16, description="Rounds of smoothing over all edges.")
+    stitches: int = Field(3, ge=0, le=16, description="Exchanges between partitions on a fresh night.")
+    weights: Literal["tempered", "literal"] = Field(
+        "tempered", description="Whether weights that span orders of magnitude are drawn together first."
+    )
     relation_weights: dict[str, NonNegativeFloat] = Field(
         default_factory=dict, description="Multiplies the weights of a relation's edges."
     )

@@ -5,8 +5,7 @@ import pytest
 
 from graphquilt.kernels import quantization
 from graphquilt.kernels.linalg import cross_products, multiply, svd, unit
-from graphquilt.method import procrustes, smoothing
-from graphquilt.method.arcs import Arcs
+from graphquilt.method import procrustes
 
 EYE = np.eye(128)
 
@@ -80,37 +79,7 @@ def test_codes_move_a_vector_by_little(bits, tolerance, scale):
     assert (moved < tolerance * np.linalg.norm(vectors, axis=1)).all()
 
 
-def test_coarse_codes_keep_the_direction_and_the_order_of_rows():
-    vectors = normal(100)
-    restored = quantization.decode(
-        quantization.from_coarse(quantization.coarsen(vectors[:30]), quantization.coarsen(vectors[30:]))
-    )
-    assert np.linalg.norm(plain_unit(restored) - plain_unit(vectors), axis=1).mean() < 0.12
-
-
 def test_a_zero_vector_stays_zero():
     zero = np.zeros((1, 128), np.float32)
     assert not unit(zero).any()
     assert not quantization.decode(quantization.encode(zero)).any()
-
-
-def test_surroundings_are_the_weighted_sum_of_directions():
-    random, table = (
-        np.random.default_rng(0),
-        quantization.encode(normal(50) * np.arange(1, 51, dtype="f4")[:, None]),
-    )
-    tails, heads = random.integers([[20], [50]], size=(2, 300), dtype=np.int32)
-    weights, sums = random.random(300, np.float32), np.zeros((20, 128))
-    np.add.at(sums, tails, weights[:, None] * plain_unit(quantization.decode(table))[heads])
-    found = smoothing.surroundings(Arcs.of(tails, heads, weights, 21), table)
-    assert np.allclose(found[:20], plain_unit(sums), atol=1e-5)
-    assert not found[20].any()
-
-
-def test_whitening_evens_out_the_spread_without_turning_the_space():
-    sample = unit(normal(5000) * np.linspace(1, 6, 128, dtype=np.float32) @ TURN + 1)
-    transform = smoothing.whitening(sample)
-    white = smoothing.whiten(sample, transform)
-    assert np.allclose(transform[:-1], transform[:-1].T, atol=1e-3)
-    assert np.linalg.cond(np.cov(white.T)) < np.linalg.cond(np.cov(sample.T)) / 3
-    assert np.linalg.norm(white.mean(axis=0)) < 0.05

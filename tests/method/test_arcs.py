@@ -1,4 +1,4 @@
-"""Thinning, merging and sampling of neighbourhoods."""
+"""Sampling the arcs of hubs, merging arcs, and choosing landmarks."""
 
 from collections import Counter
 
@@ -6,8 +6,7 @@ import numpy as np
 import pytest
 
 from graphquilt.method import landmarks
-from graphquilt.method.arcs import MOST_ARCS, Arcs, neighbourhoods, sample_hubs
-from graphquilt.method.sampling import choices
+from graphquilt.method.arcs import MOST_ARCS, neighbourhoods, sample_hubs
 
 
 def ints(values):
@@ -38,17 +37,6 @@ def test_neighbourhoods_merge_repeats_and_temper_a_common_relation(scale):
         own = merged.of_nodes(ints([node]))
         assert own.heads.tolist() == list(shares)
         assert own.weights == pytest.approx([s * len(shares) / shares.total() for s in shares.values()], 1e-4)
-
-
-def test_alias_tables_give_each_head_its_share():
-    random = np.random.default_rng(0)
-    sets = [[], [5], [1, 1, 1], [1e-6, 1e3], [0, 1, 2], random.pareto(1, 500), []]
-    tails, heads = ints([(node, head) for node, own in enumerate(sets) for head in range(len(own))]).T.copy()
-    table = choices(Arcs.of(tails, heads, np.concatenate(sets).astype(np.float32), len(sets)))
-    for node, weights in enumerate(sets):
-        chance, first, other = table.slots[table.bounds[node] : table.bounds[node + 1]].T
-        drawn = np.bincount([*first, *other], [*chance, *(2**24 - chance)], len(weights)) / 2**24
-        assert drawn == pytest.approx(np.divide(weights, sum(weights)) * len(weights), abs=1e-4)
 
 
 def test_landmarks_are_the_best_connected_and_each_types_best_and_some_of_the_rest():

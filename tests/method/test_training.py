@@ -1,84 +1,133 @@
-"""The trainer, against the loss that it claims to descend."""
+"""The trainer and its kernels, against plain versions of the formulas that they claim to compute."""
 
 import numpy as np
 import pytest
 
 from benchmarks.shapes import communities
-from graphquilt.kernels.linalg import empty_vectors, unit
+from graphquilt.kernels import fixed_point, quantization
+from graphquilt.kernels.linalg import unit
 from graphquilt.kernels.randomness import random_vectors
-from graphquilt.method import training
+from graphquilt.kernels.softmax import push_away
+from graphquilt.method import handles, training
 from graphquilt.method.arcs import Arcs
-from graphquilt.method.training import PAIRS, Model
+from graphquilt.method.bias import TEMPERATURE
+from graphquilt.method.model import Model, Objective
+from graphquilt.method.negatives import Pool, Population, Sampler, Target
+from graphquilt.method.schedules import Schedule, Step
 
 
-def loss(rows):
-    """Of a batch: its centres, then their targets, then negatives."""
-    logits = rows[:PAIRS] @ rows[PAIRS:].T
-    return (np.log(np.exp(logits).sum(axis=1)) - logits.diagonal()).sum()
+def clumped(count):
+    """Unit vectors in five loose clumps, so that a softmax over them is far from flat."""
+    centres = random_vectors(1, np.arange(count) % 5)
+    return unit(centres + random_vectors(2, np.arange(count)))
 
 
-def test_a_batch_takes_one_adagrad_step_down_the_softmax_loss():
-    start = 2 * random_vectors(0, np.arange(3 * PAIRS))
-    slopes = np.zeros((2 * PAIRS, 128))
-    for place in np.ndindex(slopes.shape):
-        nudged = start.astype(np.float64)
-        nudged[place] += 1e-6
-        slopes[place] = (loss(nudged) - loss(start.astype(np.float64))) / 1e-6
-    model, batch = Model.starting_at(start, rate=0.5), np.arange(3 * PAIRS, dtype=np.int32)[None]
-    squares = model.adagrad[: 2 * PAIRS, 1] + np.square(slopes).sum(axis=1)
-    training._learn(*model, batch, empty_vectors(2 * PAIRS), empty_vectors(training._WORKSPACE), True)
-    steps = start - model.vectors
-    assert np.allclose(steps[: 2 * PAIRS], 0.5 * slopes / np.sqrt(squares)[:, None], atol=3e-4)
-    assert not steps[2 * PAIRS :].any()
+def plain_softmax(vectors, nodes, others, weights):
+    """For each node: the mean of the others under its softmax, and the logarithm of the denominator."""
+    terms = weights * np.exp(vectors[nodes] @ vectors[others].T / TEMPERATURE) * (nodes[:, None] != others)
+    return terms @ vectors[others] / terms.sum(axis=1, keepdims=True), np.log(terms.sum(axis=1))
 
 
-def sampler_of(nodes):
-    sources, targets = communities(nodes).astype(np.int32)
+@pytest.mark.parametrize("count", [2, 31, 32, 500])
+def test_the_softmax_in_bytes_agrees_with_a_plain_one(count):
+    random, vectors = np.random.default_rng(0), clumped(1000)
+    nodes = np.arange(0, 1000, 7, dtype=np.int32)
+    others = np.sort(random.permutation(1000)[:count]).astype(np.int32)
+    weights, shares = (
+        random.lognormal(-8, 1, count).astype("f4"),
+        np.resize(np.float32([1, 0, 0.5]), len(nodes)),
+    )
+    gradients, log_sums = np.zeros((len(nodes), 128), np.float32), np.zeros(len(nodes), np.float32)
+    push_away(Model.of(vectors).table, nodes, shares, others, weights, TEMPERATURE, gradients, log_sums)
+    means, logs = plain_softmax(vectors, nodes, others, weights)
+    assert np.linalg.norm(gradients + shares[:, None] * means, axis=1).max() < 0.06
+    assert log_sums == pytest.approx(shares * logs, abs=0.15)
+    assert not gradients[shares == 0].any()
+
+
+def test_a_table_keeps_directions_and_knows_a_missing_vector():
+    vectors, rows = np.vstack([clumped(50), np.zeros((1, 128), np.float32)]), np.arange(51, dtype=np.int32)
+    exact, coarse = fixed_point.empty_table(51), fixed_point.empty_table(51)
+    fixed_point.set_rows(exact, rows[::-1].copy(), vectors)
+    fixed_point.set_from_coarse(coarse, rows, quantization.coarsen(vectors))
+    assert np.linalg.norm(exact[::-1] / fixed_point.SCALE - vectors, axis=1).max() < 0.015
+    assert np.linalg.norm(coarse / fixed_point.SCALE - vectors, axis=1).mean() < 0.12
+    assert not coarse[-1].any()
+
+
+def test_drawn_negatives_give_an_unbiased_estimate_of_a_sum_over_all_nodes():
+    random = np.random.default_rng(0)
+    masses, values = random.pareto(2, 3000).astype(np.float32) + 0.1, random.random(3000)
+    masses /= masses.sum()
+    values[:200] *= 30  # The cluster's neighbours are the nodes that matter most.
+    local = Pool.of(np.arange(200, dtype="i4"), random.random(200))
+    sampler = Sampler([Pool.of(np.arange(3000, dtype="i4"), masses)], masses, 3000, negatives=128)
+    draws = [sampler.draw(Target(0, np.ones(1, np.float32), 1.0, local), 1e6, seed) for seed in range(300)]
+    assert all((np.diff(rows) > 0).all() for rows, _ in draws)
+    assert np.mean([weights @ values[rows] for rows, weights in draws]) == pytest.approx(
+        masses @ values, rel=0.02
+    )
+
+
+def objective_of(count, types=1):
+    sources, targets = communities(count).astype(np.int32)
     tails, heads = np.concatenate([sources, targets]), np.concatenate([targets, sources])
-    arcs = Arcs.of(tails, heads, np.ones(len(tails), np.float32), nodes)
-    return training.make_sampler(arcs, np.arange(nodes, dtype=np.int32) % 3, np.arange(nodes, dtype=np.int32))
+    kept = tails != heads
+    arcs = Arcs.of(tails[kept], heads[kept], np.ones(kept.sum(), np.float32), count)
+    nodes = handles.make(np.arange(count), np.arange(count, dtype=np.int32) % types, arcs.counts())
+    return Objective.of(nodes, arcs, Population.of(nodes, np.arange(count, dtype="i4"), np.ones(count, "f4")))
 
 
-def fresh(nodes):
-    return Model.starting_at(np.float32(0.1) * random_vectors(0, np.arange(nodes)), rate=0.6)
+def test_a_step_follows_the_formula():
+    objective, start, everyone = objective_of(300), clumped(300), np.arange(300)
+    model, arcs = Model.of(start), objective.arcs
+    training.train(model, objective, Schedule([Step(0.5)], negatives=16_384), seed=0, threads=1)
+    pull = np.zeros((300, 128))
+    np.add.at(pull, arcs.tails(), arcs.weights[:, None] * start[arcs.heads])
+    masses = handles.mass(objective.handles)
+    push, logs = plain_softmax(start, everyone, everyone, masses / masses.sum())
+    degrees = handles.degrees(objective.handles)
+    confidence = degrees / (degrees + 4)
+    gradient = pull - confidence[:, None] * push
+    across = gradient - (gradient * start).sum(axis=1, keepdims=True) * start
+    assert np.linalg.norm(model.vectors - unit((start + 0.5 * across).astype("f4")), axis=1).max() < 0.015
+    assert model.log_partition == pytest.approx(confidence * logs, abs=0.05)
 
 
-def test_a_batchs_targets_share_a_type_and_their_centres_are_neighbours():
-    sampler, batches = sampler_of(600), np.empty((64, 3 * PAIRS), np.int32)
-    training._draw(batches, 0, *sampler._replace(far_pairs=0))
-    centres, targets = batches[:, :PAIRS], batches[:, PAIRS : 2 * PAIRS]
-    assert (targets % 3 == targets[:, :1] % 3).all()
-    assert len(np.unique(targets % 3)) == 3
-    edges = set(map(frozenset, communities(600).T.tolist()))
-    assert all(frozenset(pair) in edges for pair in zip(centres.flat, targets.flat, strict=True))
-
-
-@pytest.mark.parametrize("threads", [2, 3, 8, 40])
-def test_training_in_steps_gives_the_same_bits_on_any_number_of_threads(threads):
-    sampler, alone, together = sampler_of(5000), fresh(5000), fresh(5000)
-    training.train_in_steps(alone, sampler, seed=1, draws=100, threads=1)
-    training.train_in_steps(together, sampler, seed=1, draws=100, threads=threads)
-    assert alone.vectors.tobytes() == together.vectors.tobytes() != fresh(5000).vectors.tobytes()
-    assert alone.adagrad.tobytes() == together.adagrad.tobytes()
-
-
-@pytest.mark.parametrize("in_steps", [False, True])
-def test_training_finds_communities(in_steps):
-    sampler, model = sampler_of(10_000), fresh(10_000)
-    if in_steps:
-        training.train_in_steps(model, sampler, seed=1, draws=1000, threads=2)
-    else:
-        training.train(model, sampler, seed=1, pairs=1_000_000)
-    vectors, asking = unit(model.vectors), np.arange(0, 10_000, 37)
-    nearest = np.argsort(vectors[asking] @ vectors.T)[:, -2]
+def test_training_finds_communities_and_leaves_slow_rows_alone():
+    model, speeds = Model.of(random_vectors(0, np.arange(10_000))), np.ones(10_000, np.float32)
+    speeds[5], before = 0, model.vectors[5].copy()
+    training.train(model, objective_of(10_000, types=3), Schedule([Step(1)] * 20, 256), 1, 1, speeds)
+    asking = np.arange(0, 10_000, 37)
+    nearest = np.argsort(model.vectors[asking] @ model.vectors.T)[:, -2]
     assert np.mean(nearest // 100 == asking // 100) > 0.9
+    assert (model.vectors[5] == before).all()
 
 
-def test_an_error_in_one_thread_ends_them_all(monkeypatch):
-    def fail_in_the_second_thread(*arguments):
-        if arguments[-2] == 1:
+@pytest.fixture
+def in_waves(monkeypatch):
+    """As for a partition of half a million nodes."""
+    monkeypatch.setattr(training, "_CLUSTERS_FOR_WAVES", 1)
+    monkeypatch.setattr(training, "_WAVE", 4)
+
+
+@pytest.mark.parametrize("threads", [2, 3, 40])
+def test_any_number_of_threads_gives_the_same_bits(in_waves, threads):
+    alone, together = (Model.of(random_vectors(0, np.arange(9000))) for _ in range(2))
+    training.train(alone, objective_of(9000, types=3), Schedule([Step(1)] * 3, 64), seed=1, threads=1)
+    training.train(
+        together, objective_of(9000, types=3), Schedule([Step(1)] * 3, 64), seed=1, threads=threads
+    )
+    assert all(one.tobytes() == other.tobytes() for one, other in zip(alone, together, strict=True))
+
+
+def test_an_error_in_one_thread_ends_them_all(in_waves, monkeypatch):
+    def fail_for_one_cluster(_table, rows, *_):
+        if 0 in rows:
             raise MemoryError
 
-    monkeypatch.setattr(training, "_apply", fail_in_the_second_thread)
+    monkeypatch.setattr(training, "push_away", fail_for_one_cluster)
     with pytest.raises(MemoryError):
-        training.train_in_steps(fresh(600), sampler_of(600), seed=1, draws=100, threads=3)
+        training.train(
+            Model.of(clumped(9000)), objective_of(9000), Schedule([Step(1)], 64), seed=1, threads=3
+        )

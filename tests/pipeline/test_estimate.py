@@ -34,7 +34,7 @@ def test_it_is_within_30_percent_of_the_measured_runs(machines, measured):
 
 def test_a_slow_link_becomes_the_bound():
     steps = {cost.step: cost for cost in estimate(MARKET, SMALL._replace(gbit=0.1)).steps}
-    assert steps["stitch_halo"].bound_by == "network"
+    assert steps["stitch-1"].bound_by == "network"
 
 
 def test_the_fewest_machines_meet_the_deadline_and_one_fewer_do_not():

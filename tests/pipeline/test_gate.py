@@ -7,7 +7,7 @@ import pytest
 
 from benchmarks.gate import DAMAGES, after_training, first_error
 from benchmarks.inprocess import run
-from benchmarks.shapes import SHAPES, communities, dense_noise, edge_table, star
+from benchmarks.shapes import SHAPES, communities, edge_table, noise, star
 from graphquilt.dataflow.tasks import Result
 from graphquilt.settings import RunSettings
 from tests.pipeline.embedding import by_id, embed, nearest
@@ -46,7 +46,9 @@ def test_a_broken_partition_fails_every_attempt_and_is_never_saved(sound, damage
 
 @pytest.mark.parametrize("damage", DAMAGES)
 def test_a_broken_partition_fails_on_a_continued_night_too(sound, damage):
-    tonight = run(sound.spec.model_copy(update={"previous": sound.manifest}), sound.blobs, until="pack")
+    tonight = run(
+        sound.spec.model_copy(update={"previous": sound.manifest}), sound.blobs, until="find_neighbours"
+    )
     assert first_error(tonight, 0) < THRESHOLD
     with DAMAGES[damage]():
         assert first_error(tonight, 0) > THRESHOLD
@@ -89,11 +91,11 @@ def test_retraining_rescues_a_partition_that_was_trained_too_briefly(tmp_path):
     assert np.mean(nearest(by_id(done)[0], asking) // 100 == asking // 100) > 0.9
 
 
-def test_only_recutting_rescues_a_partition_whose_edges_are_noise_that_training_memorises(tmp_path):
-    done = embed(tmp_path, edge_table(*dense_noise(10_000)), partitions=1)
+def test_only_recutting_rescues_a_partition_whose_edges_are_noise_that_scatters_its_anchors(tmp_path):
+    done = embed(tmp_path, edge_table(*noise(3000)), partitions=1, max_alignment_error=0.3)
     [(trained, retrained, recut)] = done.facts("train", "errors")
-    assert min(trained, retrained) > THRESHOLD > recut
-    assert len(np.unique(by_id(done)[0], axis=0)) == 1000
+    assert min(trained, retrained) > 0.3 > recut
+    assert len(np.unique(by_id(done)[0], axis=0)) == 3000
 
 
 def test_a_large_star_is_not_refused_though_nothing_tells_its_leaves_apart(tmp_path):

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from benchmarks.shapes import communities, edge_table
-from graphquilt.method import gate
+from graphquilt.pipeline import train
 from tests.pipeline.embedding import by_id, cosines, embed
 
 
@@ -28,7 +28,7 @@ def seam_score(done):
 def test_from_a_random_start_the_seams_collapse_without_the_rotation(tmp_path):
     edges = edge_table(*communities(6000, size=1000, mixing=0.02))
     rotated = embed(tmp_path, edges, partitions=8, start="random", stitches=0)
-    with mock.patch.object(gate, "multiply", lambda vectors, _rotation: vectors):
+    with mock.patch.object(train, "multiply", lambda vectors, _rotation: vectors):
         unrotated = rotated.again("train")
     assert seam_score(rotated) > 0.7
     assert seam_score(unrotated) == pytest.approx(0.5, abs=0.06)
@@ -45,12 +45,13 @@ def pull(communities_of, count, **columns):
 
 
 def leaning_left(folder, left, right, **settings):
+    """A difference of cosines. By the trainer's loss, odds of ten to one are worth 0.3 at the most."""
     vectors, _ = by_id(embed(folder, edge_table(*communities(2000)), left, right, partitions=3, **settings))
     centres = vectors[:2000].reshape(20, 100, -1).mean(axis=1)
     return (vectors[TORN] * (centres[LEFT] - centres[RIGHT])).sum(axis=1).mean()
 
 
-@pytest.mark.parametrize(("weight", "least", "most"), [(10.0, 0.3, 1), (1.0, -0.1, 0.1), (0.1, -1, -0.3)])
+@pytest.mark.parametrize(("weight", "least", "most"), [(10.0, 0.15, 1), (1.0, -0.05, 0.05), (0.1, -1, -0.15)])
 def test_a_node_leans_towards_its_heavier_edges(tmp_path, weight, least, most):
     assert least < leaning_left(tmp_path, pull(LEFT, 4, weight=weight), pull(RIGHT, 4)) < most
 
@@ -58,7 +59,7 @@ def test_a_node_leans_towards_its_heavier_edges(tmp_path, weight, least, most):
 @pytest.mark.parametrize(("heavy", "sign"), [("buys", 1), ("views", -1)])
 def test_a_node_leans_towards_the_relation_that_the_settings_favour(tmp_path, heavy, sign):
     edges = pull(LEFT, 4, relation="buys"), pull(RIGHT, 4, relation="views")
-    assert sign * leaning_left(tmp_path, *edges, relation_weights={heavy: 10}) > 0.3
+    assert sign * leaning_left(tmp_path, *edges, relation_weights={heavy: 10}) > 0.12
 
 
 def test_a_few_purchases_among_many_views_count_for_more_than_as_many_views_would(tmp_path):

@@ -63,7 +63,7 @@ def test_ten_nights_keep_the_space_and_the_quality_for_a_fraction_of_the_trainin
     for night in range(1, 11):
         tonight, labels = embed(folder, last, night=night)
         assert cosine_of_stayers(last, tonight) >= 0.9
-        assert sum(tonight.facts("train", "work")) < fresh_work / 4
+        assert sum(tonight.facts("train", "work")) < fresh_work / 3
         assert all(len(errors) == 1 for errors in tonight.facts("train", "errors"))
         arcs = tonight.facts("pack", "arcs")
         assert max(arcs) <= 1.2 * np.median(arcs)

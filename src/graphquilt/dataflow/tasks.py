@@ -25,8 +25,15 @@ class RunSpec(Frozen):
     settings: RunSettings
     previous: BlobRef | None = None
     """The manifest of the published run that this one continues."""
+    continuation: Literal["brief", "full", "none"] = "brief"
+    """How the previous run is built on. A step revises this if the graph has changed much, or is another."""
     nodes: int | None = None
     """How many nodes the graph has, if a step has counted them and found that they change the layout."""
+
+    @property
+    def continues(self) -> bool:
+        """Whether training starts from the previous run's vectors."""
+        return self.previous is not None and self.continuation != "none"
 
 
 @dataclass(frozen=True)

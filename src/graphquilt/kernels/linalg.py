@@ -1,11 +1,18 @@
 """Linear algebra on vectors of 128 floats. Sums have a fixed order, so all processors give the same bits."""
 
+from typing import TypeVar
+
 import numpy as np
+from numpy.typing import NDArray
 
 from graphquilt.kernels.columns import F32
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.simd import TILE, WIDTH, fma, load, multiply_tile, splat, store, total
 from graphquilt.settings import DIMENSION
+
+Scalar = TypeVar("Scalar", bound=np.generic)
+
+_CACHE_LINE = 64
 
 
 @inline
@@ -52,11 +59,16 @@ def _multiply(out: F32, a: F32, b: F32) -> None:
     multiply_into(out, a, b, len(a), len(b), DIMENSION)
 
 
-def empty_vectors(count: int) -> F32:
-    """Aligned to cache lines: a row that straddles them is loaded at half the speed."""
-    room = np.empty(count * DIMENSION + WIDTH, np.float32)
-    skip = -room.ctypes.data // 4 % WIDTH
+def empty_rows(count: int, dtype: type[Scalar]) -> NDArray[Scalar]:
+    """(count, 128), aligned to cache lines, since a load that straddles two runs at half the speed."""
+    size = np.dtype(dtype).itemsize
+    room = np.empty(count * DIMENSION + _CACHE_LINE, dtype)
+    skip = -room.ctypes.data % _CACHE_LINE // size
     return room[skip : skip + count * DIMENSION].reshape(count, DIMENSION)
+
+
+def empty_vectors(count: int) -> F32:
+    return empty_rows(count, np.float32)
 
 
 def aligned(vectors: F32) -> F32:

@@ -24,7 +24,7 @@ Codes8: TypeAlias = Annotated[U8, Width(WIDTH_8)]
 Codes4: TypeAlias = Annotated[U8, Width(_HALF)]
 Codes16: TypeAlias = Annotated[U8, Width(2 * DIMENSION + 4)]
 
-_LEVELS_PER_UNIT = 34
+LEVELS_PER_UNIT = 34
 """Sixteen levels then span 2.7 standard deviations either way, which suits a normal distribution best."""
 
 
@@ -74,29 +74,10 @@ def coarsen(vectors: F32) -> U8:
     """Only the directions, in four bits a number. They move by a tenth, which a sum of many hides."""
     coarse, levels = np.empty((len(vectors), _HALF), np.uint8), np.empty(DIMENSION, np.int32)
     for i in range(len(vectors)):
-        factor = np.float32(_LEVELS_PER_UNIT * inverse_length(vectors, i))
+        factor = np.float32(LEVELS_PER_UNIT * inverse_length(vectors, i))
+        middle = np.float32(8 if factor else 0)
         for k in range(DIMENSION):
-            levels[k] = min(max(vectors[i, k] * factor + np.float32(8), np.float32(0)), np.float32(15))
+            levels[k] = min(max(vectors[i, k] * factor + middle, np.float32(0)), np.float32(15))
         for k in range(_HALF):
             coarse[i, k] = levels[k] | levels[_HALF + k] << 4
     return coarse
-
-
-@kernel("void(u1[:, ::1], i1[:, ::1])")
-def _unpack_nibbles(coarse: U8, integers: NDArray[Any]) -> None:
-    for i in range(len(coarse)):
-        for k in range(_HALF):
-            integers[i, k] = 2 * (coarse[i, k] & 15) - 15
-        for k in range(_HALF):
-            integers[i, _HALF + k] = 2 * (coarse[i, k] >> 4) - 15
-
-
-def from_coarse(*blocks: U8) -> U8:
-    """Convert some tables of 4-bit codes into one table of 8-bit codes."""
-    table, done = np.empty((sum(map(len, blocks)), WIDTH_8), np.uint8), 0
-    integers, scales = parts(table)
-    for block in blocks:
-        _unpack_nibbles(block, integers[done:])
-        done += len(block)
-    scales[:] = 1 / (2 * _LEVELS_PER_UNIT)
-    return table

@@ -185,43 +185,105 @@ def largest(_: Any, value: Any) -> Any:
 
 
 @intrinsic
-def exp(_: Any, value: Any) -> Any:
-    """e to the power of values that are at most 0, as (1 + x/256)^256: a softmax needs no more."""
+def from_bits(_: Any, value: Any) -> Any:
+    """The floats whose bit patterns are these values, cut down to integers."""
+    return _vector(value), lambda _, builder, __, args: builder.bitcast(
+        builder.fptosi(args[0], _INTS), _FLOATS
+    )
 
-    def emit(_: Any, builder: Any, __: Any, args: Any) -> Any:
-        # The floor keeps the result clear of denormal numbers, which are a hundred times slower.
-        power = _fma(builder, _larger(builder, args[0], _constant(-24)), _constant(1 / 256), _constant(1))
-        for _ in range(8):
-            power = builder.fmul(power, power)
-        return power
 
-    return _vector(value), emit
+@intrinsic
+def store_bytes(_: Any, matrix: Any, row: Any, column: Any, value: Any) -> Any:
+    """Store values from 0 to 255 as sixteen bytes, rounded down."""
+
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
+        kind = ir.VectorType(ir.IntType(8), WIDTH)
+        address = builder.bitcast(_address(context, builder, signature, args), kind.as_pointer())
+        builder.store(builder.trunc(builder.fptosi(args[3], _INTS), kind), address, align=1)
+
+    return types.void(matrix, row, column, value), emit
+
+
+def _features(context: Any) -> list[str]:
+    return list(context.codegen().magic_tuple()[2].split(","))
+
+
+def _emit_tile(context: Any, builder: Any, signature: Any, args: Any, accumulate: Any, finish: Any) -> None:
+    """A tile of a matrix product. As many sums run at once as the processor has registers for."""
+    out, a, b = (partial(_beside, context, builder, signature.args[i], args[i]) for i in range(3))
+    row, column, inner = args[3:]
+    rows, columns = TILE if "+avx512f" in _features(context) else (4, WIDTH)
+    for top, left in product(range(0, TILE[0], rows), range(0, TILE[1], columns)):
+        downs, acrosses = range(top, top + rows), range(left, left + columns, WIDTH)
+        sums = {at: cgutils.alloca_once_value(builder, _constant(0)) for at in product(downs, acrosses)}
+        with cgutils.for_range(builder, inner) as loop:
+            k = loop.index, 0
+            lines = {j: builder.load(_vector_at(builder, b(k, (column, j))), align=4) for j in acrosses}
+            for (i, j), cell in sums.items():
+                factor = _spread(builder, builder.load(a((row, i), k)))
+                builder.store(accumulate(factor, lines[j], builder.load(cell)), cell)
+        for (i, j), cell in sums.items():
+            builder.store(
+                finish(builder.load(cell)), _vector_at(builder, out((row, i), (column, j))), align=4
+            )
 
 
 @intrinsic
 def multiply_tile(_: Any, out: Any, a: Any, b: Any, row: Any, column: Any, inner: Any) -> Any:
-    """The 8 x 32 tile at [row, column] of out = a[:, :inner] @ b[:inner]. `a` may have any strides.
+    """The 8 x 32 tile at [row, column] of out = a[:, :inner] @ b[:inner]. `a` may have any strides."""
 
-    As many sums run at once as the processor has registers for. Each adds in the same order regardless.
+    def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
+        _emit_tile(context, builder, signature, args, partial(_fma, builder), lambda sums: sums)
+
+    return types.void(out, a, b, types.intp, types.intp, types.intp), emit
+
+
+@intrinsic
+def multiply_bytes_tile(_: Any, out: Any, a: Any, b: Any, row: Any, column: Any, inner: Any) -> Any:
+    """The same, where each element of `a` and `b` is really four bytes, and their product is a dot product.
+
+    The bytes of `a` must be from 0 to 127, and those of `b` are signed. The sums are exact integers.
     """
 
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
-        out, a, b = (partial(_beside, context, builder, signature.args[i], args[i]) for i in range(3))
-        row, column, inner = args[3:]
-        rows, columns = TILE if "+avx512f" in context.codegen().magic_tuple()[2] else (4, WIDTH)
-        for top, left in product(range(0, TILE[0], rows), range(0, TILE[1], columns)):
-            downs, acrosses = range(top, top + rows), range(left, left + columns, WIDTH)
-            sums = {at: cgutils.alloca_once_value(builder, _constant(0)) for at in product(downs, acrosses)}
-            with cgutils.for_range(builder, inner) as loop:
-                k = loop.index, 0
-                lines = {j: builder.load(_vector_at(builder, b(k, (column, j))), align=4) for j in acrosses}
-                for (i, j), cell in sums.items():
-                    factor = _spread(builder, builder.load(a((row, i), k)))
-                    builder.store(_fma(builder, factor, lines[j], builder.load(cell)), cell)
-            for (i, j), cell in sums.items():
-                builder.store(builder.load(cell), _vector_at(builder, out((row, i), (column, j))), align=4)
+        def accumulate(*operands: Any) -> Any:
+            integers = (builder.bitcast(operand, _INTS) for operand in operands)
+            return builder.bitcast(_add_byte_products(_features(context), builder, *integers), _FLOATS)
+
+        def finish(sums: Any) -> Any:
+            return builder.sitofp(builder.bitcast(sums, _INTS), _FLOATS)
+
+        _emit_tile(context, builder, signature, args, accumulate, finish)
 
     return types.void(out, a, b, types.intp, types.intp, types.intp), emit
+
+
+def _add_byte_products(features: list[str], builder: Any, a: Any, b: Any, sums: Any) -> Any:
+    """To each of the sums, add the dot product of the four bytes in the same place of `a` and of `b`."""
+
+    def call(name: str, result: Any, *args: Any) -> Any:
+        kind = ir.FunctionType(result, [arg.type for arg in args])
+        return builder.call(cgutils.get_or_insert_function(builder.module, kind, f"llvm.x86.{name}"), args)
+
+    def vector(bits: int, count: int) -> Any:
+        return ir.VectorType(ir.IntType(bits), count)
+
+    if "+avx512vnni" in features:
+        return call("avx512.vpdpbusd.512", _INTS, sums, a, b)
+    if "+avx2" in features:
+        halves = []
+        for first in (0, WIDTH // 2):
+            order = ir.Constant(vector(32, 8), list(range(first, first + 8)))
+            factors = (builder.bitcast(builder.shuffle_vector(x, x, order), vector(8, 32)) for x in (a, b))
+            pairs = call(
+                "avx2.pmadd.ub.sw", vector(16, 16), *factors
+            )  # Seven-bit factors cannot overflow it.
+            halves.append(call("avx2.pmadd.wd", vector(32, 8), pairs, ir.Constant(vector(16, 16), [1] * 16)))
+        return builder.add(sums, _shuffle(builder, halves[0], halves[1], list(range(WIDTH))))
+    for byte in range(4):
+        up, down = (ir.Constant(_INTS, [bits] * WIDTH) for bits in (24 - 8 * byte, 24))
+        sums = builder.add(sums, builder.mul(*(builder.ashr(builder.shl(x, up), down) for x in (a, b))))
+    return sums
 
 
 @intrinsic

@@ -1,6 +1,6 @@
 """Neighbourhoods. An *arc* is an edge as one of its ends sees it; so each edge gives two arcs."""
 
-from typing import NamedTuple, Self
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 
@@ -44,8 +44,54 @@ class Arcs(NamedTuple):
         arcs = np.flatnonzero(kept)
         return Arcs(np.searchsorted(arcs, self.bounds), self.heads.take(arcs), self.weights.take(arcs))
 
+    def joined(self, other: "Arcs") -> "Arcs":
+        """The arcs of both, which are of the same nodes."""
+        tails, heads = (
+            np.concatenate([self.tails(), other.tails()]),
+            np.concatenate([self.heads, other.heads]),
+        )
+        return Arcs.of(tails, heads, np.concatenate([self.weights, other.weights]), self.nodes)
+
+    def split(self, heads: Mask) -> tuple["Arcs", "Arcs"]:
+        """The arcs that lead to these heads, and the other arcs."""
+        first, second = _split(*self, heads)
+        return Arcs(*first), Arcs(*second)
+
     def scaled(self, by_head: F32) -> "Arcs":
         return self._replace(weights=self.weights * by_head.take(self.heads))
+
+    def normalised(self, by_head: F32) -> "Arcs":
+        """With each weight scaled by a factor for its head, and then so that a node's weights sum to 1."""
+        return self._replace(weights=_normalise(*self, by_head))
+
+
+@kernel("UniTuple(Tuple((i8[::1], i4[::1], f4[::1])), 2)(i8[::1], i4[::1], f4[::1], b1[::1])")
+def _split(bounds: I64, heads: I32, weights: F32, chosen: Mask) -> tuple[Any, Any]:
+    # The chosen arcs fill one array from the front and the others from where those will end.
+    count = chosen[heads].sum()
+    new_bounds, new_heads, new_weights = np.zeros_like(bounds), np.empty_like(heads), np.empty_like(weights)
+    done = 0
+    for node in range(len(bounds) - 1):
+        for arc in range(bounds[node], bounds[node + 1]):
+            is_chosen = chosen[heads[arc]]
+            at = done if is_chosen else count + arc - done
+            new_heads[at], new_weights[at], done = heads[arc], weights[arc], done + is_chosen
+        new_bounds[node + 1] = done
+    first = new_bounds, new_heads[:count], new_weights[:count]
+    return first, (bounds - new_bounds, new_heads[count:], new_weights[count:])
+
+
+@kernel("f4[::1](i8[::1], i4[::1], f4[::1], f4[::1])")
+def _normalise(bounds: I64, heads: I32, weights: F32, by_head: F32) -> F32:
+    result = np.empty_like(weights)
+    for node in range(len(bounds) - 1):
+        whole = 1e-30
+        for arc in range(bounds[node], bounds[node + 1]):
+            result[arc] = weights[arc] * by_head[heads[arc]]
+            whole += result[arc]
+        for arc in range(bounds[node], bounds[node + 1]):
+            result[arc] *= 1 / whole
+    return result
 
 
 @kernel("f4[::1](i4[::1], i4[::1], f4[::1], f4[::1], i8)")

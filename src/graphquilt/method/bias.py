@@ -9,8 +9,17 @@ import numpy as np
 from graphquilt.kernels.columns import F32, I64
 from graphquilt.kernels.elementary import log
 
-TEMPERATURE = 0.13
+TEMPERATURE = 0.125
 """A cosine that is higher by this much makes an edge e times as likely."""
+_CROWDING = 0.9
+
+
+def base_bias(log_partition: F32) -> F32:
+    """The part of the bias that is not degree. `log_partition` is the trainer's estimate for each node.
+
+    A node in a crowded region has a high cosine with many others, so each of those says less about it.
+    """
+    return np.asarray(-_CROWDING * TEMPERATURE * log_partition.clip(min=-1), np.float32)
 
 
 def bias(degrees: I64, base_bias: F32, temperature: float = TEMPERATURE) -> F32:

@@ -9,6 +9,7 @@ Carrying these along every edge saves an exchange each time that a neighbour has
 
 import numpy as np
 
+from graphquilt.kernels import elementary
 from graphquilt.kernels.columns import F32, I32, I64
 
 TYPES = 16
@@ -17,8 +18,8 @@ NUMBER_SHIFT = 10
 DEGREES = np.sqrt((1 << np.arange(64, dtype=np.uint64)).astype(np.float32))
 """The least degree of each grade."""
 
-_DAMPING: F32 = np.reciprocal(np.sqrt(np.sqrt(DEGREES)))
-_RELIABILITY: F32 = _DAMPING * DEGREES / (DEGREES + 12)
+_DAMPING: F32 = elementary.power(DEGREES, -0.22).astype(np.float32)
+_MASSES = elementary.power(DEGREES, 0.78).astype(np.float32)
 
 
 def make(numbers: I64, types: I32, degrees: I64) -> I64:
@@ -34,15 +35,19 @@ def types(handles: I64) -> I32:
     return (handles >> 6 & TYPES - 1).astype(np.int32)
 
 
+def grades(handles: I64) -> I64:
+    return handles & 63
+
+
 def degrees(handles: I64) -> F32:
-    return DEGREES.take(handles & 63)
+    return DEGREES.take(grades(handles))
 
 
 def damping(handles: I64) -> F32:
-    """degree^-1/4: sharing a popular neighbour says less than sharing a rare one."""
-    return _DAMPING.take(handles & 63)
+    """degree^-0.22, by which an arc to the node is weighted. Sharing a popular neighbour says little."""
+    return _DAMPING.take(grades(handles))
 
 
-def reliability(handles: I64) -> F32:
-    """The damping, and less for a node with so few edges that its own vector is a guess."""
-    return _RELIABILITY.take(handles & 63)
+def mass(handles: I64) -> F32:
+    """degree^0.78, by which the node counts as a negative."""
+    return _MASSES.take(grades(handles))

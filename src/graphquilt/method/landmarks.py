@@ -5,10 +5,9 @@ import numpy as np
 from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import distinct, group
-from graphquilt.kernels.randomness import below, derive, mix
+from graphquilt.kernels.randomness import below, mix
 from graphquilt.method import handles
 from graphquilt.method.arcs import Arcs
-from graphquilt.method.training import PAIRS, Model, make_sampler, share_of_training, train
 
 MOST_LANDMARKS = 1 << 23
 """The limit for a graph of any size, since one machine must hold their links and their vectors."""
@@ -19,7 +18,6 @@ MOST_COOCCURRENCES = 1024
 
 _PARTNERS = 3
 """How many others a landmark is paired with in one neighbourhood. Taking all pairs would be quadratic."""
-_PAIRS_PER_LANDMARK = 150
 
 
 def quota(nodes: int, shards: int, nodes_per_landmark: int | None = None) -> int:
@@ -138,16 +136,3 @@ def link_graph(links: I64, known: I64, firsts: I64) -> Arcs:
     heads, weights = np.empty(count, np.int32), np.empty(count, np.float32)
     _fill_link_graph(links, firsts, handles.damping(known), bounds, heads, weights)
     return Arcs(bounds[:-1], heads, weights)
-
-
-def train_frame(arcs: Arcs, known: I64, start: F32, new: Mask, seed: int, threads: int) -> F32:
-    """Only the `new` landmarks move. The rest were trained on their real edges last night.
-
-    Links would make those worse, a little more each night.
-    """
-    model, count, share = Model.starting_at(start, rate=0.3), len(start), share_of_training(new)
-    model.adagrad[~new, 0] = 0
-    emphasis = np.where(new, np.float32(1 / share), np.float32(1))
-    sampler = make_sampler(arcs, handles.types(known), np.arange(count, dtype=np.int32), PAIRS // 2, emphasis)
-    train(model, sampler, derive(seed, "frame"), int(count * _PAIRS_PER_LANDMARK * share), threads)
-    return model.vectors

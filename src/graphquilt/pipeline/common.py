@@ -11,11 +11,12 @@ from typing import Annotated, Self, TypeVar
 import numpy as np
 
 from graphquilt.dataflow import Facts, Table
-from graphquilt.kernels.columns import I32, I64, Columns, Mask, Weights, Width
+from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Weights, Width
 from graphquilt.kernels.grouping import bounds_of
-from graphquilt.kernels.quantization import Codes8
+from graphquilt.kernels.quantization import Codes4, Codes8, encode
 from graphquilt.method import handles
 from graphquilt.method.arcs import Arcs
+from graphquilt.method.bias import base_bias
 from graphquilt.method.landmarks import LINKS
 
 T = TypeVar("T", bound=Columns)
@@ -27,6 +28,21 @@ class Nodes(Columns):
 
 class Vectors(Columns):
     codes: Codes8
+
+
+class CoarseVectors(Columns):
+    codes: Codes4
+
+
+class Embedding(Columns):
+    """What is published of a node."""
+
+    codes: Codes8
+    base_bias: F32
+
+    @classmethod
+    def of(cls, vectors: F32, log_partition: F32) -> Self:
+        return cls(encode(vectors), base_bias(log_partition))
 
 
 class Links(Columns):

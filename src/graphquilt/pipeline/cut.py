@@ -34,7 +34,7 @@ class Prices(Columns):
 
 @step("cut", per="shard")
 def seed_cut(task: Task, seeds: Shuffle[Owners]) -> Table[Bids]:
-    """Turn the partitions that the sketch gave the shard's landmarks into bids, for the first vote."""
+    """Turn the partitions that `make_frame` gave the shard's landmarks into bids, for the first vote."""
     return Table.write(task, Bids(partitioning.firm_bids(seeds.rows.partitions)))
 
 

@@ -17,7 +17,6 @@ from graphquilt.settings import RunSettings
 from graphquilt.storage.placement import COPIES
 
 MOST_MACHINES: Final = 4096
-_FEWEST_LANDMARKS_FOR_THREADS: Final = 500_000
 
 
 class Fleet(NamedTuple):
@@ -97,10 +96,8 @@ def _largeness(rate: Rate, job: Job) -> tuple[float, float]:
     return min(max(math.log(size / small, large / small), 0), 1), size / large
 
 
-def _threads(rate: Rate, job: Job, fleet: Fleet) -> float:
-    in_steps = job.landmarks >= _FEWEST_LANDMARKS_FOR_THREADS
-    threaded = rate.step == "sketch" or (rate.step == "train_frame" and in_steps)
-    return 1 + (fleet.cores - 1) * rates.THREADS_EFFICIENCY if threaded else 1
+def _threads(rate: Rate, fleet: Fleet) -> float:
+    return 1 + (fleet.cores - 1) * rates.THREADS_EFFICIENCY if rate.step == "make_frame" else 1
 
 
 def _cost(rate: Rate, job: Job, fleet: Fleet) -> StepCost:
@@ -122,7 +119,7 @@ def _cost(rate: Rate, job: Job, fleet: Fleet) -> StepCost:
     fetched = processes * rates.INDEX_BYTES_A_TASK / 1e9 * (1 - 1 / fleet.machines)
     indexes, pages = fetched * sum(sources), fetched * sum(min(n, rates.INDEX_PAGE) for n in sources)
     needs = {
-        "cpu": cpu / processes / _threads(rate, job, fleet),
+        "cpu": cpu / processes / _threads(rate, fleet),
         "network": moved / machines / link,
         "disk": written / min(fleet.machines, tasks * copies) / rates.DISK_GB_A_SECOND,
         "coordinator": tasks * rates.COORDINATOR_SECONDS_A_TASK * fleet.slowness,
@@ -146,10 +143,7 @@ def _cost(rate: Rate, job: Job, fleet: Fleet) -> StepCost:
 
 def estimate(job: Job, fleet: Fleet) -> Estimate:
     steps = [_cost(rate, job, fleet) for rate in rates.RATES]
-    frame = sum(cost.seconds for cost in steps if cost.step in rates.BESIDE_THE_CUT)
-    cut = sum(cost.seconds for cost in steps if cost.stage == "cut")
-    overlap = min(frame, cut) * (1 - 1 / fleet.machines)
-    seconds = rates.START_SECONDS + sum(cost.seconds for cost in steps) - overlap
+    seconds = rates.START_SECONDS + sum(cost.seconds for cost in steps)
     return Estimate(steps, seconds, max(cost.memory_gib for cost in steps) <= fleet.memory_gib)
 
 

@@ -9,13 +9,14 @@ from collections.abc import Sequence
 import numpy as np
 
 from graphquilt.dataflow import Outputs, Replan, Shuffle, Task, step
-from graphquilt.kernels.columns import I32, I64, Columns, Mask, Weights
+from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Weights
 from graphquilt.kernels.grouping import bounds_of, group, inverse, renumber
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import handles, landmarks
 from graphquilt.method.arcs import neighbourhoods, sample_hubs
 from graphquilt.method.degrees import Degrees
+from graphquilt.method.weights import Tempering
 from graphquilt.pipeline.common import Graph, Nodes, ShardSize, is_landmark, locate
 from graphquilt.pipeline.facts import Census
 from graphquilt.pipeline.history import History, find_in_last_run
@@ -98,7 +99,7 @@ def census(task: Task, labels: Labels, counts: NodeCounts) -> Census | Replan:
     if (needed := layout(counted)) != layout(task.spec):
         tasks = f"{needed.shards:,} shard(s) and {needed.partitions:,} partition(s)"
         return Replan(counted, f"its {counted.nodes:,} nodes need {tasks} to keep to task_memory_gib")
-    return Census(nodes=nodes, edges=labels.edges_by_relation)
+    return Census(nodes=nodes, edges={name: edges.count for name, edges in labels.relations.items()})
 
 
 class RoutedArcs(Columns):
@@ -122,11 +123,28 @@ def route(
     """Set the held-out edges aside, and send the others on to be trained."""
     nodes, can_spare, scorers = replies.rows.handles, replies.rows.can_spare, layout(task.spec).scorers
     code_of = {name: code for code, name in enumerate(labels.relations_with_edges)}
-    codes = np.array([code_of.get(name, -1) for name in own.edges_by_relation], np.int32)
-    edges = SplitEdges(edges.sources, edges.targets, codes.take(edges.relations), edges.weights)
+    codes = np.array([code_of.get(name, -1) for name in own.relations], np.int32)
+    relations = codes.take(edges.relations)
+    edges = SplitEdges(
+        edges.sources, edges.targets, relations, _final_weights(task, labels, relations, edges.weights)
+    )
     holdout = hold_out(sample, edges.sources, edges.relations, edges.targets, nodes, can_spare, scorers)
     arcs = _send_arcs(task, edges.take(np.flatnonzero(holdout.trained)), nodes)
     return Routed(arcs, holdout.sampled, holdout.known)
+
+
+def _final_weights(task: Task, labels: Labels, relations: I32, weights: F32) -> F32:
+    """The weights tempered, unless the settings say otherwise, and then times their relations' factors."""
+    settings, names = task.spec.settings, labels.relations_with_edges
+    if settings.weights == "tempered" and names:
+        weights = Tempering.of([labels.relations[name] for name in names]).apply(relations, weights)
+    if not settings.relation_weights:
+        return weights
+    factors, limits = (
+        np.array([settings.relation_weights.get(name, 1.0) for name in names]),
+        np.finfo(np.float32),
+    )
+    return np.asarray((weights * factors.take(relations)).clip(limits.tiny, limits.max), np.float32)
 
 
 def _send_arcs(task: Task, edges: SplitEdges, nodes: I64) -> Shuffle[RoutedArcs]:

@@ -6,13 +6,16 @@ from typing import Annotated, NamedTuple
 import numpy as np
 
 from graphquilt.dataflow import Facts, Outputs, Shuffle, Table, Task, step
-from graphquilt.kernels.columns import I32, I64, Columns, Mask, Width
+from graphquilt.kernels import quantization
+from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Width
 from graphquilt.kernels.grouping import bounds_of, distinct, renumber
 from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import handles
 from graphquilt.method.landmarks import LINKS, others_of
+from graphquilt.method.negatives import Population
 from graphquilt.pipeline.common import (
+    CoarseVectors,
     Graph,
     Links,
     Nodes,
@@ -23,11 +26,14 @@ from graphquilt.pipeline.common import (
     look_up,
 )
 from graphquilt.pipeline.cut import Members
-from graphquilt.pipeline.frame import Start
 from graphquilt.pipeline.history import last_codes
 
-_GLOBAL_ANCHORS = 2048
-"""Sixteen for each dimension, which determines the rotation even if the partition touches no landmark."""
+_SAMPLED = 2048
+"""A partition samples so many landmarks from the whole graph, and as many other nodes, as global negatives.
+
+The landmarks are also its *global anchors*. Sixteen for each dimension determine the rotation even if the
+partition touches no landmark.
+"""
 _FEWEST_BOUNDARY_ANCHORS = 2048
 _HALO_PER_NODE = 0.25
 """For each node that it owns, a partition takes so many nodes of the halo, and as many boundary anchors."""
@@ -48,8 +54,16 @@ class PackedAnchors(Columns):
     is_global: Mask
     linked_rows: I32
     links: Annotated[I64, Width(LINKS)]
-    last_night: Codes8
-    """A row for each of the partition's own nodes if the run continues another, and otherwise empty."""
+
+
+class Sample(Columns):
+    """The rows that stand for the whole graph, from which global negatives are drawn."""
+
+    rows: I32
+    represents: F32
+
+    def population(self, graph: Graph) -> Population:
+        return Population.of(graph.handles, self.rows, self.represents)
 
 
 class FirstRows(Columns):
@@ -57,8 +71,8 @@ class FirstRows(Columns):
 
 
 class PartitionSize(Facts):
-    trained_rows: int
-    """So many of the first rows of the graph are trained. The rest matter only to the stitch."""
+    subgraph_rows: int
+    """The own nodes, the halo and the anchors are so many of the first rows of the graph."""
     halo: int
     arcs: int
     cut_arcs: int
@@ -67,6 +81,10 @@ class PartitionSize(Facts):
 class Packed(Outputs):
     graph: Graph
     anchors: PackedAnchors
+    sample: Sample
+    last_night: Vectors
+    """Of the partition's own nodes, with zeros for new ones. It is empty unless the run continues another."""
+    last_night_coarse: Table[CoarseVectors]
     first_rows: Shuffle[FirstRows]
     """For each shard, the row at which its nodes begin in this partition."""
     size: PartitionSize
@@ -77,40 +95,38 @@ def pack(
     task: Task,
     sent: Shuffle[Members],
     frame: Table[Vectors],
-    landmarks: Table[Nodes],
+    offered: Table[Nodes],
     links: Table[Links],
     sizes: Sequence[ShardSize],
-    start: Start,
 ) -> Packed:
     """Put together the partition's nodes and arcs, its halo, and its anchors with their frame vectors."""
     members, own = sent.rows, sent.rows.handles
     nodes, heads = renumber(own, members.head_handles)
-    overlap = _choose_overlap(nodes, heads, len(own), _global_anchors(task, landmarks, sizes), links, sizes)
-    trained, _ = renumber(own, np.concatenate(overlap))
-    in_order, new_rows = renumber(trained, nodes)
+    landmarks = _draw(task, offered, np.zeros(len(sizes), np.int64), landmark_counts(sizes))
+    # A continued night sees every neighbour, and so needs no halo.
+    room = 0 if task.spec.continues else int(len(own) * _HALO_PER_NODE)
+    overlap = _choose_overlap(nodes, heads, len(own), room, landmarks, links, sizes)
+    subgraph, _ = renumber(own, np.concatenate(overlap))
 
-    rows = np.flatnonzero(is_landmark(trained, sizes)).astype(np.int32)
-    anchors = trained[rows]
-    held_out, frame_codes = np.isin(anchors, overlap.held_out), look_up(frame, anchors).codes
-    linked = held_out | (task.spec.settings.start == "random")
-    returning = slice(len(own) if start.continued else 0)
+    others = _draw(task, offered, landmark_counts(sizes), offered.lengths)
+    in_order, new_rows = renumber(subgraph, np.concatenate([nodes, overlap.global_anchors, others]))
+    strata = landmark_counts(sizes).sum(), sum(size.nodes - size.landmarks for size in sizes)
+    drawn = np.array([len(overlap.global_anchors), len(others)])
+    represents = np.repeat(strata / np.maximum(drawn, 1), drawn).astype(np.float32)
+
+    returning = slice(len(own) if task.spec.continues else 0)
+    last_night = last_codes(task, members.last_partitions[returning], members.last_rows[returning])
+    coarse = CoarseVectors(quantization.coarsen(quantization.decode(last_night)))
+    cut_arcs = int((heads >= len(own)).sum())
     return Packed(
         graph=Graph(in_order, members.lengths, new_rows.take(heads), members.weights),
-        anchors=PackedAnchors(
-            rows=rows,
-            frame=frame_codes,
-            held_out=held_out,
-            is_global=np.isin(anchors, overlap.global_anchors),
-            linked_rows=rows[linked],
-            links=look_up(links, anchors[linked]).links,
-            last_night=last_codes(task, members.last_partitions[returning], members.last_rows[returning]),
-        ),
+        anchors=_pack_anchors(task, subgraph, overlap, frame, links, sizes),
+        sample=Sample(new_rows[len(nodes) :], represents),
+        last_night=Vectors(last_night),
+        last_night_coarse=Table.write(task, coarse),
         first_rows=Shuffle(FirstRows(sent.bounds[:-1]), np.arange(len(sent.bounds))),
         size=PartitionSize(
-            trained_rows=len(trained),
-            halo=len(overlap.halo),
-            arcs=len(heads),
-            cut_arcs=int((heads >= len(own)).sum()),
+            subgraph_rows=len(subgraph), halo=len(overlap.halo), arcs=len(heads), cut_arcs=cut_arcs
         ),
     )
 
@@ -128,19 +144,51 @@ class _Overlap(NamedTuple):
     """The landmarks that the held-out anchors are linked to."""
 
 
-def _global_anchors(task: Task, landmarks: Table[Nodes], sizes: Sequence[ShardSize]) -> I64:
-    """Landmarks are ranked by a hash, so a run of them is a fair sample, and it lies in few shards."""
-    bounds, seed = bounds_of(landmark_counts(sizes)), derive(task.spec.settings.seed, "strangers", task.index)
-    picks = (seed % bounds[-1] + np.arange(min(_GLOBAL_ANCHORS, bounds[-1]))) % bounds[-1]
+def _draw(task: Task, offered: Table[Nodes], firsts: I64, lasts: I64) -> I64:
+    """A random sample of the nodes in the rows firsts[s]:lasts[s] of each shard s.
+
+    Nodes are ranked by a hash, so consecutive ones are a fair sample, and they lie in only a few shards.
+    """
+    bounds, seed = bounds_of(lasts - firsts), derive(task.spec.settings.seed, "sample", task.index)
+    picks = (seed % max(bounds[-1], 1) + np.arange(min(_SAMPLED, bounds[-1]))) % bounds[-1]
     shards = np.searchsorted(bounds, picks, side="right") - 1
-    return landmarks.gather(shards.astype(np.int32), (picks - bounds[shards]).astype(np.int32)).handles
+    rows = picks - bounds[shards] + firsts[shards]
+    return offered.gather(shards.astype(np.int32), rows.astype(np.int32)).handles
+
+
+def _pack_anchors(
+    task: Task,
+    subgraph: I64,
+    overlap: _Overlap,
+    frame: Table[Vectors],
+    links: Table[Links],
+    sizes: Sequence[ShardSize],
+) -> PackedAnchors:
+    rows = np.flatnonzero(is_landmark(subgraph, sizes)).astype(np.int32)
+    anchors = subgraph[rows]
+    held_out = np.isin(anchors, overlap.held_out)
+    linked = held_out | (task.spec.settings.start == "random")
+    return PackedAnchors(
+        rows=rows,
+        frame=look_up(frame, anchors).codes,
+        held_out=held_out,
+        is_global=np.isin(anchors, overlap.global_anchors),
+        linked_rows=rows[linked],
+        links=look_up(links, anchors[linked]).links,
+    )
 
 
 def _choose_overlap(
-    nodes: I64, heads: I32, owned: int, global_anchors: I64, links: Table[Links], sizes: Sequence[ShardSize]
+    nodes: I64,
+    heads: I32,
+    owned: int,
+    room: int,
+    global_anchors: I64,
+    links: Table[Links],
+    sizes: Sequence[ShardSize],
 ) -> _Overlap:
     arcs_in, landmark = np.bincount(heads, minlength=len(nodes)), is_landmark(nodes, sizes)
-    outside, room = np.arange(len(nodes)) >= owned, int(owned * _HALO_PER_NODE)
+    outside = np.arange(len(nodes)) >= owned
     boundary = nodes[_highest(arcs_in, outside & landmark, max(room, _FEWEST_BOUNDARY_ANCHORS))]
     halo = nodes[_highest(arcs_in, outside & ~landmark & (arcs_in > 1), room)]
 
@@ -148,10 +196,13 @@ def _choose_overlap(
     ranked = np.concatenate([nodes[_highest(arcs_in, ~outside & landmark, owned)], boundary, global_anchors])
     candidates = ranked[distinct(ranked)[0]][_ONE_HELD_OUT_IN // 2 :: _ONE_HELD_OUT_IN][: 4 * _HELD_OUT]
     their_links = look_up(links, candidates).links
-    # A link to a node that nearly everyone has, such as the centre of a star, cannot place an anchor.
-    everyone = sum(size.nodes for size in sizes)
-    informative = (their_links != 0) & (handles.degrees(others_of(their_links)) < everyone / 4)
-    merit = informative.sum(axis=1).clip(max=_ENOUGH_LINKS)
+    # A link to a node that nearly everyone has, such as the centre of a star, cannot place an anchor. Nor can
+    # any other link, if the anchor has no neighbours but those: it then occurs with others only by chance.
+    is_common = handles.degrees(others_of(their_links)) >= sum(size.nodes for size in sizes) / 4
+    common, informative = ((their_links != 0) & flags for flags in (is_common, ~is_common))
+    merit = informative.sum(axis=1).clip(max=_ENOUGH_LINKS) * (
+        common.sum(axis=1) < handles.degrees(candidates)
+    )
     chosen = _highest(merit, merit > 0, _HELD_OUT if np.count_nonzero(merit) >= _FEWEST_HELD_OUT else 0)
     held_out, context = candidates[chosen], others_of(their_links[chosen][their_links[chosen] != 0])
     return _Overlap(global_anchors[~np.isin(global_anchors, held_out)], boundary, halo, held_out, context)

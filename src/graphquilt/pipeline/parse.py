@@ -1,6 +1,6 @@
 """The first half of the index stage: read the input, and agree on its types and relations."""
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import Annotated
 
@@ -14,6 +14,7 @@ from graphquilt.kernels.columns import F32, I32, I64, Columns, RaggedBy, Weights
 from graphquilt.kernels.grouping import group, inverse
 from graphquilt.kernels.keys import Keys
 from graphquilt.method.degrees import Degrees
+from graphquilt.method.weights import Moments, moments
 from graphquilt.pipeline.holdout import Sample, sample_edges
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import Frozen
@@ -36,7 +37,7 @@ class SplitLabels(Frozen):
     """The types and relations of one split. Within the split, each is known by its position here."""
 
     types: list[TypeUse]
-    edges_by_relation: dict[str, int]
+    relations: dict[str, Moments]
 
 
 class SplitKeys(Keys):
@@ -79,15 +80,16 @@ def parse(task: Task) -> Parsed:
     order, bounds = group(keys.places(type_names, shards).take(firsts), shards)
     keys = keys.take(firsts.take(order))
 
-    relation_names, relations, weights = _relations_and_weights(edges, task.spec.settings.relation_weights)
+    relation_names, relations, weights = _relations_and_weights(edges)
     sources, targets = inverse(order).take(key_of_end[: 2 * len(weights)]).reshape(2, -1)
     # A self-loop or an edge of weight zero shows that its nodes exist, and nothing more.
-    useful = np.flatnonzero((sources != targets) & (weights > 0))
+    counts = np.array([task.spec.settings.relation_weights.get(name) != 0 for name in relation_names], bool)
+    useful = np.flatnonzero((sources != targets) & (weights > 0) & counts.take(relations))
     kept = SplitEdges(sources, targets, relations, weights).take(useful)
-    counts = np.bincount(kept.relations, minlength=len(relation_names)).tolist()
+    sums = moments(kept.relations, kept.weights, len(relation_names))
     sample = sample_edges(task.spec, keys, type_names, kept.sources, kept.targets)
     return Parsed(
-        labels=SplitLabels(types=types, edges_by_relation=dict(zip(relation_names, counts, strict=True))),
+        labels=SplitLabels(types=types, relations=dict(zip(relation_names, sums, strict=True))),
         keys=Shuffle(_with_degrees(keys, kept, sample), bounds),
         edges=kept,
         sample=sample,
@@ -107,12 +109,12 @@ class Labels(Frozen):
 
     types: dict[str, bool]
     """For each type, whether its ids are strings."""
-    edges_by_relation: dict[str, int]
+    relations: dict[str, Moments]
 
     @property
     def relations_with_edges(self) -> list[str]:
         """The relations by which degrees are counted. A name that no edge uses must not change a digest."""
-        return [name for name, edges in self.edges_by_relation.items() if edges]
+        return [name for name, edges in self.relations.items() if edges.count]
 
 
 class LabelCodes(Columns):
@@ -133,16 +135,18 @@ class Listed(Outputs):
 @step("index", per="run")
 def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
     """Merge the splits' types and relations into one list of each."""
-    types, edges = _reconcile(use for split in splits for use in split.types), Counter[str]()
-    for split in splits:
-        edges.update(split.edges_by_relation)
-    _check_count("relations", len(edges), MOST_RELATIONS)
-    labels = Labels(
-        types={use.name: use.textual for use in types}, edges_by_relation=dict(sorted(edges.items()))
+    types, edges = (
+        _reconcile(use for split in splits for use in split.types),
+        defaultdict[str, Moments](Moments),
     )
+    for split in splits:
+        for name, sums in split.relations.items():
+            edges[name] += sums
+    _check_count("relations", len(edges), MOST_RELATIONS)
+    labels = Labels(types={use.name: use.textual for use in types}, relations=dict(sorted(edges.items())))
     codes = LabelCodes(
         *_codes(labels.types, [[use.name for use in split.types] for split in splits]),
-        *_codes(labels.relations_with_edges, [list(split.edges_by_relation) for split in splits]),
+        *_codes(labels.relations_with_edges, [list(split.relations) for split in splits]),
     )
     return Listed(labels, codes)
 
@@ -180,19 +184,15 @@ def _reconcile(uses: Iterable[TypeUse]) -> list[TypeUse]:
     return [first[name] for name in sorted(first)]
 
 
-def _relations_and_weights(edges: list[Rows], factors: dict[str, float]) -> tuple[list[str], I32, F32]:
-    """The names of the relations, each edge's position among them, and its weight times its factor."""
+def _relations_and_weights(edges: list[Rows]) -> tuple[list[str], I32, F32]:
+    """The names of the relations, each edge's position among them, and its weight."""
     columns = [rows.relations for rows in edges if rows.relations is not None]
     names = sorted({name for column in columns for name in column.dictionary.to_pylist()})
     _check_count("relations", len(names), MOST_RELATIONS)
-    factor_of = np.array([factors.get(name, 1.0) for name in names])
     relations, weights = [np.empty(0, np.int32)], [np.empty(0, np.float32)]
     for rows, column in zip(edges, columns, strict=True):
         relations.append(_positions(names, column))
-        scaled = factor_of.take(relations[-1])
-        if rows.weights is not None:
-            scaled *= rows.weights
-        weights.append(scaled.clip(max=np.finfo(np.float32).max).astype(np.float32))
+        weights.append(np.ones(len(column), np.float32) if rows.weights is None else rows.weights)
     return names, np.concatenate(relations), np.concatenate(weights)
 
 

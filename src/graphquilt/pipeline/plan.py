@@ -7,20 +7,21 @@ Importing this module compiles every kernel, or loads it from the cache.
 from graphquilt.dataflow import build, every, joined, own, total
 from graphquilt.dataflow.tasks import RunSpec, Step
 from graphquilt.pipeline.cut import ROUNDS, assign, price, seed_cut, vote
-from graphquilt.pipeline.frame import distribute_frame, link, sketch, train_frame
+from graphquilt.pipeline.frame import distribute_frame, link, make_frame
 from graphquilt.pipeline.index import census, collect, number, route
 from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.neighbours import address, find_neighbours
 from graphquilt.pipeline.pack import pack
 from graphquilt.pipeline.parse import list_labels, parse
 from graphquilt.pipeline.publish import publish, write_manifest
 from graphquilt.pipeline.questions import choose_questions
 from graphquilt.pipeline.scoring import rank_targets, score
-from graphquilt.pipeline.stitch import address, find_neighbours, fit_whitening, stitch, stitch_halo
-from graphquilt.pipeline.train import train
+from graphquilt.pipeline.stitch import last_stitch, stitch
+from graphquilt.pipeline.train import stitch_rounds, train
 
 __all__ = ["CODE_VERSION", "layout", "plan"]
 
-CODE_VERSION = "16"
+CODE_VERSION = "17"
 """Raise this whenever the bytes of any task change, since a run cannot be resumed across versions."""
 
 
@@ -37,42 +38,42 @@ def plan(spec: RunSpec) -> list[Step]:
 
     # Frame: embed the landmarks. Their vectors are the space into which every partition is rotated.
     linked = link(collected.cooccurrences, numbered.nodes, history, numbered.size)
-    landmarks = joined(linked.landmarks)
-    sketched = sketch(landmarks, sizes, total(linked.newcomers))
-    frame = distribute_frame(
-        train_frame(landmarks, sizes, sketched.vectors, sketched.start), linked.landmarks
-    )
+    framed = make_frame(joined(linked.landmarks), sizes, total(linked.newcomers))
+    frame = distribute_frame(framed.vectors, numbered.nodes)
 
     # Cut: give every node to one partition.
-    bids, prices = seed_cut(sketched.seeds), None
+    bids, prices = seed_cut(framed.seeds), None
     for turn in range(1, ROUNDS + 1):
-        voted = vote(turn, collected.graph, bids, prices, sizes, history, sketched.start)
+        voted = vote(turn, collected.graph, bids, prices, sizes, history, framed.start)
         bids, prices = voted.bids, price(joined(voted.sample), prices)
     assert prices is not None
     assigned = assign(collected.graph, own(bids), prices, history)
 
     # Pack, train and align: each partition is trained alone, rotated onto the frame, and checked.
-    packed = pack(assigned.members, frame.vectors, frame.nodes, linked.links, sizes, sketched.start)
-    trained = train(packed.graph, packed.anchors, packed.size)
-
-    # Stitch: smooth the vectors over the edges between partitions too.
+    packed = pack(assigned.members, frame.vectors, frame.nodes, linked.links, sizes)
     addresses = address(assigned.owners, packed.first_rows)
-    neighbours = find_neighbours(packed.graph, packed.size, addresses)
-    coarse = trained.coarse
-    for _ in range(spec.settings.stitches - 1):
-        coarse = stitch_halo(neighbours, coarse)
-    vectors = stitch(neighbours, coarse) if spec.settings.stitches else trained.vectors
-    whitening = fit_whitening(vectors)
+    neighbours = find_neighbours(packed.graph, addresses)
+    partition = packed.graph, packed.sample
+    last_night = (neighbours, packed.last_night_coarse) if spec.continues else (None, None)
+    trained = train(*partition, packed.anchors, packed.size, packed.last_night, *last_night)
+
+    # Stitch: go on training, now against the neighbours in other partitions too.
+    vectors, coarse, finished, rounds = trained.vectors, trained.coarse, trained.finished, stitch_rounds(spec)
+    for turn in range(1, rounds):
+        stitched = stitch(turn, *partition, neighbours, own(vectors), coarse)
+        vectors, coarse = stitched.vectors, stitched.coarse
+    if rounds:
+        last = last_stitch(rounds, *partition, neighbours, own(vectors), coarse)
+        vectors, finished = last.vectors, last.finished
 
     # Publish: write each node's vector and degrees under its key, score them, and name it all in a manifest.
-    published = publish(
-        numbered.keys, numbered.degrees, own(addresses), vectors, whitening, labels, history, chosen.wanted
-    )
+    nodes = numbered.keys, numbered.degrees, own(addresses)
+    published = publish(*nodes, finished, labels, history, chosen.wanted)
     shards = every(published.keys), every(published.vectors), every(published.degrees)
     asked = chosen.questions, joined(published.ends)
     ranked = rank_targets(*asked, chosen.held_out_degrees, routed.known, published.listing, *shards[1:])
     holdout = score(*asked, joined(ranked), chosen.size, labels), chosen.unseen
     statistics = [total(packed.size)]  # Each of these is recorded in the manifest, under its type's name.
-    contents = *shards, total(published.summary), trained.vectors, trained.preview, labels, counts
+    contents = *shards, total(published.summary), vectors, trained.preview, labels, counts
     manifest = write_manifest(*contents, *holdout, *statistics)
     return build(manifest, {"split": spec.snapshot.splits, **layout(spec).tasks})

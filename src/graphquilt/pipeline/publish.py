@@ -10,13 +10,13 @@ from graphquilt.errors import BrokenPromiseError
 from graphquilt.kernels import quantization
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import lengths, row_dots, unit
-from graphquilt.method import smoothing
 from graphquilt.method.bias import TEMPERATURE
 from graphquilt.method.degrees import Degrees
-from graphquilt.pipeline.common import Vectors
+from graphquilt.pipeline.common import Embedding, Vectors
 from graphquilt.pipeline.facts import Census, Holdout, RunFacts
 from graphquilt.pipeline.history import History, last_published_sample
 from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.neighbours import Addresses
 from graphquilt.pipeline.parse import Labels
 from graphquilt.pipeline.published import (
     Manifest,
@@ -31,7 +31,6 @@ from graphquilt.pipeline.published import (
 )
 from graphquilt.pipeline.questions import Ends, WantedEnds
 from graphquilt.pipeline.scoring import Listing
-from graphquilt.pipeline.stitch import Addresses, Whitening
 from graphquilt.pipeline.train import Preview
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
@@ -62,17 +61,15 @@ def publish(
     keys: Keys,
     degrees: Degrees,
     addresses: Table[Addresses],
-    stitched: Table[Vectors],
-    whitening: Whitening,
+    finished: Table[Embedding],
     labels: Labels,
     history: History,
     wanted: Shuffle[WantedEnds],
 ) -> Published:
     """Gather the vectors of the shard's nodes, check them, and write them in the published format."""
     at = addresses.read()
-    vectors = unit(quantization.decode(stitched.gather(at.partitions, at.rows).codes))
-    vectors = smoothing.whiten(vectors, whitening.transform)
-    base_bias = np.zeros(len(keys), np.float32)  # The trainer does not supply one yet.
+    gathered = finished.gather(at.partitions, at.rows)
+    vectors, base_bias = unit(quantization.decode(gathered.codes)), gathered.base_bias
     sound = int(((np.abs(lengths(vectors) - 1) < 1e-3) & np.isfinite(base_bias)).sum())
     if sound != len(keys):
         raise BrokenPromiseError(f"shard {task.index} has {sound} sound vectors for {len(keys)} nodes")
@@ -89,7 +86,7 @@ def publish(
     )
 
 
-class Finished(Outputs):
+class Concluded(Outputs):
     manifest: Kept[BlobRef]
     preview: Kept[BlobRef]
     facts: RunFacts
@@ -109,7 +106,7 @@ def write_manifest(
     holdout: Holdout,
     unseen: BlobRef,
     *statistics: Frozen,
-) -> Finished:
+) -> Concluded:
     """Write the one blob that names all the others. To publish the run is then to point at that blob."""
     nodes = sum(census.nodes.values())
     counts = {"trained": int(saved.lengths.sum()), "published": sum(table.count for table in vectors)}
@@ -140,7 +137,7 @@ def write_manifest(
         census=census,
         holdout=holdout,
     )
-    return Finished(manifest.write(task.blobs, task.space), manifest.preview, facts)
+    return Concluded(manifest.write(task.blobs, task.space), manifest.preview, facts)
 
 
 def _merge_previews(task: Task, previews: Table[Preview]) -> BlobRef:

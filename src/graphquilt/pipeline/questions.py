@@ -45,7 +45,7 @@ class Unseen(NamedTuple):
 def _unseen(task: Task, trained_tonight: I64) -> Unseen:
     """A run that kept no record is from a version that trained on every edge."""
     nights = [Unseen(threshold(task.spec), trained_tonight)]
-    if task.spec.previous is not None:
+    if task.spec.continues:
         record = last_run(task).unseen
         nights.append(Unseen.read(task.blobs, record) if record else Unseen(0, np.empty(0, np.int64)))
     lowest = min(night.threshold for night in nights)
@@ -117,7 +117,7 @@ def choose_questions(task: Task, sampled: SampledEdges, labels: Labels) -> Chose
     unseen = _unseen(task, sampled.tickets[~sampled.held_out])
     held = sampled.take(np.flatnonzero(sampled.held_out))
     fair = (held.tickets < unseen.threshold) & ~np.isin(held.tickets, unseen.exceptions)
-    sizes = np.array([labels.edges_by_relation[name] for name in labels.relations_with_edges], np.int64)
+    sizes = np.array([labels.relations[name].count for name in labels.relations_with_edges], np.int64)
     largest = np.argsort(-sizes, kind="stable")[:MOST_SCORED_RELATIONS]
     asked = np.flatnonzero(fair & np.isin(held.relations, largest))
 

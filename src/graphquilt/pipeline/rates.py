@@ -34,7 +34,7 @@ DISK_GB_A_SECOND: Final = 0.2
 INPUT_GB: Final = 3.3
 PROCESS_GIB: Final = 0.4
 THREADS_EFFICIENCY: Final = 0.15
-"""The speed that each further thread adds to the sketch and the frame. Eight were twice as fast as one."""
+"""The speed that each further thread adds to the frame. Eight were twice as fast as one."""
 
 
 class Rate(NamedTuple):
@@ -73,8 +73,7 @@ RATES: Final = (
     Rate("choose_questions", "index", "one", "shards", 0.01, 1.0, 0.0, 0.0, 1.0, (_IN,), 8.0, 0.0),
     Rate("collect", "index", _SH, "edges", 53, 1.3, 3.4, 4.2, 1.0, (_IN,), 7.8, 0.6),
     Rate("link", "frame", _SH, "edges", 10, 1.0, 0.04, 0.3, 4.0, (_SH,), 3.6, 0.1),
-    Rate("sketch", "frame", "one", "landmarks", 1.1, 1.9, 0.01, 0.01, 1.3, (_SH,), 3.3, 10.6),
-    Rate("train_frame", "frame", "one", "landmarks", 2.9, 1.9, 0.01, 0.02, 1.2, (_SH,), 3.3, 19.0),
+    Rate("make_frame", "frame", "one", "landmarks", 1.1, 1.9, 0.01, 0.01, 1.3, (_SH,), 3.3, 10.6),
     Rate("distribute_frame", "frame", _SH, "shards", 0.5, 1.0, 0.00, 0.0, 1.0, (), 3.3, 0.0),
     Rate("seed_cut", "cut", _SH, "shards", 0.2, 1.0, 0.0, 0.0, 1.0, (), 3.3, 0.0),
     Rate("vote-1", "cut", _SH, "edges", 17, 1.0, 0.3, 0.4, 4.0, (_SH,), 3.6, 0.1),
@@ -85,16 +84,14 @@ RATES: Final = (
     Rate("price-3", "cut", "one", "shards", 0.06, 1.0, 0.0, 0.0, 1.0, (_SH,), 3.6, 0.0),
     Rate("assign", "cut", _SH, "edges", 18, 1.0, 2.4, 0.0, 1.0, (), 6.0, 0.2),
     Rate("pack", "pack", _PA, "edges", 56, 1.0, 2.7, 2.9, 1.0, (_SH,) * 3, 5.4, 0.5),
-    Rate("train", "train", _PA, "edges", 255, 1.3, 3.2, 0.0, 1.0, (), 6.2, 0.9),
-    Rate("address", "stitch", _SH, "nodes", 5, 1.0, 0.2, 0.0, 1.0, (_PA,), 6.4, 0.1),
-    Rate("find_neighbours", "stitch", _PA, "edges", 22, 1.0, 1.7, 2.9, 1.3, (_SH,), 7.6, 0.2),
-    Rate("stitch_halo", "stitch", _PA, "edges", 26, 1.3, 1.1, 1.6, 1.3, (_PA,), 6.4, 0.7),
-    Rate("stitch", "stitch", _PA, "edges", 36, 1.3, 2.1, 13.0, 1.3, (_PA,), 8.5, 0.8),
-    Rate("fit_whitening", "stitch", "one", "shards", 0.1, 1.0, 0.0, 0.0, 1.0, (_PA,), 5.7, 0.0),
+    Rate("address", "pack", _SH, "nodes", 5, 1.0, 0.2, 0.0, 1.0, (_PA,), 5.6, 0.1),
+    Rate("find_neighbours", "pack", _PA, "edges", 22, 1.0, 0.8, 2.9, 1.3, (_SH,), 6.4, 0.2),
+    Rate("train", "train", _PA, "edges", 255, 1.3, 3.2, 0.0, 1.0, (), 7.0, 0.9),
+    Rate("stitch-1", "stitch", _PA, "edges", 120, 1.3, 3.1, 6.5, 1.3, (_PA,), 10.1, 0.9),
+    Rate("stitch-2", "stitch", _PA, "edges", 120, 1.3, 3.1, 6.5, 1.3, (_PA,), 12.2, 0.9),
+    Rate("last_stitch", "stitch", _PA, "edges", 130, 1.3, 4.2, 6.5, 1.3, (_PA,), 13.3, 0.9),
     Rate("publish", "publish", _SH, "nodes", 27, 1.2, 4.8, 2.2, 1.0, (_PA,), 10.3, 0.4),
     Rate("rank_targets", "publish", _SC, "nodes", 10, 1.0, 0.0, 0.6, 1.0, (_IN, _SH), 10.3, 0.0),
     Rate("score", "publish", "one", "shards", 0.02, 1.0, 0.0, 0.0, 1.0, (_SH, _SC), 7.8, 0.0),
     Rate("write_manifest", "publish", "one", "shards", 0.02, 1.0, 0.0, 0.0, 1.0, (_SH, _PA), 7.8, 0.0),
 )
-
-BESIDE_THE_CUT: Final = ("train_frame", "distribute_frame")

@@ -1,30 +1,33 @@
 """The train and align stages: train one partition alone, until it passes the gate or the run is refused.
 
+On a fresh night a partition sees only its own subgraph. On a continued night it also sees its neighbours
+where last night left them, so its vectors are finished when it has passed the gate, and need no stitch.
 A long attempt is trained in several segments, with a checkpoint after each.
 """
 
+from collections.abc import Callable
+from functools import partial
 from typing import Annotated, NamedTuple
 
 import numpy as np
 
 from graphquilt.dataflow import Kept, Outputs, Refused, Table, Task, Unfinished, resumed, step
+from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import F32, I32, Columns, Width
-from graphquilt.kernels.linalg import aligned, lengths
-from graphquilt.kernels.quantization import Codes4, Codes8
+from graphquilt.kernels.linalg import multiply
+from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.randomness import derive
-from graphquilt.method import gate, subgraph, training
+from graphquilt.method import gate, schedules, starts, stitching, training
+from graphquilt.method.schedules import Schedule
+from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Anchors, Subgraph
-from graphquilt.method.training import Model
-from graphquilt.pipeline.common import Graph, Vectors
+from graphquilt.pipeline.common import CoarseVectors, Embedding, Graph, Vectors
 from graphquilt.pipeline.facts import PartitionFacts
-from graphquilt.pipeline.pack import PackedAnchors, PartitionSize
+from graphquilt.pipeline.neighbours import Neighbours, gather_table
+from graphquilt.pipeline.pack import PackedAnchors, PartitionSize, Sample
 from graphquilt.settings import DIMENSION
 
-_ARCS_PER_NODE = 4
-_PAIRS_PER_WORK = {"frame": 1.5, "random": 3}
-_CHEAP_PAIRS = 500_000
-"""A small partition is trained for longer, on up to so many pairs, which take a tenth of a second."""
 _PREVIEWED_NODES = 32
 
 
@@ -32,7 +35,7 @@ class Attempt(NamedTuple):
     name: str
     effort: int
     recut: bool
-    """Whether the partition is trained as two halves, whose anchors are held at their frame vectors."""
+    """Whether the partition is trained as two halves, whose anchors stay at their frame vectors."""
 
 
 ATTEMPTS = Attempt("training", 1, False), Attempt("retraining", 4, False), Attempt("re-cutting", 4, True)
@@ -41,13 +44,9 @@ ATTEMPTS = Attempt("training", 1, False), Attempt("retraining", 4, False), Attem
 class Checkpoint(Columns):
     """The models of an attempt's one or two subgraphs, end to end."""
 
-    segments_done: I32
+    steps_done: I32
     vectors: Annotated[F32, Width(DIMENSION)]
-    adagrad: Annotated[F32, Width(2)]
-
-
-class CoarseVectors(Columns):
-    codes: Codes4
+    log_partition: F32
 
 
 class Preview(Columns):
@@ -59,102 +58,135 @@ class Preview(Columns):
 
 class Trained(Outputs):
     vectors: Kept[Table[Vectors]]
+    """The saved partition."""
     coarse: Table[CoarseVectors]
+    """For the first stitch to gather. It is empty if there is no stitch, and otherwise `finished` is."""
+    finished: Table[Embedding]
     preview: Table[Preview]
     facts: PartitionFacts
 
 
+def stitch_rounds(spec: RunSpec) -> int:
+    return 0 if spec.continues and spec.continuation == "brief" else spec.settings.stitches
+
+
 @step("train", per="partition", threaded=True)
 def train(
-    task: Task, graph: Graph, anchors: PackedAnchors, size: PartitionSize
+    task: Task,
+    graph: Graph,
+    sample: Sample,
+    anchors: PackedAnchors,
+    size: PartitionSize,
+    own_last_night: Vectors,
+    neighbours: Neighbours | None,
+    last_night: Table[CoarseVectors] | None,
 ) -> Trained | Unfinished | Refused:
     """Train one segment of the partition's current attempt. After the attempt's last, apply the gate."""
-    settings, (whole, last_night) = task.spec.settings, unpack(graph, anchors, size)
-    facts = resumed(task, PartitionFacts) or first_facts(task, whole, size, last_night)
+    settings, whole = task.spec.settings, unpack(graph, sample, anchors, size, alone=last_night is None)
+    facts = resumed(task, PartitionFacts) or _first_facts(task, whole, size)
     attempt = ATTEMPTS[len(facts.errors)]
-    seed = derive(settings.seed, attempt.name, task.index)
-    pieces = subgraph.recut(whole, seed) if attempt.recut else [whole]
-    arcs = [subgraph.all_arcs(piece) for piece in pieces]
-    if saved := resumed(task, Checkpoint):
-        halves = np.split(saved.vectors, len(pieces)), np.split(saved.adagrad, len(pieces))
-        segment, models = saved.segments_done.item(), list(map(Model, map(aligned, halves[0]), halves[1]))
-    elif settings.start == "frame" or attempt.recut:
-        starts = zip(pieces, arcs, strict=True)
-        segment, models = (
-            0,
-            [subgraph.frame_start(*it, last_night, seed, held=attempt.recut) for it in starts],
-        )
-    else:
-        segment, models = 0, [subgraph.random_start(whole, seed)]
+    # The seed changes from night to night, or every night would draw the same negatives.
+    night = last_night.parts[task.index].digest if last_night else None
+    seed = derive(settings.seed, attempt.name, task.index, night)
 
-    pairs = facts.work * attempt.effort
-    segments = pairs * len(pieces) // settings.checkpoint_pairs + 1
-    for piece, piece_arcs, model in zip(pieces, arcs, models, strict=True):
-        sampler = subgraph.sampler_for(piece, piece_arcs, model.vectors, last_night)
-        training.train(model, sampler, derive(seed, segment), pairs // segments, task.threads)
-    if segment + 1 < segments:
-        vectors, adagrad = (np.concatenate(parts) for parts in zip(*models, strict=True))
-        return Unfinished(facts, Checkpoint(np.array([segment + 1], np.int32), vectors, adagrad))
-    return _apply_gate(task, pieces, models, last_night, facts)
+    start: Callable[[Subgraph], Trainee] = partial(starts.from_frame, seed=seed, anchors_fixed=attempt.recut)
+    if neighbours is not None and last_night is not None:
+        known = quantization.decode(own_last_night.codes), gather_table(graph, neighbours, last_night)
+        start = partial(starts.from_last_night, known=known, seed=seed, anchors_fixed=attempt.recut)
+    elif settings.start == "random" and not attempt.recut:
+        start = partial(starts.at_random, seed=seed)
+    pieces = whole.halves(start(whole).model.vectors, seed) if attempt.recut else [whole]
+    trainees = [start(piece) for piece in pieces]
+
+    schedule, first = _schedule(task.spec, attempt), _restore(task, trainees)
+    last = first + max(settings.checkpoint_pairs // max(size.arcs, 1), 1)
+    segment = schedule._replace(steps=schedule.steps[first:last])
+    for model, objective, speeds in trainees:
+        training.train(model, objective, segment, derive(seed, first), task.threads, speeds)
+    if last < len(schedule.steps):
+        vectors = np.concatenate([each.model.vectors for each in trainees])
+        estimates = np.concatenate([each.model.log_partition for each in trainees])
+        return Unfinished(facts, Checkpoint(np.array([last], np.int32), vectors, estimates))
+
+    test = schedules.for_held_out(settings.effort * attempt.effort)
+    fits = [gate.align(piece, each.model, test, seed) for piece, each in zip(pieces, trainees, strict=True)]
+    facts = facts.model_copy(update={"errors": (*facts.errors, round(max(fit.error for fit in fits), 4))})
+    if facts.errors[-1] <= settings.max_alignment_error:
+        return _save(task, pieces, trainees, [fit.rotation for fit in fits], facts)
+    return Unfinished(facts) if len(facts.errors) < len(ATTEMPTS) else Refused(facts, _refusal(task, facts))
 
 
-def unpack(graph: Graph, packed: PackedAnchors, size: PartitionSize) -> tuple[Subgraph, F32 | None]:
-    """The subgraph to train, and last night's vectors if the run continues from them."""
-    frame, last_night = quantization.decode(packed.frame), quantization.decode(packed.last_night)
+def unpack(
+    graph: Graph, sample: Sample, packed: PackedAnchors, size: PartitionSize, *, alone: bool
+) -> Subgraph:
+    """A partition that trains `alone` leaves out the neighbours that are not in its halo."""
+    frame = quantization.decode(packed.frame)
     anchors = Anchors(packed.rows, frame, packed.held_out, packed.is_global, packed.linked_rows, packed.links)
-    if len(last_night):
-        anchors, last_night = subgraph.faded(anchors, last_night)
-    arcs, owned = (
-        graph.arcs.where(graph.heads < size.trained_rows),
-        np.arange(len(graph.lengths), dtype=np.int32),
-    )
-    return Subgraph(graph.handles[: size.trained_rows], arcs, owned, anchors), last_night if len(
-        last_night
-    ) else None
+    owned = np.arange(len(graph.lengths), dtype=np.int32)
+    whole = Subgraph(graph.handles, graph.arcs, owned, size.subgraph_rows, anchors, sample.population(graph))
+    return whole.alone() if alone else whole
 
 
-def first_facts(task: Task, whole: Subgraph, size: PartitionSize, last_night: F32 | None) -> PartitionFacts:
-    """The partition's figures before any training, which include how long an attempt is to be."""
-    work = size.arcs + _ARCS_PER_NODE * len(whole.owned)
-    pairs = max(work * _PAIRS_PER_WORK[task.spec.settings.start], min(100_000 + 4 * work, _CHEAP_PAIRS))
-    share = 1 if last_night is None else training.share_of_training(lengths(last_night) == 0)
+def _schedule(spec: RunSpec, attempt: Attempt) -> Schedule:
+    effort = spec.settings.effort * attempt.effort
+    if spec.continues:
+        return schedules.with_neighbours(effort) if spec.continuation == "brief" else schedules.alone(effort)
+    return schedules.alone(effort * (schedules.EFFORT_FROM_RANDOM if spec.settings.start == "random" else 1))
+
+
+def _first_facts(task: Task, whole: Subgraph, size: PartitionSize) -> PartitionFacts:
     return PartitionFacts(
         nodes=len(whole.owned),
         edges=size.arcs // 2,
         halo=size.halo,
         anchors=len(whole.anchors.rows),
         held_out_anchors=int(whole.anchors.held_out.sum()),
-        work=int(pairs * share * task.spec.settings.effort),
+        work=size.arcs * len(_schedule(task.spec, ATTEMPTS[0]).steps),
         errors=(),
     )
 
 
-def _apply_gate(
-    task: Task, pieces: list[Subgraph], models: list[Model], last_night: F32 | None, facts: PartitionFacts
-) -> Trained | Unfinished | Refused:
-    """Rotate the vectors onto the frame, and save them if the error is low enough. The worse half counts."""
+def _restore(task: Task, trainees: list[Trainee]) -> int:
+    """Put the models back as the last checkpoint has them, if there is one. Returns the steps done."""
+    if (saved := resumed(task, Checkpoint)) is None:
+        return 0
+    halves = np.split(saved.vectors, len(trainees)), np.split(saved.log_partition, len(trainees))
+    for (model, _, _), vectors, estimates in zip(trainees, *halves, strict=True):
+        model.set(np.arange(len(vectors), dtype=np.int32), vectors)
+        model.log_partition[:] = estimates
+    return int(saved.steps_done[0])
+
+
+def _save(
+    task: Task, pieces: list[Subgraph], trainees: list[Trainee], rotations: list[F32], facts: PartitionFacts
+) -> Trained:
+    """Rotate each piece's own nodes onto the frame, and write them."""
+    is_finished = stitch_rounds(task.spec) == 0
     before, after = np.empty((2, facts.nodes, DIMENSION), np.float32)
-    worst, threshold = 0.0, task.spec.settings.max_alignment_error
-    for piece, model in zip(pieces, models, strict=True):
-        before[piece.owned] = model.vectors[piece.owned]
-        after[piece.owned], error = gate.align(piece, model.vectors)
-        worst = max(worst, error)
-    facts = facts.model_copy(update={"errors": (*facts.errors, round(worst, 4))})
-    if facts.errors[-1] > threshold:
-        if len(facts.errors) < len(ATTEMPTS):
-            return Unfinished(facts)
-        tried = ", ".join(f"{e} after {each.name}" for each, e in zip(ATTEMPTS, facts.errors, strict=True))
-        problem = f"its alignment error was {tried}, and the threshold is {threshold}"
-        return Refused(facts, f"partition {task.index} does not align: {problem}")
-    if last_night is not None:
-        # A held-out anchor started from nothing and was trained only briefly, so its old vector is better.
-        held_out = np.intersect1d(pieces[0].anchors.held_out_rows, np.flatnonzero(lengths(last_night)))
-        after[held_out] = last_night[held_out]
-    codes = quantization.encode(after)
-    preview = Preview(quantization.encode(before[-_PREVIEWED_NODES:]), codes[-_PREVIEWED_NODES:])
+    finished = np.empty((facts.nodes if is_finished else 0, DIMENSION), np.float32)
+    estimates = np.empty(len(finished), np.float32)
+    for piece, (model, _, _), rotation in zip(pieces, trainees, rotations, strict=True):
+        own = piece.owned
+        before[own[-_PREVIEWED_NODES:]] = model.vectors[own[-_PREVIEWED_NODES:]]
+        after[own] = multiply(model.vectors[own], rotation)
+        if is_finished:
+            finished[own] = multiply(stitching.smoothed(model, piece.handles, piece.arcs)[own], rotation)
+            estimates[own] = model.log_partition[own]
+    codes, shown = quantization.encode(after), pieces[0].owned[-_PREVIEWED_NODES:]
     return Trained(
         vectors=Table.write(task, Vectors(codes)),
-        coarse=Table.write(task, CoarseVectors(quantization.coarsen(after))),
-        preview=Table.write(task, preview),
+        coarse=Table.write(task, CoarseVectors(quantization.coarsen(after[:0] if is_finished else after))),
+        finished=Table.write(task, Embedding.of(finished, estimates)),
+        preview=Table.write(task, Preview(quantization.encode(before[shown]), codes[shown])),
         facts=facts,
+    )
+
+
+def _refusal(task: Task, facts: PartitionFacts) -> str:
+    tried = ", ".join(
+        f"{error} after {each.name}" for each, error in zip(ATTEMPTS, facts.errors, strict=True)
+    )
+    return (
+        f"partition {task.index} does not align: its alignment error was {tried}, "
+        f"and the threshold is {task.spec.settings.max_alignment_error}"
     )

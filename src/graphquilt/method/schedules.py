@@ -1,0 +1,45 @@
+"""How each phase is trained. journal/the-contrastive-trainer.md has the measurements behind the numbers."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from graphquilt.kernels import elementary
+
+EFFORT_FROM_RANDOM = 3
+"""A partition that starts at random must first find the structure that the frame would have given it."""
+
+
+class Step(NamedTuple):
+    learning_rate: float
+    most_nodes: float = 1e6
+    """A larger graph is treated as if it had so many nodes: see `negatives.Sampler.draw`."""
+
+
+class Schedule(NamedTuple):
+    steps: Sequence[Step]
+    negatives: int
+
+
+def alone(effort: float) -> Schedule:
+    """For a partition on a fresh night. It does not slow down, since the stitch moves everything again."""
+    return Schedule([Step(learning_rate=1)] * round(14 * effort), negatives=256)
+
+
+def with_neighbours(effort: float = 1) -> Schedule:
+    """For a round of the stitch, or a continued night. It is short, since the neighbours are moving too.
+
+    In a large graph, the first steps sharpen the fine structure and the last ones restore the coarse.
+    """
+    count = round(4 * effort)
+    return Schedule(list(map(Step, _geometric(1, 0.3, count), _geometric(1e6, 8e6, count))), negatives=512)
+
+
+def for_held_out(effort: float) -> Schedule:
+    """For the held-out anchors to find their places. They are so few that it costs next to nothing."""
+    return Schedule(list(map(Step, _geometric(1, 0.3, round(8 * effort)))), negatives=256)
+
+
+def _geometric(first: float, last: float, count: int) -> list[float]:
+    return list(first * elementary.power(last / first, np.arange(count) / max(count - 1, 1)))

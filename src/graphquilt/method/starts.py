@@ -1,0 +1,91 @@
+"""The three ways in which a partition's training can start."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from graphquilt.kernels import fixed_point
+from graphquilt.kernels.columns import F32, I8
+from graphquilt.kernels.linalg import lengths
+from graphquilt.kernels.randomness import random_vectors
+from graphquilt.method.model import Model, Objective
+from graphquilt.method.subgraph import Subgraph
+from graphquilt.settings import DIMENSION
+
+_HOPS = 3
+"""How far from a placed node the start reaches. A node farther off starts at random."""
+_NOISE = np.float32(0.05)
+"""Nodes with the same neighbours must not start at the same point, or nothing could part them."""
+_SPEED_OF_FOREIGN_ANCHORS = 0.2
+_ROWS_AT_ONCE = 4096
+"""Temporaries for a whole partition would be several times the size of its vectors."""
+
+
+class Trainee(NamedTuple):
+    """What `training.train` takes."""
+
+    model: Model
+    objective: Objective
+    speeds: F32
+
+
+def at_random(subgraph: Subgraph, seed: int) -> Trainee:
+    """Nothing is known of the frame, so only the rotation can bring the partition into the common space."""
+    arcs = subgraph.arcs_both_ways().joined(subgraph.links())
+    objective = Objective.of(subgraph.handles, arcs, subgraph.population)
+    return Trainee(
+        Model.of(random_vectors(seed, subgraph.handles)), objective, np.ones(arcs.nodes, np.float32)
+    )
+
+
+def from_frame(subgraph: Subgraph, seed: int, *, anchors_fixed: bool) -> Trainee:
+    """Anchors start at their frame vectors, and the other nodes among their neighbours.
+
+    Fixing the anchors is the last resort. If the edges are mostly noise, training would else scatter them.
+    """
+    objective = Objective.of(subgraph.handles, subgraph.arcs_both_ways(), subgraph.population)
+    model, speeds = Model.of(_frame_vectors(subgraph)), np.ones(subgraph.size, np.float32)
+    _place_among_neighbours(model, objective, seed)
+    informed = subgraph.anchors.rows[~subgraph.anchors.held_out]
+    # Another partition's landmark shows only a slice of its neighbourhood here, so it should move little.
+    speeds[informed[~subgraph.mask(subgraph.owned)[informed]]] = _SPEED_OF_FOREIGN_ANCHORS
+    speeds[informed] *= not anchors_fixed
+    return Trainee(model, objective, speeds)
+
+
+def from_last_night(subgraph: Subgraph, known: tuple[F32, I8], seed: int, *, anchors_fixed: bool) -> Trainee:
+    """Returning nodes start where they were, and only the partition's own nodes move.
+
+    `known` has last night's vectors of the own nodes, and a table with those of all the other rows. A new
+    node is zero in both. If another partition owns it and it is no anchor, it has no pull until tomorrow.
+    """
+    (own, table), vectors = known, _frame_vectors(subgraph)
+    returning = np.flatnonzero(lengths(own))
+    vectors[returning] = own[returning]
+    halo = len(own) + np.flatnonzero(lengths(vectors[len(own) :]) == 0)
+    vectors[halo] = table[halo]
+    model = Model.of(vectors, table.copy() if anchors_fixed else table)
+    has_vector = fixed_point.has_vector(model.table)
+    has_vector[: len(own)] = True
+    objective = Objective.of(subgraph.handles, subgraph.arcs, subgraph.population, has_vector)
+    _place_among_neighbours(model, objective, seed)
+    speeds = np.ones(subgraph.size, np.float32)
+    speeds[subgraph.anchors.rows[~subgraph.anchors.held_out]] = not anchors_fixed
+    return Trainee(model, objective, speeds[: len(own)])
+
+
+def _frame_vectors(subgraph: Subgraph) -> F32:
+    """Zeros, but for the anchors that are not held out."""
+    anchors, vectors = subgraph.anchors, np.zeros((subgraph.size, DIMENSION), np.float32)
+    vectors[anchors.rows[~anchors.held_out]] = anchors.frame[~anchors.held_out]
+    return vectors
+
+
+def _place_among_neighbours(model: Model, objective: Objective, seed: int) -> None:
+    """Give each node that has no vector yet the mean of its neighbours', with a little noise."""
+    unplaced = np.flatnonzero(lengths(model.vectors[: objective.arcs.nodes]) == 0).astype(np.int32)
+    arcs = objective.arcs.of_nodes(unplaced)
+    for _ in range(_HOPS):
+        model.set(unplaced, model.neighbour_sums(arcs))
+    for rows in np.array_split(unplaced, len(unplaced) // _ROWS_AT_ONCE + 1):
+        model.set(rows, model.vectors[rows] + _NOISE * random_vectors(seed, objective.handles[rows]))

@@ -1,0 +1,75 @@
+"""Tempering the weights of edges.
+
+Weights such as spend or dwell time span orders of magnitude. Taken literally, they let one edge of each node
+drown all its others. So each relation's weights are drawn towards their geometric mean until their spread is
+moderate, and those means are drawn towards each other. The order of a relation's weights is kept, and weights
+that are moderate already are left as they are.
+
+All of this is done to logarithms. A float's bits, read as an integer, are close enough to one, and sums of
+integers do not depend on the order of the input.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple, Self
+
+import numpy as np
+
+from graphquilt.kernels.columns import F32, F64, I32
+from graphquilt.settings import Frozen
+
+_DROPPED_BITS = 18
+_OCTAVE = 1 << 23 - _DROPPED_BITS
+"""How much the logarithm of a weight grows when the weight doubles."""
+_WIDEST_SPREAD = _OCTAVE / 2
+"""The most that is left of a relation's standard deviation, which is a factor of about 1.4."""
+_FARTHEST = 4 * _OCTAVE
+"""No weight ends up more than 16 times above or below its relation's mean."""
+_WIDEST_RANGE_OF_MEANS = 3 * _OCTAVE
+"""No relation's mean ends up more than 8 times another's, before `relation_weights` is applied."""
+
+
+class Moments(Frozen):
+    """Sums over one relation's edges, of 1, of the weight's logarithm, and of the square of that."""
+
+    count: int = 0
+    logs: int = 0
+    squares: int = 0
+
+    def __add__(self, other: "Moments") -> "Moments":
+        return Moments(
+            count=self.count + other.count, logs=self.logs + other.logs, squares=self.squares + other.squares
+        )
+
+
+def _logs(weights: F32) -> I32:
+    return (weights.view(np.int32) + (1 << _DROPPED_BITS - 1)) >> _DROPPED_BITS
+
+
+def moments(relations: I32, weights: F32, count: int) -> list[Moments]:
+    """For each of `count` relations."""
+    logs = _logs(weights).astype(np.float64)
+    sums = (np.bincount(relations, terms, count).tolist() for terms in (None, logs, logs * logs))
+    return [Moments(count=n, logs=int(a), squares=int(b)) for n, a, b in zip(*sums, strict=True)]
+
+
+class Tempering(NamedTuple):
+    """For each relation: new logarithm = new mean + factor * (logarithm - mean)."""
+
+    means: F64
+    factors: F64
+    new_means: F64
+
+    @classmethod
+    def of(cls, relations: Sequence[Moments]) -> Self:
+        """Every relation must have edges. The largest of the new means is that of a weight of 1."""
+        means = np.array([each.logs / each.count for each in relations])
+        spreads = np.sqrt([(each.squares * each.count - each.logs**2) / each.count**2 for each in relations])
+        narrowing = _WIDEST_RANGE_OF_MEANS / max(np.ptp(means), _WIDEST_RANGE_OF_MEANS)
+        new_means = _logs(np.ones(1, np.float32)) + (means - means.max()) * narrowing
+        return cls(means, _WIDEST_SPREAD / np.maximum(spreads, _WIDEST_SPREAD), new_means)
+
+    def apply(self, relations: I32, weights: F32) -> F32:
+        above = (_logs(weights) - self.means.take(relations)) * self.factors.take(relations)
+        logs = above.clip(-_FARTHEST, _FARTHEST) + self.new_means.take(relations)
+        bits: I32 = np.rint(logs).astype(np.int32) << _DROPPED_BITS
+        return bits.view(np.float32)
