@@ -1,4 +1,4 @@
-"""Choosing landmarks, linking those that share neighbourhoods, and training the frame on the links."""
+"""Choosing landmarks, and linking those that share neighbourhoods."""
 
 import numpy as np
 

@@ -1,0 +1,72 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their figures, the choice, and what failed. Entries stay as they were
+written, so the older ones describe code that has since changed, in words that have since been replaced:
+
+| An old entry says | The code now says |
+|---|---|
+| patch, guests | subgraph, its halo and anchors |
+| rivals, strangers | local negatives, global negatives and global anchors |
+| judges | held-out anchors |
+| sketch | the frame's diffusion |
+| leg | segment |
+
+## The method
+
+| Entry | What it decides |
+|---|---|
+| [The contrastive trainer](the-contrastive-trainer.md) | Today's loss, negatives, stitch and weights |
+| [Publishing a bias and a degree](bias-and-degrees.md) | How popularity is put back, also inside a search |
+| [A run scores itself](a-run-scores-itself.md) | Holding out edges without a leak, night after night |
+| [The cut](the-cut.md) | Label propagation with prices |
+| [Dwarf partitions](dwarf-partitions.md) | Why the cut left some partitions nearly empty |
+| [The gate](the-gate.md) | How a partition's alignment is tested |
+| [Frame start or random start](frame-start-or-random-start.md) | Where a partition's vectors begin |
+| [Night after night](night-after-night.md) | Staying in one space |
+| [The baseline](baseline.md), [the trainer](the-trainer.md) | The first design, and the trainer that has since been replaced |
+
+## Speed and size
+
+| Entry | What it decides |
+|---|---|
+| [Against the baseline and the peers](against-baseline-and-peers.md) | Time and quality beside PyTorch-BigGraph and Cleora |
+| [Moving data between tasks](exchanges.md) | Shuffles and gathers |
+| [How bytes move between workers and storage nodes](storage-transport.md) | The storage protocol |
+| [From 36 machines to 1,000](scaling.md) | What stops scaling |
+| [Production's size](production-size.md) | The projection, and the pieces that were measured at full size |
+| [Starting a run again under another plan](replanning.md) | What happens when the layout does not suit the graph |
+
+## Faults
+
+| Entry | What it decides |
+|---|---|
+| [Coordination](coordination.md) | Leases, fences and receipts |
+| [The supervisor and the local cluster](supervisor.md) | A node's processes |
+| [Bringing an etcd member back](etcd-membership.md) | Old and empty catalog disks |
+| [Whose store, whose catalog, whose disk](identity.md) | Blank, foreign and restored state |
+| [The catalog without a leader](catalog-without-a-leader.md) | An outage on real machines, and its likely cause |
+| [Telling a paused storage node from a busy one](storage-failover.md) | When a reader turns to the other copy |
+| [Sick machines, hung tasks and wrong clocks](blame-hangs-and-clocks.md) | Who is blamed for a failure |
+| [One faulty machine among hundreds](one-faulty-machine.md) | Keeping one worker or leader from failing a run |
+| [Upgrading one machine at a time](upgrades.md) | Mixed versions. Its restart has since become a [replan](replanning.md) |
+| [The checker](the-checker.md), [checking mishaps](checking-mishaps.md) | Recording what clients see, and holding it against the promises |
+| [Bugs found by fault tests](bugs-found-by-fault-tests.md), [faults on real machines](faults-on-real-machines.md) | What those tests found |
+
+## Input, publishing and reading
+
+| Entry | What it decides |
+|---|---|
+| [Fixing the input](input-snapshots.md) | Snapshots |
+| [Refusing input that would be misread](refusing-doubtful-input.md) | Table formats, stray files and doubtful columns |
+| [Which run becomes current](which-run-becomes-current.md), [holes in the order of runs](holes-in-the-order.md) | Holds, rollbacks and late nights |
+| [Export](export.md), [two exports to one place](two-exports-to-one-place.md) | The files, and when they are complete |
+| [Lookups, search and new nodes](lookups-and-search.md) | The search index |
+| [Credentials that cannot write](reader-credentials.md) | What a reader may do |
+
+## The code and its tools
+
+| Entry | What it decides |
+|---|---|
+| [The run as a typed dataflow](the-typed-dataflow.md) | How steps are declared |
+| [One entry point for the benchmarks](one-entry-for-benchmarks.md) | Which were kept, and where the others are |
+| [A generator that holds no nodes](synthetic-graph.md), [a market that drifts](a-market-that-drifts.md) | `graphquilt synth` |
