@@ -1,14 +1,16 @@
 """Promise 5: a partition that does not align is retrained, then re-cut, and then the run is refused."""
 
 import re
+from unittest import mock
 
 import numpy as np
 import pytest
 
 from benchmarks.gate import DAMAGES, after_training, first_error
 from benchmarks.inprocess import run
-from benchmarks.shapes import SHAPES, communities, edge_table, noise, star
+from benchmarks.shapes import SHAPES, communities, dense_noise, edge_table, noise, star
 from graphquilt.dataflow.tasks import Result
+from graphquilt.method import gate
 from graphquilt.settings import RunSettings
 from tests.pipeline.embedding import by_id, embed, nearest
 
@@ -91,11 +93,22 @@ def test_retraining_rescues_a_partition_that_was_trained_too_briefly(tmp_path):
     assert np.mean(nearest(by_id(done)[0], asking) // 100 == asking // 100) > 0.9
 
 
-def test_only_recutting_rescues_a_partition_whose_edges_are_noise_that_scatters_its_anchors(tmp_path):
-    done = embed(tmp_path, edge_table(*noise(3000)), partitions=1, max_alignment_error=0.3)
+@pytest.mark.parametrize(
+    ("edges", "nodes", "threshold"), [(noise(3000), 3000, 0.3), (dense_noise(10_000), 1000, 0.49)]
+)
+def test_only_recutting_rescues_a_partition_whose_edges_are_noise_that_scatters_its_anchors(
+    tmp_path, edges, nodes, threshold
+):
+    with mock.patch.object(gate, "align", wraps=gate.align) as align:
+        done = embed(tmp_path, edge_table(*edges), partitions=1, max_alignment_error=threshold)
     [(trained, retrained, recut)] = done.facts("train", "errors")
-    assert min(trained, retrained) > 0.3 > recut
-    assert len(np.unique(by_id(done)[0], axis=0)) == 3000
+    assert min(trained, retrained) > threshold > recut
+    assert len(np.unique(by_id(done)[0], axis=0)) == nodes
+
+    # Fixing the anchors would lower the error even without a cut, so check that there were two pieces.
+    _, _, one_half, other_half = (call.args[0].owned for call in align.call_args_list)
+    assert sorted([*one_half, *other_half]) == list(range(nodes))
+    assert min(len(one_half), len(other_half)) > nodes / 3
 
 
 def test_a_large_star_is_not_refused_though_nothing_tells_its_leaves_apart(tmp_path):
