@@ -11,6 +11,11 @@ from pathlib import Path
 
 GRAPHQUILT = (sys.executable, "-m", "graphquilt")
 REFEREE = Path(__file__).parent / "referee"
+MARKET_FLOORS = {
+    20e6: {"community": 0.885, "department": 0.925, "link": 0.71, "fine_link": 0.59, "seam_label": 0.90},
+    300e6: {"community": 0.895, "department": 0.925, "link": 0.825, "fine_link": 0.59, "seam_label": 0.92},
+}
+"""The least scores that are acceptable on the referee's market, by its number of edges."""
 
 
 def make_parser(docstring: str | None) -> argparse.ArgumentParser:
@@ -33,12 +38,17 @@ def add_graph_options(parser: argparse.ArgumentParser) -> None:
 
 
 def chosen_graph(options: argparse.Namespace) -> Path:
-    """The graph that was given, or else the referee's market, which is generated once and then kept."""
+    """The graph that was given, or else the referee's market."""
     options.work.mkdir(parents=True, exist_ok=True)
-    graph = options.graph or options.work / f"market-{options.edges:.0f}-{options.seed}"
-    if not options.graph and not graph.exists():
+    return options.graph.resolve() if options.graph else market(options.work, options.edges, options.seed)
+
+
+def market(work: Path, edges: float, seed: int = 0) -> Path:
+    """The referee's market, which is generated once and then kept."""
+    graph = work / f"market-{edges:.0f}-{seed}"
+    if not graph.exists():
         partial = graph.with_suffix(".partial")
-        recipe = [f"--edges={options.edges}", f"--seed={options.seed}"]
+        recipe = [f"--edges={edges}", f"--seed={seed}"]
         subprocess.run(
             [sys.executable, REFEREE / "market.py", partial, *recipe], check=True, stdout=sys.stderr
         )
@@ -51,6 +61,13 @@ def score(graph: Path, vectors: Path) -> dict[str, float]:
     return json.loads(subprocess.check_output([sys.executable, REFEREE / "score.py", graph, vectors]))[
         "scores"
     ]
+
+
+def recall(graph: Path, vectors: Path, sources: int = 0) -> dict[str, float]:
+    """The referee's Recall@20 and NDCG@20 of exported vectors and biases. 0 sources means all of them."""
+    command = [sys.executable, REFEREE / "recall.py", graph, vectors, f"--sources={sources}"]
+    found = json.loads(subprocess.check_output(command))
+    return {"recall": found["recall@20"], "ndcg": found["ndcg@20"]}
 
 
 def print_table(rows: list[dict[str, object]]) -> None:

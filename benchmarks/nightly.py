@@ -17,12 +17,23 @@ from dataclasses import asdict
 from pathlib import Path
 from typing import Any
 
-from benchmarks.common import GRAPHQUILT, add_graph_options, chosen_graph, make_parser, print_table, score
+from benchmarks.common import (
+    GRAPHQUILT,
+    MARKET_FLOORS,
+    add_graph_options,
+    chosen_graph,
+    make_parser,
+    print_table,
+    score,
+)
 from benchmarks.meter import Meter
 
-FLOORS = {"community": 0.88, "department": 0.91, "link": 0.65, "seam_label": 0.85}
-FLOORS_HOLD_FROM_EDGES = 19e6
-"""The floors were set on the market at 20e6 edges. At 2e6, the peers also score far under that for link."""
+
+def floors_for(edges: int) -> dict[str, float]:
+    """The floors of the largest market that is no larger, since every system scores lower on a small one."""
+    # A market has slightly fewer edges than were asked for, as its held-out pairs are taken out.
+    sizes = [size for size in MARKET_FLOORS if edges >= 0.95 * size]
+    return MARKET_FLOORS[max(sizes)] if sizes else {}
 
 
 def warm_up(scratch: Path) -> None:
@@ -85,7 +96,7 @@ def main() -> None:
     cluster = [f"--workers={options.workers}", f"--stores={options.stores}"] if options.workers else []
     result = measure(chosen_graph(options), options.work, options.cores, cluster, run_options)
     scores = result["scores"]
-    floors = FLOORS if result["edges"] >= FLOORS_HOLD_FROM_EDGES else {}
+    floors = floors_for(result["edges"])
     # A graph that was trained whole has no seams to score.
     missed = [name for name, floor in floors.items() if name in scores and scores[name] < floor]
 

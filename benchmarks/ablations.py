@@ -1,0 +1,142 @@
+"""What is each part of the method worth, and what does it cost?
+
+    python -m benchmarks ablations --graph gowalla --partitions 64 --nodes-per-landmark 200
+    python -m benchmarks ablations --edges 20e6 --partitions 32 --sources 2000
+
+Each row changes one thing in the default run. All are scored on the seams of the default run's cut, and the
+gate lets everything through. `training_cpu` counts the seconds of training alone and of the stitch, and
+`all_cpu` those of every task.
+"""
+
+import tempfile
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import AbstractContextManager, ExitStack
+from functools import partial
+from pathlib import Path
+from typing import Any, NamedTuple
+from unittest.mock import patch
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from benchmarks.common import add_graph_options, chosen_graph, make_parser, print_table, recall
+from benchmarks.inprocess import Published, Run, prepare, run
+from benchmarks.marking import Exam
+from graphquilt.kernels.columns import F32
+from graphquilt.method import gate, schedules
+from graphquilt.method.bias import bias
+from graphquilt.pipeline.published import read_degrees
+from graphquilt.settings import DIMENSION
+
+Patch = Callable[[], AbstractContextManager[Any]]
+NO_GATE = 100.0
+
+
+def no_training_alone() -> AbstractContextManager[Any]:
+    """Nodes stay where the start puts them, which is among their neighbours in the frame."""
+    return patch.object(schedules, "alone", return_value=schedules.alone(effort=0))
+
+
+def steps_a_round(count: int) -> AbstractContextManager[Any]:
+    effort = count / len(schedules.with_neighbours().steps)
+    return patch.object(schedules, "with_neighbours", return_value=schedules.with_neighbours(effort))
+
+
+def no_rotation() -> AbstractContextManager[Any]:
+    align, identity = gate.align, np.eye(DIMENSION, dtype=np.float32)
+    return patch.object(gate, "align", lambda *given: align(*given)._replace(rotation=identity))
+
+
+class Variant(NamedTuple):
+    settings: Mapping[str, object] = {}
+    patches: tuple[Patch, ...] = ()
+    first_changed_step: str = "train"
+
+    def of(self, default: Run) -> Run:
+        with ExitStack() as stack:
+            for each in self.patches:
+                stack.enter_context(each())
+            return default.again(self.first_changed_step, None, None, **self.settings)
+
+
+VARIANTS = {
+    "no training alone": Variant(patches=(no_training_alone,)),
+    # These two spend what was saved on the stitch, and so ask whether it could be better spent there.
+    "no training alone, 4 exchanges": Variant({"stitches": 4}, (no_training_alone,)),
+    "no training alone, 10 steps a round": Variant(patches=(no_training_alone, partial(steps_a_round, 10))),
+    "no training alone, 1 step a round": Variant(patches=(no_training_alone, partial(steps_a_round, 1))),
+    "no stitch": Variant({"stitches": 0}),
+    "1 exchange": Variant({"stitches": 1}),
+    "2 exchanges": Variant({"stitches": 2}),
+    "4 exchanges": Variant({"stitches": 4}),
+    "no rotation": Variant(patches=(no_rotation,)),
+    "random start": Variant({"start": "random"}, first_changed_step="pack"),
+    "random start, no rotation": Variant({"start": "random"}, (no_rotation,), "pack"),
+    "one partition": Variant({"partitions": 1}, first_changed_step="parse"),
+}
+
+
+def biases(done: Run, published: Published) -> F32:
+    """What an export would give each node, in the order of `published`."""
+    tables = [shard.degrees for shard in published.manifest.shards if shard.degrees]
+    buckets = [(table, bucket) for table in tables for bucket in range(table.count)]
+    base_bias, degrees = read_degrees(done.blobs, buckets)
+    return bias(degrees.of(), base_bias)
+
+
+def recall_of(graph: Path, published: Published, sources: int, **columns: F32) -> dict[str, float]:
+    """The referee's recall, which needs a file. The graph's ids must be integers."""
+    table = {
+        "type": pa.array(published.manifest.type_names).take(published.keys.types),
+        "id": published.keys.ids(textual=False),
+        "vector": pa.FixedSizeListArray.from_arrays(published.vectors.ravel(), DIMENSION),
+    }
+    with tempfile.TemporaryDirectory() as scratch:
+        file = Path(scratch, "vectors.parquet")
+        pq.write_table(pa.table(table | columns), file, compression="none", use_dictionary=["type"])
+        return {name: round(value, 4) for name, value in recall(graph, file, sources).items()}
+
+
+def cost(done: Run, default: Run) -> dict[str, float]:
+    """A step that was reused counts for what it cost in the default run."""
+    seconds = {step: sum((default.seconds | done.seconds)[step]) for step in done.steps}
+    training = sum(seconds[name] for name, step in done.steps.items() if step.stage in ("train", "stitch"))
+    return {"training_cpu": round(training, 1), "all_cpu": round(sum(seconds.values()), 1)}
+
+
+def ablate(graph: Path, default: Run, sources: int) -> Iterator[dict[str, object]]:
+    exam, seams = Exam(graph) if (graph / "truth/labels.parquet").exists() else None, default.published()
+
+    def row(name: str, done: Run) -> dict[str, object]:
+        published = done.published()
+        recalled = recall_of(graph, published, sources, bias=biases(done, published))
+        return {
+            "variant": name,
+            **recalled,
+            **(exam.mark(published, seams) if exam else {}),
+            **cost(done, default),
+        }
+
+    yield row("default", default)
+    yield {"variant": "no bias", **recall_of(graph, seams, sources)}
+    kept = [ref for results in default.results.values() for each in results for ref in each.blobs.values()]
+    for name, variant in VARIANTS.items():
+        yield row(name, variant.of(default))
+        default.blobs.sweep(default.space, kept)
+
+
+def main() -> None:
+    parser = make_parser(__doc__)
+    add_graph_options(parser)
+    parser.add_argument("--partitions", type=int, default=32)
+    parser.add_argument("--nodes-per-landmark", type=int)
+    parser.add_argument("--sources", type=int, default=0, help="sample so many for the recall; 0 is all")
+    parser.add_argument("--processes", type=int, default=8)
+    options = parser.parse_args()
+
+    graph = chosen_graph(options)
+    settings = {"partitions": options.partitions, "nodes_per_landmark": options.nodes_per_landmark}
+    with tempfile.TemporaryDirectory(dir=options.work) as scratch:
+        spec, blobs = prepare(graph, scratch, None, max_alignment_error=NO_GATE, **settings)
+        print_table(list(ablate(graph, run(spec, blobs, options.processes), options.sources)))
