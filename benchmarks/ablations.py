@@ -3,13 +3,13 @@
     python -m benchmarks ablations --graph gowalla --partitions 64 --nodes-per-landmark 200
     python -m benchmarks ablations --edges 20e6 --partitions 32 --sources 2000
 
-Each row changes one thing in the default run. All are scored on the seams of the default run's cut, and the
-gate lets everything through. `training_cpu` counts the seconds of training alone and of the stitch, and
-`all_cpu` those of every task.
+Each row is a variant of the default run. All are scored on the seams of the default run's cut, and the
+gate lets everything through. `training_cpu` counts the seconds of the stages train and stitch, which
+include the start, the rotation and the gate. `all_cpu` counts those of every task.
 """
 
 import tempfile
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, ExitStack
 from functools import partial
 from pathlib import Path
@@ -73,6 +73,11 @@ VARIANTS = {
     "no rotation": Variant(patches=(no_rotation,)),
     "random start": Variant({"start": "random"}, first_changed_step="pack"),
     "random start, no rotation": Variant({"start": "random"}, (no_rotation,), "pack"),
+    # The stitch repairs much of a missing rotation, so these two show the rotation's own effect.
+    "random start, no stitch": Variant({"start": "random", "stitches": 0}, first_changed_step="pack"),
+    "random start, no stitch, no rotation": Variant(
+        {"start": "random", "stitches": 0}, (no_rotation,), "pack"
+    ),
     "one partition": Variant({"partitions": 1}, first_changed_step="parse"),
 }
 
@@ -105,7 +110,7 @@ def cost(done: Run, default: Run) -> dict[str, float]:
     return {"training_cpu": round(training, 1), "all_cpu": round(sum(seconds.values()), 1)}
 
 
-def ablate(graph: Path, default: Run, sources: int) -> Iterator[dict[str, object]]:
+def ablate(graph: Path, default: Run, variants: Iterable[str], sources: int) -> Iterator[dict[str, object]]:
     exam, seams = Exam(graph) if (graph / "truth/labels.parquet").exists() else None, default.published()
 
     def row(name: str, done: Run) -> dict[str, object]:
@@ -121,8 +126,8 @@ def ablate(graph: Path, default: Run, sources: int) -> Iterator[dict[str, object
     yield row("default", default)
     yield {"variant": "no bias", **recall_of(graph, seams, sources)}
     kept = [ref for results in default.results.values() for each in results for ref in each.blobs.values()]
-    for name, variant in VARIANTS.items():
-        yield row(name, variant.of(default))
+    for name in variants:
+        yield row(name, VARIANTS[name].of(default))
         default.blobs.sweep(default.space, kept)
 
 
@@ -132,6 +137,7 @@ def main() -> None:
     parser.add_argument("--partitions", type=int, default=32)
     parser.add_argument("--nodes-per-landmark", type=int)
     parser.add_argument("--sources", type=int, default=0, help="sample so many for the recall; 0 is all")
+    parser.add_argument("--only", nargs="+", choices=VARIANTS, default=list(VARIANTS), metavar="VARIANT")
     parser.add_argument("--processes", type=int, default=8)
     options = parser.parse_args()
 
@@ -139,4 +145,4 @@ def main() -> None:
     settings = {"partitions": options.partitions, "nodes_per_landmark": options.nodes_per_landmark}
     with tempfile.TemporaryDirectory(dir=options.work) as scratch:
         spec, blobs = prepare(graph, scratch, None, max_alignment_error=NO_GATE, **settings)
-        print_table(list(ablate(graph, run(spec, blobs, options.processes), options.sources)))
+        print_table(list(ablate(graph, run(spec, blobs, options.processes), options.only, options.sources)))

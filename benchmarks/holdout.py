@@ -1,6 +1,6 @@
-"""What share of a finished run's time went on scoring itself.
+"""What share of a finished run's time went on scoring itself?
 
-    graphquilt status --home DIR --json | python benchmarks/holdout.py
+    graphquilt status --home DIR --json | python -m benchmarks holdout
 
 It counts the three steps that exist only for the score. Choosing and setting aside the sample is done within
 other steps: compare those with a run that has `holdout_share = 0`, or profile them.
@@ -9,10 +9,13 @@ other steps: compare those with a run that has `holdout_share = 0`, or profile t
 import json
 import sys
 
+from benchmarks.common import make_parser
+
 STEPS = ("choose_questions", "rank_targets", "score")
 
 
 def main() -> None:
+    make_parser(__doc__).parse_args()
     status = json.load(sys.stdin)
     steps = {step["name"]: step for step in status["steps"]}
     all_cpu = sum(stage["cpu_seconds"] for stage in status["stages"])
@@ -22,7 +25,3 @@ def main() -> None:
     print(f"CPU: {cpu:.2f} s of {all_cpu:.1f} s, which is {cpu / all_cpu:.1%}")
     print(f"wall: {wall:.2f} s of {status['seconds']:.1f} s, which is {wall / status['seconds']:.1%}")
     print({name: value for name, value in status["holdout"].items() if not name.startswith("by_")})
-
-
-if __name__ == "__main__":
-    main()
