@@ -1,15 +1,22 @@
 """Do runs that continue one another stay as good as fresh runs, and do their vectors stay put?
 
-    python -m benchmarks nights --edges 20e6 --nights 10
-    python -m benchmarks nights --graph yelp --partitions 16
+    python -m benchmarks nights --edges 20e6 --nights 30 --every 5
+    python -m benchmarks nights --graph yelp --partitions 16 --nights 30 --every 1
 
-Each run continues the last, and is compared with a fresh run of the same graph.
-The market's nights come from `graphquilt synth`. On a given graph, 1% of the nodes are replaced each night,
-and 3.5% of the edges come or go. `cosine` is between the two nights' vectors of every node that stayed.
-The `new_` scores count only tonight's new nodes.
+Each run continues the last, and is compared with a fresh run of the same graph. The market's nights come from
+`graphquilt synth`. On a given graph, 1% of the nodes are replaced each night, and 3.5% of the edges come or
+go. It prints three tables:
+
+1. Every continued night. `cosine` is between the two nights' vectors of all the nodes that stayed, `balance`
+   is the work of the least and the most loaded partition, and `own_recall` is the score that the run gave
+   itself. `trouble` says whether it was retrained, replanned, or would have been held.
+2. The compared nights. `recall` is Recall@20 with the bias. `new_source` and `new_target` count only the
+   held-out edges from and to that night's new nodes.
+3. Those recalls over all the compared nights, since one night has too few new nodes to tell 2%.
 """
 
 import shutil
+import sys
 import tempfile
 from pathlib import Path
 
@@ -19,11 +26,20 @@ import pyarrow.parquet as pq
 
 from benchmarks.common import make_parser, print_table
 from benchmarks.inprocess import Published, Run, prepare, run
-from benchmarks.marking import Exam
-from benchmarks.referee.score import reciprocal_ranks, unit
+from benchmarks.marking import Exam, ring_recall
+from benchmarks.recommending import Questions, biases, questions
+from graphquilt.kernels.columns import F64
 from graphquilt.kernels.randomness import hashes
+from graphquilt.method.partitioning import WORK_OF_A_NODE
+from graphquilt.pipeline.facts import RunFacts
+from graphquilt.runs.checks import Figures, concerns
+from graphquilt.settings import CheckSettings
 from graphquilt.synth.recipe import Recipe
 from graphquilt.synth.writing import write_graph
+
+Row = dict[str, object]
+Recalls = dict[str, F64]
+"""By the name of a subset of the edges: a row for each run that is compared, and a column for each source."""
 
 NODE_TURNOVER, EDGE_TURNOVER, EDGES_PRESENT = 0.01, 0.015, 0.85
 
@@ -42,14 +58,12 @@ def _renamed(table: pa.Table, night: int) -> pa.Table:
 
 
 def write_churned(graph: Path, out: Path, night: int) -> None:
-    edges, labels = pq.read_table(graph / "edges"), pq.read_table(graph / "truth/labels.parquet")
+    tables = {f"truth/{file.name}": pq.read_table(file) for file in graph.glob("truth/*.parquet")}
+    edges = pq.read_table(graph / "edges")
     present = (_phases(np.arange(len(edges))) + EDGE_TURNOVER * night) % 1 < EDGES_PRESENT
-    tables = {
-        "edges/all.parquet": edges.filter(present),
-        "nodes/all.parquet": labels.select(["type", "id"]),
-        "truth/labels.parquet": labels,
-        "truth/heldout.parquet": pq.read_table(graph / "truth/heldout.parquet"),
-    }
+    tables["edges/all.parquet"] = edges.filter(present)
+    if "truth/labels.parquet" in tables:
+        tables["nodes/all.parquet"] = tables["truth/labels.parquet"].select(["type", "id"])
     for name, table in tables.items():
         (out / name).parent.mkdir(parents=True, exist_ok=True)
         pq.write_table(_renamed(table, night), out / name)
@@ -60,62 +74,114 @@ def cosine_of_returning_nodes(before: Published, after: Published) -> float:
     return float(np.einsum("ij,ij->i", before.vectors[rows[rows >= 0]], after.vectors[rows >= 0]).mean())
 
 
-def scores_of_new_nodes(exam: Exam, before: Published, after: Published) -> dict[str, float]:
-    vectors, new = after.vectors[exam.rows(after)], exam.rows(before) < 0
-    labels, labelled_new = exam.labels["community"].to_numpy(), new[exam.nodes]
-    sums = np.zeros((labels.max() + 1, vectors.shape[1]), np.float32)
-    np.add.at(sums, labels[~labelled_new], vectors[exam.nodes[~labelled_new]])
-    nearest = (vectors[exam.nodes[labelled_new]] @ unit(sums).T).argmax(axis=1)
-    ranks = reciprocal_ranks(vectors, exam.src, exam.dst, exam.relation)[new[exam.src] | new[exam.dst]]
+def _figures(done: Run) -> Figures:
+    facts = RunFacts.model_validate(done.results["write_manifest"][0].facts)
+    assert facts.census is not None
+    return Figures(facts.edges, facts.census.nodes, facts.census.edges, facts.drift, facts.holdout)
+
+
+def _own_recall(done: Run) -> float:
+    return round(float(done.facts("score", "recall")[0] or 0), 3)
+
+
+def health(last: Run, tonight: Run) -> Row:
+    arcs, errors = np.array(tonight.facts("pack", "arcs")), tonight.facts("train", "errors")
+    work = arcs + WORK_OF_A_NODE * np.array(tonight.facts("train", "nodes"))
+    trouble = concerns(_figures(tonight), _figures(last), CheckSettings())
+    trouble += ["replanned"] * (tonight.spec.continuation != "brief")
+    trouble += ["retrained"] * any(len(each) > 1 for each in errors)
     return {
-        "new_community": round(float((nearest == labels[labelled_new]).mean()), 3),
-        "new_link": round(float(ranks.mean()), 3),
+        "cosine": round(cosine_of_returning_nodes(last.published(), tonight.published()), 3),
+        "cut": round(sum(tonight.facts("pack", "cut_arcs")) / int(arcs.sum()), 3),
+        "balance": f"{work.min() / work.mean():.2f} to {work.max() / work.mean():.2f}",
+        "worst_error": round(max(each[0] for each in errors), 2),
+        "own_recall": _own_recall(tonight),
+        "trouble": "; ".join(trouble),
     }
 
 
-def describe(exam: Exam, before: Published, tonight: Run) -> dict[str, object]:
-    after, arcs = tonight.published(), tonight.facts("pack", "arcs")
-    return {
-        "cosine": round(cosine_of_returning_nodes(before, after), 3),
-        **{name: mark for name, mark in exam.mark(after).items() if name != "seam_link"},
-        **scores_of_new_nodes(exam, before, after),
-        "cut": round(sum(tonight.facts("pack", "cut_arcs")) / sum(arcs), 3),
-        "balance": round(max(arcs) / float(np.median(arcs)), 2),
-        "worst_error": round(max(errors[0] for errors in tonight.facts("train", "errors")), 2),
-        "cpu_seconds": round(sum(map(sum, tonight.seconds.values())), 1),
+def recalls(graph: Path, last: Run, runs: list[Run], sources: int) -> Recalls:
+    """Ask all the runs, which are of the same graph, the same questions."""
+    published = [each.published() for each in runs]
+    new = last.published().keys.find(published[0].keys) < 0
+    asked, answers = questions(graph, published[0], sources, new), []
+    for done, its in zip(runs, published, strict=True):
+        rows = its.keys.find(published[0].keys)
+        scoring = its.vectors[rows], biases(done.blobs, its)[rows], done.processes
+        answers.append([kind.found(*scoring) for kind in asked])
+    subsets = {
+        "recall": [kind.sampled for kind in asked],
+        "new_source": [new[kind.src] for kind in asked],
+        "new_target": [new[kind.dst] for kind in asked],
     }
+    return {
+        name: np.stack(
+            [np.concatenate(list(map(Questions.recalls, asked, each, counted))) for each in answers]
+        )
+        for name, counted in subsets.items()
+    }
+
+
+def _marks(graph: Path, runs: dict[str, Run], found: Recalls) -> list[Row]:
+    exam, rows = Exam(graph) if (graph / "truth/labels.parquet").exists() else None, []
+    for place, (name, done) in enumerate(runs.items()):
+        marks = exam.mark(done.published()) if exam else {}
+        row: Row = {subset: round(float(each[place].mean()), 4) for subset, each in found.items()}
+        row["own_recall"] = _own_recall(done)
+        row |= {mark: marks[mark] for mark in ("community", "link", "fine_link") if mark in marks}
+        if (graph / "truth/rings.parquet").exists():
+            row["shopper_rings"] = ring_recall(graph, done.published(), "shopper")
+        rows.append({"run": name, **row, "cpu_seconds": round(sum(map(sum, done.seconds.values())))})
+    return rows
+
+
+def pooled(nights: list[Recalls]) -> list[Row]:
+    """The first run against the second. Both answered the same questions, so the error is that of pairs."""
+    rows: list[Row] = []
+    for name in nights[0]:
+        continued, fresh = np.concatenate([night[name] for night in nights], axis=1)
+        change = (continued - fresh) / fresh.mean()
+        means = {"continued": round(continued.mean(), 4), "fresh": round(fresh.mean(), 4)}
+        change_and_error = f"{change.mean():+.1%} ± {change.std() / np.sqrt(len(change)):.1%}"
+        rows.append({"edges": name, "sources": len(fresh), **means, "change": change_and_error})
+    return rows
 
 
 def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("--edges", type=float, default=20e6)
+    parser.add_argument("--seed", type=int, default=0, help="seeds the market")
     parser.add_argument("--graph", type=Path, help="a graph with its truth, in place of the market")
     parser.add_argument("--partitions", type=int)
-    parser.add_argument("--nights", type=int, default=10)
-    parser.add_argument(
-        "--every", type=int, default=3, help="report the first night, and then one in so many"
-    )
+    parser.add_argument("--nights", type=int, default=30)
+    parser.add_argument("--every", type=int, default=5, help="compare one night in so many with a fresh run")
+    parser.add_argument("--sources", type=int, default=20_000, help="how many sources a night's recall asks")
     parser.add_argument("--processes", type=int, default=8)
     options = parser.parse_args()
 
-    rows, last = [], None
+    nights, marks, found, last = [], [], [], None
     with tempfile.TemporaryDirectory() as scratch:
         for night in range(options.nights + 1):
             graph = Path(scratch, "graph")
             if options.graph:
                 write_churned(options.graph, graph, night)
             else:
-                write_graph(graph, Recipe(edges=int(options.edges), night=night), options.processes)
+                recipe = Recipe(edges=int(options.edges), seed=options.seed, night=night)
+                write_graph(graph, recipe, options.processes)
             spec, blobs = prepare(graph, Path(scratch, "blobs"), partitions=options.partitions)
             continued = spec.model_copy(update={"previous": last and last.manifest})
             tonight = run(continued, blobs, options.processes, space=f"night-{night}")
-            if last and (night - 1) % options.every == 0:
-                exam, before = Exam(graph), last.published()
-                fresh = run(spec, blobs, options.processes, space="fresh")
-                rows.append({"night": night, "run": "continued", **describe(exam, before, tonight)})
-                rows.append({"night": night, "run": "fresh", **describe(exam, before, fresh)})
+            if last:
+                nights.append({"night": night, **health(last, tonight)})
+                print(nights[-1], file=sys.stderr)
+            if last and night % options.every == 0:
+                runs = {"continued": tonight, "fresh": run(spec, blobs, options.processes, space="fresh")}
+                found.append(recalls(graph, last, list(runs.values()), options.sources))
+                marks += [{"night": night, **row} for row in _marks(graph, runs, found[-1])]
+                print(*marks[-2:], sep="\n", file=sys.stderr)
             for space in ("input", "fresh", f"night-{night - 1}"):
                 blobs.sweep(space)
             shutil.rmtree(graph)
             last = tonight
-    print_table(rows)
+    for table in (nights, marks, pooled(found)):
+        print_table(table)

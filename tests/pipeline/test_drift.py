@@ -1,0 +1,74 @@
+"""In a market that drifts, continued runs recommend as well as fresh ones, and fraud rings stay together."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from benchmarks.inprocess import prepare, run
+from benchmarks.marking import ring_recall
+from benchmarks.nights import health, recalls
+from benchmarks.recommending import biases, questions
+from benchmarks.referee import recall as referee
+from graphquilt.synth.recipe import Recipe
+from graphquilt.synth.writing import write_graph
+
+NIGHTS_A_RUN = 5
+"""A month takes only six runs if each meets five nights' changes, which is also harder for them."""
+
+
+def embed(folder, night, last=None):
+    graph = folder / f"graph-{night}"
+    if not graph.exists():
+        write_graph(graph, Recipe(edges=400_000, night=night, rings=20), threads=1)
+    return run(*prepare(graph, folder / "blobs", last and last.manifest, partitions=4))
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    return tmp_path_factory.mktemp("drift")
+
+
+@pytest.fixture(scope="module")
+def month(folder):
+    runs = [embed(folder, 0)]
+    for night in range(NIGHTS_A_RUN, 31, NIGHTS_A_RUN):
+        runs.append(embed(folder, night, runs[-1]))
+    return runs
+
+
+def test_no_sound_night_is_held_replanned_or_retrained_and_the_space_stays_put(month):
+    for night in map(health, month, month[1:]):
+        assert night["trouble"] == ""
+        assert night["cosine"] >= 0.9
+
+
+def test_after_a_month_a_continued_run_recommends_as_well_as_a_fresh_one(folder, month):
+    found = recalls(folder / "graph-30", month[-2], [month[-1], embed(folder, 30)], 20_000)
+    continued, fresh = found["recall"].mean(axis=1)
+    print({k: (v.mean(axis=1), v.shape) for k, v in found.items()})
+    assert continued >= 0.98 * fresh
+    # There are only a few hundred such edges, so the standard error is about 3%.
+    continued, fresh = np.hstack([found["new_source"], found["new_target"]]).mean(axis=1)
+    assert continued >= 0.92 * fresh
+
+
+@pytest.mark.parametrize(("node_type", "least"), [("shopper", 0.75), ("product", 0.9)])
+def test_a_ring_member_is_nearest_to_its_fellows_fresh_and_after_a_month(folder, month, node_type, least):
+    for done in (month[0], month[-1]):
+        print(ring_recall(folder / "graph-0", done.published(), node_type))
+        assert ring_recall(folder / "graph-0", done.published(), node_type) >= least
+
+
+def test_the_benchmarks_recall_is_the_referees(folder, month):
+    graph, published = folder / "graph-0", month[0].published()
+    keys, added = published.keys, biases(month[0].blobs, published)
+    vectors = pa.FixedSizeListArray.from_arrays(published.vectors.ravel(), published.vectors.shape[1])
+    types = np.array(published.manifest.type_names)[keys.types]
+    export = pa.table({"type": types, "id": keys.words, "vector": vectors, "bias": added})
+    pq.write_table(export, folder / "export.parquet")
+    expected = referee.score(graph, folder / "export.parquet", most_sources=0)
+
+    asked = questions(graph, published, 1_000_000, np.zeros(len(keys), np.bool_))
+    ours = np.hstack([kind.recalls(kind.found(published.vectors, added, 1), kind.sampled) for kind in asked])
+    assert (len(ours), ours.mean()) == (expected["sources"], pytest.approx(expected["recall@20"], abs=5e-4))
