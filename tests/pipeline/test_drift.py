@@ -2,6 +2,7 @@
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
@@ -17,11 +18,11 @@ NIGHTS_A_RUN = 5
 """A month takes only six runs if each meets five nights' changes, which is also harder for them."""
 
 
-def embed(folder, night, last=None):
+def embed(folder, night, last=None, partitions=4):
     graph = folder / f"graph-{night}"
     if not graph.exists():
         write_graph(graph, Recipe(edges=400_000, night=night, rings=20), threads=1)
-    return run(*prepare(graph, folder / "blobs", last and last.manifest, partitions=4))
+    return run(*prepare(graph, folder / "blobs", last and last.manifest, partitions=partitions))
 
 
 @pytest.fixture(scope="module")
@@ -46,7 +47,6 @@ def test_no_sound_night_is_held_replanned_or_retrained_and_the_space_stays_put(m
 def test_after_a_month_a_continued_run_recommends_as_well_as_a_fresh_one(folder, month):
     found = recalls(folder / "graph-30", month[-2], [month[-1], embed(folder, 30)], 20_000)
     continued, fresh = found["recall"].mean(axis=1)
-    print({k: (v.mean(axis=1), v.shape) for k, v in found.items()})
     assert continued >= 0.98 * fresh
     # There are only a few hundred such edges, so the standard error is about 3%.
     continued, fresh = np.hstack([found["new_source"], found["new_target"]]).mean(axis=1)
@@ -56,8 +56,23 @@ def test_after_a_month_a_continued_run_recommends_as_well_as_a_fresh_one(folder,
 @pytest.mark.parametrize(("node_type", "least"), [("shopper", 0.75), ("product", 0.9)])
 def test_a_ring_member_is_nearest_to_its_fellows_fresh_and_after_a_month(folder, month, node_type, least):
     for done in (month[0], month[-1]):
-        print(ring_recall(folder / "graph-0", done.published(), node_type))
         assert ring_recall(folder / "graph-0", done.published(), node_type) >= least
+
+
+def test_a_ring_that_arrives_whole_is_found_on_its_first_night(tmp_path):
+    """Its nodes have no vectors yet, so they can pull each other only if they share a partition."""
+    write_graph(tmp_path / "graph-0", Recipe(edges=400_000, rings=20), threads=1)
+    members = pq.read_table(tmp_path / "graph-0/truth/rings.parquet")["id"].combine_chunks()
+    for file in list((tmp_path / "graph-0").rglob("*.parquet")):
+        table, copy = pq.read_table(file), tmp_path / "graph-1" / file.relative_to(tmp_path / "graph-0")
+        for name in {"id", "src", "dst"} & set(table.column_names):
+            renamed = pc.if_else(pc.is_in(table[name], members), pc.negate(table[name]), table[name])
+            table = table.set_column(table.column_names.index(name), name, renamed)
+        copy.parent.mkdir(parents=True, exist_ok=True)
+        pq.write_table(table, copy)
+    tonight = embed(tmp_path, 1, embed(tmp_path, 0, partitions=12), partitions=12)
+    assert tonight.spec.continuation == "brief"
+    assert ring_recall(tmp_path / "graph-1", tonight.published(), "shopper") >= 0.7
 
 
 def test_the_benchmarks_recall_is_the_referees(folder, month):

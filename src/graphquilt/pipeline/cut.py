@@ -11,7 +11,7 @@ import numpy as np
 
 from graphquilt.dataflow import Outputs, Shuffle, Table, Task, step
 from graphquilt.kernels.columns import I32, I64, Columns, Mask, Ragged, Weights, Width
-from graphquilt.kernels.grouping import group
+from graphquilt.kernels.grouping import group, renumber
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import handles, partitioning
 from graphquilt.method.arcs import MOST_ARCS
@@ -33,9 +33,14 @@ class Prices(Columns):
 
 
 @step("cut", per="shard")
-def seed_cut(task: Task, seeds: Shuffle[Owners]) -> Table[Bids]:
-    """Turn the partitions that `make_frame` gave the shard's landmarks into bids, for the first vote."""
-    return Table.write(task, Bids(partitioning.firm_bids(seeds.rows.partitions)))
+def seed_cut(task: Task, seeds: Shuffle[Owners], history: History, start: Start) -> Table[Bids]:
+    """The bids for the first vote: the partitions that `make_frame` gave the landmarks, or last night's."""
+    if not start.same_cut:
+        return Table.write(task, Bids(partitioning.firm_bids(seeds.rows.partitions)))
+    bids, new = partitioning.firm_bids(history.partitions), history.partitions == NEW
+    seed = derive(task.spec.settings.seed, "new nodes", task.index)
+    bids[new] = partitioning.random_firm_bids(int(new.sum()), layout(task.spec).partitions, seed)
+    return Table.write(task, Bids(bids))
 
 
 class Voted(Outputs):
@@ -58,9 +63,7 @@ def vote(
     """See where the neighbours of the shard's nodes went in the last round, and bid anew."""
     shards, partitions = layout(task.spec)
     if start.same_cut and turn < ROUNDS:
-        # Last night's cut needs only the final round. Until then, each node bids for where it was.
-        anywhere = np.arange(len(history.partitions), dtype=np.int32) % partitions
-        bids = partitioning.firm_bids(np.where(history.partitions == NEW, anywhere, history.partitions))
+        bids = _group_new_nodes(graph, last_bids, history)
         return Voted(Table.write(task, Bids(bids)), sample=Bids(bids[:0]))
 
     # A hub's neighbours cannot all be in its partition, so where it is tells them nothing.
@@ -79,6 +82,25 @@ def vote(
     count = -(-per_partition * partitions // shards)
     sample = partitioning.sample_by_work(graph.lengths + WORK_OF_A_NODE, count)
     return Voted(Table.write(task, Bids(bids)), sample=Bids(bids[sample]))
+
+
+def _group_new_nodes(graph: Graph, last_bids: Table[Bids], history: History) -> I32:
+    """An early round for last night's cut, which needs only the final vote. Returning nodes stay put.
+
+    A new node has no vector for other partitions to gather, so an edge between two new nodes is trained only
+    if one partition owns both. Each new node therefore copies the highest bid among its new neighbours and
+    itself. After two rounds, a dense group that arrived together mostly agrees on one partition.
+    """
+    new = np.flatnonzero(history.partitions == NEW).astype(np.int32)
+    arcs = graph.arcs.of_nodes(new)
+    # The followers of a new hub would be too many for one partition.
+    arcs = arcs.where(handles.degrees(graph.handles.take(arcs.heads)) < MOST_ARCS)
+    nodes, heads = renumber(graph.handles.take(new), graph.handles.take(arcs.heads))
+    offers = look_up(last_bids, nodes).bids[:, 0]
+    labels = history.partitions.copy()
+    labels[new] = offers[: len(new)]
+    np.maximum.at(labels, new.take(arcs.tails()), offers.take(heads))
+    return partitioning.firm_bids(labels)
 
 
 def _pinned(graph: Graph, turn: int, start: Start) -> Mask:

@@ -21,7 +21,7 @@ from graphquilt.pipeline.train import stitch_rounds, train
 
 __all__ = ["CODE_VERSION", "layout", "plan"]
 
-CODE_VERSION = "17"
+CODE_VERSION = "18"
 """Raise this whenever the bytes of any task change, since a run cannot be resumed across versions."""
 
 
@@ -42,7 +42,7 @@ def plan(spec: RunSpec) -> list[Step]:
     frame = distribute_frame(framed.vectors, numbered.nodes)
 
     # Cut: give every node to one partition.
-    bids, prices = seed_cut(framed.seeds), None
+    bids, prices = seed_cut(framed.seeds, history, framed.start), None
     for turn in range(1, ROUNDS + 1):
         voted = vote(turn, collected.graph, bids, prices, sizes, history, framed.start)
         bids, prices = voted.bids, price(joined(voted.sample), prices)
