@@ -24,7 +24,7 @@ from benchmarks.shapes import SHAPES, edge_table, write_graph
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import F32
 from graphquilt.kernels.linalg import unit
-from graphquilt.method import gate, training
+from graphquilt.method import gate
 from graphquilt.method.model import Model
 from graphquilt.method.subgraph import Subgraph
 from graphquilt.pipeline import train
@@ -43,6 +43,11 @@ def after_training(spoil: Callable[[Subgraph, F32], None]) -> Damage:
         return align(piece, model, *rest)
 
     return lambda: mock.patch.object(gate, "align", spoiled)
+
+
+def _skip_training() -> AbstractContextManager[Any]:
+    """Only the partition's training is skipped. The gate uses the trainer too, and must keep working."""
+    return mock.patch.object(train, "training", mock.Mock())
 
 
 def _noise(_: Subgraph, vectors: F32) -> None:
@@ -71,7 +76,7 @@ def _scramble() -> AbstractContextManager[Any]:
 
 
 DAMAGES: dict[str, Damage] = {
-    "untrained": lambda: mock.patch.object(training, "train", lambda *_: None),
+    "untrained": _skip_training,
     "noise": after_training(_noise),
     "noise but for anchors": after_training(_noise_but_for_anchors),
     "scrambled anchors": _scramble,
