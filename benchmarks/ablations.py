@@ -35,7 +35,8 @@ NO_GATE = 100.0
 
 def no_training_alone() -> AbstractContextManager[Any]:
     """Nodes stay where the start puts them, which is among their neighbours in the frame."""
-    return patch.object(schedules, "alone", return_value=schedules.alone(effort=0))
+    standing_still = schedules.alone(effort=1)._replace(steps=[schedules.Step(learning_rate=0)])
+    return patch.object(schedules, "alone", return_value=standing_still)
 
 
 def steps_a_round(count: int) -> AbstractContextManager[Any]:

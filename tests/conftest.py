@@ -1,6 +1,7 @@
 """Fixtures that more than one package's tests use."""
 
 import json
+import os
 import random
 import shutil
 import socket
@@ -17,6 +18,15 @@ from tests.local_cluster import LocalCluster
 
 S3_BUCKET = "graphs"
 S3_KEY, S3_SECRET = "tester", "not-a-secret"
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Put each of the longest tests at the start of another process's share, so that they overlap."""
+    longest = [item for item in items if item.path.name == "test_promises.py"]
+    share = len(items) // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1")) + 1
+    items[:] = [item for item in items if item not in longest]
+    for number, item in enumerate(longest):
+        items.insert(number * share, item)
 
 
 def _free_ports(count: int) -> list[int]:

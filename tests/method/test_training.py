@@ -91,7 +91,7 @@ def test_a_step_follows_the_formula():
     gradient = pull - confidence[:, None] * push
     across = gradient - (gradient * start).sum(axis=1, keepdims=True) * start
     assert np.linalg.norm(model.vectors - unit((start + 0.5 * across).astype("f4")), axis=1).max() < 0.015
-    assert model.log_partition == pytest.approx(confidence * logs, abs=0.05)
+    assert model.log_z == pytest.approx(confidence * logs, abs=0.05)
 
 
 def test_training_finds_communities_and_leaves_slow_rows_alone():

@@ -56,7 +56,7 @@ def plan(
         return
     print(f"{job.nodes:,} nodes, {job.edges:,} edges, {job.partitions:,} partitions\n")
     print_table(stages)
-    print("\nDisk and memory are a machine's peak. The frame is trained beside the cut.")
+    print("\nDisk and memory are a machine's peak.")
     print(f"About {timedelta(seconds=round(found.seconds))} on {machines:,} machine(s).")
     if fewest:
         disk = max(cost.disk_gb for cost in estimate(job, fleet._replace(machines=fewest)).steps)

@@ -2,16 +2,16 @@
 
 A step is a function. Its parameters are its inputs, and its result is its output:
 
-    class Degrees(Frozen):
-        nodes_by_grade: list[int]
+    class DegreeHistogram(Frozen):
+        nodes_by_power_of_two: list[int]
 
     @step("index", per="shard")
-    def count_degrees(task: Task, nodes: Nodes) -> Degrees: ...
+    def count_degrees(task: Task, degrees: Degrees) -> DegreeHistogram: ...
 
 In the plan, calling a step runs nothing. The call returns a placeholder for the step's result, which has the
 result's type, and passing that to another step is what makes one depend on the other:
 
-    degrees = total(count_degrees(numbered.nodes))
+    histogram = total(count_degrees(numbered.degrees))
 
 What a step returns decides how it travels:
 

@@ -139,7 +139,8 @@ class StepFunction(Generic[P, R]):
         if value.reading == "own" and source.per != self.per:
             raise PlanError(
                 f"{where} runs once per {self.per}, and {value.call.name} once per {source.per}, so no part "
-                "of that output is its own: pass every(...), joined(...) or total(...) of it"
+                f"of that output is its own: declare it per={source.per!r}, or pass every(...), joined(...) "
+                "or total(...) of that output"
             )
 
 

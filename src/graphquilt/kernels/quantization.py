@@ -9,7 +9,7 @@ from typing import Annotated, Any, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from graphquilt.kernels.columns import F32, U8, Mask, Width
+from graphquilt.kernels.columns import F32, U8, Width
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.linalg import empty_vectors, inverse_length
 from graphquilt.kernels.simd import WIDTH, larger, largest, load, load_integers, splat, store
@@ -50,10 +50,6 @@ def _decode(integers: NDArray[Any], scales: F32, vectors: F32) -> None:
 def parts(codes: U8) -> tuple[NDArray[Any], F32]:
     """Views of the codes' integers and of their scales. Each row of integers ends with its scale's bytes."""
     return codes.view(f"i{codes.shape[1] // DIMENSION}"), codes.view(np.float32)[:, -1]
-
-
-def are_zero(codes: U8) -> Mask:
-    return np.asarray(~parts(codes)[0][:, :DIMENSION].any(axis=1))
 
 
 def encode(vectors: F32, bits: int = 8) -> U8:

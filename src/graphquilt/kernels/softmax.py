@@ -98,8 +98,9 @@ def push_away(
     columns = -(-len(negatives) // _PANEL) * _PANEL
     by_dimension, by_negative = _lay_out(table, negatives, columns)
     # A node's numbers are halved and raised by 64 to fit in seven bits, which adds to every score.
+    # Halving rounds down by a quarter on average, so 63.75 times the negative's sum is taken off again.
     slope, terms = _BITS_PER_E / temperature / (SCALE * SCALE / 2), _aligned(2, columns)
-    terms[0] = _BITS_OF_ONE / 4
+    terms[0] = _BITS_OF_ONE / 4  # These are the bits of 2^-95, so the padding counts for nothing.
     for j, row in enumerate(negatives):
         raised = np.int32(0)
         for k in range(DIMENSION):

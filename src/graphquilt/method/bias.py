@@ -14,12 +14,12 @@ TEMPERATURE = 0.125
 _CROWDING = 0.9
 
 
-def base_bias(log_partition: F32) -> F32:
-    """The part of the bias that is not degree. `log_partition` is the trainer's estimate for each node.
+def base_bias(log_z: F32) -> F32:
+    """The part of the bias that is not degree. `log_z` is the trainer's estimate for each node.
 
     A node in a crowded region has a high cosine with many others, so each of those says less about it.
     """
-    return np.asarray(-_CROWDING * TEMPERATURE * log_partition.clip(min=-1), np.float32)
+    return np.asarray(-_CROWDING * TEMPERATURE * log_z.clip(min=-1), np.float32)
 
 
 def bias(degrees: I64, base_bias: F32, temperature: float = TEMPERATURE) -> F32:

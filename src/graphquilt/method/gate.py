@@ -34,12 +34,19 @@ def align(subgraph: Subgraph, model: Model, schedule: Schedule, seed: int) -> Al
     rows, frame = anchors.rows[~anchors.held_out], anchors.frame[~anchors.held_out]
     arcs_in = np.bincount(subgraph.arcs.heads, minlength=subgraph.size).astype(np.float32)
     fitted = procrustes.fit(vectors[rows], frame, np.sqrt(1 + arcs_in[rows]))
-    if not np.isfinite(vectors).all():
+    if not np.isfinite(vectors).all() or _has_untrained_nodes(subgraph, model):
         return Alignment(fitted.rotation, 1.0)
     landed = _relearn_held_out(subgraph, model, arcs_in, schedule, seed)
     everywhere = anchors.frame[anchors.is_global]
     error = procrustes.alignment_error(fitted, landed, anchors.frame[anchors.held_out], everywhere)
     return Alignment(fitted.rotation, max(error, _ranking_error(subgraph, model)))
+
+
+def _has_untrained_nodes(subgraph: Subgraph, model: Model) -> bool:
+    """The start alone leaves nodes near their neighbours in the frame, so the tests would not notice."""
+    anchors, nodes = subgraph.anchors, subgraph.arcs.nodes
+    may_stand_still = subgraph.mask(anchors.rows[~anchors.held_out])[:nodes] | (subgraph.arcs.counts() == 0)
+    return not (model.trained[:nodes] | may_stand_still).all()
 
 
 def _relearn_held_out(subgraph: Subgraph, model: Model, arcs_in: F32, schedule: Schedule, seed: int) -> F32:
@@ -55,11 +62,11 @@ def _relearn_held_out(subgraph: Subgraph, model: Model, arcs_in: F32, schedule: 
     arcs = subgraph.arcs_both_ways(is_held_out).joined(links._replace(weights=links.weights * emphasis))
     objective = Objective.of(subgraph.handles, arcs, subgraph.population)
 
-    vectors, table, estimates = model.vectors[rows], model.table[rows], model.log_partition[rows]
+    vectors, table, estimates = model.vectors[rows], model.table[rows], model.log_z[rows]
     model.set(rows, random_vectors(seed, subgraph.handles[rows]))
     training.train(model, objective, schedule, seed, 1, is_held_out[: arcs.nodes].astype(np.float32))
     landed = model.vectors[rows]
-    model.vectors[rows], model.table[rows], model.log_partition[rows] = vectors, table, estimates
+    model.vectors[rows], model.table[rows], model.log_z[rows] = vectors, table, estimates
     return landed
 
 

@@ -17,14 +17,21 @@ class Model(NamedTuple):
     """Every row, in fixed point. Training reads neighbours and negatives from here."""
     vectors: F32
     """The first rows, which are those that can move, in full precision and at unit length."""
-    log_partition: F32
-    """For each of those, a running estimate of the logarithm of its softmax's denominator."""
+    log_z: F32
+    """For each of those, a running estimate of ln Z, where Z is the denominator of its softmax.
+
+    Like the push, it is averaged over the types of the node's neighbours, and scaled by its confidence.
+    """
+    trained: Mask
+    """Which of those rows the trainer has moved."""
 
     @classmethod
     def of(cls, vectors: F32, table: I8 | None = None) -> Self:
         """If a table is given, its first rows are overwritten, and its others are kept."""
         table = fixed_point.empty_table(len(vectors)) if table is None else table
-        model = cls(table, unit(vectors), np.zeros(len(vectors), np.float32))
+        model = cls(
+            table, unit(vectors), np.zeros(len(vectors), np.float32), np.zeros(len(vectors), np.bool_)
+        )
         fixed_point.set_rows(table, np.arange(len(vectors), dtype=np.int32), model.vectors)
         return model
 

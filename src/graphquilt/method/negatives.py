@@ -4,7 +4,7 @@ A node's softmax should run over every node of a type, each counted by its *mass
 estimated from a few hundred negatives, which a whole cluster of similar nodes shares. Half of them are
 *local*, drawn from the cluster's own neighbours, and teach the fine structure. The other half are *global*,
 drawn from a sample of the whole graph, and keep the cluster away from everything else. Each negative is
-weighted by its mass over how often it is expected to be drawn, which makes the estimate unbiased.
+weighted by its mass over how often it is expected to be drawn, which is importance sampling.
 """
 
 import itertools
@@ -96,9 +96,9 @@ class Sampler(NamedTuple):
     def draw(self, target: Target, most_nodes: float, seed: int) -> tuple[I32, F32]:
         """The sorted, distinct rows of one step's negatives of one type, and their weights.
 
-        A graph of more than `most_nodes` is treated as if it had only so many. Otherwise a node's own
-        surroundings would be a vanishing part of its softmax, and nothing would part it from the nodes
-        that are most like it.
+        In a graph of more than `most_nodes`, local negatives weigh as if it had only so many. Otherwise
+        a node's own surroundings would be a vanishing part of its softmax, and nothing would part it from
+        the nodes that are most like it.
         """
         count = max(round(self.negatives * target.mean_share / _NEGATIVES_AT_ONCE), 1) * _NEGATIVES_AT_ONCE
         pool = self.global_pools[target.type]

@@ -47,7 +47,7 @@ class _Cluster(NamedTuple):
 
     rows: I32
     vectors: F32
-    log_partition: F32
+    log_z: F32
     speeds: F32
     moving_arcs: Arcs
     fixed_pull: F32
@@ -77,7 +77,8 @@ def train(
                 list(for_each(publish, clusters[first : first + size]))
     for cluster in clusters:
         model.vectors[cluster.rows] = cluster.vectors
-        model.log_partition[cluster.rows] = cluster.log_partition
+        model.log_z[cluster.rows] = cluster.log_z
+        model.trained[cluster.rows] |= bool(schedule.steps)
 
 
 def _move(model: Model, sampler: Sampler, step: Step, seed: int, cluster: _Cluster) -> None:
@@ -89,7 +90,7 @@ def _move(model: Model, sampler: Sampler, step: Step, seed: int, cluster: _Clust
         )
         push_away(model.table, cluster.rows, target.shares, rows, weights, TEMPERATURE, gradients, log_sums)
     _descend(cluster.vectors, gradients, cluster.fixed_pull, np.float32(step.learning_rate) * cluster.speeds)
-    estimates = cluster.log_partition
+    estimates = cluster.log_z
     estimates[:] = np.where(estimates == 0, log_sums, (estimates + log_sums) / 2)
 
 
@@ -112,7 +113,7 @@ def _clusters(model: Model, objective: Objective, speeds: F32, seed: int) -> Ite
         yield _Cluster(
             rows=rows,
             vectors=model.vectors[rows],
-            log_partition=model.log_partition[rows],
+            log_z=model.log_z[rows],
             speeds=speeds[rows],
             moving_arcs=moving_arcs,
             fixed_pull=model.neighbour_sums(fixed_arcs),

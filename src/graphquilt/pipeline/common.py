@@ -41,8 +41,8 @@ class Embedding(Columns):
     base_bias: F32
 
     @classmethod
-    def of(cls, vectors: F32, log_partition: F32) -> Self:
-        return cls(encode(vectors), base_bias(log_partition))
+    def of(cls, vectors: F32, log_z: F32) -> Self:
+        return cls(encode(vectors), base_bias(log_z))
 
 
 class Links(Columns):

@@ -67,7 +67,7 @@ class Holdout(Recall, Facts):
 
 
 class RunFacts(Facts):
-    """The facts of the last step, "manifest", whose blob "manifest" is what gets published."""
+    """The facts of the last step, `write_manifest`, whose blob "manifest" is what gets published."""
 
     nodes: int
     edges: int

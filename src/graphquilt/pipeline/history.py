@@ -61,7 +61,7 @@ def find_in_last_run(task: Task, keys: Keys, types: dict[str, bool]) -> History:
 
 
 def last_codes(task: Task, partitions: I32, rows: I32) -> U8:
-    """The nodes' vectors as last night's partitions saved them, before the stitch. New nodes get zeros."""
+    """The nodes' vectors as last night's partitions saved them, before smoothing. New nodes get zeros."""
     codes = quantization.encode(np.zeros((1, DIMENSION), np.float32)).repeat(len(rows), axis=0)
     if len(known := np.flatnonzero(rows != NEW)):
         saved = Table(task.blobs, last_run(task).partitions, Vectors)

@@ -32,7 +32,7 @@ def threshold(spec: RunSpec) -> int:
     return int(share * _TICKETS)
 
 
-class Sample(Columns):
+class EdgeSample(Columns):
     """The sampled edges of one split."""
 
     edge_rows: I32
@@ -44,11 +44,13 @@ class Sample(Columns):
         return np.bincount(ends, minlength=nodes)
 
 
-def sample_edges(spec: RunSpec, keys: Keys, type_names: Sequence[str], sources: I32, targets: I32) -> Sample:
+def sample_edges(
+    spec: RunSpec, keys: Keys, type_names: Sequence[str], sources: I32, targets: I32
+) -> EdgeSample:
     """The edges' ends are rows of `keys`."""
     tickets = _tickets(keys.hashes(type_names), sources, targets)
     rows = np.flatnonzero(tickets < threshold(spec)).astype(np.int32)
-    return Sample(rows, tickets.take(rows))
+    return EdgeSample(rows, tickets.take(rows))
 
 
 @kernel("i8[::1](i8[::1], i4[::1], i4[::1])")
@@ -101,7 +103,7 @@ class SplitHoldout(NamedTuple):
 
 
 def hold_out(
-    sample: Sample, sources: I32, relations: I32, targets: I32, nodes: I64, can_spare: Mask, scorers: int
+    sample: EdgeSample, sources: I32, relations: I32, targets: I32, nodes: I64, can_spare: Mask, scorers: int
 ) -> SplitHoldout:
     """Decide on one split's sample. The edges' ends are rows of `nodes`, which are handles."""
     numbers, types, rows = handles.numbers(nodes), handles.types(nodes), sample.edge_rows

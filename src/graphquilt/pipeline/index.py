@@ -20,7 +20,7 @@ from graphquilt.method.weights import Tempering
 from graphquilt.pipeline.common import Graph, Nodes, ShardSize, is_landmark, locate
 from graphquilt.pipeline.facts import Census
 from graphquilt.pipeline.history import History, find_in_last_run
-from graphquilt.pipeline.holdout import KnownTargets, Sample, SampledEdges, hold_out, spared_edges
+from graphquilt.pipeline.holdout import EdgeSample, KnownTargets, SampledEdges, hold_out, spared_edges
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.parse import LabelCodes, Labels, SplitEdges, SplitKeys, SplitLabels
 from graphquilt.settings import Frozen
@@ -118,7 +118,12 @@ class Routed(Outputs):
 
 @step("index", per="split")
 def route(
-    task: Task, edges: SplitEdges, sample: Sample, replies: Shuffle[Replies], own: SplitLabels, labels: Labels
+    task: Task,
+    edges: SplitEdges,
+    sample: EdgeSample,
+    replies: Shuffle[Replies],
+    own: SplitLabels,
+    labels: Labels,
 ) -> Routed:
     """Set the held-out edges aside, and send the others on to be trained."""
     nodes, can_spare, scorers = replies.rows.handles, replies.rows.can_spare, layout(task.spec).scorers

@@ -56,7 +56,7 @@ class PackedAnchors(Columns):
     links: Annotated[I64, Width(LINKS)]
 
 
-class Sample(Columns):
+class NodeSample(Columns):
     """The rows that stand for the whole graph, from which global negatives are drawn."""
 
     rows: I32
@@ -81,7 +81,7 @@ class PartitionSize(Facts):
 class Packed(Outputs):
     graph: Graph
     anchors: PackedAnchors
-    sample: Sample
+    sample: NodeSample
     last_night: Vectors
     """Of the partition's own nodes, with zeros for new ones. It is empty unless the run continues another."""
     last_night_coarse: Table[CoarseVectors]
@@ -121,7 +121,7 @@ def pack(
     return Packed(
         graph=Graph(in_order, members.lengths, new_rows.take(heads), members.weights),
         anchors=_pack_anchors(task, subgraph, overlap, frame, links, sizes),
-        sample=Sample(new_rows[len(nodes) :], represents),
+        sample=NodeSample(new_rows[len(nodes) :], represents),
         last_night=Vectors(last_night),
         last_night_coarse=Table.write(task, coarse),
         first_rows=Shuffle(FirstRows(sent.bounds[:-1]), np.arange(len(sent.bounds))),

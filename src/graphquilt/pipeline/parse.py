@@ -15,7 +15,7 @@ from graphquilt.kernels.grouping import group, inverse
 from graphquilt.kernels.keys import Keys
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.weights import Moments, moments
-from graphquilt.pipeline.holdout import Sample, sample_edges
+from graphquilt.pipeline.holdout import EdgeSample, sample_edges
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import Frozen
 
@@ -47,7 +47,7 @@ class SplitKeys(Keys):
     relations: Annotated[I32, RaggedBy("relation_counts")]
     edge_counts: Annotated[I64, RaggedBy("relation_counts")]
     sampled_degrees: I64
-    """How many of those edges are in the `Sample` that may be held out."""
+    """How many of those edges are in the `EdgeSample` that may be held out."""
 
 
 class SplitEdges(Columns):
@@ -63,7 +63,7 @@ class Parsed(Outputs):
     labels: SplitLabels
     keys: Shuffle[SplitKeys]
     edges: SplitEdges
-    sample: Sample
+    sample: EdgeSample
 
 
 @step("index", per="split")
@@ -96,7 +96,7 @@ def parse(task: Task) -> Parsed:
     )
 
 
-def _with_degrees(keys: Keys, edges: SplitEdges, sample: Sample) -> SplitKeys:
+def _with_degrees(keys: Keys, edges: SplitEdges, sample: EdgeSample) -> SplitKeys:
     """The degrees travel with the keys, so counting them needs no exchange of its own."""
     ones = np.ones(len(edges.relations), np.int64)
     degrees = Degrees.count([edges.sources, edges.targets], edges.relations, ones, len(keys))

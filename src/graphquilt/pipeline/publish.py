@@ -112,6 +112,8 @@ def write_manifest(
     counts = {"trained": int(saved.lengths.sum()), "published": sum(table.count for table in vectors)}
     if set(counts.values()) != {nodes}:
         raise BrokenPromiseError(f"the graph has {nodes} nodes, but the counts of vectors are {counts}")
+    if len(set(map(type, statistics))) < len(statistics):
+        raise TypeError("statistics are recorded under the names of their types, so no two may share a type")
     manifest = Manifest(
         types=tuple(
             NodeType(name=n, textual=text, nodes=census.nodes[n]) for n, text in labels.types.items()

@@ -61,7 +61,7 @@ class Manifest(Frozen):
     """What `method.bias` needs besides the shards' data. Runs of version 0.1 have no bias, and so none."""
     shards: tuple[Shard, ...]
     partitions: tuple[BlobRef, ...]
-    """The saved partitions: aligned but not yet stitched. The next night starts from them."""
+    """Each partition's vectors after all training, but before smoothing. The next night starts from them."""
     preview: BlobRef
     """A sample of nodes before and after alignment: see `read_preview`."""
     unseen: BlobRef | None = None

@@ -10,7 +10,7 @@ from graphquilt.method import schedules, stitching, training
 from graphquilt.method.model import Model, Objective
 from graphquilt.pipeline.common import CoarseVectors, Embedding, Graph, Vectors
 from graphquilt.pipeline.neighbours import Neighbours, gather_table
-from graphquilt.pipeline.pack import Sample
+from graphquilt.pipeline.pack import NodeSample
 
 
 class Stitched(Outputs):
@@ -23,7 +23,7 @@ def stitch(
     task: Task,
     turn: int,
     graph: Graph,
-    sample: Sample,
+    sample: NodeSample,
     neighbours: Neighbours,
     own: Table[Vectors],
     others: Table[CoarseVectors],
@@ -45,14 +45,14 @@ def last_stitch(
     task: Task,
     turn: int,
     graph: Graph,
-    sample: Sample,
+    sample: NodeSample,
     neighbours: Neighbours,
     own: Table[Vectors],
     others: Table[CoarseVectors],
 ) -> Finished:
     """Do the last round, and smooth the vectors for publishing."""
     model = _one_round(task, turn, graph, sample, neighbours, own, others)
-    finished = Embedding.of(stitching.smoothed(model, graph.handles, graph.arcs), model.log_partition)
+    finished = Embedding.of(stitching.smoothed(model, graph.handles, graph.arcs), model.log_z)
     return Finished(
         Table.write(task, Vectors(quantization.encode(model.vectors))), Table.write(task, finished)
     )
@@ -62,7 +62,7 @@ def _one_round(
     task: Task,
     turn: int,
     graph: Graph,
-    sample: Sample,
+    sample: NodeSample,
     neighbours: Neighbours,
     own: Table[Vectors],
     others: Table[CoarseVectors],

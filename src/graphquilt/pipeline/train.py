@@ -25,7 +25,7 @@ from graphquilt.method.subgraph import Anchors, Subgraph
 from graphquilt.pipeline.common import CoarseVectors, Embedding, Graph, Vectors
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.neighbours import Neighbours, gather_table
-from graphquilt.pipeline.pack import PackedAnchors, PartitionSize, Sample
+from graphquilt.pipeline.pack import NodeSample, PackedAnchors, PartitionSize
 from graphquilt.settings import DIMENSION
 
 _PREVIEWED_NODES = 32
@@ -46,7 +46,7 @@ class Checkpoint(Columns):
 
     steps_done: I32
     vectors: Annotated[F32, Width(DIMENSION)]
-    log_partition: F32
+    log_z: F32
 
 
 class Preview(Columns):
@@ -74,7 +74,7 @@ def stitch_rounds(spec: RunSpec) -> int:
 def train(
     task: Task,
     graph: Graph,
-    sample: Sample,
+    sample: NodeSample,
     anchors: PackedAnchors,
     size: PartitionSize,
     own_last_night: Vectors,
@@ -105,7 +105,7 @@ def train(
         training.train(model, objective, segment, derive(seed, first), task.threads, speeds)
     if last < len(schedule.steps):
         vectors = np.concatenate([each.model.vectors for each in trainees])
-        estimates = np.concatenate([each.model.log_partition for each in trainees])
+        estimates = np.concatenate([each.model.log_z for each in trainees])
         return Unfinished(facts, Checkpoint(np.array([last], np.int32), vectors, estimates))
 
     test = schedules.for_held_out(settings.effort * attempt.effort)
@@ -117,7 +117,7 @@ def train(
 
 
 def unpack(
-    graph: Graph, sample: Sample, packed: PackedAnchors, size: PartitionSize, *, alone: bool
+    graph: Graph, sample: NodeSample, packed: PackedAnchors, size: PartitionSize, *, alone: bool
 ) -> Subgraph:
     """A partition that trains `alone` leaves out the neighbours that are not in its halo."""
     frame = quantization.decode(packed.frame)
@@ -150,10 +150,10 @@ def _restore(task: Task, trainees: list[Trainee]) -> int:
     """Put the models back as the last checkpoint has them, if there is one. Returns the steps done."""
     if (saved := resumed(task, Checkpoint)) is None:
         return 0
-    halves = np.split(saved.vectors, len(trainees)), np.split(saved.log_partition, len(trainees))
+    halves = np.split(saved.vectors, len(trainees)), np.split(saved.log_z, len(trainees))
     for (model, _, _), vectors, estimates in zip(trainees, *halves, strict=True):
         model.set(np.arange(len(vectors), dtype=np.int32), vectors)
-        model.log_partition[:] = estimates
+        model.log_z[:] = estimates
     return int(saved.steps_done[0])
 
 
@@ -171,7 +171,7 @@ def _save(
         after[own] = multiply(model.vectors[own], rotation)
         if is_finished:
             finished[own] = multiply(stitching.smoothed(model, piece.handles, piece.arcs)[own], rotation)
-            estimates[own] = model.log_partition[own]
+            estimates[own] = model.log_z[own]
     codes, shown = quantization.encode(after), pieces[0].owned[-_PREVIEWED_NODES:]
     return Trained(
         vectors=Table.write(task, Vectors(codes)),

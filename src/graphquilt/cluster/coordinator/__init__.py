@@ -94,7 +94,7 @@ def collect_rarely() -> None:
 
 async def _serve(home: Home, name: str, ledger: Ledger, blobs: Blobs) -> None:
     def standbys_like_us() -> list[reports.NodeReport]:
-        # One of another version would hand the run straight back.
+        # A coordinator of another version would hand the run straight back.
         return [report for report in _standbys(home, name) if report.code_version == _code_version()]
 
     handover = Handover(name, ledger, blobs, standbys_like_us)

@@ -159,7 +159,8 @@ class Dispatcher:
             return 1
         others = sum(len(other.queue) for other in open_steps if other is not state)
         if state.step.tasks == 1:
-            # It gets at least half, because it cannot use cores that fall idle later and the others can.
+            # A lone task may take half of the idle slots, however many others wait. They can use the
+            # slots that fall idle later, and it cannot.
             return self._workers.share(worker, 1 + bool(others))
         unstarted = len(state.due) - self._workers.under_way[state.step.name]
         return self._workers.share(worker, max(1, unstarted) + others)
