@@ -30,6 +30,28 @@ continued nights; yelp; blogcatalog from a random start with checkpoints; a grap
 Six of them also equal those of 5e38b48. Yelp's differs, because of a bug that was mended just before, in 16d6420: two relations could get
 the same code, and were then weighed as one.
 
+## What it costs
+
+We timed 6ab396b and its parent in turn on a quiet machine of 32 cores, with a generated graph of 60e6 edges and a local cluster of 24
+workers. The digests were equal in every run.
+
+| Seconds | Parent | Typed dataflow |
+|---|---|---|
+| A fresh night | 27.9, 28.1, 28.2, 28.2 | 27.3, 28.8, 27.0, 26.0 |
+| The night after | 21.3, 22.0, 22.0, 21.6 | 22.7, 22.5, 21.5, 20.7 |
+
+So the runs take no longer. What surrounds them, which is mostly starting and stopping the cluster, took 14 to 16 s against 12 to 13.5 s. We
+did not find out why.
+
+## A newcomer's test
+
+An engineer who had not seen the code added a histogram of degrees to the manifest, given only the repository. It took one function with its
+record and one line of the plan, and the bins matched a count by DuckDB. Their account of the trainer was right. Of four deliberate mistakes,
+mypy caught two, and building the plan caught the other two.
+
+They also stumbled, and we mended these: nothing said where a user finds the statistic; the documented formula of the bias left out a factor;
+two comments still described the old stitch; two records were both called `Sample`; and two statistics of one type overwrote each other.
+
 ## What it led to
 
 - Packing moved behind the records, and a column is decoded only when it is read. So a step can take a wide record and pay only for what it uses.
