@@ -1,7 +1,7 @@
 """What is each part of the method worth, and what does it cost?
 
     python -m benchmarks ablations --graph gowalla --partitions 64 --nodes-per-landmark 200
-    python -m benchmarks ablations --edges 20e6 --partitions 32 --sources 2000
+    python -m benchmarks ablations --edges 20e6 --partitions 32 --no-recall
 
 Each row is a variant of the default run. All are scored on the seams of the default run's cut, and the
 gate lets everything through. `training_cpu` counts the seconds of the stages train and stitch, which
@@ -91,7 +91,7 @@ def biases(done: Run, published: Published) -> F32:
     return bias(degrees.of(), base_bias)
 
 
-def recall_of(graph: Path, published: Published, sources: int, **columns: F32) -> dict[str, float]:
+def recall_of(graph: Path, published: Published, **columns: F32) -> dict[str, float]:
     """The referee's recall, which needs a file. The graph's ids must be integers."""
     table = {
         "type": pa.array(published.manifest.type_names).take(published.keys.types),
@@ -101,7 +101,7 @@ def recall_of(graph: Path, published: Published, sources: int, **columns: F32) -
     with tempfile.TemporaryDirectory() as scratch:
         file = Path(scratch, "vectors.parquet")
         pq.write_table(pa.table(table | columns), file, compression="none", use_dictionary=["type"])
-        return {name: round(value, 4) for name, value in recall(graph, file, sources).items()}
+        return {name: round(value, 4) for name, value in recall(graph, file).items()}
 
 
 def cost(done: Run, default: Run) -> dict[str, float]:
@@ -111,12 +111,14 @@ def cost(done: Run, default: Run) -> dict[str, float]:
     return {"training_cpu": round(training, 1), "all_cpu": round(sum(seconds.values()), 1)}
 
 
-def ablate(graph: Path, default: Run, variants: Iterable[str], sources: int) -> Iterator[dict[str, object]]:
+def ablate(
+    graph: Path, default: Run, variants: Iterable[str], *, with_recall: bool
+) -> Iterator[dict[str, object]]:
     exam, seams = Exam(graph) if (graph / "truth/labels.parquet").exists() else None, default.published()
 
     def row(name: str, done: Run) -> dict[str, object]:
         published = done.published()
-        recalled = recall_of(graph, published, sources, bias=biases(done, published))
+        recalled = recall_of(graph, published, bias=biases(done, published)) if with_recall else {}
         return {
             "variant": name,
             **recalled,
@@ -125,7 +127,8 @@ def ablate(graph: Path, default: Run, variants: Iterable[str], sources: int) -> 
         }
 
     yield row("default", default)
-    yield {"variant": "no bias", **recall_of(graph, seams, sources)}
+    if with_recall:
+        yield {"variant": "no bias", **recall_of(graph, seams)}
     kept = [ref for results in default.results.values() for each in results for ref in each.blobs.values()]
     for name in variants:
         yield row(name, VARIANTS[name].of(default))
@@ -137,7 +140,7 @@ def main() -> None:
     add_graph_options(parser)
     parser.add_argument("--partitions", type=int, default=32)
     parser.add_argument("--nodes-per-landmark", type=int)
-    parser.add_argument("--sources", type=int, default=0, help="sample so many for the recall; 0 is all")
+    parser.add_argument("--no-recall", action="store_true", help="skip it, as it is slow on a large graph")
     parser.add_argument("--only", nargs="+", choices=VARIANTS, default=list(VARIANTS), metavar="VARIANT")
     parser.add_argument("--processes", type=int, default=8)
     options = parser.parse_args()
@@ -146,4 +149,5 @@ def main() -> None:
     settings = {"partitions": options.partitions, "nodes_per_landmark": options.nodes_per_landmark}
     with tempfile.TemporaryDirectory(dir=options.work) as scratch:
         spec, blobs = prepare(graph, scratch, None, max_alignment_error=NO_GATE, **settings)
-        print_table(list(ablate(graph, run(spec, blobs, options.processes), options.only, options.sources)))
+        default = run(spec, blobs, options.processes)
+        print_table(list(ablate(graph, default, options.only, with_recall=not options.no_recall)))
