@@ -11,6 +11,13 @@ from graphquilt.method import handles
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.negatives import Population
 
+_ROWS_AT_ONCE = 4096
+
+
+def in_blocks(rows: I32) -> list[I32]:
+    """A few rows at a time. Temporaries for a whole partition would be larger than its model."""
+    return np.array_split(rows, len(rows) // _ROWS_AT_ONCE + 1)
+
 
 class Model(NamedTuple):
     table: I8

@@ -8,7 +8,7 @@ from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import F32, I8
 from graphquilt.kernels.linalg import lengths
 from graphquilt.kernels.randomness import random_vectors
-from graphquilt.method.model import Model, Objective
+from graphquilt.method.model import Model, Objective, in_blocks
 from graphquilt.method.subgraph import Subgraph
 from graphquilt.settings import DIMENSION
 
@@ -17,8 +17,6 @@ _HOPS = 3
 _NOISE = np.float32(0.05)
 """Nodes with the same neighbours must not start at the same point, or nothing could part them."""
 _SPEED_OF_FOREIGN_ANCHORS = 0.2
-_ROWS_AT_ONCE = 4096
-"""Temporaries for a whole partition would be several times the size of its vectors."""
 
 
 class Trainee(NamedTuple):
@@ -58,13 +56,14 @@ def from_last_night(subgraph: Subgraph, known: tuple[F32, I8], seed: int, *, anc
 
     `known` has last night's vectors of the own nodes, and a table with those of all the other rows. A new
     node is zero in both. If another partition owns it and it is no anchor, it has no pull until tomorrow.
+    The table becomes the model's.
     """
     (own, table), vectors = known, _frame_vectors(subgraph)
     returning = np.flatnonzero(lengths(own))
     vectors[returning] = own[returning]
     halo = len(own) + np.flatnonzero(lengths(vectors[len(own) :]) == 0)
     vectors[halo] = table[halo]
-    model = Model.of(vectors, table.copy() if anchors_fixed else table)
+    model = Model.of(vectors, table)
     has_vector = fixed_point.has_vector(model.table)
     has_vector[: len(own)] = True
     objective = Objective.of(subgraph.handles, subgraph.arcs, subgraph.population, has_vector)
@@ -87,5 +86,5 @@ def _place_among_neighbours(model: Model, objective: Objective, seed: int) -> No
     arcs = objective.arcs.of_nodes(unplaced)
     for _ in range(_HOPS):
         model.set(unplaced, model.neighbour_sums(arcs))
-    for rows in np.array_split(unplaced, len(unplaced) // _ROWS_AT_ONCE + 1):
+    for rows in in_blocks(unplaced):
         model.set(rows, model.vectors[rows] + _NOISE * random_vectors(seed, objective.handles[rows]))

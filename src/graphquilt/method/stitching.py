@@ -8,7 +8,7 @@ from graphquilt.kernels.linalg import unit
 from graphquilt.method import handles
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.handles import DEGREES
-from graphquilt.method.model import Model, Objective
+from graphquilt.method.model import Model, Objective, in_blocks
 
 _OWN_WEIGHT = np.float32(0.125)
 _RELIABILITY = (elementary.power(DEGREES, 0.75) / (DEGREES + 20)).astype(np.float32)
@@ -29,4 +29,6 @@ def smoothed(model: Model, nodes: I64, arcs: Arcs) -> F32:
     means = model.neighbour_sums(arcs.normalised(_RELIABILITY.take(grades)))
     means *= _SMOOTHING.take(grades[: arcs.nodes])[:, None]
     means += model.vectors[: arcs.nodes]
-    return unit(means)
+    for rows in in_blocks(np.arange(arcs.nodes, dtype=np.int32)):
+        means[rows] = unit(means[rows])
+    return means

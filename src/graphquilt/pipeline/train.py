@@ -5,8 +5,6 @@ where last night left them, so its vectors are finished when it has passed the g
 A long attempt is trained in several segments, with a checkpoint after each.
 """
 
-from collections.abc import Callable
-from functools import partial
 from typing import Annotated, NamedTuple
 
 import numpy as np
@@ -19,6 +17,8 @@ from graphquilt.kernels.linalg import multiply
 from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import gate, schedules, starts, stitching, training
+from graphquilt.method.bias import base_bias
+from graphquilt.method.model import in_blocks
 from graphquilt.method.schedules import Schedule
 from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Anchors, Subgraph
@@ -89,12 +89,15 @@ def train(
     night = last_night.parts[task.index].digest if last_night else None
     seed = derive(settings.seed, attempt.name, task.index, night)
 
-    start: Callable[[Subgraph], Trainee] = partial(starts.from_frame, seed=seed, anchors_fixed=attempt.recut)
-    if neighbours is not None and last_night is not None:
-        known = quantization.decode(own_last_night.codes), gather_table(graph, neighbours, last_night)
-        start = partial(starts.from_last_night, known=known, seed=seed, anchors_fixed=attempt.recut)
-    elif settings.start == "random" and not attempt.recut:
-        start = partial(starts.at_random, seed=seed)
+    def start(piece: Subgraph) -> Trainee:
+        if neighbours is not None and last_night is not None:
+            # A re-cut gathers again for each half, since a spare copy of the table would take much memory.
+            known = quantization.decode(own_last_night.codes), gather_table(graph, neighbours, last_night)
+            return starts.from_last_night(piece, known, seed=seed, anchors_fixed=attempt.recut)
+        if settings.start == "random" and not attempt.recut:
+            return starts.at_random(piece, seed)
+        return starts.from_frame(piece, seed, anchors_fixed=attempt.recut)
+
     pieces = whole.halves(start(whole).model.vectors, seed) if attempt.recut else [whole]
     trainees = [start(piece) for piece in pieces]
 
@@ -161,23 +164,29 @@ def _save(
     task: Task, pieces: list[Subgraph], trainees: list[Trainee], rotations: list[F32], facts: PartitionFacts
 ) -> Trained:
     """Rotate each piece's own nodes onto the frame, and write them."""
-    is_finished = stitch_rounds(task.spec) == 0
-    before, after = np.empty((2, facts.nodes, DIMENSION), np.float32)
-    finished = np.empty((facts.nodes if is_finished else 0, DIMENSION), np.float32)
+    nodes, is_finished = facts.nodes, stitch_rounds(task.spec) == 0
+    codes = np.empty((nodes, quantization.WIDTH_8), np.uint8)
+    coarse = np.empty((0 if is_finished else nodes, DIMENSION // 2), np.uint8)
+    finished = np.empty((nodes if is_finished else 0, quantization.WIDTH_8), np.uint8)
     estimates = np.empty(len(finished), np.float32)
     for piece, (model, _, _), rotation in zip(pieces, trainees, rotations, strict=True):
-        own = piece.owned
-        before[own[-_PREVIEWED_NODES:]] = model.vectors[own[-_PREVIEWED_NODES:]]
-        after[own] = multiply(model.vectors[own], rotation)
-        if is_finished:
-            finished[own] = multiply(stitching.smoothed(model, piece.handles, piece.arcs)[own], rotation)
-            estimates[own] = model.log_z[own]
-    codes, shown = quantization.encode(after), pieces[0].owned[-_PREVIEWED_NODES:]
+        smoothed = stitching.smoothed(model, piece.handles, piece.arcs) if is_finished else None
+        for rows in in_blocks(piece.owned):
+            rotated = multiply(model.vectors[rows], rotation)
+            codes[rows] = quantization.encode(rotated)
+            if smoothed is None:
+                coarse[rows] = quantization.coarsen(rotated)
+            else:
+                finished[rows] = quantization.encode(multiply(smoothed[rows], rotation))
+                estimates[rows] = model.log_z[rows]
+        del smoothed
+    shown = pieces[0].owned[-_PREVIEWED_NODES:]
+    before = quantization.encode(trainees[0].model.vectors[shown])
     return Trained(
         vectors=Table.write(task, Vectors(codes)),
-        coarse=Table.write(task, CoarseVectors(quantization.coarsen(after[:0] if is_finished else after))),
-        finished=Table.write(task, Embedding.of(finished, estimates)),
-        preview=Table.write(task, Preview(quantization.encode(before[shown]), codes[shown])),
+        coarse=Table.write(task, CoarseVectors(coarse)),
+        finished=Table.write(task, Embedding(finished, base_bias(estimates))),
+        preview=Table.write(task, Preview(before, codes[shown])),
         facts=facts,
     )
 
