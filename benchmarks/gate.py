@@ -2,8 +2,10 @@
 
     python -m benchmarks gate --seeds 20 graphs/yelp:16 chain:20000:8 shapes:2000:4
 
-A graph is FOLDER:PARTITIONS or SHAPE:NODES:PARTITIONS, where "shapes" stands for every shape. The table shows
-the alignment errors of first attempts, over many seeds. It exits with 1 if a sound run is refused.
+A graph is FOLDER:PARTITIONS or SHAPE:NODES:PARTITIONS, where "shapes" stands for every shape. In a folder's
+name, "{night}" stands for the number of the night. The table shows the alignment errors of first attempts,
+over many seeds. If a damaged partition passes, it also shows in brackets the least mean cosine of such a
+partition's vectors with the sound ones. It exits with 1 if a sound run is refused.
 """
 
 import multiprocessing
@@ -21,13 +23,17 @@ import numpy as np
 from benchmarks.common import make_parser
 from benchmarks.inprocess import Run, prepare, run
 from benchmarks.shapes import SHAPES, edge_table, write_graph
-from graphquilt.kernels import fixed_point
-from graphquilt.kernels.columns import F32
-from graphquilt.kernels.linalg import unit
-from graphquilt.method import gate
+from graphquilt.dataflow import Table
+from graphquilt.dataflow.tasks import Result
+from graphquilt.kernels import fixed_point, quantization
+from graphquilt.kernels.columns import F32, I8
+from graphquilt.kernels.linalg import multiply, row_dots, svd, unit
+from graphquilt.method import gate, starts, training
 from graphquilt.method.model import Model
 from graphquilt.method.subgraph import Subgraph
 from graphquilt.pipeline import train
+from graphquilt.pipeline.common import Vectors
+from graphquilt.settings import DIMENSION
 
 Damage = Callable[[], AbstractContextManager[Any]]
 
@@ -60,6 +66,20 @@ def _noise_but_for_anchors(piece: Subgraph, vectors: F32) -> None:
     vectors[piece.anchors.rows] = anchors
 
 
+def _rotated(vectors: F32) -> F32:
+    left, _, right = svd(np.random.default_rng(0).standard_normal((DIMENSION, DIMENSION), np.float32))
+    return multiply(vectors, multiply(left, right))
+
+
+def _rotate_all_but_anchors(piece: Subgraph, vectors: F32) -> None:
+    ordinary = ~piece.mask(piece.anchors.rows)[: piece.size]
+    vectors[ordinary] = _rotated(vectors[ordinary])
+
+
+def _rotate_own(piece: Subgraph, vectors: F32) -> None:
+    vectors[piece.owned] = _rotated(vectors[piece.owned])
+
+
 def _flatten(piece: Subgraph, vectors: F32) -> None:
     vectors[piece.anchors.rows, 8:] = 0
 
@@ -75,35 +95,80 @@ def _scramble() -> AbstractContextManager[Any]:
     return mock.patch.object(train, "unpack", scrambled)
 
 
+def _from_spoiled_last_night(spoil: Callable[[F32], F32]) -> Damage:
+    start = starts.from_last_night
+
+    def spoiled(piece: Subgraph, known: tuple[F32, I8], **rest: Any) -> starts.Trainee:
+        return start(piece, (spoil(known[0]), known[1]), **rest)
+
+    return lambda: mock.patch.object(starts, "from_last_night", spoiled)
+
+
 DAMAGES: dict[str, Damage] = {
+    "effort 0": lambda: mock.patch.object(training, "train", lambda *_: None),
     "untrained": _skip_training,
     "noise": after_training(_noise),
     "noise but for anchors": after_training(_noise_but_for_anchors),
+    "rotated but for anchors": after_training(_rotate_all_but_anchors),
     "scrambled anchors": _scramble,
     "anchors of rank 8": after_training(_flatten),
 }
+"""The gate must refuse each of these."""
+
+MISHAPS: dict[str, Damage] = {
+    "own nodes rotated": after_training(_rotate_own),
+    "last night rotated": _from_spoiled_last_night(_rotated),
+    "last night shuffled": _from_spoiled_last_night(lambda own: np.random.default_rng(0).permutation(own)),
+}
+"""These may pass, if the training or the rotation makes up for them."""
 
 
-def first_error(packed: Run, partition: int) -> float:
+def _first_attempt(packed: Run, partition: int) -> Result:
     result = packed.perform("train", partition)
     while not result.facts["errors"]:
         result = packed.perform("train", partition, result)
-    return result.facts["errors"][0]
+    return result
 
 
-def _trial(graph: Path, settings: dict[str, Any], broken: int) -> dict[str, list[Any]]:
+def first_error(packed: Run, partition: int) -> float:
+    return _first_attempt(packed, partition).facts["errors"][0]
+
+
+def mean_cosine(done: Run, one: Result, other: Result) -> float:
+    """Between two saved versions of a partition."""
+    codes = (Table(done.blobs, [each.blobs["vectors"]], Vectors).read().codes for each in (one, other))
+    return float(row_dots(*(unit(quantization.decode(each)) for each in codes)).mean())
+
+
+def _trial(graph: Path, settings: dict[str, Any], night: int, broken: int) -> dict[str, list[Any]]:
+    """Run up to the given night, and break that night's largest partitions in every way."""
     with tempfile.TemporaryDirectory() as scratch:
-        sound = run(*prepare(graph, scratch, **settings), until="train")
+        previous = None
+        for number in range(night + 1):
+            prepared = prepare(str(graph).format(night=number), scratch, previous, **settings)
+            sound = run(*prepared, until="train" if number == night else None)
+            if number == night or sound.refusal:
+                break
+            previous = sound.manifest
         outcome = {name: sound.facts("train", name) for name in ("errors", "held_out_anchors")}
         outcome["refusals"] = [sound.refusal] if sound.refusal else []
-        largest = np.argsort(sound.facts("train", "nodes"))[::-1][:broken].tolist()
-        for name, damage in DAMAGES.items():
+        largest = np.argsort(sound.facts("train", "nodes"))[::-1][: 0 if sound.refusal else broken].tolist()
+        for name, damage in _damages(night).items():
             with damage():
-                outcome[name] = [first_error(sound, partition) for partition in largest]
+                outcome[name] = [_error_and_cosine(sound, partition) for partition in largest]
         return outcome
 
 
-def _summary(trials: list[dict[str, list[Any]]]) -> list[object]:
+def _damages(night: int) -> dict[str, Damage]:
+    return {name: each for name, each in (DAMAGES | MISHAPS).items() if night or "last night" not in name}
+
+
+def _error_and_cosine(sound: Run, partition: int) -> tuple[float, float | None]:
+    result, saved = _first_attempt(sound, partition), sound.results["train"][partition]
+    return result.facts["errors"][0], mean_cosine(sound, result, saved) if "vectors" in result.blobs else None
+
+
+def _summary(trials: list[dict[str, list[Any]]], night: int) -> list[object]:
     every = {name: [value for trial in trials for value in trial[name]] for name in trials[0]}
     firsts = [errors[0] for errors in every["errors"]]
     return [
@@ -111,8 +176,13 @@ def _summary(trials: list[dict[str, list[Any]]]) -> list[object]:
         " / ".join(f"{error:.2f}" for error in np.percentile(firsts, [50, 99, 100])),
         f"{sum(len(errors) > 1 for errors in every['errors'])} of {len(firsts)}",
         len(every["refusals"]),
-        *(f"{min(every[name]):.2f}" if every[name] else "" for name in DAMAGES),
+        *(_least(every[name]) if every[name] else "" for name in _damages(night)),
     ]
+
+
+def _least(outcomes: list[tuple[float, float | None]]) -> str:
+    errors, cosines = [error for error, _ in outcomes], [each for _, each in outcomes if each is not None]
+    return f"{min(errors):.2f}" + (f" ({min(cosines):.2f})" if cosines else "")
 
 
 def _graphs(specs: list[str], folder: Path) -> list[tuple[str, Path, int]]:
@@ -134,18 +204,24 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, default=20)
     parser.add_argument("--broken", type=int, default=2, help="partitions to break under each of 4 seeds")
     parser.add_argument("--start", choices=["frame", "random"], default="frame")
+    parser.add_argument("--nodes-per-landmark", type=int)
+    parser.add_argument("--night", type=int, default=0, help="measure after so many earlier nights")
     parser.add_argument("--processes", type=int, default=8)
     options, refused = parser.parse_args(), False
     header = ["graph, partitions", "fewest held out", "sound: median / 99% / worst", "retrained", "refused"]
-    header += [f"least if {name}" for name in DAMAGES]
+    header += [f"least if {name}" for name in _damages(options.night)]
     print("|", " | ".join(header), "|\n" + "|---" * len(header) + "|")
     with tempfile.TemporaryDirectory() as folder, multiprocessing.Pool(options.processes) as pool:
         pending = []
         for name, graph, partitions in _graphs(options.graphs, Path(folder)):
             settings = {"partitions": partitions, "start": options.start}
-            jobs = [(graph, settings | {"seed": s}, options.broken * (s < 4)) for s in range(options.seeds)]
+            settings["nodes_per_landmark"] = options.nodes_per_landmark
+            jobs = [
+                (graph, settings | {"seed": seed}, options.night, options.broken * (seed < 4))
+                for seed in range(options.seeds)
+            ]
             pending.append((f"{name}, {partitions}", pool.starmap_async(_trial, jobs, chunksize=1)))
         for name, trials in pending:
-            print("|", " | ".join(map(str, [name, *_summary(trials.get())])), "|", flush=True)
+            print("|", " | ".join(map(str, [name, *_summary(trials.get(), options.night)])), "|", flush=True)
             refused |= any(trial["refusals"] for trial in trials.get())
     sys.exit(refused)

@@ -6,7 +6,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from benchmarks.gate import DAMAGES, after_training, first_error
+from benchmarks.gate import DAMAGES, MISHAPS, after_training, first_error
 from benchmarks.inprocess import run
 from benchmarks.shapes import SHAPES, communities, dense_noise, edge_table, noise, star
 from graphquilt.dataflow.tasks import Result
@@ -62,6 +62,25 @@ def test_the_gate_is_not_blind_where_landmarks_seldom_meet(tmp_path, shape):
     for damage in DAMAGES.values():
         with damage():
             assert first_error(packed, 0) > THRESHOLD
+
+
+def test_a_partition_that_has_turned_away_from_its_neighbours_fails_though_its_own_anchors_agree(sound):
+    with MISHAPS["own nodes rotated"]():
+        assert first_error(sound, 0) > THRESHOLD
+
+
+@pytest.mark.parametrize("shape", ["pairs", "chain", "grid"])
+def test_noise_fails_in_a_graph_with_so_few_anchors_that_a_rotation_fits_it_to_the_frame(tmp_path, shape):
+    packed = embed(tmp_path, edge_table(*SHAPES[shape](100)), partitions=1, until="pack")
+    assert first_error(packed, 0) < THRESHOLD
+    with DAMAGES["noise"]():
+        assert first_error(packed, 0) > THRESHOLD
+
+
+def test_a_dense_partition_whose_cut_edges_are_all_noise_passes_a_continued_night_by_far(tmp_path):
+    first = embed(tmp_path, edge_table(*communities(10_000, degree=100, mixing=0.05)), partitions=2)
+    tonight = run(first.spec.model_copy(update={"previous": first.manifest}), first.blobs, until="train")
+    assert all(error < 0.6 for [error] in tonight.facts("train", "errors"))
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf])

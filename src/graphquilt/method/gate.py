@@ -1,7 +1,8 @@
 """Rotating a trained subgraph onto the frame, and measuring the error on which the gate decides.
 
 The error is the worse of two tests, each scaled so that chance scores 1. One asks whether held-out anchors
-land where the frame has them, and the other whether ordinary nodes are near their neighbours.
+land where the frame has them, and the other whether ordinary nodes are near their neighbours. Both are
+needed: a held-out anchor finds its place mostly from other anchors, and so says little of the ordinary nodes.
 """
 
 from typing import NamedTuple
@@ -9,8 +10,8 @@ from typing import NamedTuple
 import numpy as np
 
 from graphquilt.kernels import fixed_point
-from graphquilt.kernels.columns import F32
-from graphquilt.kernels.linalg import row_dots
+from graphquilt.kernels.columns import F32, I32
+from graphquilt.kernels.linalg import row_dots, unit
 from graphquilt.kernels.randomness import random_vectors
 from graphquilt.method import handles, procrustes, training
 from graphquilt.method.arcs import MOST_ARCS
@@ -19,8 +20,11 @@ from graphquilt.method.schedules import Schedule
 from graphquilt.method.subgraph import Subgraph
 
 _ARCS_TO_DOUBLE_LINKS = 64
-_PROBES = 4096
+_PROBES = 16_384
 _FEWEST_PROBES = 32
+_MARGIN = 0.25
+"""Two standard deviations of the difference between two random cosines, so chance nearly always misses it."""
+_DEGREE_OF_FULL_MARGIN = 12
 
 
 class Alignment(NamedTuple):
@@ -52,8 +56,8 @@ def _has_untrained_nodes(subgraph: Subgraph, model: Model) -> bool:
 def _relearn_held_out(subgraph: Subgraph, model: Model, arcs_in: F32, schedule: Schedule, seed: int) -> F32:
     """Where the held-out anchors land if they start at random and are trained on their arcs and links.
 
-    Every other row stands still, so they can reach their places in the frame only if the rows around them
-    are in the frame's space too. Afterwards the model is put back as it was.
+    Every other row stands still, so they can reach their places in the frame only if the anchors that they
+    are linked to have kept theirs. Afterwards the model is put back as it was.
     """
     rows, links = subgraph.anchors.held_out_rows, subgraph.links()
     is_held_out = subgraph.mask(rows)
@@ -71,19 +75,39 @@ def _relearn_held_out(subgraph: Subgraph, model: Model, arcs_in: F32, schedule: 
 
 
 def _ranking_error(subgraph: Subgraph, model: Model) -> float:
-    """Twice the share of sampled arcs whose tail is nearer to a random landmark than to the arc's head.
+    """How often a node is not clearly nearer to a neighbour than to a random landmark, where chance scores 1.
+
+    Nodes that have turned away from the frame together are still near each other. So the arcs to anchors, and
+    those that leave the partition, are also scored on their own, and the worst score counts.
+    """
+    anchors, (tails, heads) = subgraph.anchors, _probes(subgraph, model)
+    nodes, neighbours = unit(model.vectors[tails]), fixed_point.as_floats(model.table[heads])
+    negatives = unit(model.vectors[np.resize(anchors.rows[anchors.is_global], len(nodes))])
+    # A partition's nodes lie close together. Without a margin, a wrong rotation would often favour the
+    # neighbours of nearly all of them, by luck. A node with many arcs cannot be so near to each.
+    margins = _MARGIN * np.minimum(_DEGREE_OF_FULL_MARGIN / handles.degrees(subgraph.handles[tails]), 1)
+    misses = row_dots(nodes, neighbours) <= row_dots(nodes, negatives) + margins
+    by_chance = (1 + margins.astype(np.float64) / _MARGIN) / 2
+    groups = np.ones(len(heads), np.bool_), subgraph.mask(anchors.rows)[heads], heads >= subgraph.arcs.nodes
+    errors = [misses[each].sum() / by_chance[each].sum() for each in groups if each.sum() >= _FEWEST_PROBES]
+    return float(max(errors, default=0))
+
+
+def _probes(subgraph: Subgraph, model: Model) -> tuple[I32, I32]:
+    """The tails and heads of a sample of arcs, spread evenly over the nodes.
 
     Not every arc is a fair probe. A node need not be near the head of a light arc, of one among very many,
-    or of one that much of the partition shares. Anchors are left out, since the other test covers them.
+    or of one that much of the partition shares. The other test covers the anchors, so they are tails only in
+    a graph so small that it has few other nodes. There a rotation can fit even noise to the frame.
     """
-    arcs, anchors, crowd = subgraph.arcs, subgraph.anchors, subgraph.size / 8
-    probes = np.arange(0, len(arcs.heads), len(arcs.heads) // _PROBES + 1)
-    tails, heads = np.searchsorted(arcs.bounds, probes, side="right") - 1, arcs.heads[probes]
-    fair = (arcs.weights[probes] > 0.5) & (arcs.counts()[tails] < min(crowd, 128))
-    fair &= (handles.degrees(subgraph.handles[heads]) < crowd) & ~subgraph.mask(anchors.rows)[tails]
+    arcs, crowd, counts = subgraph.arcs, subgraph.size / 8, subgraph.arcs.counts()
+    nodes = np.flatnonzero((counts > 0) & (counts < min(crowd, 128)))
+    ordinary = nodes[~subgraph.mask(subgraph.anchors.rows)[nodes]]
+    nodes = ordinary if len(ordinary) >= _FEWEST_PROBES else nodes
+    turns = np.arange(_PROBES if len(nodes) else 0)
+    tails = nodes[turns * len(nodes) // _PROBES]
+    probes, firsts = np.unique(arcs.bounds[tails] + turns % counts[tails], return_index=True)
+    tails, heads = tails[firsts].astype(np.int32), arcs.heads[probes]
+    fair = (arcs.weights[probes] > 0.5) & (handles.degrees(subgraph.handles[heads]) < crowd)
     fair &= fixed_point.has_vector(model.table[heads])
-    if fair.sum() < _FEWEST_PROBES:
-        return 0.0
-    nodes, neighbours = model.vectors[tails[fair]], fixed_point.as_floats(model.table[heads[fair]])
-    negatives = model.vectors[np.resize(anchors.rows[anchors.is_global], len(nodes))]
-    return float(2 * np.mean(row_dots(nodes, neighbours) <= row_dots(nodes, negatives)))
+    return tails[fair], heads[fair]
