@@ -6,11 +6,12 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from benchmarks.gate import DAMAGES, MISHAPS, after_training, first_error
+from benchmarks.gate import DAMAGES, MISHAPS, after_training, first_error, mean_cosine
 from benchmarks.inprocess import run
 from benchmarks.shapes import SHAPES, communities, dense_noise, edge_table, noise, star
 from graphquilt.dataflow.tasks import Result
 from graphquilt.method import gate
+from graphquilt.pipeline import train
 from graphquilt.settings import RunSettings
 from tests.pipeline.embedding import by_id, embed, nearest
 
@@ -128,6 +129,16 @@ def test_only_recutting_rescues_a_partition_whose_edges_are_noise_that_scatters_
     _, _, one_half, other_half = (call.args[0].owned for call in align.call_args_list)
     assert sorted([*one_half, *other_half]) == list(range(nodes))
     assert min(len(one_half), len(other_half)) > nodes / 3
+
+
+@pytest.mark.parametrize("checkpoint_pairs", [10_000, 10**9])
+def test_a_recut_on_a_continued_night_saves_both_halves_where_training_would_have(sound, checkpoint_pairs):
+    settings = sound.spec.settings.model_copy(update={"checkpoint_pairs": checkpoint_pairs})
+    spec = sound.spec.model_copy(update={"previous": sound.manifest, "settings": settings})
+    tonight = run(spec, sound.blobs, until="train")
+    with mock.patch.object(train, "ATTEMPTS", train.ATTEMPTS[-1:]):
+        recut = segments_of(tonight, 0)[-1]
+    assert mean_cosine(tonight, recut, tonight.results["train"][0]) > 0.9
 
 
 def test_a_large_star_is_not_refused_though_nothing_tells_its_leaves_apart(tmp_path):
