@@ -22,6 +22,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [The cut](the-cut.md) | Label propagation with prices |
 | [Dwarf partitions](dwarf-partitions.md) | Why the cut left some partitions nearly empty |
 | [The gate](the-gate.md) | How a partition's alignment is tested |
+| [The gate under the new trainer](the-gate-under-the-new-trainer.md) | Its margins and blind spots today, and a partition's memory |
 | [Frame start or random start](frame-start-or-random-start.md) | Where a partition's vectors begin |
 | [Night after night](night-after-night.md) | Staying in one space |
 | [The baseline](baseline.md), [the trainer](the-trainer.md) | The first design, and the trainer that has since been replaced |
