@@ -28,6 +28,8 @@ old trainer it had added almost nothing on real graphs. Everything here ran on c
 | blogcatalog, seed 1 | .3108 |  | .1494 | .7049 | .1067 | .5998 | .2149 |
 | blogcatalog, seed 2 | .3085 |  | .1462 | .7008 | .1077 | .6032 | .2084 |
 | market, seed 0 | .8858 | .9316 | .7149 | .6012 | .4403 | .9128 | .2852 |
+| market, seed 1 | .8855 | .9316 | .7155 | .5986 | .4485 | .9152 | .2881 |
+| market, seed 2 | .8855 | .9314 | .7145 | .5994 | .4451 | .9200 | .2850 |
 | yelp, seed 0 | .4712 |  | .2244 | .7223 | .1827 | .6578 | .4060 |
 | yelp, seed 1 | .4773 |  | .2231 | .7192 | .1801 | .6572 | .4200 |
 | yelp, seed 2 | .4649 |  | .2234 | .7170 | .1848 | .6658 | .4089 |
@@ -172,6 +174,27 @@ Blogcatalog, in 8:
 | random start, no stitch, no rotation | .1490 | .0816 | .184 | .102 | .552 | .035 | .507 | 2.0 | 3.8 |
 | one partition | .2311 | .1328 | .312 | .147 | .701 | .109 | .599 | 0.9 | 1.8 |
 
+The market of 20 M edges, in 32. We gave up a first attempt that also scored recall, because the referee needed over a minute for each row.
+
+| Variant | community | department | link | fine_link | seam_link | seam_label | training_cpu | all_cpu |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| default | .886 | .932 | .715 | .601 | .440 | .913 | 93.3 | 149.6 |
+| no training alone | .882 | .930 | .710 | .530 | .452 | .913 | 65.5 | 120.7 |
+| no training alone, 4 exchanges | .883 | .931 | .712 | .545 | .450 | .913 | 79.4 | 135.1 |
+| no training alone, 10 steps a round | .884 | .932 | .714 | .577 | .444 | .917 | 86.0 | 141.7 |
+| no training alone, 1 step a round | .870 | .921 | .703 | .507 | .445 | .910 | 53.7 | 109.8 |
+| no stitch | .885 | .904 | .633 | .608 | .235 | .780 | 45.9 | 100.8 |
+| 1 exchange | .883 | .926 | .709 | .597 | .425 | .897 | 59.6 | 115.4 |
+| 2 exchanges | .885 | .930 | .715 | .600 | .439 | .908 | 76.5 | 132.5 |
+| 4 exchanges | .886 | .932 | .715 | .600 | .440 | .915 | 104.1 | 159.8 |
+| no rotation | .885 | .923 | .710 | .601 | .429 | .850 | 87.3 | 142.7 |
+| random start | .886 | .932 | .714 | .603 | .445 | .923 | 164.9 | 221.1 |
+| random start, no rotation | .884 | .920 | .710 | .601 | .428 | .844 | 167.5 | 224.4 |
+| random start, no stitch | .884 | .913 | .610 | .610 | .193 | .835 | 119.3 | 174.1 |
+| random start, no stitch, no rotation | .882 | .725 | .551 | .610 | .046 | .496 | 115.4 | 170.6 |
+| one partition | .885 | .933 | .714 | .585 | .444 | .925 | 117.1 | 169.6 |
+
 Training alone earns its cost on gowalla, where neither control comes within .003 of it, or within .011 with few landmarks. It probably does on
 blogcatalog's recall too, but we did not measure how far a seed moves that. On yelp it does not clearly: ten steps a round cost the same and score within .002 on recall, `community` and `link`.
+On the market it earns its cost on `fine_link`. Leaving out the rotation there costs .063 of `seam_label` even from the frame, so the partitions do drift.
 [Quality](../docs/quality.md#what-each-part-is-worth) draws the other conclusions.
