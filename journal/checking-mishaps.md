@@ -78,3 +78,28 @@ Each of these left the checker passing while it tested nothing, and only a plant
 - The newer version is the same code under another code version. No upgrade goes far enough to make a run start again.
 - A hung task is one that a signal has stopped. One that sleeps is killed only after five minutes, and has a test of its own.
 - Nothing checks that a cancelled run's blobs are freed, or tries a deadline, under this load.
+
+## Checked again, after the trainer was replaced
+
+Since `7f7260f` the cluster and run packages were regrouped, runs can be replanned, and the trainer is new. So someone who wrote
+none of the code ran the long form at `7305c77`, on two new seeds at once. Neither was repeated, and **no rule was broken**.
+
+| Options | Runs | Mishaps | Other faults | Cancels, promotes and rollbacks | Lookups | Exports |
+|---|---|---|---|---|---|---|
+| `--seed 201 --minutes 10` | 17 | 0 | 15 | 0 | 7,605 | 84 |
+| `--seed 202 --minutes 9 --mishaps` | 27 | 4 | 5 | 7 | 10,550 | 115 |
+
+The checker has no rule for some of what the documents promise, so scripts outside the repository checked the following.
+
+- **Biases, degrees and partitions belong to the same run as the vectors.** One more reader on each cluster scanned the current
+  run, looked nodes up and searched it, 373 times over 31 runs. Every answer and every run's own recall equalled a calm run's, whose
+  degrees equalled a count of the input. Four more reads failed: three in outages, and one as the cluster was shut down.
+- **A continued night follows the right run.** Each of the four did, with the calm run's digest. In every complete run, the
+  partitions' alignment errors and attempts were the same as in the other runs of that input and seed.
+- **A replanned run keeps its digest.** The recorder's graphs are never replanned. So on a third cluster, eight runs that `census`
+  or `make_frame` replans each had one fault, within about half a second of that step's start. The leader was killed or paused, or
+  a worker or a store was killed. All eight ended with the calm run's digest and two sound copies.
+
+The machine's load reached three times its cores, so there were fewer faults than before. The four mishaps were a blank catalog,
+an upgraded leader, and the clients' clock stepped each way. Neither history has a sick worker, a hung task or a foreign catalog.
+A look for the leader took about 4 s, so takeover was timed only coarsely: the longest seen without one was 11.8 s.
