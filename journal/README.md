@@ -25,6 +25,8 @@ written, so the older ones describe code that has since changed, in words that h
 | [The gate under the new trainer](the-gate-under-the-new-trainer.md) | Its margins and blind spots today, and a partition's memory |
 | [Frame start or random start](frame-start-or-random-start.md) | Where a partition's vectors begin |
 | [Night after night](night-after-night.md) | Staying in one space |
+| [Thirty drifting nights](thirty-drifting-nights.md) | How a continued night keeps up with a fresh one |
+| [Fraud rings](fraud-rings.md) | Finding a ring, even on the night when it arrives |
 | [The baseline](baseline.md), [the trainer](the-trainer.md) | The first design, and the trainer that has since been replaced |
 
 ## Speed and size

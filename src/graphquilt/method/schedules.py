@@ -36,6 +36,11 @@ def with_neighbours(effort: float = 1) -> Schedule:
     return Schedule(list(map(Step, _geometric(1, 0.3, count), _geometric(1e6, 8e6, count))), negatives=512)
 
 
+def for_new_nodes() -> Schedule:
+    """Before a continued night's own steps, while the returning nodes stand still."""
+    return Schedule([Step(learning_rate=1)] * 8, negatives=512)
+
+
 def for_held_out(effort: float) -> Schedule:
     """For the held-out anchors to find their places. They are so few that it costs next to nothing."""
     return Schedule(list(map(Step, _geometric(1, 0.3, round(8 * effort)))), negatives=256)

@@ -6,8 +6,9 @@ import numpy as np
 
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import F32, I8
-from graphquilt.kernels.linalg import lengths
-from graphquilt.kernels.randomness import random_vectors
+from graphquilt.kernels.linalg import lengths, unit
+from graphquilt.kernels.randomness import derive, random_vectors
+from graphquilt.method import schedules, training
 from graphquilt.method.model import Model, Objective, in_blocks
 from graphquilt.method.subgraph import Subgraph
 from graphquilt.settings import DIMENSION
@@ -17,6 +18,7 @@ _HOPS = 3
 _NOISE = np.float32(0.05)
 """Nodes with the same neighbours must not start at the same point, or nothing could part them."""
 _SPEED_OF_FOREIGN_ANCHORS = 0.2
+_RELAXATION = np.float32(0.3)
 
 
 class Trainee(NamedTuple):
@@ -56,6 +58,7 @@ def from_last_night(subgraph: Subgraph, known: tuple[F32, I8], seed: int, *, anc
 
     `known` has last night's vectors of the own nodes, and a table with those of all the other rows. A new
     node is zero in both. If another partition owns it and it is no anchor, it has no pull until tomorrow.
+    The own new nodes get some steps by themselves, since the others have had many nights of training.
     The table becomes the model's.
     """
     (own, table), vectors = known, _frame_vectors(subgraph)
@@ -70,7 +73,23 @@ def from_last_night(subgraph: Subgraph, known: tuple[F32, I8], seed: int, *, anc
     _place_among_neighbours(model, objective, seed)
     speeds = np.ones(subgraph.size, np.float32)
     speeds[subgraph.anchors.rows[~subgraph.anchors.held_out]] = not anchors_fixed
-    return Trainee(model, objective, speeds[: len(own)])
+    speeds = speeds[: len(own)]
+    _relax(model, objective, speeds)
+    new_only = speeds * (lengths(own) == 0)
+    training.train(model, objective, schedules.for_new_nodes(), derive(seed, "new nodes"), 1, new_only)
+    return Trainee(model, objective, speeds)
+
+
+def _relax(model: Model, objective: Objective, speeds: F32) -> None:
+    """Move each node a little towards the mean of its neighbours.
+
+    Without this, the nights add up to one endless training, which overfits a small, dense graph.
+    """
+    blocks = in_blocks(np.flatnonzero(speeds).astype(np.int32))
+    for rows in blocks:
+        model.vectors[rows] += _RELAXATION * unit(model.neighbour_sums(objective.arcs.of_nodes(rows)))
+    for rows in blocks:  # The table changes only now, so that every node saw the same neighbours.
+        model.set(rows, model.vectors[rows])
 
 
 def _frame_vectors(subgraph: Subgraph) -> F32:
