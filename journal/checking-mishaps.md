@@ -69,6 +69,9 @@ Each of these left the checker passing while it tested nothing, and only a plant
 - **A rejected run had to be seen published before the rollback.** It seldom was, so `rollback-by-age` was missed. It is enough
   that the run had been submitted.
 - **The only run that `eager-retention` could take too early was held by the slow reader.** The episode now publishes one more.
+- **Nobody heard of a publication in time.** `two-steps` leaves two seconds between publishing a run and making it current. On a machine with
+  a load of 80, commands took six seconds, and the trial missed it once. A reader now keeps trying to open the latest run by its ID, and
+  asks for the current run as soon as it can. The bug, the seed and the other clients are as they were.
 
 ## What it does not show
 

@@ -106,6 +106,7 @@ class History:
         """When each run was first known to be published."""
         moments = [(event.end, event.got["run"]) for event in self.answers("open")]
         moments += [(e.end, e.got["run"]) for e in self.answers("status") if e.got["state"] == "published"]
+        moments += [(e.end, e.sent["run"]) for e in self.answers("await") if e.got["state"] == "published"]
         moments += [(s.end, s.run) for s in self.switches if s.confirmed and s.run]
         # A held run can be exported by its ID too, and its client may end with 0.
         for event in self.answers("export"):

@@ -60,6 +60,7 @@ class Readers:
         self._recording, self._probes = recording, probes
         self._scratch, self._runs = scratch, runs
         self._stopping = threading.Event()
+        self._seen_complete: set[str] = set()
 
     @contextmanager
     def reading(self) -> Iterator[None]:
@@ -68,6 +69,7 @@ class Readers:
             "second quick reader": (lambda chance: self._look_up(chance, seconds=1), 0.05),
             # Long enough for its run to be replaced and to fall due for retirement.
             "slow reader": (lambda chance: self._look_up(chance, seconds=chance.uniform(20, 90)), 0),
+            "eager reader": (self._await_latest_run, 0.2),
             "exporter": (self._export, 3),
             "auditor": (self._audit, 1),
             "onlooker": (self._see_who_leads, 1),
@@ -110,6 +112,22 @@ class Readers:
                     reply["answer"] = answer(found.known, found.vectors)
                 if time.time() > deadline or self._stopping.wait(0.1):
                     return
+
+    def _await_latest_run(self, chance: random.Random) -> None:
+        """Ask which run is current at the moment when a new one can first be opened by its ID.
+
+        A command can take seconds to start, so no other client is sure to hear of a publication so soon.
+        """
+        if (latest := self._runs[-1]) in self._seen_complete:
+            return
+        with (
+            self._recording.call("await", run=latest) as got,
+            graphquilt.open(self._commands.home, latest) as run,
+        ):
+            got["state"] = run._pin.record.state
+        if "state" in got:
+            self._look_up(chance, seconds=0)
+            self._seen_complete.add(latest)
 
     def _export(self, _: random.Random) -> None:
         export(self._commands, self._recording, self._scratch / "export", None)

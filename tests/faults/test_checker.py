@@ -65,6 +65,7 @@ def test_a_sound_history_passes() -> None:
     ("promise", "event"),
     [
         ("atomic_publication", opened(31, 32, "a")),
+        ("atomic_publication", Event("await", 23, 24, {"run": "b"}, {"state": "published"})),
         ("atomic_publication", status(28, "b", "running")),
         ("atomic_publication", status(70, "a", "unknown", partitions=[])),
         ("monotonic_publication", opened(28, 29, "a")),
