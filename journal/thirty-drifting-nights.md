@@ -52,8 +52,9 @@ standard errors against the fresh run are 0.6%, 0.9% and 1.3%.
 | `most_nodes` fixed at 1e6; at 8e6 | -0.9%; -1.0% | -0.7%; -1.0% | +1.6%; +1.0% |
 | **New nodes first take 4 steps by themselves; 10** | -1.1%; -1.6% | -0.1%; +0.2% | +0.5%; -0.2% |
 
-Only more training of the new nodes helped them as sources, so they now take eight such steps. **That did not close the gap on real
-sequences of nights.** Together with the blend, new sources are still 2 to 3% behind, and we did not measure the two changes apart.
+Only more training of the new nodes helped them as sources, so they now take eight such steps. **On real sequences of nights that closed
+only part of the gap.** Together with the blend, it took new sources from -1.9% ± 0.4% to -1.0% ± 0.4% over the first ten nights or so. But on
+nights 10, 20 and 30 they are still 2.5% ± 0.7% behind, about as before. We did not measure the two changes apart.
 The experiment above showed only half the gap to begin with, so it probably missed the cause. We have not found it.
 
 ## After an upgrade
