@@ -103,6 +103,62 @@ their standard deviation is at most a limit. Unlike a fixed power or ranks, that
 
 Half an octave keeps 97% or more of every score. The price is that weights with a wide spread and a real signal count for less than they might.
 
+## What it costs
+
+We expected a fresh run to take about 1.35 times the CPU time, and a continued night to cost less than before. The first guess held
+at 300e6 edges and was too low at 20e6. The second was wrong: a continued night costs about what it did.
+
+Commits 5e38b48 (old) and 7305c77 (new) took turns on a quiet 32-core AMD EPYC without AVX-512 VNNI, on the market of seed 0. Every run is
+listed, in order. Time allowed only two fresh runs and one continued night of each at 300e6, and those were not exported or scored. The
+continued night was given the same graph again. The commits differ in more than the trainer, since the new one also counts degrees
+and scores itself.
+
+    python -m benchmarks nightly --edges 20e6 --cores 8
+    graphquilt cluster up --workers 32 --stores 3 --home HOME
+    graphquilt run MARKET --partitions 512 --home HOME    # Run it twice, for a fresh run and a continued one.
+
+| Case | Old, wall s | New, wall s | Old, CPU s | New, CPU s | New over old: wall, CPU |
+|---|---|---|---|---|---|
+| 20e6, embedded on 8 cores, with export | 12.8, 14.4, 13.0 | 21.5, 20.5, 20.4 | 68.5, 75.1, 67.9 | 126.2, 116.6, 117.0 | 1.58, 1.71 |
+| 300e6, local cluster, fresh | 135.9, 127.3 | 168.6, 164.5 | 3,067, 2,604 | 3,764, 3,887 | 1.27, 1.35 |
+| 300e6, local cluster, continued | 110.8 | 120.0 | 2,111 | 2,134 | 1.08, 1.01 |
+
+The ratios are of medians. The CPU time is that of all processes, the stores included. The old code's first round was disturbed a little
+by its host, and the ratio of CPU time for a fresh run is 1.23 in the first round and 1.49 in the second. Each commit gave the same
+digest whenever a case was repeated.
+
+| Scores at 20e6 | community | department | link | fine_link | seam_link | seam_label |
+|---|---|---|---|---|---|---|
+| Old | .8902 | .9305 | .6986 | .5829 | .4117 | .9105 |
+| New | .8858 | .9316 | .7149 | .6012 | .4403 | .9128 |
+
+These are the tasks' CPU seconds at 300e6, from `status --json`.
+
+| Steps | Old, fresh | New, fresh | Old, continued | New, continued |
+|---|---|---|---|---|
+| parse | 212, 151 | 249, 257 | 187 | 201 |
+| number | 43, 35 | 55, 68 | 42 | 56 |
+| route | 167, 145 | 189, 194 | 148 | 200 |
+| collect | 171, 156 | 163, 154 | 157 | 143 |
+| The frame | 27, 22 | 15, 14 | 15 | 14 |
+| The cut | 273, 251 | 282, 285 | 154 | 160 |
+| pack | 65, 57 | 57, 61 | 81 | 82 |
+| address (formerly seat) | 4, 3 | 3, 4 | 3 | 4 |
+| find_neighbours (formerly wire) | 39, 30 | 21, 21 | 34 | 22 |
+| train | 955, 842 | 823, 853 | 302 | 457 |
+| stitch-1 | 50, 44 | 339, 348 | 52 | |
+| stitch-2 | 84, 79 | 309, 329 | 82 | |
+| last_stitch | | 314, 341 | | |
+| Publishing, and in the new code scoring | 50, 50 | 68, 67 | 50 | 75 |
+
+Training alone costs what it did. The stitch adds about 860 CPU seconds to a fresh run, and indexing about 125. On a continued night,
+`train` has grown by about as much as the skipped stitch saves. Such a night takes 71% of a fresh run's wall time and 57% of its CPU time.
+
+**The rates behind `graphquilt plan`** describe other machines, so these figures had to be scaled. Over parse, number, route and collect,
+those machines need 0.30 of the CPU time measured here. We used that factor for `train` and the stitches. It is rough: the old `train` ran
+on both and its factor is 0.28, but the old stitches' is 0.48, and that of the old `pack` is 0.92. So `pack`, `address` and
+`find_neighbours` are each scaled by their own earlier form, and the stitches' rates may be too low.
+
 ## Tests that changed with the method
 
 - Two tests that a node leans towards its heavier neighbours asked for a difference of 0.3 in cosine, and now ask for 0.15 and 0.12. At the optimum, a

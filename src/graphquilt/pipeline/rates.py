@@ -1,9 +1,16 @@
 """Every measured figure that `estimate` rests on. Recalibrate here, and nowhere else.
 
 The reference is the market graph at 300e6 edges, on 144 one-core cloud machines (Zen 5) that are each a
-store and a worker. The rows of train and stitch_halo are from a later run on like machines. The columns on
-large tasks come from benchmarks/production.py, which is in commit 5e38b48. What counting degrees adds to
-parse, number and publish is scaled up from a run at 20e6 edges.
+store and a worker. The columns on large tasks come from benchmarks/production.py, which is in commit 5e38b48
+and ran the earlier trainer. What counting degrees adds to parse, number and publish is scaled up from a run
+at 20e6 edges.
+
+The steps from pack to last_stitch have not run on those machines since the trainer was replaced. Their CPU
+seconds and written bytes are the means of two runs at 7305c77 on one 32-core machine, and the seconds are
+scaled to the reference. For train and the stitches the factor is 0.30, which is the ratio between the two
+machines over parse, number, route and collect. That factor is far too low for pack, address and
+find_neighbours, so each of them is scaled by its own earlier form, which ran on both. The bytes that these
+seven steps read and keep are calculated, and were not measured.
 """
 
 from typing import Final, Literal, NamedTuple
@@ -83,13 +90,13 @@ RATES: Final = (
     Rate("vote-3", "cut", _SH, "edges", 30, 1.0, 0.3, 7.0, 1.6, (_SH,), 3.9, 0.3),
     Rate("price-3", "cut", "one", "shards", 0.06, 1.0, 0.0, 0.0, 1.0, (_SH,), 3.6, 0.0),
     Rate("assign", "cut", _SH, "edges", 18, 1.0, 2.4, 0.0, 1.0, (), 6.0, 0.2),
-    Rate("pack", "pack", _PA, "edges", 56, 1.0, 2.7, 2.9, 1.0, (_SH,) * 3, 5.4, 0.5),
+    Rate("pack", "pack", _PA, "edges", 54, 1.0, 2.7, 2.9, 1.0, (_SH,) * 3, 5.4, 0.5),
     Rate("address", "pack", _SH, "nodes", 5, 1.0, 0.2, 0.0, 1.0, (_PA,), 5.6, 0.1),
-    Rate("find_neighbours", "pack", _PA, "edges", 22, 1.0, 0.8, 2.9, 1.3, (_SH,), 6.4, 0.2),
-    Rate("train", "train", _PA, "edges", 255, 1.3, 3.2, 0.0, 1.0, (), 7.0, 0.9),
-    Rate("stitch-1", "stitch", _PA, "edges", 120, 1.3, 3.1, 6.5, 1.3, (_PA,), 10.1, 0.9),
-    Rate("stitch-2", "stitch", _PA, "edges", 120, 1.3, 3.1, 6.5, 1.3, (_PA,), 12.2, 0.9),
-    Rate("last_stitch", "stitch", _PA, "edges", 130, 1.3, 4.2, 6.5, 1.3, (_PA,), 13.3, 0.9),
+    Rate("find_neighbours", "pack", _PA, "edges", 13, 1.0, 0.5, 2.9, 1.3, (_SH,), 6.1, 0.2),
+    Rate("train", "train", _PA, "edges", 253, 1.3, 3.2, 0.0, 1.0, (), 7.0, 0.9),
+    Rate("stitch-1", "stitch", _PA, "edges", 104, 1.3, 3.2, 6.5, 1.3, (_PA,), 10.1, 0.9),
+    Rate("stitch-2", "stitch", _PA, "edges", 96, 1.3, 3.2, 6.5, 1.3, (_PA,), 12.2, 0.9),
+    Rate("last_stitch", "stitch", _PA, "edges", 99, 1.3, 4.4, 6.5, 1.3, (_PA,), 13.3, 0.9),
     Rate("publish", "publish", _SH, "nodes", 27, 1.2, 4.8, 2.2, 1.0, (_PA,), 10.3, 0.4),
     Rate("rank_targets", "publish", _SC, "nodes", 10, 1.0, 0.0, 0.6, 1.0, (_IN, _SH), 10.3, 0.0),
     Rate("score", "publish", "one", "shards", 0.02, 1.0, 0.0, 0.0, 1.0, (_SH, _SC), 7.8, 0.0),
