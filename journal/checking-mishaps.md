@@ -106,3 +106,7 @@ The checker has no rule for some of what the documents promise, so scripts outsi
 The machine's load reached three times its cores, so there were fewer faults than before. The four mishaps were a blank catalog,
 an upgraded leader, and the clients' clock stepped each way. Neither history has a sick worker, a hung task or a foreign catalog.
 A look for the leader took about 4 s, so takeover was timed only coarsely: the longest seen without one was 11.8 s.
+
+After the last changes to the gate and to the saving of partitions, another outsider ran it once more, at `dbe8d4c`, and **no rule was broken**.
+`--seed 301 --minutes 10` had 29 runs, 23 faults and 9,070 lookups. `--seed 302 --minutes 10 --mishaps` had 27 runs, 9,883 lookups, 7 faults and
+6 mishaps, with a sick worker, hung tasks and a foreign catalog among them. The added reader's 359 answers all equalled a calm run's.
