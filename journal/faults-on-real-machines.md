@@ -73,3 +73,29 @@ Nobody probed the link during the two spells, so the first history stands as a f
 should probe the links from the start.
 
 Not tried here: an old or corrupted disk, clock skew, and a machine that never returns.
+
+## Again, with the contrastive trainer
+
+Commit `7cf4eeb`, run by someone who wrote none of it, on 36 virtual machines of one core and 4 GiB. Three were catalog and
+coordinator, and 33 were store and worker. The graph came from `graphquilt synth --edges 300e6` (300.5 M edges, 15.8 M nodes) and
+was stored beforehand. Runs had 512 partitions and the default settings, and each worker had compiled its kernels on a tiny graph.
+Times are the wall time of `graphquilt run`, called on a catalog machine. These are all the runs, in order.
+
+| Run | Seconds | index | cut | pack | train | stitch | publish | Digest |
+|---|---|---|---|---|---|---|---|---|
+| Calm, `--fresh` | 166.9 | 31.0 | 25.1 | 19.3 | 23.0 | 53.5 | 12.2 | `71584483c6f6f43a` |
+| `--fresh`, 7 machines lose power | 205.2 | 36.9 | 29.0 | 20.6 | 26.0 | 66.9 | 11.0 | the same |
+| Continued, on `--night 1` | 116.1 | 30.2 | 18.6 | 23.2 | 21.3 | none | 10.9 | `064cf57572b6e7df` |
+| Calm, `--fresh` | 171.2 | 29.3 | 26.4 | 20.0 | 25.4 | 54.3 | 11.5 | as the first |
+
+**The faults cost a factor of 1.23** against the faster calm run, and `verify` found two sound copies of every blob of all four runs.
+One machine lost power every 22 s from 12 s into the run, and was restarted 10 s later. The fifth was the leader, and a standby
+was elected 4.8 s after. No two machines were off at once, but a restarted worker took another 8 to 22 s to rejoin, so the
+next fault sometimes came first.
+
+The faults were milder than those above. No disk came back empty, nobody was cut off, and only the catalog's disks dropped unsynced
+writes: the stores' disks kept everything. We did not count task starts or score the vectors.
+
+A calm run takes about 1.8 times the [92 to 98 s](scaling.md) of the older trainer, and the largest difference is the stitch, which
+took 18.5 s then. That is no controlled comparison: those were other machines, with 35 workers and the benchmarks' own market
+graph. Processors differ by up to a factor of 2, and the network is tunnelled through the machines' own cores.
