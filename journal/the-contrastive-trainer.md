@@ -154,6 +154,16 @@ These are the tasks' CPU seconds at 300e6, from `status --json`.
 Training alone costs what it did. The stitch adds about 860 CPU seconds to a fresh run, and indexing about 125. On a continued night,
 `train` has grown by about as much as the skipped stitch saves. Such a night takes 71% of a fresh run's wall time and 57% of its CPU time.
 
+We then timed 5e38b48 against 98cceba, which has the mended gate and the extra steps for new nodes. The graph was new: `synth --edges 40e6
+--seed 11`, and its next night. It ran on a local cluster of 24 workers, and the figures are the wall seconds of `graphquilt run`.
+
+| | Old | New | New over old |
+|---|---|---|---|
+| Fresh | 17.2, 18.2, 18.2 | 25.7, 26.3, 24.5 | 1.41 |
+| The night after | 13.4, 14.0, 14.5 | 15.6, 15.5, 15.6 | 1.11 |
+
+A round before those, to warm up, took 21.5 and 14.2 s against 27.7 and 16.1 s.
+
 **The rates behind `graphquilt plan`** describe other machines, so these figures had to be scaled. Over parse, number, route and collect,
 those machines need 0.30 of the CPU time measured here. We used that factor for `train` and the stitches. It is rough: the old `train` ran
 on both and its factor is 0.28, but the old stitches' is 0.48, and that of the old `pack` is 0.92. So `pack`, `address` and

@@ -5,6 +5,7 @@ reference   recipe                        the calm run's digest, export and answ
 run         run, recipe, threshold, ...   exit, or killed
 status      run (None: the current one)   run, state, reason, digest, partitions, ...
 open        -                             run, digest
+await       run                           its state, once it can be opened by its ID
 runs        -                             the IDs of the runs
 lookup      run, probe, opened            answer
 export      run (None: the current one)   run, rows, nodes, vectors, unit
