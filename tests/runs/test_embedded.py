@@ -128,8 +128,20 @@ def test_a_run_id_stays_with_its_input_and_settings(cli):
 
 
 def test_processes_that_share_a_home_take_turns(cli):
-    for process in [cli.start_run(run_id, "--fresh") for run_id in "aab"]:
-        cli.finish(process)
+    processes = [cli.start_run(run_id, "--fresh") for run_id in "aab"]
+    for process in processes:
+        assert "Traceback" not in process.communicate()[1]
+    # Either run may get the first turn. If the one with the newer snapshot does, the other must be held.
+    current = cli.current()
+    with closing(cli.home.catalog()) as catalog:
+        assert current == max("ab", key=lambda run_id: Ledger(catalog).find(run_id)[0].order)
+    for run_id, process in zip("aab", processes, strict=True):
+        status = cli.status(run_id)
+        if status["state"] == "held":
+            assert process.returncode == 3 and run_id != current
+            assert f"run {current} has a newer snapshot" in status["reason"]
+        else:
+            assert (process.returncode, status["state"]) == (0, "published")
     assert {cli.status(run_id)["digest"] for run_id in "ab"} == {DIGEST}
     assert set(cli.starts("a").values()) == {1}
 
