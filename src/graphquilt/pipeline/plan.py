@@ -21,7 +21,7 @@ from graphquilt.pipeline.train import stitch_rounds, train
 
 __all__ = ["CODE_VERSION", "layout", "plan"]
 
-CODE_VERSION = "20"
+CODE_VERSION = "21"
 """Raise this whenever the bytes of any task change, since a run cannot be resumed across versions."""
 
 
