@@ -11,7 +11,7 @@ import numpy as np
 from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.linalg import add_scaled, dot, inverse_length, set_scaled
-from graphquilt.kernels.randomness import below, fraction, hashes, mix
+from graphquilt.kernels.randomness import below, fraction, mix
 from graphquilt.method.arcs import MOST_ARCS, Arcs
 from graphquilt.settings import DIMENSION
 
@@ -82,12 +82,6 @@ def bisect(vectors: F32, work: I64, partitions: int, seed: int) -> I32:
 def firm_bids(labels: I32) -> I32:
     """Bids that keep each node in the given partition, whatever the prices are."""
     return labels.repeat(BIDS).reshape(-1, BIDS)
-
-
-def random_firm_bids(count: int, partitions: int, seed: int) -> I32:
-    """For random partitions. Each has a random number of votes, and so is higher than any of `firm_bids`."""
-    votes, labels = np.divmod(hashes(seed, np.arange(count)) % (_ALL_VOTES * partitions), partitions)
-    return firm_bids((votes + 1 << 16 | labels).astype(np.int32))
 
 
 @kernel("i4[:, ::1](i8[::1], i4[::1], f4[::1], i4[::1], b1[::1], i8, i8)")

@@ -11,14 +11,14 @@ import numpy as np
 
 from graphquilt.dataflow import Outputs, Shuffle, Table, Task, step
 from graphquilt.kernels.columns import I32, I64, Columns, Mask, Ragged, Weights, Width
-from graphquilt.kernels.grouping import group, renumber
+from graphquilt.kernels.grouping import group
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import handles, partitioning
 from graphquilt.method.arcs import MOST_ARCS
 from graphquilt.method.partitioning import BIDS, NOWHERE, WORK_OF_A_NODE
 from graphquilt.pipeline.common import Graph, ShardSize, is_landmark, look_up
-from graphquilt.pipeline.frame import Owners, Start
-from graphquilt.pipeline.history import NEW, History
+from graphquilt.pipeline.frame import Owners
+from graphquilt.pipeline.history import History
 from graphquilt.pipeline.layout import layout
 
 ROUNDS = 3
@@ -33,14 +33,9 @@ class Prices(Columns):
 
 
 @step("cut", per="shard")
-def seed_cut(task: Task, seeds: Shuffle[Owners], history: History, start: Start) -> Table[Bids]:
-    """The bids for the first vote: the partitions that `make_frame` gave the landmarks, or last night's."""
-    if not start.same_cut:
-        return Table.write(task, Bids(partitioning.firm_bids(seeds.rows.partitions)))
-    bids, new = partitioning.firm_bids(history.partitions), history.partitions == NEW
-    seed = derive(task.spec.settings.seed, "new nodes", task.index)
-    bids[new] = partitioning.random_firm_bids(int(new.sum()), layout(task.spec).partitions, seed)
-    return Table.write(task, Bids(bids))
+def seed_cut(task: Task, seeds: Shuffle[Owners]) -> Table[Bids]:
+    """The bids for the first vote: the partitions that `make_frame` gave the landmarks."""
+    return Table.write(task, Bids(partitioning.firm_bids(seeds.rows.partitions)))
 
 
 class Voted(Outputs):
@@ -57,15 +52,9 @@ def vote(
     last_bids: Table[Bids],
     last_prices: Prices | None,
     sizes: Sequence[ShardSize],
-    history: History,
-    start: Start,
 ) -> Voted:
     """See where the neighbours of the shard's nodes went in the last round, and bid anew."""
     shards, partitions = layout(task.spec)
-    if start.same_cut and turn < ROUNDS:
-        bids = _group_new_nodes(graph, last_bids, history)
-        return Voted(Table.write(task, Bids(bids)), sample=Bids(bids[:0]))
-
     # A hub's neighbours cannot all be in its partition, so where it is tells them nothing.
     voting = handles.degrees(graph.handles) < max(MOST_ARCS, task.spec.snapshot.edge_rows / partitions / 4)
     if turn == 1:
@@ -74,7 +63,7 @@ def vote(
     their_bids = look_up(last_bids, graph.handles.take(voters)).bids
     labels[voters] = partitioning.choose(their_bids, _or_free(task, last_prices))
     seed = derive(task.spec.settings.seed, "vote", turn, task.index)
-    bids = partitioning.bid(graph.arcs, labels, _pinned(graph, turn, start), partitions, seed)
+    bids = partitioning.bid(graph.arcs, labels, _pinned(graph, turn), partitions, seed)
 
     # Only the last round's prices decide the balance, so only they need a large sample. A thousand bids
     # measure a partition's load to 3%. One task reads them all, so it gets more only if partitions are few.
@@ -84,33 +73,14 @@ def vote(
     return Voted(Table.write(task, Bids(bids)), sample=Bids(bids[sample]))
 
 
-def _group_new_nodes(graph: Graph, last_bids: Table[Bids], history: History) -> I32:
-    """An early round for last night's cut, which needs only the final vote. Returning nodes stay put.
-
-    A new node has no vector for other partitions to gather, so an edge between two new nodes is trained only
-    if one partition owns both. Each new node therefore copies the highest bid among its new neighbours and
-    itself. After two rounds, a dense group that arrived together mostly agrees on one partition.
-    """
-    new = np.flatnonzero(history.partitions == NEW).astype(np.int32)
-    arcs = graph.arcs.of_nodes(new)
-    # The followers of a new hub would be too many for one partition.
-    arcs = arcs.where(handles.degrees(graph.handles.take(arcs.heads)) < MOST_ARCS)
-    nodes, heads = renumber(graph.handles.take(new), graph.handles.take(arcs.heads))
-    offers = look_up(last_bids, nodes).bids[:, 0]
-    labels = history.partitions.copy()
-    labels[new] = offers[: len(new)]
-    np.maximum.at(labels, new.take(arcs.tails()), offers.take(heads))
-    return partitioning.firm_bids(labels)
-
-
-def _pinned(graph: Graph, turn: int, start: Start) -> Mask:
+def _pinned(graph: Graph, turn: int) -> Mask:
     """The nodes that keep their partition in this round.
 
     If all nodes moved at once, shoppers would go where their products were, just as the products left for
     where the shoppers were. So in the first round the landmarks stay put, and in the last round the side with
-    the higher degrees does. Last night's cut gets only the last round, so there every node is free to move.
+    the higher degrees does.
     """
-    if turn == ROUNDS and not start.same_cut:
+    if turn == ROUNDS:
         degrees, types = handles.degrees(graph.handles), handles.types(graph.handles)
         return partitioning.above_their_neighbours(*graph.arcs, degrees, types)
     return np.full(len(graph.lengths), turn == 1)  # In the first round only landmarks have a partition.

@@ -38,13 +38,13 @@ def plan(spec: RunSpec) -> list[Step]:
 
     # Frame: embed the landmarks. Their vectors are the space into which every partition is rotated.
     linked = link(collected.cooccurrences, numbered.nodes, history, numbered.size)
-    framed = make_frame(joined(linked.landmarks), sizes, total(linked.newcomers))
+    framed = make_frame(joined(linked.landmarks), sizes)
     frame = distribute_frame(framed.vectors, numbered.nodes)
 
     # Cut: give every node to one partition.
-    bids, prices = seed_cut(framed.seeds, history, framed.start), None
+    bids, prices = seed_cut(framed.seeds), None
     for turn in range(1, ROUNDS + 1):
-        voted = vote(turn, collected.graph, bids, prices, sizes, history, framed.start)
+        voted = vote(turn, collected.graph, bids, prices, sizes)
         bids, prices = voted.bids, price(joined(voted.sample), prices)
     assert prices is not None
     assigned = assign(collected.graph, own(bids), prices, history)

@@ -67,7 +67,7 @@ class Trained(Outputs):
 
 
 def stitch_rounds(spec: RunSpec) -> int:
-    return 0 if spec.continues and spec.continuation == "brief" else spec.settings.stitches
+    return spec.settings.stitches
 
 
 @step("train", per="partition", threaded=True)
@@ -133,7 +133,7 @@ def unpack(
 def _schedule(spec: RunSpec, attempt: Attempt) -> Schedule:
     effort = spec.settings.effort * attempt.effort
     if spec.continues:
-        return schedules.with_neighbours(effort) if spec.continuation == "brief" else schedules.alone(effort)
+        return schedules.alone(effort)
     return schedules.alone(effort * (schedules.EFFORT_FROM_RANDOM if spec.settings.start == "random" else 1))
 
 
