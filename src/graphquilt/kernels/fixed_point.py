@@ -27,7 +27,8 @@ SCALE = 8 * LEVELS_PER_UNIT
 """What 1 is stored as. It makes the levels of a four-bit code whole numbers, and clips at 5.3 deviations."""
 
 _HALF = DIMENSION // 2
-_ROWS_AHEAD = 16
+_ROWS_AHEAD = 128
+"""On a busy server a row takes some 400 ns to come from memory, which is time enough to add up 128 others."""
 
 
 @inline
