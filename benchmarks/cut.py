@@ -25,8 +25,10 @@ from graphquilt.pipeline.plan import layout, plan
 
 def whole_graph(done: Run) -> tuple[I64, Arcs]:
     """Every node's handle and arcs, shard after shard."""
-    graphs = [done.output("collect", shard, "graph") for shard in range(layout(done.spec).shards)]
-    shards = [(graph.handles, graph.arcs) for graph in graphs]
+    shards = [
+        (done.output("collect", shard, "nodes").handles, done.output("collect", shard, "adjacency").arcs)
+        for shard in range(layout(done.spec).shards)
+    ]
     starts = bounds_of([arcs.nodes for _, arcs in shards])
     heads = np.concatenate([nodes[arcs.heads] for nodes, arcs in shards])
     owners, ranks = locate(handles.numbers(heads), len(shards))

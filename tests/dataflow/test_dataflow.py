@@ -177,13 +177,13 @@ def test_an_input_that_is_not_used_is_not_read():
 
 def test_mypy_rejects_a_mismatch(tmp_path):
     (tmp_path / "wrong.py").write_text(
-        "from graphquilt.pipeline.cut import seed_cut\n"
+        "from graphquilt.pipeline.cut import price\n"
         "from graphquilt.pipeline.parse import parse\n"
-        "seed_cut(parse().keys)\n"
+        "price(parse().keys, None)\n"
         "parse().edges.sauces\n"
     )
     said = subprocess.run(
         [sys.executable, "-m", "mypy", tmp_path / "wrong.py"], capture_output=True, text=True
     )
-    assert 'has incompatible type "Shuffle[SplitKeys]"; expected "Shuffle[Owners]"' in said.stdout
+    assert 'has incompatible type "Shuffle[SplitKeys]"; expected "Bids"' in said.stdout
     assert '"SplitEdges" has no attribute "sauces"' in said.stdout

@@ -11,7 +11,7 @@ from tests.pipeline.embedding import embed
 def cut_of(folder, *tables, **settings):
     """Each partition's work as a share of the mean, and the share of arcs that are cut."""
     done = embed(folder, *tables, until="assign", **settings)
-    graph, owners = done.output("collect", 0, "graph"), done.output("assign", 0, "owners").partitions
+    graph, owners = done.output("collect", 0, "adjacency"), done.output("assign", 0, "owners").partitions
     work = np.bincount(owners, graph.lengths + WORK_OF_A_NODE, settings["partitions"])
     return work / work.mean(), (owners[graph.arcs.tails()] != owners[graph.heads]).mean()
 

@@ -78,11 +78,10 @@ def pairs_of(edges):
 def trained_pairs(done: Run):
     name, found = names(done), set()
     for shard in range(len(done.results["collect"])):
-        graph = done.output("collect", shard, "graph")
-        nodes = [name[number] for number in handles.numbers(graph.handles).tolist()]
-        found |= {
-            frozenset((nodes[a], nodes[b])) for a, b in zip(graph.arcs.tails(), graph.heads, strict=True)
-        }
+        numbers = handles.numbers(done.output("collect", shard, "nodes").handles)
+        nodes = [name[number] for number in numbers.tolist()]
+        arcs = done.output("collect", shard, "adjacency").arcs
+        found |= {frozenset((nodes[a], nodes[b])) for a, b in zip(arcs.tails(), arcs.heads, strict=True)}
     return found
 
 

@@ -145,6 +145,12 @@ def prefetch(_: Any, matrix: Any, row: Any, column: Any) -> Any:
     return types.void(matrix, row, column), emit
 
 
+@intrinsic
+def trailing_zeros(_: Any, word: Any) -> Any:
+    """The position of the lowest bit that is set in a 64-bit word."""
+    return types.int64(types.int64), lambda _, builder, __, args: builder.cttz(args[0], cgutils.false_bit)
+
+
 def _spread(builder: Any, scalar: Any) -> Any:
     first = builder.insert_element(_constant(0), scalar, _INT(0))
     return _shuffle(builder, first, first, [0] * WIDTH)

@@ -51,6 +51,18 @@ class Links(Columns):
     links: Annotated[I64, Width(LINKS)]
 
 
+class Adjacency(Columns):
+    """The arcs of a `Graph` without its handles, for the steps that have no need of those."""
+
+    lengths: I64
+    heads: I32
+    weights: Weights
+
+    @cached_property
+    def arcs(self) -> Arcs:
+        return Arcs(bounds_of(self.lengths), self.heads, self.weights)
+
+
 class Graph(Columns):
     """The arcs of the nodes of one shard or one partition."""
 
@@ -61,10 +73,6 @@ class Graph(Columns):
     heads: I32
     """Where each arc leads, as a row of `handles`."""
     weights: Weights
-
-    @classmethod
-    def of(cls, nodes: I64, arcs: Arcs) -> Self:
-        return cls(nodes, arcs.counts(), arcs.heads, arcs.weights)
 
     @cached_property
     def arcs(self) -> Arcs:

@@ -2,6 +2,7 @@
 
 This is label propagation, balanced by an auction. In each round a node bids for the partitions that its
 neighbours are in, and each partition's price rises or falls until it wins about an even share.
+A round has three steps: `vote`, `price`, and then `announce`, in whose place the last round has `assign`.
 """
 
 from collections.abc import Sequence
@@ -14,12 +15,13 @@ from graphquilt.kernels.columns import I32, I64, Columns, Mask, Ragged, Weights,
 from graphquilt.kernels.grouping import group
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import handles, partitioning
-from graphquilt.method.arcs import MOST_ARCS
+from graphquilt.method.arcs import MOST_ARCS, Arcs
 from graphquilt.method.partitioning import BIDS, NOWHERE, WORK_OF_A_NODE
-from graphquilt.pipeline.common import Graph, ShardSize, is_landmark, look_up
+from graphquilt.pipeline.common import Adjacency, Nodes, ShardSize, is_landmark, look_up
 from graphquilt.pipeline.frame import Owners
 from graphquilt.pipeline.history import History
 from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.wanted import Wanted, answer
 
 ROUNDS = 3
 
@@ -32,58 +34,91 @@ class Prices(Columns):
     by_partition: I32
 
 
-@step("cut", per="shard")
-def seed_cut(task: Task, seeds: Shuffle[Owners]) -> Table[Bids]:
-    """The bids for the first vote: the partitions that `make_frame` gave the landmarks."""
-    return Table.write(task, Bids(partitioning.firm_bids(seeds.rows.partitions)))
+class Pinned(Columns):
+    """The nodes that keep their partition in a round.
+
+    If all nodes moved at once, shoppers would go where their products were, just as the products left for
+    where the shoppers were. So in the first round the landmarks stay put, and in the last round the side with
+    the higher degrees does.
+    """
+
+    nodes: Mask
 
 
 class Voted(Outputs):
-    bids: Table[Bids]
+    bids: Bids
     sample: Bids
     """A sample of the bids, in which each stands for an equal amount of work."""
+
+
+class FirstVoted(Voted):
+    pinned: Pinned
+    """For the last round. It depends on the neighbours' handles, which the later rounds do not read."""
+
+
+@step("cut", per="shard")
+def first_vote(
+    task: Task, nodes: Nodes, adjacency: Adjacency, seeds: Table[Owners], sizes: Sequence[ShardSize]
+) -> FirstVoted:
+    """Bid for the partitions in which the frame stage has put the landmarks. No other node has one yet."""
+    arcs, landmarks = adjacency.arcs, np.flatnonzero(is_landmark(nodes.handles, sizes))
+    voters = landmarks[~_is_hub(task, nodes.handles.take(landmarks))]
+    labels = np.full(len(nodes.handles), NOWHERE, np.int32)
+    labels[voters] = look_up(seeds, nodes.handles.take(voters)).partitions
+    voted = _bid(task, 1, arcs, labels, np.ones(arcs.nodes, np.bool_))
+    degrees, types = handles.degrees(nodes.handles), handles.types(nodes.handles)
+    above = partitioning.above_their_neighbours(*arcs, degrees, types)
+    return FirstVoted(voted.bids, voted.sample, Pinned(above))
+
+
+class VotedFor(Columns):
+    partitions: I32
+    """The partition for which each node votes, or NOWHERE."""
+
+
+class Announced(Outputs):
+    own: VotedFor
+    answers: Shuffle[VotedFor]
+
+
+@step("cut", per="shard")
+def announce(task: Task, bids: Bids, prices: Prices, own: Nodes, wanted: Shuffle[Wanted]) -> Announced:
+    """Move each of the shard's nodes to its best bid, and tell the shards of its neighbours where that is."""
+    labels = partitioning.choose(bids.bids, prices.by_partition)
+    labels[_is_hub(task, own.handles)] = NOWHERE
+    return Announced(VotedFor(labels), answer(wanted, VotedFor(labels)))
 
 
 @step("cut", per="shard")
 def vote(
     task: Task,
     turn: int,
-    graph: Graph,
-    last_bids: Table[Bids],
-    last_prices: Prices | None,
-    sizes: Sequence[ShardSize],
+    adjacency: Adjacency,
+    own: VotedFor,
+    others: Shuffle[VotedFor],
+    pinned: Pinned | None,
 ) -> Voted:
-    """See where the neighbours of the shard's nodes went in the last round, and bid anew."""
-    shards, partitions = layout(task.spec)
-    # A hub's neighbours cannot all be in its partition, so where it is tells them nothing.
-    voting = handles.degrees(graph.handles) < max(MOST_ARCS, task.spec.snapshot.edge_rows / partitions / 4)
-    if turn == 1:
-        voting &= is_landmark(graph.handles, sizes)
-    labels, voters = np.full(len(graph.handles), NOWHERE, np.int32), np.flatnonzero(voting)
-    their_bids = look_up(last_bids, graph.handles.take(voters)).bids
-    labels[voters] = partitioning.choose(their_bids, _or_free(task, last_prices))
-    seed = derive(task.spec.settings.seed, "vote", turn, task.index)
-    bids = partitioning.bid(graph.arcs, labels, _pinned(graph, turn), partitions, seed)
+    """Bid anew, for the partitions to which the neighbours went in the last round."""
+    labels = np.concatenate([own.partitions, others.rows.partitions])
+    stay = pinned.nodes if pinned else np.zeros(len(own.partitions), np.bool_)
+    return _bid(task, turn, adjacency.arcs, labels, stay)
 
+
+def _is_hub(task: Task, nodes: I64) -> Mask:
+    """A hub does not vote. Its neighbours cannot all join it, so where it is tells them nothing."""
+    edges_of_a_partition = task.spec.snapshot.edge_rows / layout(task.spec).partitions
+    return handles.degrees(nodes) >= max(MOST_ARCS, edges_of_a_partition / 4)
+
+
+def _bid(task: Task, turn: int, arcs: Arcs, labels: I32, pinned: Mask) -> Voted:
+    shards, partitions = layout(task.spec).shards, layout(task.spec).partitions
+    seed = derive(task.spec.settings.seed, "vote", turn, task.index)
+    bids = partitioning.bid(arcs, labels, pinned, partitions, seed)
     # Only the last round's prices decide the balance, so only they need a large sample. A thousand bids
     # measure a partition's load to 3%. One task reads them all, so it gets more only if partitions are few.
     per_partition = min(max(1000, 2**20 // partitions), 4000) if turn == ROUNDS else 250
     count = -(-per_partition * partitions // shards)
-    sample = partitioning.sample_by_work(graph.lengths + WORK_OF_A_NODE, count)
-    return Voted(Table.write(task, Bids(bids)), sample=Bids(bids[sample]))
-
-
-def _pinned(graph: Graph, turn: int) -> Mask:
-    """The nodes that keep their partition in this round.
-
-    If all nodes moved at once, shoppers would go where their products were, just as the products left for
-    where the shoppers were. So in the first round the landmarks stay put, and in the last round the side with
-    the higher degrees does.
-    """
-    if turn == ROUNDS:
-        degrees, types = handles.degrees(graph.handles), handles.types(graph.handles)
-        return partitioning.above_their_neighbours(*graph.arcs, degrees, types)
-    return np.full(len(graph.lengths), turn == 1)  # In the first round only landmarks have a partition.
+    return Voted(Bids(bids), Bids(bids[partitioning.sample_by_work(arcs.counts() + WORK_OF_A_NODE, count)]))
 
 
 @step("cut", per="run")
@@ -115,17 +150,19 @@ class Assigned(Outputs):
 
 
 @step("cut", per="shard")
-def assign(task: Task, graph: Graph, bids: Table[Bids], prices: Prices, history: History) -> Assigned:
+def assign(
+    task: Task, nodes: Nodes, adjacency: Adjacency, bids: Bids, prices: Prices, history: History
+) -> Assigned:
     """Send each of the shard's nodes, with its arcs, to its best bid at the final prices."""
-    owners = partitioning.choose(bids.read().bids, prices.by_partition)
+    owners = partitioning.choose(bids.bids, prices.by_partition)
     order, bounds = group(owners, layout(task.spec).partitions)
-    arcs = graph.arcs.of_nodes(order)
+    arcs = adjacency.arcs.of_nodes(order)
     members = Members(
-        handles=graph.handles[order],
+        handles=nodes.handles[order],
         last_partitions=history.partitions[order],
         last_rows=history.partition_rows[order],
         lengths=arcs.counts(),
-        head_handles=graph.handles.take(arcs.heads),
+        head_handles=nodes.handles.take(arcs.heads),
         weights=arcs.weights,
     )
     return Assigned(Shuffle(members, bounds), Owners(owners))

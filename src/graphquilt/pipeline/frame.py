@@ -93,10 +93,11 @@ class Frame(Outputs):
     vectors: Table[Vectors]
     nodes: Table[Nodes]
     """Each shard's landmarks, and after them a random sample of its other nodes."""
+    seeds: Table[Owners]
 
 
 @step("frame", per="shard")
-def distribute_frame(task: Task, sent: Shuffle[Vectors], own: Nodes) -> Frame:
+def distribute_frame(task: Task, sent: Shuffle[Vectors], seeds: Shuffle[Owners], own: Nodes) -> Frame:
     """Write the shard's part of the frame. Every partition reads the frame, so it must lie on many disks."""
     sample = Nodes(own.handles[: len(sent.rows.codes) + -(-_SAMPLED_NODES // layout(task.spec).shards)])
-    return Frame(vectors=Table.write(task, sent.rows), nodes=Table.write(task, sample))
+    return Frame(Table.write(task, sent.rows), Table.write(task, sample), Table.write(task, seeds.rows))

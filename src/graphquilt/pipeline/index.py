@@ -10,19 +10,20 @@ import numpy as np
 
 from graphquilt.dataflow import Outputs, Replan, Shuffle, Task, step
 from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Weights
-from graphquilt.kernels.grouping import bounds_of, group, inverse, renumber
+from graphquilt.kernels.grouping import bounds_of, group, inverse
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import handles, landmarks
 from graphquilt.method.arcs import neighbourhoods, sample_hubs
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.weights import Tempering
-from graphquilt.pipeline.common import Graph, Nodes, ShardSize, is_landmark, locate
+from graphquilt.pipeline.common import Adjacency, Nodes, ShardSize, is_landmark, locate
 from graphquilt.pipeline.facts import Census
 from graphquilt.pipeline.history import History, find_in_last_run
 from graphquilt.pipeline.holdout import EdgeSample, KnownTargets, SampledEdges, hold_out, spared_edges
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.parse import LabelCodes, Labels, SplitEdges, SplitKeys, SplitLabels
+from graphquilt.pipeline.wanted import Wanted, ask, number_rows
 from graphquilt.settings import Frozen
 
 
@@ -178,7 +179,11 @@ class Cooccurrences(Columns):
 
 
 class Collected(Outputs):
-    graph: Graph
+    nodes: Nodes
+    """The shard's nodes, and then their neighbours in other shards, in order of shard and rank."""
+    adjacency: Adjacency
+    wanted: Shuffle[Wanted]
+    """Asks for those neighbours."""
     cooccurrences: Shuffle[Cooccurrences]
 
 
@@ -186,7 +191,7 @@ class Collected(Outputs):
 def collect(task: Task, routed: Shuffle[RoutedArcs], own: Nodes, sizes: Sequence[ShardSize]) -> Collected:
     """Merge the arcs of the shard's nodes, and tell landmarks which other landmarks they occur with."""
     sent = routed.rows
-    nodes, heads = renumber(own.handles, sent.head_handles)
+    nodes, heads = number_rows(own.handles, sent.head_handles, len(sizes))
     arcs = neighbourhoods(sent.tail_ranks, heads, sent.weights, sent.relations, len(own.handles), len(nodes))
 
     to_landmarks = arcs.where(is_landmark(nodes, sizes).take(arcs.heads))
@@ -197,4 +202,9 @@ def collect(task: Task, routed: Shuffle[RoutedArcs], own: Nodes, sizes: Sequence
     )
     ones, others = nodes.take(pairs)
     shards, ranks = locate(handles.numbers(ones), len(sizes))
-    return Collected(Graph.of(nodes, arcs), Shuffle.by(Cooccurrences(ranks, others), shards, len(sizes)))
+    return Collected(
+        nodes=Nodes(nodes),
+        adjacency=Adjacency(arcs.counts(), arcs.heads, arcs.weights),
+        wanted=ask(nodes[arcs.nodes :], len(sizes)),
+        cooccurrences=Shuffle.by(Cooccurrences(ranks, others), shards, len(sizes)),
+    )

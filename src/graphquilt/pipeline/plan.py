@@ -6,7 +6,7 @@ Importing this module compiles every kernel, or loads it from the cache.
 
 from graphquilt.dataflow import build, every, joined, own, total
 from graphquilt.dataflow.tasks import RunSpec, Step
-from graphquilt.pipeline.cut import ROUNDS, assign, price, seed_cut, vote
+from graphquilt.pipeline.cut import ROUNDS, announce, assign, first_vote, price, vote
 from graphquilt.pipeline.frame import distribute_frame, link, make_frame
 from graphquilt.pipeline.index import census, collect, number, route
 from graphquilt.pipeline.layout import layout
@@ -39,15 +39,18 @@ def plan(spec: RunSpec) -> list[Step]:
     # Frame: embed the landmarks. Their vectors are the space into which every partition is rotated.
     linked = link(collected.cooccurrences, numbered.nodes, history, numbered.size)
     framed = make_frame(joined(linked.landmarks), sizes)
-    frame = distribute_frame(framed.vectors, numbered.nodes)
+    frame = distribute_frame(framed.vectors, framed.seeds, numbered.nodes)
 
     # Cut: give every node to one partition.
-    bids, prices = seed_cut(framed.seeds), None
-    for turn in range(1, ROUNDS + 1):
-        voted = vote(turn, collected.graph, bids, prices, sizes)
+    graph = collected.nodes, collected.adjacency
+    first = first_vote(*graph, frame.seeds, sizes)
+    bids, prices = first.bids, price(joined(first.sample), None)
+    for turn in range(2, ROUNDS + 1):
+        labelled = announce(bids, prices, numbered.nodes, collected.wanted)
+        pinned = first.pinned if turn == ROUNDS else None
+        voted = vote(turn, collected.adjacency, labelled.own, labelled.answers, pinned)
         bids, prices = voted.bids, price(joined(voted.sample), prices)
-    assert prices is not None
-    assigned = assign(collected.graph, own(bids), prices, history)
+    assigned = assign(*graph, bids, prices, history)
 
     # Pack, train and align: each partition is trained alone, rotated onto the frame, and checked.
     packed = pack(assigned.members, frame.vectors, frame.nodes, linked.links, sizes)

@@ -1,0 +1,106 @@
+"""Asking the shards for a small value of each of millions of nodes.
+
+A gather from a table costs an index and a checksum for every row, which is several times the size of a value
+such as a partition's number. Here a task sends each shard the ranks that it wants, sorted, as the gaps
+between them. The shard answers with the bare values in the same order, and can answer one list many times.
+"""
+
+import numpy as np
+
+from graphquilt.dataflow import Shuffle
+from graphquilt.kernels.columns import I32, I64, Columns
+from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.simd import trailing_zeros
+from graphquilt.method.handles import NUMBER_SHIFT
+from graphquilt.pipeline.common import T
+
+
+class Wanted(Columns):
+    gaps: I32
+    """Each wanted rank, less the one before it that the same task wants of the same shard."""
+
+
+def number_rows(own: I64, others: I64, shards: int) -> tuple[I64, I32]:
+    """List the handles `own`, which are distinct, and then the rest of `others` in order of shard and rank.
+
+    Returns that list, and the row in it of each of `others`.
+    """
+    return _number_rows(own, others, shards.bit_length() - 1)
+
+
+def ask(nodes: I64, shards: int) -> Shuffle[Wanted]:
+    """The handles must be in order of shard and rank. The answers will come in that order too."""
+    gaps, bounds = _gaps(nodes, shards.bit_length() - 1)
+    return Shuffle(Wanted(gaps), bounds)
+
+
+def answer(wanted: Shuffle[Wanted], by_rank: T) -> Shuffle[T]:
+    """`by_rank` has a row for each of the shard's nodes."""
+    return Shuffle(by_rank.take(_ranks(wanted.rows.gaps, wanted.bounds)), wanted.bounds)
+
+
+@kernel("Tuple((i4[::1], i8[::1]))(i8[::1], i8)")
+def _gaps(nodes: I64, shard_bits: int) -> tuple[I32, I64]:
+    gaps, counts, last = np.empty(len(nodes), np.int32), np.zeros((1 << shard_bits) + 1, np.int64), 0
+    for row, node in enumerate(nodes):
+        shard, rank = node >> NUMBER_SHIFT & (1 << shard_bits) - 1, node >> NUMBER_SHIFT + shard_bits
+        gaps[row], last = rank - last if counts[shard + 1] else rank, rank
+        counts[shard + 1] += 1
+    return gaps, np.cumsum(counts)
+
+
+@kernel("i4[::1](i4[::1], i8[::1])")
+def _ranks(gaps: I32, bounds: I64) -> I32:
+    ranks = np.empty_like(gaps)
+    for task in range(len(bounds) - 1):
+        rank = 0
+        for row in range(bounds[task], bounds[task + 1]):
+            ranks[row] = rank = rank + gaps[row]
+    return ranks
+
+
+@kernel("UniTuple(i8[::1], 2)(i8[::1], i8)")
+def _by_shard(nodes: I64, shard_bits: int) -> tuple[I64, I64]:
+    """The handles in a stable order of shard, and the bounds of each shard's."""
+    mask, counts = (1 << shard_bits) - 1, np.zeros((1 << shard_bits) + 2, np.int64)
+    for node in nodes:
+        counts[(node >> NUMBER_SHIFT & mask) + 2] += 1
+    bounds, grouped = np.cumsum(counts), np.empty_like(nodes)
+    for node in nodes:
+        after = (node >> NUMBER_SHIFT & mask) + 1
+        grouped[bounds[after]] = node
+        bounds[after] += 1
+    return grouped, bounds[:-1]
+
+
+@kernel("Tuple((i8[::1], i4[::1]))(i8[::1], i8[::1], i8)")
+def _number_rows(own: I64, others: I64, shard_bits: int) -> tuple[I64, I32]:
+    """A shard's ranks are dense and few enough for the cache, so a bitmap of them sorts without comparing."""
+    shift, mask = NUMBER_SHIFT + shard_bits, (1 << shard_bits) - 1
+    grouped, bounds = _by_shard(others, shard_bits)
+    # In the own nodes' handles, the rank is replaced with the row.
+    own_rows, own_bounds = _by_shard(np.arange(len(own)) << shift | own & (1 << shift) - 1, shard_bits)
+    ranks = (max(own.max() if len(own) else 0, others.max() if len(others) else 0) >> shift) + 1
+    marks, row_of_rank = np.zeros(ranks // 64 + 1, np.int64), np.empty(ranks, np.int32)
+    nodes, count = np.empty(len(own) + len(others), np.int64), len(own)
+    nodes[:count] = own
+    for shard in range(mask + 1):
+        some = grouped[bounds[shard] : bounds[shard + 1]]
+        for node in some:
+            marks[node >> shift + 6] |= 1 << (node >> shift & 63)
+        for row in own_rows[own_bounds[shard] : own_bounds[shard + 1]]:
+            rank = own[row >> shift] >> shift
+            marks[rank >> 6] &= ~(1 << (rank & 63))
+            row_of_rank[rank] = row >> shift
+        for word in range(len(marks)):
+            while marks[word]:
+                row_of_rank[64 * word + trailing_zeros(marks[word])], count = count, count + 1
+                marks[word] &= marks[word] - 1
+        for i, node in enumerate(some):
+            some[i] = row_of_rank[node >> shift]
+            nodes[some[i]] = node
+    rows = np.empty(len(others), np.int32)
+    for i, node in enumerate(others):
+        rows[i] = grouped[bounds[node >> NUMBER_SHIFT & mask]]
+        bounds[node >> NUMBER_SHIFT & mask] += 1
+    return nodes[:count], rows
