@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from graphquilt.method import partitioning
+from graphquilt.method import handles, partitioning
 from graphquilt.method.arcs import Arcs
 
 
@@ -30,6 +30,6 @@ def test_partitions_that_are_already_even_cost_nothing():
 def test_two_neighbours_swap_places_unless_one_is_pinned():
     labels, free = np.array([0, 1], np.int32), np.zeros(2, np.int32)
     pair = Arcs.of(labels, 1 - labels, np.ones(2, np.float32), 2)
-    above = partitioning.above_their_neighbours(*pair, np.array([9, 1], np.float32), types=labels)
+    above = partitioning.above_their_neighbours(*pair, handles.make(np.arange(2), labels, np.array([9, 1])))
     for pinned, expected in ((np.zeros(2, bool), [1, 0]), (above, [0, 0])):
         assert partitioning.choose(partitioning.bid(pair, labels, pinned, 2, 0), free).tolist() == expected

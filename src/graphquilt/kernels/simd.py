@@ -58,9 +58,10 @@ _define(operator.mul, "fmul")
 
 
 def _address(context: Any, builder: Any, signature: Any, args: Any) -> Any:
-    """The address of matrix[row, column], where those are the first three arguments."""
+    """The address of matrix[row, column], or of values[index], where those are the first arguments."""
     matrix = context.make_array(signature.args[0])(context, builder, args[0])
-    index = [context.cast(builder, args[i], signature.args[i], types.intp) for i in (1, 2)]
+    places = range(1, 1 + signature.args[0].ndim)
+    index = [context.cast(builder, args[i], signature.args[i], types.intp) for i in places]
     return cgutils.get_item_pointer(context, builder, signature.args[0], matrix, index)
 
 
@@ -135,20 +136,26 @@ def load_integers(_: Any, matrix: Any, row: Any, column: Any) -> Any:
 @intrinsic
 def prefetch(_: Any, matrix: Any, row: Any, column: Any) -> Any:
     """Ask the processor to bring matrix[row, column] into its cache."""
-
-    def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
-        address = builder.bitcast(_address(context, builder, signature, args), cgutils.voidptr_t)
-        kind = ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t, _INT, _INT, _INT])
-        function = cgutils.get_or_insert_function(builder.module, kind, "llvm.prefetch.p0")
-        builder.call(function, [address, _INT(0), _INT(2), _INT(1)])
-
-    return types.void(matrix, row, column), emit
+    return types.void(matrix, row, column), _emit_prefetch
 
 
 @intrinsic
-def trailing_zeros(_: Any, word: Any) -> Any:
-    """The position of the lowest bit that is set in a 64-bit word."""
-    return types.int64(types.int64), lambda _, builder, __, args: builder.cttz(args[0], cgutils.false_bit)
+def prefetch_item(_: Any, values: Any, index: Any) -> Any:
+    """The same for values[index] of a one-dimensional array."""
+    return types.void(values, index), _emit_prefetch
+
+
+def _emit_prefetch(context: Any, builder: Any, signature: Any, args: Any) -> None:
+    address = builder.bitcast(_address(context, builder, signature, args), cgutils.voidptr_t)
+    kind = ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t, _INT, _INT, _INT])
+    function = cgutils.get_or_insert_function(builder.module, kind, "llvm.prefetch.p0")
+    builder.call(function, [address, _INT(0), _INT(2), _INT(1)])
+
+
+@intrinsic
+def count_ones(_: Any, word: Any) -> Any:
+    """How many bits are set in a 64-bit word."""
+    return types.int64(types.int64), lambda _, builder, __, args: builder.ctpop(args[0])
 
 
 def _spread(builder: Any, scalar: Any) -> Any:

@@ -3,14 +3,23 @@
 from typing import Any, NamedTuple, Self
 
 import numpy as np
+from numpy.typing import NDArray
 
 from graphquilt.kernels.columns import F32, I32, I64, Mask
-from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.grouping import bounds_of, group, ranges
 from graphquilt.kernels.randomness import fraction, mix
+from graphquilt.kernels.simd import prefetch_item
 
 MOST_ARCS = 1024
 """About how many arcs a hub keeps. Its edges all survive as arcs of their other ends."""
+_ARCS_AHEAD = 128
+
+
+@inline
+def prefetch_head(by_row: NDArray[Any], heads: I32, arc: int) -> None:
+    """For a kernel that reads by_row[heads[arc]] for every arc, and would otherwise wait for each."""
+    prefetch_item(by_row, heads[min(arc + _ARCS_AHEAD, len(heads) - 1)])
 
 
 class Arcs(NamedTuple):

@@ -14,6 +14,7 @@ from graphquilt.kernels.columns import F32, I32, I64
 
 TYPES = 16
 NUMBER_SHIFT = 10
+TYPE_BITS, GRADE_BITS = TYPES - 1 << 6, 63
 
 DEGREES = np.sqrt((1 << np.arange(64, dtype=np.uint64)).astype(np.float32))
 """The least degree of each grade."""
@@ -36,7 +37,7 @@ def types(handles: I64) -> I32:
 
 
 def grades(handles: I64) -> I64:
-    return handles & 63
+    return handles & GRADE_BITS
 
 
 def degrees(handles: I64) -> F32:

@@ -6,13 +6,17 @@ A crowded partition raises its price, and an empty one lowers it below zero. Pri
 sample of the bids, so the workers need to share only one number for each partition.
 """
 
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
 import numpy as np
 
 from graphquilt.kernels.columns import F32, I32, I64, Mask
-from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.linalg import add_scaled, dot, inverse_length, set_scaled
 from graphquilt.kernels.randomness import below, fraction, mix
-from graphquilt.method.arcs import MOST_ARCS, Arcs
+from graphquilt.method import handles
+from graphquilt.method.arcs import MOST_ARCS, Arcs, prefetch_head
 from graphquilt.settings import DIMENSION
 
 NOWHERE = -1
@@ -92,6 +96,7 @@ def _bid(bounds: I64, heads: I32, weights: F32, labels: I32, pinned: Mask, parti
         count, whole, draw = 1, 1e-20, mix(seed, node)
         named[0], tally[labels[node] + 1] = labels[node] + 1, 1e-30
         for arc in range(bounds[node], bounds[node + 1]):
+            prefetch_head(labels, heads, arc)
             place = labels[heads[arc]] + 1  # NOWHERE is tallied too, which saves a branch.
             named[count] = place
             count += tally[place] == 0
@@ -118,17 +123,27 @@ def bid(arcs: Arcs, labels: I32, pinned: Mask, partitions: int, seed: int) -> I3
     return _bid(*arcs, labels, pinned, partitions, seed)
 
 
-@kernel("b1[::1](i8[::1], i4[::1], f4[::1], f4[::1], i4[::1])")
-def above_their_neighbours(bounds: I64, heads: I32, weights: F32, degrees: F32, types: I32) -> Mask:
+@kernel("b1[::1](i8[::1], i4[::1], f4[::1], i8[::1])")
+def above_their_neighbours(bounds: I64, heads: I32, weights: F32, nodes: I64) -> Mask:
     """Whether each node has a higher degree than most of its neighbours of other types, counted by weight."""
     above = np.empty(len(bounds) - 1, np.bool_)
-    for node in range(len(above)):
-        margin = 0.0
-        for arc in range(bounds[node], bounds[node + 1]):
-            if types[heads[arc]] != types[node]:
-                margin += weights[arc] * np.sign(degrees[node] - degrees[heads[arc]])
-        above[node] = margin > 0
+    for row in range(len(above)):
+        margin, grade = 0.0, nodes[row] & handles.GRADE_BITS
+        for arc in range(bounds[row], bounds[row + 1]):
+            prefetch_head(nodes, heads, arc)
+            head = nodes[heads[arc]]
+            is_other_type = (head ^ nodes[row]) & handles.TYPE_BITS != 0
+            margin += weights[arc] * (np.sign(grade - (head & handles.GRADE_BITS)) * is_other_type)
+        above[row] = margin > 0
     return above
+
+
+@inline
+def _best_bid(bids: I32, node: int, prices: I32) -> int:
+    best = -(1 << 60)
+    for place in range(BIDS):
+        best = max(best, bids[node, place] - (prices[bids[node, place] & 0xFFFF] << 16))
+    return best & 0xFFFF
 
 
 @kernel("i4[::1](i4[:, ::1], i4[::1])")
@@ -136,11 +151,16 @@ def choose(bids: I32, prices: I32) -> I32:
     """For each node, the partition where its bid minus the price is highest."""
     labels = np.empty(len(bids), np.int32)
     for node in range(len(bids)):
-        best = -(1 << 60)
-        for place in range(BIDS):
-            best = max(best, bids[node, place] - (prices[bids[node, place] & 0xFFFF] << 16))
-        labels[node] = best & 0xFFFF
+        labels[node] = _best_bid(bids, node, prices)
     return labels
+
+
+@kernel("i8[::1](i4[::1], i4[:, ::1])")
+def _count_wins(prices: I32, bids: I32) -> I64:
+    wins = np.zeros(len(prices), np.int64)
+    for node in range(len(bids)):
+        wins[_best_bid(bids, node, prices)] += 1
+    return wins
 
 
 def sample_by_work(work: I64, count: int) -> I64:
@@ -150,7 +170,7 @@ def sample_by_work(work: I64, count: int) -> I64:
     return np.asarray(np.searchsorted(running, marks, side="right"))
 
 
-def find_prices(sample: I32, prices: I32) -> I32:
+def find_prices(sample: I32, prices: I32, threads: int = 1) -> I32:
     """Adjust the prices until each partition wins about an even share of the sampled bids.
 
     A price stays at zero unless it is needed, since any other price moves nodes away from their neighbours.
@@ -158,7 +178,9 @@ def find_prices(sample: I32, prices: I32) -> I32:
     partitions = len(prices)
     steps, trend = np.full(partitions, 16.0), np.zeros(partitions)
     for _ in range(40):
-        load = np.bincount(choose(sample, prices), minlength=partitions) * partitions / len(sample)
+        with ThreadPoolExecutor(threads) as pool:
+            wins = sum(pool.map(partial(_count_wins, prices), np.array_split(sample, threads)))
+        load = np.asarray(wins) * partitions / len(sample)
         rising = (load > _MOST_LOAD) | ((prices < 0) & (load > _LEAST_LOAD + _TOLERANCE))
         falling = (load < _LEAST_LOAD) | ((prices > 0) & (load < _MOST_LOAD - _TOLERANCE))
         direction = rising.astype(np.float64) - falling

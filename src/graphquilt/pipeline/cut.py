@@ -11,11 +11,13 @@ from typing import Annotated
 import numpy as np
 
 from graphquilt.dataflow import Outputs, Shuffle, Table, Task, step
-from graphquilt.kernels.columns import I32, I64, Columns, Mask, Ragged, Weights, Width
-from graphquilt.kernels.grouping import group
+from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Ragged, Weights, Width
+from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.grouping import bounds_of, group, inverse
 from graphquilt.kernels.randomness import derive
+from graphquilt.kernels.simd import prefetch_item
 from graphquilt.method import handles, partitioning
-from graphquilt.method.arcs import MOST_ARCS, Arcs
+from graphquilt.method.arcs import MOST_ARCS, Arcs, prefetch_head
 from graphquilt.method.partitioning import BIDS, NOWHERE, WORK_OF_A_NODE
 from graphquilt.pipeline.common import Adjacency, Nodes, ShardSize, is_landmark, look_up
 from graphquilt.pipeline.frame import Owners
@@ -66,8 +68,7 @@ def first_vote(
     labels = np.full(len(nodes.handles), NOWHERE, np.int32)
     labels[voters] = look_up(seeds, nodes.handles.take(voters)).partitions
     voted = _bid(task, 1, arcs, labels, np.ones(arcs.nodes, np.bool_))
-    degrees, types = handles.degrees(nodes.handles), handles.types(nodes.handles)
-    above = partitioning.above_their_neighbours(*arcs, degrees, types)
+    above = partitioning.above_their_neighbours(*arcs, nodes.handles)
     return FirstVoted(voted.bids, voted.sample, Pinned(above))
 
 
@@ -121,11 +122,11 @@ def _bid(task: Task, turn: int, arcs: Arcs, labels: I32, pinned: Mask) -> Voted:
     return Voted(Bids(bids), Bids(bids[partitioning.sample_by_work(arcs.counts() + WORK_OF_A_NODE, count)]))
 
 
-@step("cut", per="run")
+@step("cut", per="run", threaded=True)
 def price(task: Task, sample: Bids, last_prices: Prices | None) -> Prices:
     """Find prices at which this round's bids would fill the partitions evenly."""
     prices = _or_free(task, last_prices)
-    return Prices(partitioning.find_prices(sample.bids, prices) if len(sample.bids) else prices)
+    return Prices(partitioning.find_prices(sample.bids, prices, task.threads) if len(sample.bids) else prices)
 
 
 def _or_free(task: Task, prices: Prices | None) -> I32:
@@ -156,13 +157,28 @@ def assign(
     """Send each of the shard's nodes, with its arcs, to its best bid at the final prices."""
     owners = partitioning.choose(bids.bids, prices.by_partition)
     order, bounds = group(owners, layout(task.spec).partitions)
-    arcs = adjacency.arcs.of_nodes(order)
+    lengths = adjacency.lengths[order]
+    head_handles, weights = _move_arcs(*adjacency.arcs, nodes.handles, bounds_of(lengths)[inverse(order)])
     members = Members(
         handles=nodes.handles[order],
         last_partitions=history.partitions[order],
         last_rows=history.partition_rows[order],
-        lengths=arcs.counts(),
-        head_handles=nodes.handles.take(arcs.heads),
-        weights=arcs.weights,
+        lengths=lengths,
+        head_handles=head_handles,
+        weights=weights,
     )
     return Assigned(Shuffle(members, bounds), Owners(owners))
+
+
+@kernel("Tuple((i8[::1], f4[::1]))(i8[::1], i4[::1], f4[::1], i8[::1], i8[::1])")
+def _move_arcs(bounds: I64, heads: I32, weights: F32, nodes: I64, starts: I64) -> tuple[I64, F32]:
+    """The heads' handles and the weights, with the arcs of node i moved so that they begin at starts[i]."""
+    head_handles, moved = np.empty(len(heads), np.int64), np.empty_like(weights)
+    for node, start in enumerate(starts):
+        shift, later = start - bounds[node], starts[min(node + 4, len(starts) - 1)]
+        prefetch_item(head_handles, later)
+        prefetch_item(moved, later)
+        for arc in range(bounds[node], bounds[node + 1]):
+            prefetch_head(nodes, heads, arc)
+            head_handles[arc + shift], moved[arc + shift] = nodes[heads[arc]], weights[arc]
+    return head_handles, moved

@@ -9,10 +9,14 @@ import numpy as np
 
 from graphquilt.dataflow import Shuffle
 from graphquilt.kernels.columns import I32, I64, Columns
-from graphquilt.kernels.compiling import kernel
-from graphquilt.kernels.simd import trailing_zeros
+from graphquilt.kernels.compiling import inline, kernel
+from graphquilt.kernels.simd import count_ones, prefetch_item
 from graphquilt.method.handles import NUMBER_SHIFT
 from graphquilt.pipeline.common import T
+
+_LINE = 8
+"""The handles in a line of the cache. Thousands of places are visited in turn, which is more than a processor
+can follow by itself, so each visit prefetches the next line."""
 
 
 class Wanted(Columns):
@@ -68,39 +72,51 @@ def _by_shard(nodes: I64, shard_bits: int) -> tuple[I64, I64]:
     bounds, grouped = np.cumsum(counts), np.empty_like(nodes)
     for node in nodes:
         after = (node >> NUMBER_SHIFT & mask) + 1
+        prefetch_item(grouped, bounds[after] + _LINE)
         grouped[bounds[after]] = node
         bounds[after] += 1
     return grouped, bounds[:-1]
 
 
+@inline
+def _bit(rank: int) -> int:
+    return 1 << (rank & 63)
+
+
 @kernel("Tuple((i8[::1], i4[::1]))(i8[::1], i8[::1], i8)")
 def _number_rows(own: I64, others: I64, shard_bits: int) -> tuple[I64, I32]:
-    """A shard's ranks are dense and few enough for the cache, so a bitmap of them sorts without comparing."""
+    """Takes one shard at a time, and marks its ranks in a bitmap. A rank's row is then a count of marks."""
     shift, mask = NUMBER_SHIFT + shard_bits, (1 << shard_bits) - 1
     grouped, bounds = _by_shard(others, shard_bits)
-    # In the own nodes' handles, the rank is replaced with the row.
+    # In these handles the rank is replaced with the row.
     own_rows, own_bounds = _by_shard(np.arange(len(own)) << shift | own & (1 << shift) - 1, shard_bits)
     ranks = (max(own.max() if len(own) else 0, others.max() if len(others) else 0) >> shift) + 1
-    marks, row_of_rank = np.zeros(ranks // 64 + 1, np.int64), np.empty(ranks, np.int32)
+    marks, first_rows = np.zeros(ranks // 64 + 1, np.int64), np.empty(ranks // 64 + 1, np.int32)
+    own_row_of_rank = np.empty(ranks, np.int32)
     nodes, count = np.empty(len(own) + len(others), np.int64), len(own)
     nodes[:count] = own
     for shard in range(mask + 1):
         some = grouped[bounds[shard] : bounds[shard + 1]]
         for node in some:
-            marks[node >> shift + 6] |= 1 << (node >> shift & 63)
+            marks[node >> shift + 6] |= _bit(node >> shift)
         for row in own_rows[own_bounds[shard] : own_bounds[shard + 1]]:
             rank = own[row >> shift] >> shift
-            marks[rank >> 6] &= ~(1 << (rank & 63))
-            row_of_rank[rank] = row >> shift
+            marks[rank >> 6] &= ~_bit(rank)
+            own_row_of_rank[rank] = row >> shift
         for word in range(len(marks)):
-            while marks[word]:
-                row_of_rank[64 * word + trailing_zeros(marks[word])], count = count, count + 1
-                marks[word] &= marks[word] - 1
+            first_rows[word], count = count, count + count_ones(marks[word])
         for i, node in enumerate(some):
-            some[i] = row_of_rank[node >> shift]
-            nodes[some[i]] = node
+            rank, word = node >> shift, node >> shift + 6
+            if marks[word] & _bit(rank):
+                some[i] = first_rows[word] + count_ones(marks[word] & _bit(rank) - 1)
+                nodes[some[i]] = node
+            else:
+                some[i] = own_row_of_rank[rank]
+        marks[:] = 0
     rows = np.empty(len(others), np.int32)
     for i, node in enumerate(others):
-        rows[i] = grouped[bounds[node >> NUMBER_SHIFT & mask]]
-        bounds[node >> NUMBER_SHIFT & mask] += 1
+        shard = node >> NUMBER_SHIFT & mask
+        prefetch_item(grouped, bounds[shard] + _LINE)
+        rows[i] = grouped[bounds[shard]]
+        bounds[shard] += 1
     return nodes[:count], rows
