@@ -7,7 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from graphquilt.kernels.bitpack import Unpacker, pack
-from graphquilt.kernels.grouping import bounds_of, distinct, group, inverse
+from graphquilt.kernels.grouping import bounds_of, distinct, group, inverse, scatter, spread, take
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import handles
@@ -20,9 +20,10 @@ def columns(draw, pieces):
     dtype = draw(st.sampled_from([np.int64, np.int32, np.uint8]))
     limits, values = np.iinfo(dtype), []
     for _ in range(pieces):
-        least = draw(st.integers(limits.min, limits.max) | st.just(limits.min))
+        least = draw(st.integers(limits.min, limits.max) | st.sampled_from([limits.min, 0, 5]))
         most = min(least + 2 ** draw(st.integers(0, limits.bits)) - 1, limits.max)
-        values.append(draw(st.lists(st.integers(least, most) | st.sampled_from([least, most]), max_size=70)))
+        some = draw(st.lists(st.integers(least, most) | st.sampled_from([least, most]), max_size=70))
+        values.append([value for value in some for _ in range(draw(st.sampled_from([1, 1, 9])))])
     return dtype, values
 
 
@@ -41,7 +42,17 @@ def test_any_choice_of_pieces_unpacks_to_what_was_packed(data, pieces):
         assert stored.next(dtype).tolist() == [value for piece in wanted for value in values[piece]]
 
 
-@pytest.mark.parametrize("width", range(65))
+def test_repeats_take_a_bit_each_and_a_small_least_value_takes_no_word():
+    [words] = pack([(np.repeat(np.array([3, 2**40, 3]), 640), np.array([0, 1920]))])
+    assert len(words) == 1 + 1920 // 64 + 2
+
+
+def test_a_piece_of_an_older_run_is_read():
+    words = np.array([3 << 8 | 4, 100, 0x2F0])
+    assert Unpacker([memoryview(words)]).next(np.int32).tolist() == [100, 115, 102]
+
+
+@pytest.mark.parametrize("width", [0, *range(4, 65)])
 def test_a_piece_takes_just_its_width_and_leaves_no_stray_bit(width):
     values = [0, 2**width - 1, *(value % 2**width for value in hashes(width, np.arange(65)).tolist())]
     [words] = pack([(np.array([value - 2**63 for value in values]), np.array([0, len(values)]))])
@@ -56,6 +67,15 @@ def test_grouping_is_a_stable_sort(labels):
     assert order.tolist() == sorted(range(len(labels)), key=labels.__getitem__)
     assert np.diff(bounds).tolist() == [labels.count(label) for label in range(7)]
     assert order[inverse(order)].tolist() == list(range(len(labels)))
+    places, same_bounds = spread(np.array(labels, np.int32), 7)
+    assert same_bounds.tolist() == bounds.tolist()
+    assert scatter(np.arange(len(labels)), places).tolist() == take(np.arange(len(labels)), order).tolist()
+
+
+@pytest.mark.parametrize("row", [-1, 3])
+def test_a_row_that_does_not_exist_cannot_be_taken(row):
+    with pytest.raises(IndexError):
+        take(np.zeros(3), np.array([row], np.int32))
 
 
 @thorough
@@ -85,6 +105,30 @@ def test_keys_whose_hashes_collide_stay_apart(pairs, wanted):
     unique = keys.take(keys.distinct()[0])
     assert list(zip(unique.types.tolist(), unique.ids(textual=True).to_pylist(), strict=True)) == met
     assert unique.find(colliding(wanted)).tolist() == [met.index(k) if k in met else -1 for k in wanted]
+
+
+@thorough
+@given(typed_texts)
+def test_distinct_keys_are_listed_by_label_and_then_in_the_order_met(pairs):
+    labels = np.array([len(text) for _, text in pairs], np.int32)
+    unique, bounds, codes = colliding(pairs).distinct_by(labels, 5)
+    listed = list(zip(unique.types.tolist(), unique.ids(textual=True).to_pylist(), strict=True))
+    assert listed == sorted(dict.fromkeys(pairs), key=lambda pair: len(pair[1]))
+    assert np.diff(bounds).tolist() == [sum(len(text) == size for _, text in listed) for size in range(5)]
+    assert [listed[code] for code in codes] == pairs
+
+
+@thorough
+@given(st.lists(st.text("ab", max_size=6), min_size=1))
+def test_a_string_is_hashed_byte_by_byte_whatever_its_neighbours(texts):
+    def plainly(text):
+        word = len(text)
+        for byte in text.encode():
+            [word] = hashes(word, np.array([byte + 1]))
+        return word
+
+    keys = Keys.of(np.zeros(len(texts), np.int32), pa.array(texts, pa.large_string()))
+    assert keys.words.tolist() == list(map(plainly, texts))
 
 
 def test_a_slice_of_strings_has_the_keys_of_those_strings():

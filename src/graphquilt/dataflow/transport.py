@@ -10,7 +10,8 @@ from numpy.typing import NDArray
 from graphquilt.dataflow.tasks import Task
 from graphquilt.kernels import bitpack
 from graphquilt.kernels.columns import F32, I32, I64, U8, Column, Columns, schema
-from graphquilt.kernels.grouping import bounds_of, group, inverse
+from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.grouping import bounds_of, scatter, spread
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 T = TypeVar("T", bound=Columns)
@@ -34,9 +35,10 @@ class Shuffle(Generic[T]):
 
     @staticmethod
     def by(rows: T, receivers: I32, count: int) -> "Shuffle[T]":
-        """Send each row to the task that `receivers` names, out of `count` tasks."""
-        order, bounds = group(receivers, count)
-        return Shuffle(rows.take(order), bounds)
+        """Send each row to the task that `receivers` names, out of `count` tasks. No column may be ragged."""
+        places, bounds = spread(receivers, count)
+        columns = (scatter(getattr(rows, column.name), places) for column in schema(type(rows)))
+        return Shuffle(type(rows)(*columns), bounds)
 
 
 @dataclass(frozen=True)
@@ -75,8 +77,8 @@ class Table(Generic[T]):
 
     def gather(self, parts: I32, rows: I32) -> T:
         """Row rows[i] of part parts[i], for each i."""
-        order, bounds = group(parts, len(self.parts))
-        return self._columns(self._fetch(bounds, rows.take(order)).take(inverse(order), axis=0))
+        places, bounds = spread(parts, len(self.parts))
+        return self._columns(self._fetch(bounds, scatter(rows, places)).take(places, axis=0))
 
     def gather_grouped(self, bounds: I64, rows: I32) -> T:
         """The same, for rows that are in order of part: rows[bounds[p]:bounds[p + 1]] are of part p."""
@@ -145,7 +147,7 @@ def _integer_type(column: Column) -> Any:
 
 
 def _as_integers(column: Column, array: NDArray[Any]) -> NDArray[Any]:
-    values = array.reshape(-1)
+    values = np.require(array.reshape(-1), requirements=["C", "W"])
     return _round(values) if column.rounded else values.view(_integer_type(column))
 
 
@@ -156,7 +158,11 @@ def _next_column(packed: bitpack.Unpacker, column: Column) -> NDArray[Any]:
     return values.view(column.dtype).reshape(-1, *column.row_shape)
 
 
+@kernel("i4[::1](f4[::1])")
 def _round(weights: F32) -> I32:
     """The upper bits of each weight. A positive weight stays positive and finite."""
-    rounded = (weights.view(np.int32) + (1 << _DROPPED_BITS - 1)) >> _DROPPED_BITS
-    return np.where(weights > 0, rounded.clip(1, _HEAVIEST), np.int32(0))
+    rounded, bits = np.empty(len(weights), np.int32), weights.view(np.int32)
+    for at in range(len(weights)):
+        upper = bits[at] + (1 << _DROPPED_BITS - 1) >> _DROPPED_BITS
+        rounded[at] = min(max(upper, 1), _HEAVIEST) if weights[at] > 0 else 0
+    return rounded

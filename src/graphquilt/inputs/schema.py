@@ -172,9 +172,11 @@ def checked_labels(values: pa.ChunkedArray) -> pa.DictionaryArray:
     names = labels.dictionary.cast(pa.string())
     names.validate(full=True)
     indices = labels.indices.cast(pa.int32())
-    used = np.sort(pc.unique(indices).to_numpy())
-    if used[0] < 0 or used[-1] >= len(names):  # Arrow would read out of bounds.
+    codes = indices.to_numpy()
+    if codes.min() < 0 or codes.max() >= len(names):  # Arrow would read out of bounds.
         raise ValueError("its dictionary is damaged")
+    last_of_runs = np.append(codes[:-1][codes[:-1] != codes[1:]], codes[-1])  # Labels tend to come in runs.
+    used = np.flatnonzero(np.bincount(last_of_runs))
     if len(used) < len(names):
         names, indices = names.take(used), pc.index_in(indices, pa.array(used))
     checked_name(names[pc.binary_length(names).to_numpy().argmax()].as_py())

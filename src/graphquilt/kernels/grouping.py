@@ -1,14 +1,27 @@
-"""Grouping and deduplication in linear time, by counting sorts and hash tables."""
+"""Grouping and deduplication in linear time, by counting sorts and hash tables.
+
+With millions of rows, what counts is missing the processor's cache. `group` and `take` read rows at random,
+and miss it for each one. `spread` and `scatter` give the same order, but read in sequence and write to one
+place for each group, so they are several times faster for up to a few thousand groups.
+"""
+
+from typing import Any, TypeVar, cast
 
 import numpy as np
+from numpy.typing import NDArray
 
 from graphquilt.kernels.columns import I32, I64, U8
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.randomness import mix
 from graphquilt.kernels.simd import prefetch
+from graphquilt.kernels.text import same_text
 
-_AHEAD = 16
-"""The hash table's slot is prefetched this many rows before it is needed."""
+Values = TypeVar("Values", bound=NDArray[Any])
+
+_SIZES = ("u1", "u4", "u8")
+_CACHED_SLOTS = 1 << 14
+_AHEAD = 64
+"""In a larger hash table than that, a slot is prefetched this many rows before it is needed."""
 
 
 @kernel("Tuple((i4[::1], i8[::1]))(i4[::1], i8)")
@@ -29,64 +42,116 @@ def group(labels: I32, groups: int) -> tuple[I32, I64]:
     return order, bounds[:-1]
 
 
+@kernel("Tuple((i4[::1], i8[::1]))(i4[::1], i8)")
+def spread(labels: I32, groups: int) -> tuple[I32, I64]:
+    """Like `group`, but return (places, bounds), where places[row] is the position that the row goes to."""
+    bounds = np.zeros(groups + 2, np.int64)
+    for label in labels:
+        bounds[label + 2] += 1
+    for g in range(groups):
+        bounds[g + 2] += bounds[g + 1]
+    places = np.empty(len(labels), np.int32)
+    for row, label in enumerate(labels):
+        places[row] = bounds[label + 1]
+        bounds[label + 1] += 1
+    return places, bounds[:-1]
+
+
+@kernel(*(f"void({size}[::1], i4[::1], {size}[::1])" for size in _SIZES))
+def _take(values: NDArray[Any], rows: I32, taken: NDArray[Any]) -> None:
+    for at in range(len(rows)):
+        if np.uint32(rows[at]) >= len(values):
+            raise IndexError("a row is out of range")
+        taken[at] = values[np.uint32(rows[at])]
+
+
+@kernel(*(f"void({size}[::1], i4[::1], {size}[::1])" for size in _SIZES))
+def _scatter(values: NDArray[Any], places: I32, scattered: NDArray[Any]) -> None:
+    for at in range(len(places)):
+        scattered[np.uint32(places[at])] = values[at]
+
+
+def _bits(values: NDArray[Any]) -> NDArray[Any]:
+    return np.require(values, requirements=["C", "W"]).view(f"u{values.itemsize}")
+
+
+def take(values: Values, rows: I32) -> Values:
+    """values[rows], for one-dimensional values. NumPy would first copy all the rows to 64 bits."""
+    taken = np.empty(len(rows), values.dtype)
+    _take(_bits(values), _bits(rows).view(np.int32), _bits(taken))
+    return cast(Values, taken)
+
+
+def scatter(values: Values, places: I32) -> Values:
+    """Move values[i] to the position places[i]. The places must be a permutation."""
+    if len(values) != len(places):
+        raise ValueError(f"expected {len(places)} values to scatter, found {len(values)}")
+    if values.ndim > 1:
+        return cast(Values, values.take(inverse(places), axis=0))
+    scattered = np.empty(len(values), values.dtype)
+    _scatter(_bits(values), places, _bits(scattered))
+    return cast(Values, scattered)
+
+
 def inverse(order: I32 | I64) -> I32:
     """The inverse of a permutation, which says where each row went."""
-    places = np.empty(len(order), np.int32)
-    places[order] = np.arange(len(order), dtype=np.int32)
-    return places
+    return scatter(np.arange(len(order), dtype=np.int32), np.require(order, np.int32, ["C", "W"]))
 
 
 def bounds_of(counts: I32 | I64 | list[int]) -> I64:
     """The offsets of consecutive groups of these sizes: group g is bounds[g]:bounds[g + 1]."""
-    return np.concatenate([[0], np.cumsum(counts, dtype=np.int64)])
+    bounds = np.zeros(len(counts) + 1, np.int64)
+    bounds[1:] = counts
+    return np.cumsum(bounds, out=bounds)
 
 
 @inline
-def _same_text(text: U8, bounds: I64, a: int, b: int) -> bool:
-    length = bounds[a + 1] - bounds[a]
-    if length != bounds[b + 1] - bounds[b]:
-        return False
-    at = 0
-    while at < length and text[bounds[a] + at] == text[bounds[b] + at]:
-        at += 1
-    return bool(at == length)
+def _table_size(rows: int) -> int:
+    """A power of two. A small table is kept emptier, which costs little and saves probing."""
+    size = 16
+    while size < rows + rows // 4 or size < min(2 * rows, _CACHED_SLOTS):
+        size *= 2
+    return size
 
 
-@kernel("UniTuple(i4[::1], 2)(i8[::1], i4[::1], u1[::1], i8[::1])")
-def distinct_keys(words: I64, kinds: I32, text: U8, bounds: I64) -> tuple[I32, I32]:
+@kernel("UniTuple(i4[::1], 2)(i8[::1], i4[::1], u1[::1], i8[::1], i8[::1])")
+def distinct_keys(words: I64, kinds: I32, text: U8, bounds: I64, groups: I64) -> tuple[I32, I32]:
     """Return (firsts, codes): the first row of each distinct key, and each row's index into `firsts`.
 
     A key has a 64-bit word. It also has a kind, unless `kinds` is empty, and the bytes
     text[bounds[row]:bounds[row + 1]], unless `text` is empty. All three are compared, so two keys whose words
-    collide stay apart.
+    collide stay apart. Equal keys must lie in one of the ranges of rows that `groups` bounds. If those are
+    small, the hash table stays in the cache.
     """
-    count, size = len(words), 16
-    while size < count + count // 4:
-        size *= 2
     # A slot holds the word, and then the kind and 1 + the code in 32 bits each. An empty slot is zero.
-    slots = np.zeros((size, 2), np.int64)
-    firsts, codes, found = np.empty(count, np.int32), np.empty(count, np.int32), 0
-    for row in range(count):
-        ahead = min(row + _AHEAD, count - 1)
-        prefetch(slots, mix(kinds[ahead] if len(kinds) else 0, words[ahead]) & size - 1, 0)
-        word, kind = words[row], kinds[row] if len(kinds) else 0
-        slot = mix(kind, word) & size - 1
-        while slots[slot, 1]:
-            code = (slots[slot, 1] & 0xFFFFFFFF) - 1
-            alike = slots[slot, 0] == word and slots[slot, 1] >> 32 == kind
-            if alike and (len(text) == 0 or _same_text(text, bounds, firsts[code], row)):
-                break
-            slot = slot + 1 & size - 1
-        else:
-            code, found = found, found + 1
-            slots[slot, 0], slots[slot, 1], firsts[code] = word, kind << 32 | found, row
-        codes[row] = code
+    slots = np.empty((_table_size((groups[1:] - groups[:-1]).max()), 2), np.int64)
+    firsts, codes, found = np.empty(len(words), np.int32), np.empty(len(words), np.int32), 0
+    for g in range(len(groups) - 1):
+        mask = _table_size(groups[g + 1] - groups[g]) - 1
+        slots[: mask + 1] = 0
+        for row in range(groups[g], groups[g + 1]):
+            if mask >= _CACHED_SLOTS:
+                ahead = min(row + _AHEAD, len(words) - 1)
+                prefetch(slots, mix(kinds[ahead] if len(kinds) else 0, words[ahead]) & mask, 0)
+            word, kind = words[row], kinds[row] if len(kinds) else 0
+            slot = mix(kind, word) & mask
+            while slots[slot, 1]:
+                code = (slots[slot, 1] & 0xFFFFFFFF) - 1
+                alike = slots[slot, 0] == word and slots[slot, 1] >> 32 == kind
+                if alike and (len(text) == 0 or same_text(text, bounds, firsts[code], row)):
+                    break
+                slot = slot + 1 & mask
+            else:
+                code, found = found, found + 1
+                slots[slot, 0], slots[slot, 1], firsts[code] = word, kind << 32 | found, row
+            codes[row] = code
     return firsts[:found], codes
 
 
 def distinct(words: I64) -> tuple[I32, I32]:
     """The same as `distinct_keys`, for keys that are plain integers."""
-    return distinct_keys(words, np.empty(0, np.int32), np.empty(0, np.uint8), np.empty(0, np.int64))
+    kinds, text, bounds = np.empty(0, np.int32), np.empty(0, np.uint8), np.empty(0, np.int64)
+    return distinct_keys(words, kinds, text, bounds, np.array([0, len(words)]))
 
 
 def renumber(first: I64, others: I64) -> tuple[I64, I32]:

@@ -8,30 +8,9 @@ import pyarrow as pa
 
 from graphquilt.kernels.columns import I32, I64, U8, Columns, Ragged
 from graphquilt.kernels.compiling import kernel
-from graphquilt.kernels.grouping import bounds_of, distinct_keys
+from graphquilt.kernels.grouping import bounds_of, distinct_keys, scatter, spread, take
 from graphquilt.kernels.randomness import below, derive, mix
-
-
-@kernel("i8[::1](u1[::1], i8[::1])")
-def _hash_texts(text: U8, bounds: I64) -> I64:
-    words = np.empty(len(bounds) - 1, np.int64)
-    for row in range(len(words)):
-        word = bounds[row + 1] - bounds[row]
-        for at in range(bounds[row], bounds[row + 1]):
-            word = mix(word, text[at] + 1)
-        words[row] = word
-    return words
-
-
-@kernel("u1[::1](u1[::1], i8[::1], i4[::1])")
-def _take_texts(text: U8, starts: I64, lengths: I32) -> U8:
-    """Gather strings without building an index for each byte, since a shard's ids can exceed 2 GiB."""
-    taken, done = np.empty(lengths.sum(), np.uint8), 0
-    for row, length in enumerate(lengths):
-        for at in range(length):
-            taken[done + at] = text[starts[row] + at]
-        done += length
-    return taken
+from graphquilt.kernels.text import hash_texts, scatter_texts, take_texts
 
 
 @kernel("i8[::1](i8[::1], i4[::1], i8[::1])")
@@ -43,7 +22,8 @@ def _hash_keys(type_seeds: I64, types: I32, words: I64) -> I64:
 
 
 @kernel("i4[::1](i8[::1], i8)")
-def _place(hashes: I64, places: int) -> I32:
+def place(hashes: I64, places: int) -> I32:
+    """Assign each hash to one of so many equal ranges."""
     result = np.empty(len(hashes), np.int32)
     for row in range(len(hashes)):
         result[row] = below(hashes[row], places)
@@ -70,7 +50,7 @@ class Keys(Columns):
         _, offsets, data = ids.buffers()
         bounds = np.frombuffer(offsets, np.int64)[ids.offset : ids.offset + len(ids) + 1]
         text = np.frombuffer(data or b"", np.uint8)[bounds[0] : bounds[-1]].copy()
-        return cls(types, _hash_texts(text, bounds - bounds[0]), np.diff(bounds).astype(np.int32), text)
+        return cls(types, hash_texts(text, bounds - bounds[0]), np.diff(bounds).astype(np.int32), text)
 
     @classmethod
     def joined(cls, parts: Sequence["Keys"]) -> Self:
@@ -88,17 +68,38 @@ class Keys(Columns):
         return pa.LargeStringArray.from_buffers(len(self), *buffers)
 
     def take(self, rows: I32 | I64) -> "Keys":
-        if not len(self.text):
-            lengths = np.zeros(len(rows), np.int32)
-            return Keys(self.types.take(rows), self.words.take(rows), lengths, self.text)
-        lengths = self.lengths[rows]
-        text = _take_texts(self.text, bounds_of(self.lengths)[rows], lengths)
-        return Keys(self.types[rows], self.words[rows], lengths, text)
+        rows = rows.astype(np.int32, copy=False)
+        lengths, text = np.zeros(len(rows), np.int32), self.text
+        if len(text):
+            lengths = take(self.lengths, rows)
+            text = take_texts(text, take(bounds_of(self.lengths), rows), lengths)
+        return Keys(take(self.types, rows), take(self.words, rows), lengths, text)
 
     def distinct(self) -> tuple[I32, I32]:
         """The first row of each distinct key, and each row's index among those."""
+        return self._distinct(np.array([0, len(self)]))
+
+    def distinct_by(self, labels: I32, groups: int) -> tuple["Keys", I64, I32]:
+        """Return (keys, bounds, codes): the distinct keys in order of label, and each row's index among them.
+
+        Equal keys must have the same label. keys[bounds[g]:bounds[g + 1]] have the label g, and are in the
+        order in which they first occur.
+        """
+        places, bounds = spread(labels, groups)
+        grouped = self._scatter(places)
+        firsts, codes = grouped._distinct(bounds)
+        return grouped.take(firsts), np.searchsorted(firsts, bounds.astype(np.int32)), take(codes, places)
+
+    def _scatter(self, places: I32) -> "Keys":
+        lengths, text = self.lengths, self.text
+        if len(text):
+            lengths = scatter(lengths, places)
+            text = scatter_texts(text, take(bounds_of(lengths), places), self.lengths)
+        return Keys(scatter(self.types, places), scatter(self.words, places), lengths, text)
+
+    def _distinct(self, groups: I64) -> tuple[I32, I32]:
         bounds = bounds_of(self.lengths if len(self.text) else [])
-        return distinct_keys(self.words, self.types, self.text, bounds)
+        return distinct_keys(self.words, self.types, self.text, bounds, groups)
 
     def find(self, wanted: "Keys") -> I32:
         """The row of each wanted key, or -1 if it is absent. These keys must be distinct."""
@@ -114,4 +115,4 @@ class Keys(Columns):
 
         If one count is a multiple of another, each of its ranges lies within one of the other's.
         """
-        return _place(self.hashes(type_names), count)
+        return place(self.hashes(type_names), count)

@@ -7,7 +7,7 @@ import numpy as np
 
 from graphquilt.kernels.columns import I32, I64, Columns, RaggedBy
 from graphquilt.kernels.compiling import kernel
-from graphquilt.kernels.grouping import bounds_of, group, ranges
+from graphquilt.kernels.grouping import bounds_of, group, ranges, take
 
 
 class Degrees(Columns):
@@ -18,12 +18,11 @@ class Degrees(Columns):
     edge_counts: Annotated[I64, RaggedBy("relation_counts")]
 
     @classmethod
-    def count(cls, ends: Sequence[I32], relations: I32, edge_counts: I64, node_count: int) -> Self:
-        """Add up rows of edges. Each row gives a positive count to its node in every column of `ends`."""
+    def count(cls, ends: Sequence[I32], relations: I32, edge_counts: I64 | None, node_count: int) -> Self:
+        """Add up rows of edges. Each row gives a positive count, or 1, to its node in each of `ends`."""
         by_relation = group(relations, int(relations.max(initial=0)) + 1)
-        nodes, relations, sums = _add_up(np.stack(ends), edge_counts, *by_relation, node_count)
-        order, bounds = group(nodes, node_count)
-        return cls(np.diff(bounds), relations.take(order), sums.take(order))
+        counts = np.empty(0, np.int64) if edge_counts is None else edge_counts
+        return cls(*_add_up(np.stack(ends), counts, *by_relation, node_count))
 
     def of(self, relation: int | None = None) -> I64:
         """Each node's degree in the relation with this code, or in all relations together."""
@@ -31,28 +30,37 @@ class Degrees(Columns):
         return np.diff(bounds_of(counts).take(bounds_of(self.relation_counts)))
 
     def take(self, rows: I32 | I64) -> Self:
-        counts = self.relation_counts.take(rows)
-        entries = ranges(bounds_of(self.relation_counts).take(rows), counts)
-        return type(self)(counts, self.relations.take(entries), self.edge_counts.take(entries))
+        rows = rows.astype(np.int32, copy=False)
+        counts = take(self.relation_counts, rows)
+        entries = ranges(take(bounds_of(self.relation_counts), rows), counts)
+        return type(self)(counts, take(self.relations, entries), take(self.edge_counts, entries))
 
 
-@kernel("Tuple((i4[::1], i4[::1], i8[::1]))(i4[:, ::1], i8[::1], i4[::1], i8[::1], i8)")
-def _add_up(ends: I32, edge_counts: I64, order: I32, bounds: I64, node_count: int) -> tuple[I32, I32, I64]:
-    """Every distinct pair of a node and a relation, with its count, in order of relation.
+@kernel("Tuple((i8[::1], i4[::1], i8[::1]))(i4[:, ::1], i8[::1], i4[::1], i8[::1], i8)")
+def _add_up(ends: I32, edge_counts: I64, order: I32, bounds: I64, node_count: int) -> tuple[I64, I32, I64]:
+    """The columns of `Degrees`. The rows order[bounds[r]:bounds[r + 1]] are those of relation r.
 
-    The rows order[bounds[r]:bounds[r + 1]] are those of relation r. Taking one relation at a time needs only
-    one counter for each node, however many relations there are.
+    Relations are taken one at a time, so a node needs to remember only the last one that it had, however
+    many there are. The first pass counts each node's relations, and the second fills in their entries.
     """
-    nodes, relations = np.empty(ends.size + 1, np.int32), np.empty(ends.size, np.int32)
-    sums, counters, found = np.empty(ends.size, np.int64), np.zeros(node_count, np.int64), 0
+    state = np.zeros((node_count, 2), np.int32)  # 1 + that last relation, and the end of the node's entries
     for relation in range(len(bounds) - 1):
-        first = found
-        for nodes_at_end in ends:
+        for nodes in ends:
             for row in order[bounds[relation] : bounds[relation + 1]]:
-                node = nodes[found] = nodes_at_end[row]
-                found += counters[node] == 0  # A branch here would be mispredicted about half of the time.
-                counters[node] += edge_counts[row]
-        for pair in range(first, found):
-            relations[pair], sums[pair] = relation, counters[nodes[pair]]
-            counters[nodes[pair]] = 0
-    return nodes[:found], relations[:found], sums[:found]
+                node = np.uint32(nodes[row])
+                state[node, 1] += state[node, 0] != relation + 1
+                state[node, 0] = relation + 1
+    relation_counts, entries = np.empty(node_count, np.int64), 0
+    for at in range(node_count):
+        relation_counts[at], state[at, 0], state[at, 1] = state[at, 1], 0, entries
+        entries += relation_counts[at]
+    relations, sums = np.empty(entries, np.int32), np.zeros(entries, np.int64)
+    for relation in range(len(bounds) - 1):
+        for nodes in ends:
+            for row in order[bounds[relation] : bounds[relation + 1]]:
+                node = np.uint32(nodes[row])
+                state[node, 1] += state[node, 0] != relation + 1
+                state[node, 0], entry = relation + 1, np.uint32(state[node, 1] - 1)
+                relations[entry] = relation
+                sums[entry] += edge_counts[row] if len(edge_counts) else 1
+    return relation_counts, relations, sums

@@ -14,12 +14,14 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
-from graphquilt.kernels.columns import F32, F64, I32
+from graphquilt.kernels.columns import F32, F64, I32, I64
+from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.settings import Frozen
 
 _DROPPED_BITS = 18
 _OCTAVE = 1 << 23 - _DROPPED_BITS
 """How much the logarithm of a weight grows when the weight doubles."""
+_LOGARITHM_OF_ONE = 127 * _OCTAVE
 _WIDEST_SPREAD = _OCTAVE / 2
 """The most that is left of a relation's standard deviation, which is a factor of about 1.4."""
 _FARTHEST = 4 * _OCTAVE
@@ -41,15 +43,25 @@ class Moments(Frozen):
         )
 
 
-def _logs(weights: F32) -> I32:
-    return (weights.view(np.int32) + (1 << _DROPPED_BITS - 1)) >> _DROPPED_BITS
+@inline
+def _logarithm(bits: int) -> int:
+    """Of the weight with these bits."""
+    return bits + (1 << _DROPPED_BITS - 1) >> _DROPPED_BITS
+
+
+@kernel("i8[:, ::1](i4[::1], f4[::1], i8)")
+def _sums(relations: I32, weights: F32, count: int) -> I64:
+    sums = np.zeros((count, 3), np.int64)
+    for edge, bits in enumerate(weights.view(np.int32)):
+        sums[relations[edge], 0] += 1
+        sums[relations[edge], 1] += _logarithm(bits)
+        sums[relations[edge], 2] += _logarithm(bits) ** 2
+    return sums
 
 
 def moments(relations: I32, weights: F32, count: int) -> list[Moments]:
     """For each of `count` relations."""
-    logs = _logs(weights).astype(np.float64)
-    sums = (np.bincount(relations, terms, count).tolist() for terms in (None, logs, logs * logs))
-    return [Moments(count=n, logs=int(a), squares=int(b)) for n, a, b in zip(*sums, strict=True)]
+    return [Moments(count=n, logs=a, squares=b) for n, a, b in _sums(relations, weights, count).tolist()]
 
 
 class Tempering(NamedTuple):
@@ -65,11 +77,18 @@ class Tempering(NamedTuple):
         means = np.array([each.logs / each.count for each in relations])
         spreads = np.sqrt([(each.squares * each.count - each.logs**2) / each.count**2 for each in relations])
         narrowing = _WIDEST_RANGE_OF_MEANS / max(np.ptp(means), _WIDEST_RANGE_OF_MEANS)
-        new_means = _logs(np.ones(1, np.float32)) + (means - means.max()) * narrowing
+        new_means = _LOGARITHM_OF_ONE + (means - means.max()) * narrowing
         return cls(means, _WIDEST_SPREAD / np.maximum(spreads, _WIDEST_SPREAD), new_means)
 
     def apply(self, relations: I32, weights: F32) -> F32:
-        above = (_logs(weights) - self.means.take(relations)) * self.factors.take(relations)
-        logs = above.clip(-_FARTHEST, _FARTHEST) + self.new_means.take(relations)
-        bits: I32 = np.rint(logs).astype(np.int32) << _DROPPED_BITS
-        return bits.view(np.float32)
+        return _temper(relations, weights, *self)
+
+
+@kernel("f4[::1](i4[::1], f4[::1], f8[::1], f8[::1], f8[::1])")
+def _temper(relations: I32, weights: F32, means: F64, factors: F64, new_means: F64) -> F32:
+    tempered = np.empty(len(weights), np.int32)
+    for edge, bits in enumerate(weights.view(np.int32)):
+        above = (_logarithm(bits) - means[relations[edge]]) * factors[relations[edge]]
+        logarithm = min(max(above, -_FARTHEST), _FARTHEST) + new_means[relations[edge]]
+        tempered[edge] = np.int32(np.rint(logarithm)) << _DROPPED_BITS
+    return tempered.view(np.float32)

@@ -23,6 +23,8 @@ _ENVIRONMENT: Final = {
     # By default glibc returns large arrays to the kernel at once, and the next task faults them in again.
     "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
     "MALLOC_TRIM_THRESHOLD_": str(512 << 20),
+    # NumPy asks for huge pages for its large arrays, but Numba does not. This makes malloc ask for both.
+    "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
     "ARROW_DEFAULT_MEMORY_POOL": "system",
 }
 
