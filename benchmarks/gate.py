@@ -13,7 +13,6 @@ import sys
 import tempfile
 from collections.abc import Callable
 from contextlib import AbstractContextManager
-from dataclasses import replace
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -25,14 +24,15 @@ from benchmarks.inprocess import Run, prepare, run
 from benchmarks.shapes import SHAPES, edge_table, write_graph
 from graphquilt.dataflow import Table
 from graphquilt.dataflow.tasks import Result
+from graphquilt.dataflow.transport import read_shuffle
 from graphquilt.kernels import fixed_point, quantization
-from graphquilt.kernels.columns import F32, I8
+from graphquilt.kernels.columns import F32, I8, I32, U8
 from graphquilt.kernels.linalg import multiply, row_dots, svd, unit
 from graphquilt.method import gate, starts, training
 from graphquilt.method.model import Model
-from graphquilt.method.subgraph import Subgraph
-from graphquilt.pipeline import train
-from graphquilt.pipeline.common import Vectors
+from graphquilt.method.subgraph import Anchors, Subgraph
+from graphquilt.pipeline import attempts
+from graphquilt.pipeline.common import Embedding, Vectors
 from graphquilt.settings import DIMENSION
 
 Damage = Callable[[], AbstractContextManager[Any]]
@@ -53,7 +53,7 @@ def after_training(spoil: Callable[[Subgraph, F32], None]) -> Damage:
 
 def _skip_training() -> AbstractContextManager[Any]:
     """Only the partition's training is skipped. The gate uses the trainer too, and must keep working."""
-    return mock.patch.object(train, "training", mock.Mock())
+    return mock.patch.object(attempts, "training", mock.Mock())
 
 
 def _noise(_: Subgraph, vectors: F32) -> None:
@@ -85,14 +85,12 @@ def _flatten(piece: Subgraph, vectors: F32) -> None:
 
 
 def _scramble() -> AbstractContextManager[Any]:
-    unpack = train.unpack
+    make = Anchors.__new__
 
-    def scrambled(*inputs: Any, alone: bool) -> Subgraph:
-        whole = unpack(*inputs, alone=alone)
-        frame = np.random.default_rng(0).permutation(whole.anchors.frame)
-        return replace(whole, anchors=whole.anchors._replace(frame=frame))
+    def scrambled(cls: type[Anchors], rows: I32, frame: F32, *rest: Any, **named: Any) -> Anchors:
+        return make(cls, rows, np.random.default_rng(0).permutation(frame), *rest, **named)
 
-    return mock.patch.object(train, "unpack", scrambled)
+    return mock.patch.object(Anchors, "__new__", scrambled)
 
 
 def _from_spoiled_last_night(spoil: Callable[[F32], F32]) -> Damage:
@@ -134,9 +132,17 @@ def first_error(packed: Run, partition: int) -> float:
     return _first_attempt(packed, partition).facts["errors"][0]
 
 
+def _saved_codes(done: Run, result: Result) -> U8:
+    saved = result.blobs["vectors"]
+    if not done.spec.is_brief:
+        return Table(done.blobs, [saved], Vectors).read().codes
+    parts = (read_shuffle(done.blobs, Embedding, [saved], shard) for shard in range(saved.count))
+    return np.concatenate([part.rows.codes for part in parts])
+
+
 def mean_cosine(done: Run, one: Result, other: Result) -> float:
     """Between two saved versions of a partition."""
-    codes = (Table(done.blobs, [each.blobs["vectors"]], Vectors).read().codes for each in (one, other))
+    codes = (_saved_codes(done, each) for each in (one, other))
     return float(row_dots(*(unit(quantization.decode(each)) for each in codes)).mean())
 
 

@@ -93,7 +93,6 @@ def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> R
             relations=RELATIONS,
             temperature=TEMPERATURE,
             shards=written,
-            partitions=(),
             preview=nothing,
         )
         snapshot = Snapshot(

@@ -11,7 +11,7 @@ from benchmarks.inprocess import run
 from benchmarks.shapes import SHAPES, communities, dense_noise, edge_table, noise, star
 from graphquilt.dataflow.tasks import Result
 from graphquilt.method import gate
-from graphquilt.pipeline import train
+from graphquilt.pipeline import attempts
 from graphquilt.settings import RunSettings
 from tests.pipeline.embedding import by_id, embed, nearest
 
@@ -48,10 +48,10 @@ def test_a_broken_partition_fails_every_attempt_and_is_never_saved(sound, damage
 
 
 @pytest.mark.parametrize("damage", DAMAGES)
-def test_a_broken_partition_fails_on_a_continued_night_too(sound, damage):
-    tonight = run(
-        sound.spec.model_copy(update={"previous": sound.manifest}), sound.blobs, until="find_neighbours"
-    )
+@pytest.mark.parametrize(("continuation", "until"), [("brief", "assign_stale"), ("full", "find_neighbours")])
+def test_a_broken_partition_fails_on_a_continued_night_too(sound, damage, continuation, until):
+    spec = sound.spec.model_copy(update={"previous": sound.manifest, "continuation": continuation})
+    tonight = run(spec, sound.blobs, until=until)
     assert first_error(tonight, 0) < THRESHOLD
     with DAMAGES[damage]():
         assert first_error(tonight, 0) > THRESHOLD
@@ -136,7 +136,7 @@ def test_a_recut_on_a_continued_night_saves_both_halves_where_training_would_hav
     settings = sound.spec.settings.model_copy(update={"checkpoint_pairs": checkpoint_pairs})
     spec = sound.spec.model_copy(update={"previous": sound.manifest, "settings": settings})
     tonight = run(spec, sound.blobs, until="train")
-    with mock.patch.object(train, "ATTEMPTS", train.ATTEMPTS[-1:]):
+    with mock.patch.object(attempts, "ATTEMPTS", attempts.ATTEMPTS[-1:]):
         recut = segments_of(tonight, 0)[-1]
     assert mean_cosine(tonight, recut, tonight.results["train"][0]) > 0.9
 

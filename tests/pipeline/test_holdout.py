@@ -77,10 +77,11 @@ def pairs_of(edges):
 
 def trained_pairs(done: Run):
     name, found = names(done), set()
-    for shard in range(len(done.results["collect"])):
-        numbers = handles.numbers(done.output("collect", shard, "nodes").handles)
+    step = "bid_for_stale" if done.spec.is_brief else "collect"
+    for shard in range(len(done.results[step])):
+        numbers = handles.numbers(done.output(step, shard, "nodes").handles)
         nodes = [name[number] for number in numbers.tolist()]
-        arcs = done.output("collect", shard, "adjacency").arcs
+        arcs = done.output(step, shard, "adjacency").arcs
         found |= {frozenset((nodes[a], nodes[b])) for a, b in zip(arcs.tails(), arcs.heads, strict=True)}
     return found
 

@@ -5,11 +5,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from benchmarks.inprocess import prepare, run
-from graphquilt.dataflow import Table
-from graphquilt.kernels import quantization
 from graphquilt.kernels.keys import Keys
-from graphquilt.kernels.linalg import lengths, unit
-from graphquilt.pipeline.common import Vectors
+from graphquilt.kernels.linalg import unit
 from graphquilt.pipeline.layout import layout
 from graphquilt.synth.recipe import Recipe
 from graphquilt.synth.writing import write_graph
@@ -65,7 +62,7 @@ def test_ten_nights_keep_the_space_and_the_quality_for_a_fraction_of_the_trainin
         assert cosine_of_stayers(last, tonight) >= 0.9
         assert sum(tonight.facts("train", "work")) < fresh_work / 3
         assert all(len(errors) == 1 for errors in tonight.facts("train", "errors"))
-        arcs = tonight.facts("pack", "arcs")
+        arcs = tonight.facts("train", "edges")
         assert max(arcs) <= 1.2 * np.median(arcs)
         last = tonight
     fresh = embed(folder, night=10)[0]
@@ -77,19 +74,15 @@ def test_ten_nights_keep_the_space_and_the_quality_for_a_fraction_of_the_trainin
     assert continued[new].mean() >= afresh[new].mean() - 0.02
 
 
-def test_vectors_do_not_grow_or_drift_one_way_as_the_nights_add_up(tmp_path):
-    def length_and_drift(done):
-        saved = quantization.decode(
-            Table(done.blobs, [each.blobs["vectors"] for each in done.results["train"]], Vectors).read().codes
-        )
-        return np.median(lengths(saved)), np.linalg.norm(saved.mean(axis=0))
+def test_vectors_do_not_drift_one_way_as_the_nights_add_up(tmp_path):
+    def drift(done):
+        vectors = done.published().vectors
+        return np.linalg.norm(vectors.mean(axis=0))
 
-    last = start = embed(tmp_path, edges=50_000)[0]
+    last = embed(tmp_path, edges=50_000)[0]
     for night in range(1, 21):
         last = embed(tmp_path, last, night=night, edges=50_000)[0]
-    length, drift = length_and_drift(last)
-    assert 0.6 < length / length_and_drift(start)[0] < 1.4
-    assert drift < 0.5 * length
+    assert drift(last) < 0.5
 
 
 def test_most_nodes_stay_in_their_partition(folder, first):

@@ -35,6 +35,11 @@ class RunSpec(Frozen):
         """Whether training starts from the previous run's vectors."""
         return self.previous is not None and self.continuation != "none"
 
+    @property
+    def is_brief(self) -> bool:
+        """Whether only the stale nodes are trained, while the others keep the previous run's vectors."""
+        return self.previous is not None and self.continuation == "brief"
+
 
 @dataclass(frozen=True)
 class Replan:

@@ -18,12 +18,17 @@ from graphquilt.method import handles
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.bias import base_bias
 from graphquilt.method.landmarks import LINKS
+from graphquilt.method.signatures import Signatures
 
 T = TypeVar("T", bound=Columns)
 
 
 class Nodes(Columns):
     handles: I64
+
+
+class Signed(Columns):
+    signatures: Signatures
 
 
 class Vectors(Columns):

@@ -64,7 +64,7 @@ def first_vote(
 ) -> FirstVoted:
     """Bid for the partitions in which the frame stage has put the landmarks. No other node has one yet."""
     arcs, landmarks = adjacency.arcs, np.flatnonzero(is_landmark(nodes.handles, sizes))
-    voters = landmarks[~_is_hub(task, nodes.handles.take(landmarks))]
+    voters = landmarks[~is_hub(task, nodes.handles.take(landmarks))]
     labels = np.full(len(nodes.handles), NOWHERE, np.int32)
     labels[voters] = look_up(seeds, nodes.handles.take(voters)).partitions
     voted = _bid(task, 1, arcs, labels, np.ones(arcs.nodes, np.bool_))
@@ -86,7 +86,7 @@ class Announced(Outputs):
 def announce(task: Task, bids: Bids, prices: Prices, own: Nodes, wanted: Shuffle[Wanted]) -> Announced:
     """Move each of the shard's nodes to its best bid, and tell the shards of its neighbours where that is."""
     labels = partitioning.choose(bids.bids, prices.by_partition)
-    labels[_is_hub(task, own.handles)] = NOWHERE
+    labels[is_hub(task, own.handles)] = NOWHERE
     return Announced(VotedFor(labels), answer(wanted, VotedFor(labels)))
 
 
@@ -105,21 +105,26 @@ def vote(
     return _bid(task, turn, adjacency.arcs, labels, stay)
 
 
-def _is_hub(task: Task, nodes: I64) -> Mask:
+def is_hub(task: Task, nodes: I64) -> Mask:
     """A hub does not vote. Its neighbours cannot all join it, so where it is tells them nothing."""
     edges_of_a_partition = task.spec.snapshot.edge_rows / layout(task.spec).partitions
     return handles.degrees(nodes) >= max(MOST_ARCS, edges_of_a_partition / 4)
 
 
 def _bid(task: Task, turn: int, arcs: Arcs, labels: I32, pinned: Mask) -> Voted:
-    shards, partitions = layout(task.spec).shards, layout(task.spec).partitions
     seed = derive(task.spec.settings.seed, "vote", turn, task.index)
-    bids = partitioning.bid(arcs, labels, pinned, partitions, seed)
+    bids = partitioning.bid(arcs, labels, pinned, layout(task.spec).partitions, seed)
+    return Voted(Bids(bids), sample_bids(task, bids, arcs.counts(), is_final=turn == ROUNDS))
+
+
+def sample_bids(task: Task, bids: I32, arc_counts: I64, *, is_final: bool) -> Bids:
+    """One shard's share of the sample from which prices are found."""
+    shards, partitions = layout(task.spec).shards, layout(task.spec).partitions
     # Only the last round's prices decide the balance, so only they need a large sample. A thousand bids
     # measure a partition's load to 3%. One task reads them all, so it gets more only if partitions are few.
-    per_partition = min(max(1000, 2**20 // partitions), 4000) if turn == ROUNDS else 250
+    per_partition = min(max(1000, 2**20 // partitions), 4000) if is_final else 250
     count = -(-per_partition * partitions // shards)
-    return Voted(Bids(bids), Bids(bids[partitioning.sample_by_work(arcs.counts() + WORK_OF_A_NODE, count)]))
+    return Bids(bids[partitioning.sample_by_work(arc_counts + WORK_OF_A_NODE, count)])
 
 
 @step("cut", per="run", threaded=True)
@@ -137,8 +142,8 @@ class Members(Columns):
     """Nodes on their way to their partition, with their arcs."""
 
     handles: I64
-    last_partitions: I32
-    """With `last_rows`, this says where the previous run saved the node's vector."""
+    last_shards: I32
+    """With `last_rows`, this says where the previous run published the node's vector."""
     last_rows: I32
     lengths: I64
     head_handles: Ragged[I64]
@@ -161,8 +166,8 @@ def assign(
     head_handles, weights = _move_arcs(*adjacency.arcs, nodes.handles, bounds_of(lengths)[inverse(order)])
     members = Members(
         handles=nodes.handles[order],
-        last_partitions=history.partitions[order],
-        last_rows=history.partition_rows[order],
+        last_shards=history.shards[order],
+        last_rows=history.rows[order],
         lengths=lengths,
         head_handles=head_handles,
         weights=weights,

@@ -43,7 +43,7 @@ def link(task: Task, pairs: Shuffle[Cooccurrences], own: Nodes, history: History
     """Link each of the shard's landmarks to the landmarks that it occurs with most often."""
     links = landmarks.strongest_links(pairs.rows.ranks, pairs.rows.other_handles, size.landmarks)
     returning = slice(size.landmarks if task.spec.continues else 0)
-    last_night = last_codes(task, history.partitions[returning], history.partition_rows[returning])
+    last_night = last_codes(task, history.shards[returning], history.rows[returning])
     return Linked(
         links=Table.write(task, Links(links)),
         landmarks=Landmarks(own.handles[: size.landmarks], links, last_night),

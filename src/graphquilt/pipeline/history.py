@@ -1,33 +1,64 @@
-"""Finding last night's nodes again, so that tonight's run continues in the same space."""
+"""Finding last night's nodes again, and deciding which of them must be trained tonight."""
 
 from functools import lru_cache
+from typing import NamedTuple
 
 import numpy as np
 
 from graphquilt.dataflow import Table, Task
 from graphquilt.kernels import quantization
-from graphquilt.kernels.columns import F32, I32, U8, Columns
+from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask
 from graphquilt.kernels.keys import Keys
-from graphquilt.pipeline.common import Vectors
+from graphquilt.method import signatures
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.published import Manifest, published_vectors, read_shard
-from graphquilt.settings import DIMENSION
+from graphquilt.pipeline.published import Manifest, Shard, published_vectors, read_degrees, read_shard
+from graphquilt.settings import DIMENSION, Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 NEW = -1
 
 
 class History(Columns):
-    """Where each node was in the previous run. All four columns are NEW for a node that was not in it."""
+    """What the previous run had of each node. The first three columns are NEW for a node that it lacked."""
 
-    partitions: I32
-    partition_rows: I32
     shards: I32
-    shard_rows: I32
+    rows: I32
+    partitions: I32
+    base_bias: F32
+    changed: Mask
+    """Whether the node is new, or its edges are noticeably other than they were."""
+    stale: Mask
+    """Whether the node is trained tonight. Unless the night is a brief one, every node is."""
+
+
+class Changes(Frozen):
+    """How much of one shard is as it was last night."""
+
+    nodes: int
+    new: int
+    stale: int
+    agreeing_lanes: int
 
 
 class PublishedVectors(Columns):
     codes: quantization.Codes16
+
+
+class _Before(NamedTuple):
+    shards: I32
+    rows: I32
+    partitions: I32
+    base_bias: F32
+    degrees: I64
+    signatures: U8
+
+    @classmethod
+    def of_new_nodes(cls, count: int) -> "_Before":
+        places = np.full((3, count), NEW, np.int32)
+        unsigned = np.zeros((count, signatures.LANES), np.uint8)
+        return cls(
+            places[0], places[1], places[2], np.zeros(count, np.float32), np.zeros(count, np.int64), unsigned
+        )
 
 
 @lru_cache(1)
@@ -41,39 +72,72 @@ def last_run(task: Task) -> Manifest:
     return _read_manifest(task.blobs, task.spec.previous)  # type: ignore[arg-type]  # hashed by identity
 
 
-def find_in_last_run(task: Task, keys: Keys, types: dict[str, bool]) -> History:
-    """For the keys of one shard. Only the last run's shards that cover the same hashes are read."""
-    found = np.full((4, len(keys)), NEW, np.int32)
+def night_number(task: Task) -> int:
+    """How many runs there have been since the last fresh one."""
+    return last_run(task).night + 1 if task.spec.continues else 0
+
+
+def compare_with_last_run(
+    task: Task, keys: Keys, types: dict[str, bool], degrees: I64, signed: U8
+) -> tuple[History, Changes]:
+    """For the nodes of one shard, which have these degrees and signatures tonight."""
+    before = _find(task, keys, types)
+    new = before.rows == NEW
+    agreeing = signatures.agreeing_lanes(before.signatures, signed) * ~new
+    changed, stale = signatures.have_changed(agreeing, before.degrees, degrees), np.ones(len(keys), np.bool_)
+    if task.spec.is_brief:
+        # A node's neighbours move even if its edges stay, so each node also gets a turn every few nights.
+        period = task.spec.settings.refresh_nights
+        has_turn = keys.hashes(list(types)) % period == night_number(task) % period
+        stale = new | (changed | has_turn) & (degrees > 0)
+    counts = Changes(nodes=len(keys), new=new.sum(), stale=stale.sum(), agreeing_lanes=agreeing.sum())
+    return History(before.shards, before.rows, before.partitions, before.base_bias, changed, stale), counts
+
+
+def _find(task: Task, keys: Keys, types: dict[str, bool]) -> _Before:
+    """Only the last run's shards that cover the same hashes as the task's shard are read."""
+    found = _Before.of_new_nodes(len(keys))
     if task.spec.previous is None:
-        return History(*found)
+        return found
     manifest, shards = last_run(task), layout(task.spec).shards
     old_code_of = {(kind.name, kind.textual): code for code, kind in enumerate(manifest.types)}
     old_codes = np.array([old_code_of.get(kind, len(old_code_of)) for kind in types.items()], np.int32)
     wanted, count = Keys(old_codes[keys.types], keys.words, keys.lengths, keys.text), len(manifest.shards)
-    for shard in range(task.index * count // shards, -(-(task.index + 1) * count // shards)):
-        entries = read_shard(task.blobs, manifest.shards[shard])
+    for number in range(task.index * count // shards, -(-(task.index + 1) * count // shards)):
+        shard = manifest.shards[number]
+        entries = read_shard(task.blobs, shard)
         rows = entries.keys.find(wanted)
         known = np.flatnonzero(rows >= 0)
         rows = rows[known]
-        found[:2, known] = entries.partitions[rows], entries.partition_rows[rows]
-        found[2:, known] = np.full(len(rows), shard), rows
-    return History(*found)
+        found.shards[known], found.rows[known], found.partitions[known] = (
+            number,
+            rows,
+            entries.partitions[rows],
+        )
+        if task.spec.is_brief and shard.signatures:
+            found.base_bias[known], found.degrees[known], found.signatures[known] = (
+                column[rows] for column in _read_state(task.blobs, shard)
+            )
+    return found
 
 
-def last_codes(task: Task, partitions: I32, rows: I32) -> U8:
-    """The nodes' vectors as last night's partitions saved them, before smoothing. New nodes get zeros."""
-    codes = quantization.encode(np.zeros((1, DIMENSION), np.float32)).repeat(len(rows), axis=0)
+def _read_state(blobs: Blobs, shard: Shard) -> tuple[F32, I64, U8]:
+    """Every node's base bias, degree and signature, in the order of the shard's vectors."""
+    assert shard.degrees and shard.signatures
+    base_bias, degrees = read_degrees(blobs, [(shard.degrees, each) for each in range(shard.degrees.count)])
+    [signed] = blobs.read_sections([(shard.signatures, 0)])
+    return base_bias, degrees.of(), np.frombuffer(signed, np.uint8).reshape(-1, signatures.LANES)
+
+
+def last_vectors(task: Task, shards: I32, rows: I32) -> F32:
+    """The vectors that were published last night at these places of a `History`. New nodes get zeros."""
+    vectors = np.zeros((len(rows), DIMENSION), np.float32)
     if len(known := np.flatnonzero(rows != NEW)):
-        saved = Table(task.blobs, last_run(task).partitions, Vectors)
-        codes[known] = saved.gather(partitions[known], rows[known]).codes
-    return codes
+        published = Table(task.blobs, [shard.vectors for shard in last_run(task).shards], PublishedVectors)
+        vectors[known] = published_vectors(published.gather(shards[known], rows[known]).codes)
+    return vectors
 
 
-def last_published_sample(task: Task, history: History, count: int) -> tuple[I32, F32]:
-    """The ranks of about `count` nodes that were published last night, and the vectors that they had."""
-    known = np.flatnonzero(history.shard_rows != NEW).astype(np.int32)
-    known = known[:: len(known) // count + 1]
-    if not len(known):
-        return known, np.empty((0, DIMENSION), np.float32)
-    published = Table(task.blobs, [shard.vectors for shard in last_run(task).shards], PublishedVectors)
-    return known, published_vectors(published.gather(history.shards[known], history.shard_rows[known]).codes)
+def last_codes(task: Task, shards: I32, rows: I32) -> U8:
+    """The same, as 8-bit codes."""
+    return quantization.encode(last_vectors(task, shards, rows))

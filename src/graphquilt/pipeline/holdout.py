@@ -8,7 +8,6 @@ A sampled edge is *held out* if both its ends also have an edge that was not sam
 otherwise. So no node loses all of its edges, and nothing depends on the order of the input.
 """
 
-from collections.abc import Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -18,7 +17,6 @@ from graphquilt.dataflow import Shuffle
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.kernels.columns import I32, I64, Columns, Mask
 from graphquilt.kernels.compiling import kernel
-from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.randomness import mix
 from graphquilt.method import handles
 from graphquilt.pipeline.common import locate
@@ -44,11 +42,9 @@ class EdgeSample(Columns):
         return np.bincount(ends, minlength=nodes)
 
 
-def sample_edges(
-    spec: RunSpec, keys: Keys, type_names: Sequence[str], sources: I32, targets: I32
-) -> EdgeSample:
-    """The edges' ends are rows of `keys`."""
-    tickets = _tickets(keys.hashes(type_names), sources, targets)
+def sample_edges(spec: RunSpec, hashes: I64, sources: I32, targets: I32) -> EdgeSample:
+    """The edges' ends are rows of `hashes`, which are those of the nodes' keys."""
+    tickets = _tickets(hashes, sources, targets)
     rows = np.flatnonzero(tickets < threshold(spec)).astype(np.int32)
     return EdgeSample(rows, tickets.take(rows))
 

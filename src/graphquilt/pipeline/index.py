@@ -13,38 +13,46 @@ from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Weights
 from graphquilt.kernels.grouping import bounds_of, group, inverse
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.randomness import derive, hashes
-from graphquilt.method import handles, landmarks
+from graphquilt.method import handles, landmarks, signatures
 from graphquilt.method.arcs import neighbourhoods, sample_hubs
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.weights import Tempering
-from graphquilt.pipeline.common import Adjacency, Nodes, ShardSize, is_landmark, locate
+from graphquilt.pipeline.common import Adjacency, Nodes, ShardSize, Signed, is_landmark, locate
 from graphquilt.pipeline.facts import Census
-from graphquilt.pipeline.history import History, find_in_last_run
+from graphquilt.pipeline.history import Changes, History, compare_with_last_run, last_run
 from graphquilt.pipeline.holdout import EdgeSample, KnownTargets, SampledEdges, hold_out, spared_edges
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.parse import LabelCodes, Labels, SplitEdges, SplitKeys, SplitLabels
 from graphquilt.pipeline.wanted import Wanted, ask, number_rows
 from graphquilt.settings import Frozen
 
+_MOST_NEW_NODES = 0.1
+_LEAST_LIKENESS = 0.5
+"""A brief night needs the average node to have kept this share of its edges."""
+
 
 class NodeCounts(Frozen):
     by_type_code: list[int]
+    changes: Changes
 
 
 class Replies(Nodes):
     can_spare: Mask
     """Whether the node has sampled edges that may be held out."""
+    stale: Mask
+    """Whether the node is trained tonight, and so needs its arcs."""
 
 
 class Numbered(Outputs):
     keys: Keys
-    """The shard's nodes in order of rank, as are `nodes`, `degrees` and `history`."""
+    """The shard's nodes in order of rank, as are `nodes`, `degrees`, `signed` and `history`."""
     nodes: Nodes
     degrees: Degrees
+    signed: Signed
     history: History
     replies: Shuffle[Replies]
     """For each split, the handle of each key that it sent."""
-    by_type: NodeCounts
+    counts: NodeCounts
     size: ShardSize
 
 
@@ -68,14 +76,18 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
     order = np.concatenate([order[chosen], order[~chosen]])
     keys = keys.take(order)
     nodes = handles.make(np.arange(len(keys)) * shards + task.index, keys.types, degrees[order])
-    replies = Replies(nodes.take(inverse(order)), spared > 0).take(node_of_key)
+    signed = signatures.merge(sent.rows.signatures, node_of_key, len(keys)).take(order, axis=0)
+    history, changes = compare_with_last_run(task, keys, labels.types, (degrees + spared)[order], signed)
+    replies = Replies(nodes, spared[order] > 0, history.stale).take(inverse(order).take(node_of_key))
+    by_type = np.bincount(keys.types, minlength=len(labels.types)).tolist()
     return Numbered(
         keys=keys,
         nodes=Nodes(nodes),
         degrees=by_relation.take(order),
-        history=find_in_last_run(task, keys, labels.types),
+        signed=Signed(signed),
+        history=history,
         replies=Shuffle(replies, sent.bounds),
-        by_type=NodeCounts(by_type_code=np.bincount(keys.types, minlength=len(labels.types)).tolist()),
+        counts=NodeCounts(by_type_code=by_type, changes=changes),
         size=ShardSize(nodes=len(keys), landmarks=int(chosen.sum())),
     )
 
@@ -94,13 +106,29 @@ def census(task: Task, labels: Labels, counts: NodeCounts) -> Census | Replan:
     """Report the size of the graph, so that the coordinator knows early if tonight's looks wrong.
 
     The layout was chosen before the nodes were counted. If they need more tasks, the run starts again.
+    So it does if too much has changed for a brief night.
     """
     nodes = dict(zip(labels.types, counts.by_type_code, strict=True))
     counted = task.spec.model_copy(update={"nodes": sum(nodes.values())})
     if (needed := layout(counted)) != layout(task.spec):
         tasks = f"{needed.shards:,} shard(s) and {needed.partitions:,} partition(s)"
         return Replan(counted, f"its {counted.nodes:,} nodes need {tasks} to keep to task_memory_gib")
+    if task.spec.is_brief and (reason := _reason_for_a_full_night(task, counts.changes)):
+        return Replan(task.spec.model_copy(update={"continuation": "full"}), reason)
     return Census(nodes=nodes, edges={name: edges.count for name, edges in labels.relations.items()})
+
+
+def _reason_for_a_full_night(task: Task, changes: Changes) -> str | None:
+    last = last_run(task)
+    if last.partition_count is None:
+        return "last night's run is of an older version, which kept no signatures"
+    if last.partition_count != layout(task.spec).partitions:
+        return f"last night's run had {last.partition_count:,} partition(s)"
+    if changes.new > _MOST_NEW_NODES * changes.nodes:
+        return f"over {_MOST_NEW_NODES:.0%} of its nodes are new"
+    if changes.agreeing_lanes < _LEAST_LIKENESS * signatures.LANES * changes.nodes:
+        return "most of its edges have changed"
+    return None
 
 
 class RoutedArcs(Columns):
@@ -135,7 +163,9 @@ def route(
         edges.sources, edges.targets, relations, _final_weights(task, labels, relations, edges.weights)
     )
     holdout = hold_out(sample, edges.sources, edges.relations, edges.targets, nodes, can_spare, scorers)
-    arcs = _send_arcs(task, edges.take(np.flatnonzero(holdout.trained)), nodes)
+    stale = replies.rows.stale
+    wanted = holdout.trained & (stale.take(edges.sources) | stale.take(edges.targets))
+    arcs = _send_arcs(task, edges.take(np.flatnonzero(wanted)), nodes, stale)
     return Routed(arcs, holdout.sampled, holdout.known)
 
 
@@ -153,14 +183,16 @@ def _final_weights(task: Task, labels: Labels, relations: I32, weights: F32) -> 
     return np.asarray((weights * factors.take(relations)).clip(limits.tiny, limits.max), np.float32)
 
 
-def _send_arcs(task: Task, edges: SplitEdges, nodes: I64) -> Shuffle[RoutedArcs]:
-    """Send each edge, as an arc, to the shards of both its ends. A hub gets only a sample of its arcs."""
+def _send_arcs(task: Task, edges: SplitEdges, nodes: I64, stale: Mask) -> Shuffle[RoutedArcs]:
+    """Send each edge, as an arc, to the shard of each end that is stale. A hub gets only a sample."""
     count = layout(task.spec).shards
     relations = np.concatenate([2 * edges.relations, 2 * edges.relations + 1])
     tails = np.concatenate([edges.sources, edges.targets])
     heads = np.concatenate([edges.targets, edges.sources])
     seed = derive(task.spec.settings.seed, "route", task.index)
-    weights = sample_hubs(tails, relations, np.tile(edges.weights, 2), handles.degrees(nodes), seed)
+    weights = sample_hubs(
+        tails, relations, np.tile(edges.weights, 2) * stale.take(tails), handles.degrees(nodes), seed
+    )
 
     shards, ranks = locate(handles.numbers(nodes), count)
     # The arcs that were dropped are put in one extra group after the last shard's, which is then cut off.

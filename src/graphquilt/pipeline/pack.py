@@ -115,7 +115,7 @@ def pack(
     represents = np.repeat(strata / np.maximum(drawn, 1), drawn).astype(np.float32)
 
     returning = slice(len(own) if task.spec.continues else 0)
-    last_night = last_codes(task, members.last_partitions[returning], members.last_rows[returning])
+    last_night = last_codes(task, members.last_shards[returning], members.last_rows[returning])
     coarse = CoarseVectors(quantization.coarsen(quantization.decode(last_night)))
     cut_arcs = int((heads >= len(own)).sum())
     return Packed(

@@ -10,14 +10,16 @@ import pyarrow as pa
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.errors import BadInputError
 from graphquilt.inputs.splits import Rows, read_split
-from graphquilt.kernels.columns import F32, I32, I64, Columns, RaggedBy, Weights
+from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, RaggedBy, Weights
 from graphquilt.kernels.grouping import group, inverse
 from graphquilt.kernels.keys import Keys
+from graphquilt.kernels.randomness import derive
 from graphquilt.method.degrees import Degrees
+from graphquilt.method.signatures import Signatures, sign
 from graphquilt.method.weights import Moments, moments
 from graphquilt.pipeline.holdout import EdgeSample, sample_edges
 from graphquilt.pipeline.layout import layout
-from graphquilt.settings import Frozen
+from graphquilt.settings import Frozen, RunSettings
 
 MOST_TYPES = 1024
 MOST_RELATIONS = 4096
@@ -48,6 +50,7 @@ class SplitKeys(Keys):
     edge_counts: Annotated[I64, RaggedBy("relation_counts")]
     sampled_degrees: I64
     """How many of those edges are in the `EdgeSample` that may be held out."""
+    signatures: Signatures
 
 
 class SplitEdges(Columns):
@@ -87,21 +90,30 @@ def parse(task: Task) -> Parsed:
     useful = np.flatnonzero((sources != targets) & (weights > 0) & counts.take(relations))
     kept = SplitEdges(sources, targets, relations, weights).take(useful)
     sums = moments(kept.relations, kept.weights, len(relation_names))
-    sample = sample_edges(task.spec, keys, type_names, kept.sources, kept.targets)
+    hashes = keys.hashes(type_names)
+    sample = sample_edges(task.spec, hashes, kept.sources, kept.targets)
+    seeds = _relation_seeds(task.spec.settings, relation_names)
+    signatures = sign(hashes, kept.sources, kept.targets, seeds, kept.relations, kept.weights)
     return Parsed(
         labels=SplitLabels(types=types, relations=dict(zip(relation_names, sums, strict=True))),
-        keys=Shuffle(_with_degrees(keys, kept, sample), bounds),
+        keys=Shuffle(_with_degrees(keys, kept, sample, signatures), bounds),
         edges=kept,
         sample=sample,
     )
 
 
-def _with_degrees(keys: Keys, edges: SplitEdges, sample: EdgeSample) -> SplitKeys:
+def _relation_seeds(settings: RunSettings, names: list[str]) -> I64:
+    """An edge that the settings weigh differently from last night counts as another edge."""
+    seeds = [derive(name, settings.weights, settings.relation_weights.get(name, 1.0)) for name in names]
+    return np.array(seeds, np.int64)
+
+
+def _with_degrees(keys: Keys, edges: SplitEdges, sample: EdgeSample, signatures: U8) -> SplitKeys:
     """The degrees travel with the keys, so counting them needs no exchange of its own."""
     ones = np.ones(len(edges.relations), np.int64)
     degrees = Degrees.count([edges.sources, edges.targets], edges.relations, ones, len(keys))
     sampled = sample.degrees(edges.sources, edges.targets, len(keys))
-    return SplitKeys(**vars(keys), **vars(degrees), sampled_degrees=sampled)
+    return SplitKeys(**vars(keys), **vars(degrees), sampled_degrees=sampled, signatures=signatures)
 
 
 class Labels(Frozen):

@@ -4,20 +4,25 @@ The plan depends on the `RunSpec` alone, so resuming a run is just running it ag
 Importing this module compiles every kernel, or loads it from the cache.
 """
 
+from typing import NamedTuple
+
 from graphquilt.dataflow import build, every, joined, own, total
 from graphquilt.dataflow.tasks import RunSpec, Step
+from graphquilt.pipeline import refresh
 from graphquilt.pipeline.cut import ROUNDS, announce, assign, first_vote, price, vote
 from graphquilt.pipeline.frame import distribute_frame, link, make_frame
-from graphquilt.pipeline.index import census, collect, number, route
+from graphquilt.pipeline.index import Numbered, Routed, census, collect, number, route
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.neighbours import address, find_neighbours
 from graphquilt.pipeline.pack import pack
-from graphquilt.pipeline.parse import list_labels, parse
-from graphquilt.pipeline.publish import publish, write_manifest
-from graphquilt.pipeline.questions import choose_questions
+from graphquilt.pipeline.parse import Labels, list_labels, parse
+from graphquilt.pipeline.publish import Published, publish, write_manifest
+from graphquilt.pipeline.questions import Chosen, choose_questions
 from graphquilt.pipeline.scoring import rank_targets, score
+from graphquilt.pipeline.stale_cut import assign_stale, bid_for_stale, recall
 from graphquilt.pipeline.stitch import last_stitch, stitch
-from graphquilt.pipeline.train import stitch_rounds, train
+from graphquilt.pipeline.train import Trained, train
+from graphquilt.settings import Frozen
 
 __all__ = ["CODE_VERSION", "layout", "plan"]
 
@@ -30,10 +35,39 @@ def plan(spec: RunSpec) -> list[Step]:
     parsed = parse()
     listed = list_labels(every(parsed.labels))
     numbered = number(parsed.keys, listed.labels, listed.codes)
-    labels, sizes, history = listed.labels, every(numbered.size), numbered.history
-    counts = census(labels, total(numbered.by_type))
+    labels = listed.labels
+    counts = census(labels, total(numbered.counts))
     routed = route(parsed.edges, parsed.sample, numbered.replies, parsed.labels, labels)
     chosen = choose_questions(joined(routed.sampled), labels)
+
+    # Embed, and publish: write each node's vector and degrees under its key.
+    embed = _train_stale_nodes if spec.is_brief else _train_every_node
+    published, trained, statistics = embed(spec, numbered, routed, labels, chosen)
+
+    # Score the vectors, and name everything in a manifest.
+    shards = every(published.keys), every(published.vectors), every(published.degrees)
+    asked = chosen.questions, joined(published.ends)
+    ranked = rank_targets(*asked, chosen.held_out_degrees, routed.known, published.listing, *shards[1:])
+    holdout = score(*asked, joined(ranked), chosen.size, labels), chosen.unseen
+    contents = *shards, every(published.signatures), total(published.summary)
+    manifest = write_manifest(
+        *contents, total(trained.facts), trained.preview, labels, counts, *holdout, *statistics
+    )
+    return build(manifest, {"split": spec.snapshot.splits, **layout(spec).tasks})
+
+
+class _Embedded(NamedTuple):
+    published: Published
+    trained: Trained | refresh.Refreshed
+    statistics: list[Frozen]
+    """Each of these is recorded in the manifest, under its type's name."""
+
+
+def _train_every_node(
+    spec: RunSpec, numbered: Numbered, routed: Routed, labels: Labels, chosen: Chosen
+) -> _Embedded:
+    """A fresh run, or one that continues a graph that has changed much."""
+    sizes, history = every(numbered.size), numbered.history
     collected = collect(routed.arcs, numbered.nodes, sizes)
 
     # Frame: embed the landmarks. Their vectors are the space into which every partition is rotated.
@@ -61,22 +95,31 @@ def plan(spec: RunSpec) -> list[Step]:
     trained = train(*partition, packed.anchors, packed.size, packed.last_night, *last_night)
 
     # Stitch: go on training, now against the neighbours in other partitions too.
-    vectors, coarse, finished, rounds = trained.vectors, trained.coarse, trained.finished, stitch_rounds(spec)
+    vectors, coarse, finished = trained.vectors, trained.coarse, trained.finished
+    rounds = spec.settings.stitches
     for turn in range(1, rounds):
         stitched = stitch(turn, *partition, neighbours, own(vectors), coarse)
         vectors, coarse = stitched.vectors, stitched.coarse
     if rounds:
-        last = last_stitch(rounds, *partition, neighbours, own(vectors), coarse)
-        vectors, finished = last.vectors, last.finished
+        finished = last_stitch(rounds, *partition, neighbours, own(vectors), coarse)
 
-    # Publish: write each node's vector and degrees under its key, score them, and name it all in a manifest.
-    nodes = numbered.keys, numbered.degrees, own(addresses)
-    published = publish(*nodes, finished, labels, history, chosen.wanted)
-    shards = every(published.keys), every(published.vectors), every(published.degrees)
-    asked = chosen.questions, joined(published.ends)
-    ranked = rank_targets(*asked, chosen.held_out_degrees, routed.known, published.listing, *shards[1:])
-    holdout = score(*asked, joined(ranked), chosen.size, labels), chosen.unseen
-    statistics = [total(packed.size)]  # Each of these is recorded in the manifest, under its type's name.
-    contents = *shards, total(published.summary), vectors, trained.preview, labels, counts
-    manifest = write_manifest(*contents, *holdout, *statistics)
-    return build(manifest, {"split": spec.snapshot.splits, **layout(spec).tasks})
+    nodes = numbered.keys, numbered.degrees, numbered.signed, history
+    published = publish(*nodes, labels, chosen.wanted, own(addresses), finished)
+    return _Embedded(published, trained, [total(packed.size)])
+
+
+def _train_stale_nodes(
+    spec: RunSpec, numbered: Numbered, routed: Routed, labels: Labels, chosen: Chosen
+) -> _Embedded:
+    """The usual night. Last night's vectors are the frame, and only the stale nodes' arcs were routed."""
+    degrees, history = numbered.degrees, numbered.history
+    last_night = recall(numbered.nodes, history, numbered.size)
+    voted = bid_for_stale(routed.arcs, numbered.nodes, degrees, history, last_night.owners)
+    prices = price(joined(voted.sample), None)
+    assigned = assign_stale(voted.nodes, voted.adjacency, voted.offers, voted.draws, prices, degrees, history)
+    frame = last_night.vectors, last_night.offered, every(numbered.size)
+    trained = refresh.train(assigned.members, assigned.loads, *frame)
+
+    nodes = numbered.keys, degrees, numbered.signed, history
+    published = refresh.publish(*nodes, labels, chosen.wanted, assigned.owners, trained.vectors)
+    return _Embedded(published, trained, [total(numbered.counts), total(voted.size)])

@@ -8,13 +8,15 @@ import numpy as np
 from graphquilt.dataflow import Facts, Kept, Outputs, Shuffle, Table, Task, step
 from graphquilt.errors import BrokenPromiseError
 from graphquilt.kernels import quantization
+from graphquilt.kernels.grouping import inverse
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import lengths, row_dots, unit
 from graphquilt.method.bias import TEMPERATURE
 from graphquilt.method.degrees import Degrees
-from graphquilt.pipeline.common import Embedding, Vectors
-from graphquilt.pipeline.facts import Census, Holdout, RunFacts
-from graphquilt.pipeline.history import History, last_published_sample
+from graphquilt.pipeline.attempts import Preview
+from graphquilt.pipeline.common import Embedding, Signed
+from graphquilt.pipeline.facts import Census, Holdout, PartitionFacts, RunFacts
+from graphquilt.pipeline.history import NEW, History, last_vectors, night_number
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.neighbours import Addresses
 from graphquilt.pipeline.parse import Labels
@@ -31,7 +33,6 @@ from graphquilt.pipeline.published import (
 )
 from graphquilt.pipeline.questions import Ends, WantedEnds
 from graphquilt.pipeline.scoring import Listing
-from graphquilt.pipeline.train import Preview
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
 
@@ -50,6 +51,7 @@ class Published(Outputs):
     keys: Kept[BlobRef]
     vectors: Kept[BlobRef]
     degrees: Kept[BlobRef]
+    signatures: Kept[BlobRef]
     summary: Likeness
     ends: Ends
     listing: Table[Listing]
@@ -60,29 +62,41 @@ def publish(
     task: Task,
     keys: Keys,
     degrees: Degrees,
+    signed: Signed,
+    history: History,
+    labels: Labels,
+    wanted: Shuffle[WantedEnds],
     addresses: Table[Addresses],
     finished: Table[Embedding],
-    labels: Labels,
-    history: History,
-    wanted: Shuffle[WantedEnds],
 ) -> Published:
     """Gather the vectors of the shard's nodes, check them, and write them in the published format."""
     at = addresses.read()
     gathered = finished.gather(at.partitions, at.rows)
-    vectors, base_bias = unit(quantization.decode(gathered.codes)), gathered.base_bias
+    vectors = unit(quantization.decode(gathered.codes))
+    nodes = NodeRows(keys, at.partitions, at.rows, vectors, gathered.base_bias, degrees)
+    return publish_shard(task, nodes, signed, history, labels, wanted.rows)
+
+
+def publish_shard(
+    task: Task, nodes: NodeRows, signed: Signed, history: History, labels: Labels, wanted: WantedEnds
+) -> Published:
+    """Check that each node has a sound vector, and write them all. Everything is in order of rank."""
+    keys, vectors, base_bias = nodes.keys, nodes.vectors, nodes.base_bias
     sound = int(((np.abs(lengths(vectors) - 1) < 1e-3) & np.isfinite(base_bias)).sum())
     if sound != len(keys):
         raise BrokenPromiseError(f"shard {task.index} has {sound} sound vectors for {len(keys)} nodes")
     buckets = buckets_of(keys, list(labels.types), layout(task.spec).shards, bucket_count(len(keys)))
-    nodes = NodeRows(keys, at.partitions, at.rows, vectors, base_bias, degrees)
     shard = write_shard(task.blobs, task.space, task.index, nodes, buckets)
-    returning, before = last_published_sample(task, history, _DRIFT_SAMPLE)
+    returning, rows = np.flatnonzero(history.rows != NEW), published_rows(buckets)
+    returning = returning[:: len(returning) // _DRIFT_SAMPLE + 1]
+    before = last_vectors(task, history.shards[returning], history.rows[returning])
     cosines = float(row_dots(vectors[returning], before).sum(dtype=np.float64))
     return Published(
         *shard,
+        signatures=task.blobs.put_sections(task.space, [signed.signatures[inverse(rows)]], task.index),
         summary=Likeness(compared=len(before), sum_of_cosines=cosines),
-        ends=Ends.of(nodes, wanted.rows),
-        listing=Table.write(task, Listing(keys.types, published_rows(buckets))),
+        ends=Ends.of(nodes, wanted),
+        listing=Table.write(task, Listing(keys.types, rows)),
     )
 
 
@@ -98,8 +112,9 @@ def write_manifest(
     keys: Sequence[BlobRef],
     vectors: Sequence[BlobRef],
     degrees: Sequence[BlobRef],
+    signatures: Sequence[BlobRef],
     likeness: Likeness,
-    saved: Table[Vectors],
+    trained: PartitionFacts,
     previews: Table[Preview],
     labels: Labels,
     census: Census,
@@ -109,7 +124,7 @@ def write_manifest(
 ) -> Concluded:
     """Write the one blob that names all the others. To publish the run is then to point at that blob."""
     nodes = sum(census.nodes.values())
-    counts = {"trained": int(saved.lengths.sum()), "published": sum(table.count for table in vectors)}
+    counts = {"in partitions": trained.nodes, "published": sum(table.count for table in vectors)}
     if set(counts.values()) != {nodes}:
         raise BrokenPromiseError(f"the graph has {nodes} nodes, but the counts of vectors are {counts}")
     if len(set(map(type, statistics))) < len(statistics):
@@ -121,9 +136,11 @@ def write_manifest(
         relations=tuple(labels.relations_with_edges),
         temperature=TEMPERATURE,
         shards=tuple(
-            Shard(keys=k, vectors=v, degrees=d) for k, v, d in zip(keys, vectors, degrees, strict=True)
+            Shard(keys=k, vectors=v, degrees=d, signatures=s)
+            for k, v, d, s in zip(keys, vectors, degrees, signatures, strict=True)
         ),
-        partitions=tuple(saved.parts),
+        partition_count=len(previews.parts),
+        night=night_number(task),
         preview=_merge_previews(task, previews),
         unseen=unseen,
         statistics={type(each).__name__: each.model_dump(mode="json") for each in statistics},
@@ -133,7 +150,7 @@ def write_manifest(
     facts = RunFacts(
         nodes=nodes,
         edges=task.spec.snapshot.edge_rows,
-        partitions=len(saved.parts),
+        partitions=len(previews.parts),
         digest=hashlib.sha256(ascii(content).encode()).hexdigest(),
         drift=round(1 - likeness.sum_of_cosines / likeness.compared, 4) if likeness.compared else None,
         census=census,

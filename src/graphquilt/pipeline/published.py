@@ -50,6 +50,8 @@ class Shard(Frozen):
     """A table of 16-bit codes."""
     degrees: BlobRef | None = None
     """One section for each bucket: its nodes' base biases and degrees. Runs of version 0.1 have none."""
+    signatures: BlobRef | None = None
+    """One section, by which the next night tells whose edges have changed. Older runs have none."""
 
 
 class Manifest(Frozen):
@@ -60,8 +62,10 @@ class Manifest(Frozen):
     temperature: float | None = None
     """What `method.bias` needs besides the shards' data. Runs of version 0.1 have no bias, and so none."""
     shards: tuple[Shard, ...]
-    partitions: tuple[BlobRef, ...]
-    """Each partition's vectors after all training, but before smoothing. The next night starts from them."""
+    partition_count: int | None = None
+    """It is None in the runs whose shards have no signatures."""
+    night: int = 0
+    """How many runs there have been since the last fresh one."""
     preview: BlobRef
     """A sample of nodes before and after alignment: see `read_preview`."""
     unseen: BlobRef | None = None

@@ -3,7 +3,7 @@
 In each round a partition gathers its neighbours' vectors once, and takes a few steps while those stand still.
 """
 
-from graphquilt.dataflow import Kept, Outputs, Table, Task, step
+from graphquilt.dataflow import Outputs, Table, Task, step
 from graphquilt.kernels import quantization
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import schedules, stitching, training
@@ -34,12 +34,6 @@ def stitch(
     return Stitched(Table.write(task, Vectors(quantization.encode(vectors))), Table.write(task, coarse))
 
 
-class Finished(Outputs):
-    vectors: Kept[Table[Vectors]]
-    """What the next night starts from. Smoothing the same vectors night after night would blur them."""
-    finished: Table[Embedding]
-
-
 @step("stitch", per="partition", threaded=True)
 def last_stitch(
     task: Task,
@@ -49,13 +43,10 @@ def last_stitch(
     neighbours: Neighbours,
     own: Table[Vectors],
     others: Table[CoarseVectors],
-) -> Finished:
+) -> Table[Embedding]:
     """Do the last round, and smooth the vectors for publishing."""
     model = _one_round(task, turn, graph, sample, neighbours, own, others)
-    finished = Embedding.of(stitching.smoothed(model, graph.handles, graph.arcs), model.log_z)
-    return Finished(
-        Table.write(task, Vectors(quantization.encode(model.vectors))), Table.write(task, finished)
-    )
+    return Table.write(task, Embedding.of(stitching.smoothed(model, graph.handles, graph.arcs), model.log_z))
 
 
 def _one_round(

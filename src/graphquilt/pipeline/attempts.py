@@ -1,0 +1,132 @@
+"""Training one partition until it passes the gate, or until the run must be refused.
+
+A long attempt is trained in several segments, with a checkpoint after each.
+"""
+
+from collections.abc import Callable
+from typing import Annotated, NamedTuple
+
+import numpy as np
+
+from graphquilt.dataflow import Refused, Task, Unfinished, resumed
+from graphquilt.kernels import quantization
+from graphquilt.kernels.columns import F32, I32, Columns, Width
+from graphquilt.kernels.linalg import multiply
+from graphquilt.kernels.quantization import Codes8
+from graphquilt.kernels.randomness import derive
+from graphquilt.method import gate, schedules, training
+from graphquilt.method.model import Model
+from graphquilt.method.schedules import Schedule
+from graphquilt.method.starts import Trainee
+from graphquilt.method.subgraph import Subgraph
+from graphquilt.pipeline.facts import PartitionFacts
+from graphquilt.pipeline.history import night_number
+from graphquilt.settings import DIMENSION
+
+_PREVIEWED_NODES = 32
+
+
+class Attempt(NamedTuple):
+    name: str
+    effort: int
+    recut: bool
+    """Whether the partition is trained as two halves, whose anchors stay at their frame vectors."""
+
+
+ATTEMPTS = Attempt("training", 1, False), Attempt("retraining", 4, False), Attempt("re-cutting", 4, True)
+
+Start = Callable[[Subgraph, int, Attempt], Trainee]
+"""Gives a subgraph its first vectors. The integer is a seed."""
+
+
+class Checkpoint(Columns):
+    """The models of an attempt's one or two subgraphs, end to end."""
+
+    steps_done: I32
+    vectors: Annotated[F32, Width(DIMENSION)]
+    log_z: F32
+
+
+class Piece(NamedTuple):
+    """A trained partition, or half of one, with the rotation that brings it onto the frame."""
+
+    subgraph: Subgraph
+    model: Model
+    rotation: F32
+
+
+class Preview(Columns):
+    """A few of the partition's vectors before and after the rotation, for the report."""
+
+    before: Codes8
+    after: Codes8
+
+
+class Passed(NamedTuple):
+    pieces: list[Piece]
+    facts: PartitionFacts
+
+    def preview(self) -> Preview:
+        subgraph, model, rotation = self.pieces[0]
+        shown = model.vectors[subgraph.owned[-_PREVIEWED_NODES:]]
+        return Preview(quantization.encode(shown), quantization.encode(multiply(shown, rotation)))
+
+
+def train_until_passed(
+    task: Task,
+    whole: Subgraph,
+    arcs: int,
+    first_facts: PartitionFacts,
+    start: Start,
+    schedule_for: Callable[[float], Schedule],
+) -> Passed | Unfinished | Refused:
+    """Train one segment of the partition's current attempt. After the attempt's last, apply the gate.
+
+    `arcs` is how many the partition has, and `schedule_for` gives the schedule for an effort.
+    """
+    settings, facts = task.spec.settings, resumed(task, PartitionFacts) or first_facts
+    attempt = ATTEMPTS[len(facts.errors)]
+    # The seed changes from night to night, or every night would draw the same negatives.
+    seed = derive(settings.seed, attempt.name, task.index, night_number(task) or None)
+    effort = settings.effort * attempt.effort
+    pieces = whole.halves(start(whole, seed, attempt).model.vectors, seed) if attempt.recut else [whole]
+    trainees = [start(piece, seed, attempt) for piece in pieces]
+
+    schedule, first = schedule_for(effort), _restore(task, trainees)
+    last = first + max(settings.checkpoint_pairs // max(arcs, 1), 1)
+    segment = schedule._replace(steps=schedule.steps[first:last])
+    for model, objective, speeds in trainees:
+        training.train(model, objective, segment, derive(seed, first), task.threads, speeds)
+    models = [each.model for each in trainees]
+    if last < len(schedule.steps):
+        vectors = np.concatenate([model.vectors for model in models])
+        estimates = np.concatenate([model.log_z for model in models])
+        return Unfinished(facts, Checkpoint(np.array([last], np.int32), vectors, estimates))
+
+    test = schedules.for_held_out(effort)
+    fits = [gate.align(piece, model, test, seed) for piece, model in zip(pieces, models, strict=True)]
+    facts = facts.model_copy(update={"errors": (*facts.errors, round(max(fit.error for fit in fits), 4))})
+    if facts.errors[-1] <= settings.max_alignment_error:
+        return Passed(list(map(Piece, pieces, models, [fit.rotation for fit in fits])), facts)
+    return Unfinished(facts) if len(facts.errors) < len(ATTEMPTS) else Refused(facts, _refusal(task, facts))
+
+
+def _restore(task: Task, trainees: list[Trainee]) -> int:
+    """Put the models back as the last checkpoint has them, if there is one. Returns the steps done."""
+    if (saved := resumed(task, Checkpoint)) is None:
+        return 0
+    halves = np.split(saved.vectors, len(trainees)), np.split(saved.log_z, len(trainees))
+    for (model, _, _), vectors, estimates in zip(trainees, *halves, strict=True):
+        model.set(np.arange(len(vectors), dtype=np.int32), vectors)
+        model.log_z[:] = estimates
+    return int(saved.steps_done[0])
+
+
+def _refusal(task: Task, facts: PartitionFacts) -> str:
+    tried = ", ".join(
+        f"{error} after {each.name}" for each, error in zip(ATTEMPTS, facts.errors, strict=True)
+    )
+    return (
+        f"partition {task.index} does not align: its alignment error was {tried}, "
+        f"and the threshold is {task.spec.settings.max_alignment_error}"
+    )

@@ -1,0 +1,209 @@
+"""The cut of a brief night: last night's partitions stay, and only the stale nodes may move.
+
+Only the stale nodes' arcs have left their splits. Each such node bids once for the partitions that its
+neighbours were in. The other nodes count towards their partitions' loads, so the prices keep the whole even.
+"""
+
+from typing import Annotated
+
+import numpy as np
+
+from graphquilt.dataflow import Facts, Outputs, Shuffle, Table, Task, step
+from graphquilt.kernels import quantization
+from graphquilt.kernels.columns import I32, I64, Columns, Mask, Ragged, Weights, Width
+from graphquilt.kernels.grouping import group, renumber
+from graphquilt.kernels.quantization import Codes8
+from graphquilt.kernels.randomness import derive, hashes
+from graphquilt.method import handles, partitioning
+from graphquilt.method.arcs import MOST_ARCS, Arcs, neighbourhoods
+from graphquilt.method.degrees import Degrees
+from graphquilt.pipeline.common import Adjacency, CoarseVectors, Nodes, ShardSize, look_up
+from graphquilt.pipeline.cut import Bids, Prices, is_hub, sample_bids
+from graphquilt.pipeline.frame import Owners
+from graphquilt.pipeline.history import NEW, History, last_codes, last_vectors
+from graphquilt.pipeline.index import RoutedArcs
+from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.wanted import number_rows
+
+_SAMPLED_NODES = 65_536
+_SHARE_OF_A_GROUP = 0.25
+"""A new node with more than this share of new neighbours goes where they go, whatever it bid."""
+
+
+class Recalled(Outputs):
+    """Tables with a row for each of the shard's nodes. A new node's vector is zero, and its owner is NEW."""
+
+    vectors: Table[CoarseVectors]
+    owners: Table[Owners]
+    offered: Table[Nodes]
+    """The shard's landmarks, and after them a random sample of its other nodes."""
+
+
+@step("frame", per="shard")
+def recall(task: Task, own: Nodes, history: History, size: ShardSize) -> Recalled:
+    """Lay out last night's vectors, which are tonight's frame, by tonight's node numbers."""
+    coarse = quantization.coarsen(last_vectors(task, history.shards, history.rows))
+    offered = own.handles[: size.landmarks + -(-_SAMPLED_NODES // layout(task.spec).shards)]
+    return Recalled(
+        vectors=Table.write(task, CoarseVectors(coarse)),
+        owners=Table.write(task, Owners(history.partitions)),
+        offered=Table.write(task, Nodes(offered)),
+    )
+
+
+class Draws(Columns):
+    """For a new node, the highest of the random numbers that it and its new neighbours drew. Else zero."""
+
+    highest: I32
+
+
+class StaleArcs(Facts):
+    arcs: int
+    cut_arcs: int
+    """Those between returning nodes that were in different partitions last night."""
+
+
+class Offers(Columns):
+    bids: Annotated[I32, Width(partitioning.BIDS)]
+    is_new: Mask
+    """For each row of the graph."""
+
+
+class StaleBids(Outputs):
+    nodes: Nodes
+    adjacency: Adjacency
+    """Only the stale nodes have arcs."""
+    offers: Offers
+    draws: Table[Draws]
+    sample: Bids
+    size: StaleArcs
+
+
+@step("cut", per="shard")
+def bid_for_stale(
+    task: Task,
+    routed: Shuffle[RoutedArcs],
+    own: Nodes,
+    degrees: Degrees,
+    history: History,
+    owners: Table[Owners],
+) -> StaleBids:
+    """Merge the arcs of the shard's stale nodes, and let those bid for their neighbours' partitions."""
+    sent, shape = routed.rows, layout(task.spec)
+    nodes, heads = number_rows(own.handles, sent.head_handles, shape.shards)
+    arcs = neighbourhoods(sent.tail_ranks, heads, sent.weights, sent.relations, len(own.handles), len(nodes))
+    labels = np.concatenate([history.partitions, look_up(owners, nodes[len(own.handles) :]).partitions])
+    is_new, ends = labels == NEW, (labels.take(arcs.tails()), labels.take(arcs.heads))
+    cut_arcs = int(np.count_nonzero((ends[0] != ends[1]) & (np.minimum(*ends) != NEW)))
+
+    labels[is_hub(task, nodes) | is_new] = partitioning.NOWHERE
+    seed = derive(task.spec.settings.seed, "stale nodes", task.index)
+    bids = partitioning.bid(arcs, labels, np.zeros(arcs.nodes, np.bool_), shape.partitions, seed)
+    bids[~history.stale] = partitioning.firm_bids(history.partitions[~history.stale])
+
+    draws = np.where(is_new, hashes(task.spec.settings.seed, nodes) >> 32, 0).astype(np.int32)
+    return StaleBids(
+        nodes=Nodes(nodes),
+        adjacency=Adjacency(arcs.counts(), arcs.heads, arcs.weights),
+        offers=Offers(bids, is_new),
+        draws=Table.write(task, Draws(_highest_nearby(_among(arcs, nodes, is_new), draws))),
+        sample=sample_bids(task, bids, _arc_counts(degrees), is_final=True),
+        size=StaleArcs(arcs=len(arcs.heads), cut_arcs=cut_arcs),
+    )
+
+
+def _arc_counts(degrees: Degrees) -> I64:
+    """About how many arcs each node has. Only the stale nodes' have been counted."""
+    return np.minimum(degrees.of(), MOST_ARCS)
+
+
+def _among(arcs: Arcs, nodes: I64, is_new: Mask) -> Arcs:
+    """The arcs between new nodes. The followers of a new hub would be too many for one partition."""
+    return arcs.where(
+        is_new.take(arcs.tails()) & (is_new & (handles.degrees(nodes) < MOST_ARCS)).take(arcs.heads)
+    )
+
+
+def _highest_nearby(arcs: Arcs, values: I32) -> I32:
+    highest = values[: arcs.nodes].copy()
+    np.maximum.at(highest, arcs.tails(), values.take(arcs.heads))
+    return highest
+
+
+class StaleMembers(Columns):
+    """Stale nodes on their way to their partition, with their arcs."""
+
+    handles: I64
+    last_night: Codes8
+    """Zeros for a new node."""
+    changed: Mask
+    lengths: I64
+    head_handles: Ragged[I64]
+    weights: Ragged[Weights]
+
+
+class Load(Columns):
+    """What a partition owns of one shard, whether it is stale or not."""
+
+    nodes: I64
+    arcs: I64
+
+
+class StaleAssigned(Outputs):
+    members: Shuffle[StaleMembers]
+    loads: Shuffle[Load]
+    owners: Owners
+
+
+@step("cut", per="shard")
+def assign_stale(
+    task: Task,
+    nodes: Nodes,
+    adjacency: Adjacency,
+    offers: Offers,
+    draws: Table[Draws],
+    prices: Prices,
+    degrees: Degrees,
+    history: History,
+) -> StaleAssigned:
+    """Send each of the shard's stale nodes, with its arcs and last night's vector, to its best bid."""
+    partitions = layout(task.spec).partitions
+    owners = partitioning.choose(offers.bids, prices.by_partition)
+    _keep_new_groups_together(owners, nodes.handles, adjacency.arcs, offers.is_new, draws, partitions)
+    rows, bounds = in_order_of_owner(owners, history, partitions)
+    arcs = adjacency.arcs.of_nodes(rows)
+    members = StaleMembers(
+        handles=nodes.handles.take(rows),
+        last_night=last_codes(task, history.shards[rows], history.rows[rows]),
+        changed=history.changed[rows],
+        lengths=arcs.counts(),
+        head_handles=nodes.handles.take(arcs.heads),
+        weights=arcs.weights,
+    )
+    load = (np.bincount(owners, each, partitions).astype(np.int64) for each in (None, _arc_counts(degrees)))
+    return StaleAssigned(
+        Shuffle(members, bounds), Shuffle(Load(*load), np.arange(partitions + 1)), Owners(owners)
+    )
+
+
+def in_order_of_owner(owners: I32, history: History, partitions: int) -> tuple[I32, I64]:
+    """The ranks of the stale nodes in the order in which they travel, and the bounds of each partition's."""
+    stale = np.flatnonzero(history.stale).astype(np.int32)
+    order, bounds = group(owners.take(stale), partitions)
+    return stale.take(order), bounds
+
+
+def _keep_new_groups_together(
+    owners: I32, nodes: I64, arcs: Arcs, is_new: Mask, draws: Table[Draws], partitions: int
+) -> None:
+    """Move the new nodes that have many new neighbours, such as a new fraud ring, to one partition.
+
+    A new node has no vector for other partitions to gather, so an edge between two of them is trained only if
+    one partition owns both. After two rounds of copying the highest draw, a dense group mostly agrees on it.
+    """
+    among = _among(arcs, nodes, is_new)
+    grouped = np.flatnonzero(among.counts() > _SHARE_OF_A_GROUP * arcs.counts()).astype(np.int32)
+    theirs = among.of_nodes(grouped)
+    asked, heads = renumber(nodes.take(grouped), nodes.take(theirs.heads))
+    highest = _highest_nearby(theirs._replace(heads=heads), look_up(draws, asked).highest)
+    owners[grouped] = highest % partitions
