@@ -171,7 +171,7 @@ def test_a_restart_that_is_interrupted_leaves_receipts_that_nobody_resumes_from(
     restarted = second.restart(run.spec, "next", 1, "for a test")
     assert (restarted.restarts, restarted.code_version) == (1, "next")
     assert restarted.restarted.endswith("for a test")
-    assert not ledger.catalog.scan("receipts/")
+    assert not ledger.catalog.scan("receipts/") | ledger.catalog.scan("scratch-receipts/")
 
 
 def test_a_cluster_that_is_never_idle_is_still_scrubbed(ledger, elect, monkeypatch):

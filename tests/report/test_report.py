@@ -8,7 +8,8 @@ from graphquilt.dataflow.tasks import Result
 from graphquilt.home import Home
 from graphquilt.pipeline.facts import Holdout, PartitionFacts, Recall, RunFacts
 from graphquilt.report.page import report
-from graphquilt.runs.ledger import HISTORY_ENTRIES, history_prefix, progress_key, receipts_prefix
+from graphquilt.runs.ledger import HISTORY_ENTRIES, history_prefix, progress_key
+from graphquilt.runs.receipt_batches import commits
 from graphquilt.runs.records import Cost, HistoryEntry, Progress, Receipt, StepProgress, TaskId
 from tests.published_runs import publish, random_nodes
 
@@ -45,7 +46,7 @@ def record_a_bad_night(home, run):
             worker="worker-2",
             cost=Cost(started=1e9 + 5, seconds=45, cpu_seconds=45),
         )
-        put[f"{receipts_prefix(run)}{receipt.task}"] = receipt.model_dump_json().encode()
+        put |= next(commits(run, [receipt]))
     with closing(Home(home).catalog()) as catalog:
         catalog.commit(expect={}, put=put)
 

@@ -19,13 +19,12 @@ from graphquilt.runs.records import Cost, Receipt, RunRecord, TaskId
 from graphquilt.runs.scheduling import events
 from graphquilt.runs.scheduling.blame import WorkerHealth
 from graphquilt.runs.scheduling.schedule import Schedule
+from graphquilt.runs.step_indexes import read_step_index, write_step_index
 from graphquilt.runs.task_requests import (
     Outcome,
     TaskFailure,
     TaskRequest,
     TaskSuccess,
-    read_step_index,
-    write_step_index,
 )
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import BlobRef
@@ -38,19 +37,19 @@ TICK = 0.25
 
 class MemoryBlobs:
     def __init__(self) -> None:
-        self.data: dict[BlobRef, bytes] = {}
+        self.data: dict[BlobRef, Sequence[bytes]] = {}
         self.away: set[BlobRef] = set()
 
     def put_sections(self, space: str, sections: Sequence[bytes]) -> BlobRef:
-        [data] = sections
-        ref = BlobRef(space, hashlib.sha256(data).hexdigest(), len(data), 0, 1, 0)
-        self.data[ref] = data
+        data = b"".join(sections)
+        ref = BlobRef(space, hashlib.sha256(data).hexdigest(), len(data), 0, len(sections), 0)
+        self.data[ref] = sections
         return ref
 
     def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[bytes]:
         if lost := self.lost([ref for ref, _ in wanted]):
             raise BlobLostError(ref.digest for ref in lost)
-        return [self.data[ref] for ref, _ in wanted]
+        return [self.data[ref][index] for ref, index in wanted]
 
     def lost(self, refs: Sequence[BlobRef]) -> list[BlobRef]:
         return [ref for ref in refs if ref not in self.data or ref in self.away]
@@ -115,12 +114,9 @@ class Simulation:
                     self._unwritten.append(instruction)
                 case events.Evict(worker):
                     self._after(0, partial(self._crash, worker))
-                case events.WriteStepIndex(step, results):
-                    self._reply(
-                        events.StepIndexWritten(
-                            step, write_step_index(self.blobs, "run-0-step_indexes", results)
-                        )
-                    )
+                case events.WriteStepIndex(step, results, outputs):
+                    step_index = write_step_index(self.blobs, "run-0-step_indexes", results, outputs)
+                    self._reply(events.StepIndexWritten(step, step_index))
                 case events.Audit(refs):
                     self._reply(events.Audited(refs, self.blobs.lost(refs)))
                 case events.EnsureCopies(refs):
@@ -174,9 +170,11 @@ class Simulation:
             self._tell(events.Reported(attempt, outcome))
 
     def _perform(self, request: TaskRequest) -> Outcome:
+        reads = self.plan[request.task.step].reads_all
         try:
             every = request.every | {
-                name: read_step_index(self.blobs, ref) for name, ref in request.step_indexes.items()
+                name: read_step_index(self.blobs, ref, [blob for step, blob in reads if step == name])
+                for name, ref in request.step_indexes.items()
             }
             task = Task(
                 request.spec,
@@ -227,7 +225,7 @@ class Simulation:
     def _lose_scratch(self) -> None:
         lasting = ("run-0", "run-0-train", "run-0-stitch", "run-0-manifest")
         scratch = [
-            ref for ref, data in self.blobs.data.items() if ref.space not in lasting and data != b"ids"
+            ref for ref, data in self.blobs.data.items() if ref.space not in lasting and data != [b"ids"]
         ]
         self._delete(self.random.sample(scratch, min(len(scratch), self.random.randint(1, 8))))
 

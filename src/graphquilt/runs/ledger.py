@@ -16,7 +16,8 @@ scrub                          the seconds that leaders have counted since the l
 progress/SPACE                 the Progress
 timeline/SPACE                 the latest time in the run's history
 clock/SPACE                    the seconds that count towards the run's deadline
-receipts/SPACE/STEP/TASK/N     the Receipt of segment N, under the run's `work_space`
+receipts/SPACE/STEP/HASH       a batch of the Receipts that stay with the run, under its `work_space`
+scratch-receipts/...           likewise, those that go once the run is over
 history/SPACE/BATCH            a list of HistoryEntry
 spaces/SPACE                   a note that lets retention sweep a space that no run owns
 holds/SPACE/LEASE              someone needs the run's blobs; the only keys that readers may write
@@ -30,6 +31,8 @@ from typing import Any, Final, NamedTuple
 from pydantic import TypeAdapter, ValidationError
 
 from graphquilt.errors import UnreadableRecordError, UsageError
+from graphquilt.runs import receipt_batches
+from graphquilt.runs.receipt_batches import lasting_prefix, scratch_prefix
 from graphquilt.runs.records import (
     PARTITION_STEP,
     HandoverNote,
@@ -86,10 +89,6 @@ def handover_key(coordinator: str) -> str:
 
 def progress_key(run: RunRecord) -> str:
     return f"progress/{run.space}"
-
-
-def receipts_prefix(run: RunRecord, step: str | None = None) -> str:
-    return f"receipts/{run.work_space}/{step}/" if step else f"receipts/{run.work_space}/"
 
 
 def history_prefix(run: RunRecord) -> str:
@@ -255,13 +254,12 @@ class Ledger:
 
     def receipts(self, run: RunRecord, step: str | None = None) -> list[Receipt]:
         """The receipts in order of task. Once a run is over, only those of steps that keep blobs remain."""
-        entries = self.catalog.scan(receipts_prefix(run, step)).values()
-        return sorted((Receipt.model_validate_json(entry.value) for entry in entries), key=lambda r: r.task)
+        within = f"{step}/" if step else ""
+        return receipt_batches.read(self.catalog, lasting_prefix(run) + within, scratch_prefix(run) + within)
 
     def kept(self, run: RunRecord) -> list[BlobRef]:
-        if run.state == "cancelled":
-            return []
-        return list(dict.fromkeys(ref for receipt in self.receipts(run) for ref in receipt.kept()))
+        receipts = [] if run.state == "cancelled" else receipt_batches.read(self.catalog, lasting_prefix(run))
+        return list(dict.fromkeys(ref for receipt in receipts for ref in receipt.kept()))
 
     def history(self, run: RunRecord) -> list[HistoryEntry]:
         """Every start of a task, failure, lost worker and change of coordinator, in order of time."""
@@ -318,7 +316,7 @@ class Ledger:
         put = {} if FORGOTTEN in record.id else self._past_run_entry(record)
         put[space_key(record.space)] = FREED  # A store that is down now may return with copies.
         self.delete_earlier_receipts(record)
-        self.catalog.delete_prefix(receipts_prefix(record))
+        receipt_batches.delete(self.catalog, record)
         self.catalog.delete_prefix(history_prefix(record))
         expect = {LEADER: fence, key: stored.revision}
         self.catalog.commit(expect=expect, put=put, delete=[key, progress_key(record), timeline_key(record)])
@@ -326,7 +324,7 @@ class Ledger:
     def delete_earlier_receipts(self, run: RunRecord) -> None:
         """Delete the receipts from before the run's last restart, which nobody will ever read again."""
         for restarts in range(run.restarts):
-            self.catalog.delete_prefix(receipts_prefix(run.model_copy(update={"restarts": restarts})))
+            receipt_batches.delete(self.catalog, run.model_copy(update={"restarts": restarts}))
 
     def _past_run_entry(self, run: RunRecord) -> dict[str, bytes]:
         past = PastRun.of(run, id_is_free=self.failed_on_bad_input(run))

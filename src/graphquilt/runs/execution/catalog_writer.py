@@ -4,8 +4,8 @@ Each commit is *fenced*, which means that it succeeds only while this coordinato
 also safe to repeat, since a commit that got no answer may or may not have been applied.
 """
 
-import bisect
 import time
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Final, cast
 
@@ -13,7 +13,7 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Result, RunSpec, Step
 from graphquilt.errors import GraphquiltError, RefusedError, brief
 from graphquilt.pipeline.facts import RunFacts
-from graphquilt.runs import promotion
+from graphquilt.runs import promotion, receipt_batches
 from graphquilt.runs.ledger import (
     CURRENT,
     HISTORY_ENTRIES,
@@ -22,7 +22,6 @@ from graphquilt.runs.ledger import (
     Stored,
     history_prefix,
     progress_key,
-    receipts_prefix,
     run_key,
     timeline_key,
 )
@@ -30,8 +29,7 @@ from graphquilt.runs.pipeline_loader import Pipeline
 from graphquilt.runs.records import HistoryEntry, Progress, Receipt, RunRecord, State, StepProgress
 from graphquilt.runs.scheduling.events import End
 
-KEYS_PER_COMMIT: Final = 100
-HISTORY_ENTRIES_PER_KEY: Final = 1000
+HISTORY_ENTRIES_PER_KEY: Final = 5000
 
 
 class DeposedError(GraphquiltError):
@@ -46,23 +44,32 @@ class ProgressTracker:
         self._seconds: dict[str, list[float]] = {step.name: [] for step in plan}
 
     def add(self, receipts: Iterable[Receipt]) -> None:
+        by_step = defaultdict(list)
         for receipt in receipts:
-            step, cost, result = self._steps[receipt.task.step], receipt.cost, receipt.result
-            seconds = self._seconds[step.name]
-            bisect.insort(seconds, cost.seconds)
-            self._steps[step.name] = step.model_copy(
-                update={
-                    "done": step.done + (not result.unfinished and result.refusal is None),
-                    "started": min(step.started or cost.started, cost.started),
-                    "ended": max(step.ended or 0, cost.started + cost.seconds),
-                    "seconds": step.seconds + cost.seconds,
-                    "cpu_seconds": step.cpu_seconds + cost.cpu_seconds,
-                    "median_task_seconds": seconds[len(seconds) // 2],
-                    "max_task_seconds": seconds[-1],
-                    "peak_rss": max(step.peak_rss, cost.peak_rss),
-                    "bytes_written": step.bytes_written + sum(ref.size for ref in result.blobs.values()),
-                }
-            )
+            by_step[receipt.task.step].append(receipt)
+        for name, some in by_step.items():
+            self._steps[name] = self._with(self._steps[name], some)
+
+    def _with(self, step: StepProgress, receipts: Sequence[Receipt]) -> StepProgress:
+        costs, results = [r.cost for r in receipts], [r.result for r in receipts]
+        seconds = self._seconds[step.name]
+        seconds += (cost.seconds for cost in costs)
+        seconds.sort()
+        started = min(cost.started for cost in costs)
+        written = sum(ref.size for result in results for ref in result.blobs.values())
+        return step.model_copy(
+            update={
+                "done": step.done + sum(not r.unfinished and r.refusal is None for r in results),
+                "started": min(step.started or started, started),
+                "ended": max(step.ended or 0, *(cost.started + cost.seconds for cost in costs)),
+                "seconds": sum(seconds),
+                "cpu_seconds": step.cpu_seconds + sum(cost.cpu_seconds for cost in costs),
+                "median_task_seconds": seconds[len(seconds) // 2],
+                "max_task_seconds": seconds[-1],
+                "peak_rss": max(step.peak_rss, *(cost.peak_rss for cost in costs)),
+                "bytes_written": step.bytes_written + written,
+            }
+        )
 
     def progress(self, waiting_for: str | None) -> Progress:
         return Progress(steps=tuple(self._steps.values()), waiting_for=waiting_for and brief(waiting_for))
@@ -76,19 +83,20 @@ class CatalogWriter:
         self, receipts: Sequence[Receipt], history: Sequence[HistoryEntry], progress: Progress | None
     ) -> None:
         """Commit in order, so that the catalog never has a receipt without those of the task's inputs."""
-        entries = [(timeline_key(self._run), b"%f" % history[-1].time)] if history else []
-        for at in range(0, len(history), HISTORY_ENTRIES_PER_KEY):
+        commits = list(receipt_batches.commits(self._run, receipts)) or [{}]
+        for number, at in enumerate(range(0, len(history), HISTORY_ENTRIES_PER_KEY)):
             key = f"{history_prefix(self._run)}{history[0].time:.6f}-{self._fence}-{at}"
-            entries.append((key, HISTORY_ENTRIES.dump_json(list(history[at : at + HISTORY_ENTRIES_PER_KEY]))))
-        for receipt in receipts:
-            value = receipt.model_dump_json(exclude_defaults=True).encode()
-            entries.append((f"{receipts_prefix(self._run)}{receipt.task}", value))
+            put = {key: HISTORY_ENTRIES.dump_json(list(history[at : at + HISTORY_ENTRIES_PER_KEY]))}
+            if number:
+                self._commit(put)
+            else:  # Usually everything fits in one commit, and so waits for the catalog's disks only once.
+                commits[0] |= put | {timeline_key(self._run): b"%f" % history[-1].time}
         if progress:
-            entries.append((progress_key(self._run), progress.model_dump_json().encode()))
+            commits[-1][progress_key(self._run)] = progress.model_dump_json().encode()
         if receipts:
             crash_point("before-receipts")
-        for at in range(0, len(entries), KEYS_PER_COMMIT):
-            self._commit(dict(entries[at : at + KEYS_PER_COMMIT]))
+        for put in commits:
+            self._commit(put)
         if receipts:
             crash_point("after-receipts")
 

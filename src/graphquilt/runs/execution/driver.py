@@ -24,7 +24,7 @@ from graphquilt.runs.scheduling import events
 from graphquilt.runs.scheduling.blame import WorkerHealth
 from graphquilt.runs.scheduling.events import End, Event, Instruction
 from graphquilt.runs.scheduling.schedule import Schedule
-from graphquilt.runs.task_requests import write_step_index
+from graphquilt.runs.step_indexes import write_step_index
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.ownership import catalog_identity
 
@@ -162,28 +162,32 @@ class Driver:
         costs = [self.run.snapshot_cost, *(receipt.cost for receipt in receipts)]
         return max(self._ledger.latest_in_history(self.run), *(cost.started + cost.seconds for cost in costs))
 
-    async def _follow(self, plan: list[Step]) -> End | Replan:
-        """Run one schedule for this plan, resuming from the receipts in the catalog."""
-        self._inbox, self._unwritten, self._group = [], [], asyncio.TaskGroup()
-        receipts = await self._with_retries(lambda: self._ledger.receipts(self.run))
-        catalog = await self._with_retries(lambda: catalog_identity(self._ledger.catalog))
-        self._timeline_offset = (
-            await self._with_retries(lambda: self._timeline_so_far(receipts)) - time.monotonic()
-        )
-        self._stages = {step.name: step.stage for step in plan}
+    def _resume(self, plan: list[Step]) -> tuple[Schedule, ProgressTracker]:
+        """Build the run's state from its receipts. This can take seconds, so it must not block the loop."""
+        receipts = [receipt for step in plan for receipt in self._ledger.receipts(self.run, step.name)]
+        catalog = catalog_identity(self._ledger.catalog)
+        self._timeline_offset = self._timeline_so_far(receipts) - time.monotonic()
         tracker = ProgressTracker(plan)
         tracker.add(receipts)
         patience = PATIENCE_SECONDS if self._blobs.copies > 1 else 0
-        schedule = self._schedule = Schedule(
+        schedule = Schedule(
             self.run, plan, receipts, time.monotonic(), patience, self._blobs.nodes, self._health, catalog
         )
+        return schedule, tracker
+
+    async def _follow(self, plan: list[Step]) -> End | Replan:
+        """Run one schedule for this plan, resuming from the receipts in the catalog."""
+        self._inbox, self._unwritten, self._group = [], [], asyncio.TaskGroup()
+        self._stages = {step.name: step.stage for step in plan}
+        schedule, tracker = await self._with_retries(partial(self._resume, plan))
+        self._schedule = schedule
         self._carry_out(HistoryEntry(time.monotonic(), "coordinator", self._term.name))
         ended = asyncio.Event()
         with self._engine.listening(self._receive):
             async with self._group:
                 writer = self._group.create_task(self._keep_writing(schedule, tracker, ended))
                 self._spawn(self._tick())
-                self._spawn(self._keep_freeing())
+                self._spawn(self._keep_freeing(schedule))
                 end = await self._react(schedule)
                 ended.set()
                 await writer
@@ -232,11 +236,10 @@ class Driver:
                 self._engine.abort(attempt, worker)
             case events.Evict(worker):
                 self._spawn(self._engine.evict(worker))
-            case events.WriteStepIndex(step, results):
+            case events.WriteStepIndex(step, results, outputs):
                 space = self.run.space_of("step_indexes")
-                self._ask(
-                    lambda: events.StepIndexWritten(step, write_step_index(self._blobs, space, results))
-                )
+                write = partial(write_step_index, self._blobs, space, results, outputs)
+                self._ask(lambda: events.StepIndexWritten(step, write()))
             case events.Audit(refs):
                 self._ask(lambda: events.Audited(refs, self._blobs.repair(refs, deep=True)))
             case events.EnsureCopies(refs):
@@ -287,25 +290,22 @@ class Driver:
         self.progress = progress or self.progress
         self._unfreed.update(ref for item in items if isinstance(item, events.Free) for ref in item.refs)
 
-    async def _keep_freeing(self) -> None:
+    async def _keep_freeing(self, schedule: Schedule) -> None:
         """Delete scratch in batches. Whatever is left when the run ends is deleted by retention."""
         while True:
             cpu_seconds = 0.0
             if self._unfreed:
                 # While they waited here, some may have been written again in order to restore lost blobs.
-                refs, self._unfreed = list(self._unfreed.difference(self.stored())), set()
+                refs = [ref for ref in self._unfreed if not schedule.backlog.is_stored(ref)]
+                self._unfreed = set()
                 cpu_seconds = await self._with_retries(partial(self._free, refs))
             await asyncio.sleep(min(TICK_SECONDS + cpu_seconds / FREEING_SHARE, FREEING_AT_MOST_SECONDS))
 
     def _log(self, entry: HistoryEntry) -> None:
-        about = {"machine": entry.machine}
-        if entry.task:
-            about |= {"stage": self._stages[entry.task.step], "task": str(entry.task)}
-        log.log(
-            logging.DEBUG if entry.kind == "started" else logging.INFO,
-            entry.kind,
-            extra=about,
-        )
+        level = logging.DEBUG if entry.kind == "started" else logging.INFO
+        if log.isEnabledFor(level):
+            about = {"stage": self._stages[entry.task.step], "task": str(entry.task)} if entry.task else {}
+            log.log(level, entry.kind, extra={"machine": entry.machine, **about})
 
     def _free(self, refs: list[BlobRef]) -> float:
         """Delete the blobs, and return the CPU time that this took."""

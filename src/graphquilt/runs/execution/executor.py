@@ -16,13 +16,13 @@ from graphquilt.dataflow.tasks import Result, RunSpec, Step, Task
 from graphquilt.errors import BlobLostError, BrokenPromiseError, UnavailableError, UsageError, describe
 from graphquilt.runs.pipeline_loader import Pipeline
 from graphquilt.runs.records import PARTITION_STEP, Cost
+from graphquilt.runs.step_indexes import read_step_index
 from graphquilt.runs.task_requests import (
     LATE,
     Outcome,
     TaskFailure,
     TaskRequest,
     TaskSuccess,
-    read_step_index,
 )
 from graphquilt.storage.blobs import Blobs
 
@@ -90,6 +90,13 @@ class Executor:
         )
         return TaskSuccess(result=result, cost=cost)
 
+    def _indexed_results(self, step: Step, request: TaskRequest) -> dict[str, list[Result]]:
+        """The results of the large steps that this step reads in full."""
+        return {
+            source: self._step_index(ref, tuple(blob for name, blob in step.reads_all if name == source))
+            for source, ref in request.step_indexes.items()
+        }
+
     def _run(self, request: TaskRequest, started: float) -> Result:
         if (version := str(self._pipeline.CODE_VERSION)) != request.code_version:
             raise UnavailableError(
@@ -107,8 +114,7 @@ class Executor:
                 index=request.task.number,
                 blobs=self._blobs,
                 space=request.space,
-                every=request.every
-                | {name: self._step_index(ref) for name, ref in request.step_indexes.items()},
+                every=request.every | self._indexed_results(step, request),
                 own=request.own,
                 last_segment=request.last_segment,
                 threads=min(request.threads, len(os.sched_getaffinity(0))),  # Slots may outnumber cores.

@@ -17,8 +17,9 @@ from typing import Final, TypeAlias
 from graphquilt.crashpoints import crash_point
 from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
 from graphquilt.inputs.stored import StoredGraphs
-from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored, receipts_prefix
-from graphquilt.runs.records import PARTITION_STEP, SPACE_PREFIX, RunRecord
+from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored
+from graphquilt.runs.receipt_batches import scratch_prefix
+from graphquilt.runs.records import SPACE_PREFIX, RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.holds import FREED, space_key
 from graphquilt.storage.ownership import IDENTITY_KEY
@@ -124,14 +125,11 @@ def _is_wanted(record: RunRecord, held: set[str], runs: Sequence[Stored]) -> boo
 
 def _drop_scratch(ledger: Ledger, sweep: Sweep, record: RunRecord, spaces: set[str]) -> None:
     ledger.delete_earlier_receipts(record)
-    receipts = ledger.receipts(record)
     kept = ledger.kept(record)
     for space in sorted(spaces):
         sweep(space, [ref for ref in kept if ref.space == space])
         crash_point("while-sweeping")
-    keeping = {receipt.task.step for receipt in receipts if receipt.keeps} | {PARTITION_STEP}
-    for step in {receipt.task.step for receipt in receipts} - keeping:
-        ledger.catalog.delete_prefix(receipts_prefix(record, step))
+    ledger.catalog.delete_prefix(scratch_prefix(record))
 
 
 def _purge(ledger: Ledger, sweep: Sweep, stored: Stored, spaces: set[str], fence: int) -> None:

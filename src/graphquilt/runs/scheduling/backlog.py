@@ -8,11 +8,15 @@ for every pair of tasks.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from typing import Final
 
 from graphquilt.dataflow.tasks import Output, Result, Step
-from graphquilt.runs.records import PARTITION_STEP, RunRecord, TaskId
+from graphquilt.runs.records import PARTITION_STEP, Receipt, RunRecord, TaskId
 from graphquilt.storage.blobs import BlobRef
+
+FREED_WITHIN_SECONDS: Final = 10.0
+"""A new leader assumes that scratch was freed within this time. Retention deletes any that was not."""
 
 
 class StepState:
@@ -26,9 +30,11 @@ class StepState:
         """For each task that is due, the segment to run next."""
         self.queue = dict.fromkeys(range(step.tasks))
         """An ordered set of tasks that may have become ready. It has every ready task that is not running."""
+        self.stored: defaultdict[str, set[int]] = defaultdict(set)
+        """For each output, the finished tasks whose blob has been neither freed nor lost."""
         self.reads_all: list[StepState] = []
         self.reads_own: list[StepState] = []
-        self.all_readers: defaultdict[str | None, list[StepState]] = defaultdict(list)
+        self.all_readers: dict[str | None, list[StepState]] = {}
         """The steps that read every task's output, by the name of the blob. None stands for the facts."""
         self.own_readers: defaultdict[str | None, list[StepState]] = defaultdict(list)
         """Likewise, the steps in which each task reads only the output of the task with its own number."""
@@ -48,26 +54,24 @@ class StepState:
         """Whether this output is kept while the run lasts. If it goes missing, we wait for it to return."""
         return blob in self.step.keeps or self.step.name == PARTITION_STEP
 
-    def is_needed(self, number: int, blob: str) -> bool:
-        return (
-            self.is_retained(blob)
-            or any(reader.due for reader in self.all_readers[blob])
-            or any(number in reader.due for reader in self.own_readers[blob])
-        )
+    def needed(self, blob: str) -> list[Collection[int]]:
+        """The tasks whose output is still needed, in groups that may overlap."""
+        if self.is_retained(blob) or any(reader.due for reader in self.all_readers.get(blob, ())):
+            return [range(self.step.tasks)]
+        return [reader.due for reader in self.own_readers[blob] if reader.due]
 
 
 class Backlog:
     """The state of every step of one run."""
 
     def __init__(self, run: RunRecord, plan: Sequence[Step]) -> None:
-        self._run = run
         self.steps = {step.name: StepState(step) for step in plan}
-        self._holders: dict[BlobRef, set[tuple[TaskId, str]]] = {}
-        """The results that name each blob believed to be in storage. Results with equal bytes share a blob.
-        """
+        self._own_spaces = run.space_of("")
+        self._holders: dict[str, dict[tuple[TaskId, str], BlobRef]] = {}
+        """By digest, the results that name each blob believed to be in storage. Several may share a blob."""
         for state in self.steps.values():
             for source, blob in self._outputs(state.step.reads_all):
-                source.all_readers[blob].append(state)
+                source.all_readers.setdefault(blob, []).append(state)
                 if source not in state.reads_all:
                     state.reads_all.append(source)
             for source, blob in self._outputs(state.step.reads_own):
@@ -87,18 +91,57 @@ class Backlog:
 
     def stored(self) -> list[BlobRef]:
         """The blobs that the run has written and has not yet freed."""
-        return list(self._holders)
+        # It is copied in one step first, because a background job calls this from another thread.
+        holders = map(dict.copy, self._holders.copy().values())
+        return list({ref: None for named in holders for ref in named.values()})
+
+    def stored_with(self, digests: Iterable[str]) -> list[BlobRef]:
+        return list({ref: None for digest in digests for ref in self._holders.get(digest, {}).values()})
+
+    def is_stored(self, ref: BlobRef) -> bool:
+        return ref in self._holders.get(ref.digest, {}).values()
 
     def kept(self) -> list[BlobRef]:
         """The blobs that stay with the run once it is complete."""
-        finals = ((s.step.keeps, result) for s in self.steps.values() for result in s.results())
+        finals = (
+            (s.step.keeps, result) for s in self.steps.values() if s.step.keeps for result in s.results()
+        )
         return [ref for keeps, result in finals for blob, ref in result.blobs.items() if blob in keeps]
 
     def is_retained(self, ref: BlobRef) -> bool:
         return any(
             self.steps[task.step].is_retained(blob) and task.number not in self.steps[task.step].due
-            for task, blob in self._holders.get(ref, ())
+            for task, blob in self._holders_of(ref)
         )
+
+    def restore(self, receipts: Mapping[str, Sequence[Receipt]]) -> None:
+        """Take in the steps that ended a while ago, given each step's receipts in order of task.
+
+        This is much faster than calling `finish` for each task, and frees nothing a second time. The other
+        steps are left as they are.
+        """
+        ends = {
+            name: max(r.cost.started + r.cost.seconds for r in some)
+            for name, some in receipts.items()
+            if some
+        }
+        for name, ended in ends.items():
+            state, results = self.steps[name], [receipt.result for receipt in receipts[name]]
+            is_complete = sum(not r.unfinished and r.refusal is None for r in results) == state.step.tasks
+            if is_complete and ended < max(ends.values()) - FREED_WITHIN_SECONDS:
+                for receipt, result in zip(receipts[name], results, strict=True):
+                    state.segments[receipt.task.number].append(result)
+                state.due, state.queue = {}, {}
+        for state in self.steps.values():
+            if not state.due:
+                self._hold_what_is_needed(state)
+
+    def _hold_what_is_needed(self, state: StepState) -> None:
+        for blob in dict.fromkeys(blob for result in state.results() for blob in result.blobs):
+            state.stored[blob] = set()
+            for number in set().union(*state.needed(blob)):
+                if ref := state.segments[number][-1].blobs.get(blob):
+                    self._hold(state, self._last_segment(state, number), blob, ref)
 
     def finish(self, task: TaskId, result: Result) -> list[BlobRef]:
         """Record the result of a task's segment, and return the blobs that nothing needs any more."""
@@ -107,12 +150,13 @@ class Backlog:
             state.segments[number].append(result)
         if number not in state.due or task.segment < state.due[number]:
             return []
-        for blob, ref in self._own_blobs(result):
-            self._holders.setdefault(ref, set()).add((task, blob))
+        for blob, ref in result.blobs.items():
+            self._hold(state, task, blob, ref)
         freed = [
             ref
-            for segment in range(task.segment)
-            for ref in self._release(task._replace(segment=segment), keep=())
+            for segment, checkpoint in enumerate(state.segments[number][: task.segment])
+            for blob, ref in checkpoint.blobs.items()
+            if self._release(task._replace(segment=segment), blob, ref)
         ]
         if result.unfinished:
             state.due[number] = task.segment + 1
@@ -123,56 +167,80 @@ class Backlog:
             for reader in readers:
                 reader.queue[number] = None
         if state.due:
-            return freed + self._free(state.reads_own, [number])
+            return freed + self._free(state.reads_own, {number})
         return freed + self._free([state, *state.reads_all, *state.reads_own], None)
 
     def lose(self, refs: Iterable[BlobRef]) -> None:
         """Mark as due the tasks that can restore these blobs, and the tasks of any inputs that were freed."""
         for ref in refs:
-            self._holders.pop(ref, None)
+            for task, blob in self._holders_of(ref):
+                self._release(task, blob, ref)
+                self.steps[task.step].stored[blob].discard(task.number)
         for name, state in reversed(self.steps.items()):
-            for number, segments in enumerate(state.segments):
-                segment = state.due.get(number)
-                if segment is None:
-                    segment = len(segments) - 1
-                    if not any(state.is_needed(number, b) for b in self._gone(TaskId(name, number, segment))):
-                        continue
-                while segment and self._gone(TaskId(name, number, segment - 1)):
-                    segment -= 1
-                state.due[number] = segment
+            under_way = {number: segment for number, segment in state.due.items() if segment}
+            for number, segment in sorted((under_way | self._to_repeat(state)).items()):
+                first = segment
+                while first and self._gone(TaskId(name, number, first - 1)):
+                    first -= 1
+                state.due[number] = first
                 state.queue[number] = None
+
+    def _to_repeat(self, state: StepState) -> dict[int, int]:
+        """The last segment of each finished task that has an output which is needed and is gone."""
+        missing = (
+            (self._last_segment(state, number), blob)
+            for blob, stored in state.stored.items()
+            for number in set().union(*state.needed(blob)).difference(stored, state.due)
+        )
+        return {task.number: task.segment for task, blob in missing if blob in self._gone(task)}
+
+    def _last_segment(self, state: StepState, number: int) -> TaskId:
+        return TaskId(state.step.name, number, len(state.segments[number]) - 1)
 
     def _outputs(self, outputs: Sequence[Output]) -> list[tuple[StepState, str | None]]:
         return [(self.steps[output.step], output.blob) for output in outputs]
 
-    def _own_blobs(self, result: Result) -> list[tuple[str, BlobRef]]:
-        """The result's blobs, without those of the snapshot or an earlier run, which we must not free."""
-        prefix = self._run.space_of("")
-        return [(blob, ref) for blob, ref in result.blobs.items() if ref.space.startswith(prefix)]
+    def _is_ours(self, ref: BlobRef) -> bool:
+        """A result may also name a blob of the snapshot or of an earlier run, which we must not free."""
+        return ref.space.startswith(self._own_spaces)
+
+    def _holders_of(self, ref: BlobRef) -> list[tuple[TaskId, str]]:
+        return [holder for holder, held in self._holders.get(ref.digest, {}).items() if held == ref]
 
     def _gone(self, task: TaskId) -> list[str]:
         """The names of the task's blobs that have been freed or lost."""
-        blobs = self._own_blobs(self.steps[task.step].segments[task.number][task.segment])
-        return [blob for blob, ref in blobs if (task, blob) not in self._holders.get(ref, ())]
+        blobs = self.steps[task.step].segments[task.number][task.segment].blobs.items()
+        return [
+            b for b, ref in blobs if self._is_ours(ref) and (task, b) not in self._holders.get(ref.digest, ())
+        ]
 
-    def _free(self, states: Sequence[StepState], numbers: Sequence[int] | None) -> list[BlobRef]:
+    def _free(self, states: Sequence[StepState], numbers: set[int] | None) -> list[BlobRef]:
         freed = []
         for state in states:
             if state.due:  # One of its tasks may be writing the same bytes at this moment.
                 continue
-            for number in numbers or range(state.step.tasks):
-                segments = state.segments[number]
-                needed = [blob for blob in segments[-1].blobs if state.is_needed(number, blob)]
-                freed += self._release(TaskId(state.step.name, number, len(segments) - 1), keep=needed)
+            for blob, stored in state.stored.items():
+                unneeded: Iterable[int] = stored & numbers if numbers else stored
+                for needed in state.needed(blob) if unneeded else ():
+                    unneeded = [number for number in unneeded if number not in needed]
+                for number in sorted(unneeded):
+                    stored.remove(number)
+                    ref = state.segments[number][-1].blobs[blob]
+                    if self._release(self._last_segment(state, number), blob, ref):
+                        freed.append(ref)
         return freed
 
-    def _release(self, task: TaskId, keep: Collection[str]) -> list[BlobRef]:
-        """Drop the task's claim on its blobs, and return those that no other result claims."""
-        freed = []
-        for blob, ref in self.steps[task.step].segments[task.number][task.segment].blobs.items():
-            if blob not in keep and (holders := self._holders.get(ref)):
-                holders.discard((task, blob))
-                if not holders:
-                    del self._holders[ref]
-                    freed.append(ref)
-        return freed
+    def _hold(self, state: StepState, task: TaskId, blob: str, ref: BlobRef) -> None:
+        if self._is_ours(ref):
+            self._holders.setdefault(ref.digest, {})[task, blob] = ref
+            if not state.segments[task.number][task.segment].unfinished:
+                state.stored[blob].add(task.number)
+
+    def _release(self, task: TaskId, blob: str, ref: BlobRef) -> bool:
+        """Drop the task's claim on a blob. Returns True if it had one, and no other result does."""
+        holders = self._holders.get(ref.digest, {})
+        if holders.pop((task, blob), None) is None:
+            return False
+        if not holders:
+            del self._holders[ref.digest]
+        return ref not in holders.values()

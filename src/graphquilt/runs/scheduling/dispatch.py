@@ -178,7 +178,7 @@ class Dispatcher:
                 is_open = False
                 if name not in self._step_indexes:
                     self._step_indexes[name] = None
-                    self._instruct(events.WriteStepIndex(name, source.results()))
+                    self._instruct(events.WriteStepIndex(name, source.results(), list(source.all_readers)))
         return is_open
 
     def _has_median(self, state: StepState) -> bool:

@@ -95,6 +95,7 @@ class WriteStepIndex(NamedTuple):
 
     step: str
     results: list[Result]
+    outputs: list[str | None]
 
 
 class Audit(NamedTuple):

@@ -5,7 +5,8 @@ give the same bytes. So the tasks that read them start at once, and the receipt 
 """
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
+from operator import attrgetter
 from typing import Final, NamedTuple
 
 from graphquilt.dataflow.tasks import Replan, Step
@@ -49,7 +50,7 @@ class Schedule:
         self,
         run: RunRecord,
         plan: Sequence[Step],
-        receipts: Iterable[Receipt],
+        receipts: Collection[Receipt],
         now: float,
         patience: float,
         stores: Sequence[str] = (),
@@ -63,8 +64,6 @@ class Schedule:
         `catalog` is the catalog's identity, which is passed on to the tasks.
         """
         health = health or WorkerHealth()
-        position = {step.name: at for at, step in enumerate(plan)}
-        receipts = sorted(receipts, key=lambda receipt: (position[receipt.task.step], receipt.task))
         self._run = run
         self._missing = MissingBlobs(patience)
         self._now = now
@@ -89,8 +88,17 @@ class Schedule:
         self._short_of_copies: str | None = None
         self._held_up: str | None = None
         self._waiting_since = now
-        for receipt in receipts:
-            self._accept(receipt)
+        self._resume(receipts)
+
+    def _resume(self, receipts: Iterable[Receipt]) -> None:
+        by_step: dict[str, list[Receipt]] = {name: [] for name in self.backlog.steps}
+        for receipt in sorted(receipts, key=attrgetter("task")):
+            by_step[receipt.task.step].append(receipt)
+        self.backlog.restore(by_step)
+        for name, state in self.backlog.steps.items():
+            take = self._accept if state.due else self._note
+            for receipt in by_step[name]:
+                take(receipt)
 
     @property
     def waiting_for(self) -> str | None:
@@ -212,9 +220,12 @@ class Schedule:
             loser.abort_at = self._now + UNWANTED_SECONDS
         self._accept(receipt)
 
-    def _accept(self, receipt: Receipt) -> None:
+    def _note(self, receipt: Receipt) -> None:
         self._finished_on.setdefault(receipt.task, receipt.worker)
         self._dispatcher.measured(receipt.task.step, receipt.cost.seconds)
+
+    def _accept(self, receipt: Receipt) -> None:
+        self._note(receipt)
         if receipt.result.refusal is not None:
             self._end(End("refused", receipt.result.refusal, RefusedError.exit_code))
         elif freed := self.backlog.finish(receipt.task, receipt.result):
@@ -275,7 +286,7 @@ class Schedule:
         task, digests = attempt.task, set(failure.digests)
         self._missing.missed(task, attempt.worker, digests, self._now)
         step_indexes = self._dispatcher.forget_step_indexes(digests)
-        stored = [ref for ref in self.backlog.stored() if ref.digest in digests]
+        stored = self.backlog.stored_with(sorted(digests))
         if suspects := [ref for ref in stored if ref not in self._auditing]:
             self._auditing.update(suspects)
             self._out.append(events.Audit(suspects))

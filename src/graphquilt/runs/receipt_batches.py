@@ -1,0 +1,71 @@
+"""How receipts are stored in the catalog: compressed, with many under one key.
+
+A run at production's size has 200,000 receipts. With a key for each, etcd would spend as much time on them as
+the coordinator does, and a new leader would have to read 250 MB before it could start a task.
+"""
+
+import zlib
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from typing import Final
+
+from pydantic import TypeAdapter
+from xxhash import xxh3_128_hexdigest
+
+from graphquilt.runs.records import PARTITION_STEP, Receipt, RunRecord
+from graphquilt.storage.catalog import Catalog
+
+BYTES_PER_COMMIT: Final = 1 << 20
+"""A commit ends once its receipts have this many bytes before compression."""
+_RECEIPTS: Final = TypeAdapter(list[Receipt])
+
+
+def lasting_prefix(run: RunRecord) -> str:
+    """The prefix of the receipts that stay with the run: those that keep blobs, and those of partitions."""
+    return f"receipts/{run.work_space}/"
+
+
+def scratch_prefix(run: RunRecord) -> str:
+    """The prefix of all other receipts. They are needed only to resume the run, so most readers skip them."""
+    return f"scratch-receipts/{run.work_space}/"
+
+
+def commits(run: RunRecord, receipts: Iterable[Receipt]) -> Iterator[dict[str, bytes]]:
+    """The keys and values of each commit, with the receipts in order from one commit to the next."""
+    lasting, scratch = lasting_prefix(run), scratch_prefix(run)
+    batches: defaultdict[str, list[bytes]] = defaultdict(list)
+    size = 0
+    for receipt in receipts:
+        step, encoded = receipt.task.step, receipt.model_dump_json(exclude_defaults=True).encode()
+        batches[(lasting if receipt.keeps or step == PARTITION_STEP else scratch) + step].append(encoded)
+        size += len(encoded)
+        if size >= BYTES_PER_COMMIT:
+            yield dict(map(_entry, batches.items()))
+            batches, size = defaultdict(list), 0
+    if batches:
+        yield dict(map(_entry, batches.items()))
+
+
+def read(catalog: Catalog, *prefixes: str) -> list[Receipt]:
+    """The receipts under these prefixes, each once and in order of task."""
+    entries = (entry for prefix in prefixes for entry in catalog.scan(prefix).values())
+    by_task = {receipt.task: receipt for entry in entries for receipt in _unpack(entry.value)}
+    return [by_task[task] for task in sorted(by_task)]
+
+
+def delete(catalog: Catalog, run: RunRecord) -> None:
+    catalog.delete_prefix(scratch_prefix(run))
+    catalog.delete_prefix(lasting_prefix(run))
+
+
+def _unpack(value: bytes) -> list[Receipt]:
+    if value.startswith(b"{"):  # Version 0.1 gave each receipt a key of its own.
+        return [Receipt.model_validate_json(value)]
+    return _RECEIPTS.validate_json(zlib.decompress(value))
+
+
+def _entry(batch: tuple[str, list[bytes]]) -> tuple[str, bytes]:
+    """A batch is named by its content, so a commit that arrives late can never overwrite another."""
+    prefix, receipts = batch
+    value = zlib.compress(b"[%b]" % b",".join(receipts), 1)
+    return f"{prefix}/{xxh3_128_hexdigest(value)}", value
