@@ -120,16 +120,15 @@ def test_a_hung_fork_server_is_replaced(tmp_path, monkeypatch):
 
 
 def test_a_task_process_that_wakes_to_an_expired_request_does_not_start_the_partition(tmp_path):
-    starts = tmp_path / "starts"
-    answer = Executor(toy, Mock(), starts).answer(request("train"), expires=time.monotonic() - 1)
+    answer = Executor(toy, Mock(), tmp_path).answer(request("train"), expires=time.monotonic() - 1)
     assert OUTCOME.validate_json(answer) == LATE
-    assert not starts.exists()
+    assert not (tmp_path / "task-starts.jsonl").exists()
 
 
 @pytest.mark.parametrize("fact", ["\udcff", "t" * 9_000_000], ids=["surrogate", "huge"])
 def test_a_result_that_the_catalog_could_not_hold_is_a_failure_of_its_task(tmp_path, fact):
     step = toy.Step("x", "index", 1, lambda task: toy.Result(facts={"type": fact}))
-    executor = Executor(Mock(CODE_VERSION="toy", plan=lambda _: [step]), Mock(), tmp_path / "starts")
+    executor = Executor(Mock(CODE_VERSION="toy", plan=lambda _: [step]), Mock(), tmp_path)
     assert OUTCOME.validate_json(executor.answer(request("x"), expires=0)).kind == "crash"
 
 

@@ -57,7 +57,7 @@ def _serve(line: socket.socket, home: Home, name: str, pipeline: Pipeline) -> No
         return executor.catalog or home.catalog_identity()
 
     with closing(home.blobs(here=name, catalog_identity=catalog_identity)) as blobs:
-        executor: Executor = Executor(pipeline, blobs, home.data_dir(name) / "task-starts.jsonl")
+        executor: Executor = Executor(pipeline, blobs, home.data_dir(name))
         line.sendall(f"{os.getpid()} {pipeline.CODE_VERSION}\n".encode())
         for request in line.makefile("rb"):
             expires, request = request.split(b" ", 1)

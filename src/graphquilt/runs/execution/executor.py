@@ -1,6 +1,5 @@
 """The worker's side of a task request: it runs the task, measures it and reports the outcome."""
 
-import json
 import logging
 import os
 import resource
@@ -14,6 +13,7 @@ from graphquilt import logs
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Result, RunSpec, Step, Task
 from graphquilt.errors import BlobLostError, BrokenPromiseError, UnavailableError, UsageError, describe
+from graphquilt.runs.execution.attempt_log import AttemptLog
 from graphquilt.runs.pipeline_loader import Pipeline
 from graphquilt.runs.records import PARTITION_STEP, Cost
 from graphquilt.runs.step_indexes import read_step_index
@@ -31,13 +31,13 @@ log = logging.getLogger(__name__)
 LONGEST_OUTCOME_BYTES: Final = 1 << 20
 """Outcomes are limited because a result goes into the catalog, which refuses large values."""
 _STEP_INDEXES_CACHED: Final = 8
-_STARTS_FILE_BYTES: Final = 64 << 20
 
 
 class Executor:
-    def __init__(self, pipeline: Pipeline, blobs: Blobs, starts_file: Path) -> None:
-        self._pipeline, self._blobs, self._starts_file = pipeline, blobs, starts_file
-        self._step_index = lru_cache(_STEP_INDEXES_CACHED)(partial(read_step_index, blobs))
+    def __init__(self, pipeline: Pipeline, blobs: Blobs, data_dir: Path) -> None:
+        self._pipeline, self._log = pipeline, AttemptLog(data_dir, blobs)
+        self._blobs = self._log.blobs
+        self._step_index = lru_cache(_STEP_INDEXES_CACHED)(partial(read_step_index, self._blobs))
         self._spec: RunSpec | None = None
         self._steps: dict[str, Step] = {}
         self.catalog = ""
@@ -107,8 +107,10 @@ class Executor:
             self._spec = request.spec
         self.catalog = request.catalog
         step = self._steps[request.task.step]
-        with logs.context(run=request.run_id, stage=step.stage, task=str(request.task)):
-            self._note_start(request, started)
+        with (
+            logs.context(run=request.run_id, stage=step.stage, task=str(request.task)),
+            self._log.attempt(request, started),
+        ):
             task = Task(
                 spec=request.spec,
                 index=request.task.number,
@@ -120,14 +122,3 @@ class Executor:
                 threads=min(request.threads, len(os.sched_getaffinity(0))),  # Slots may outnumber cores.
             )
             return step.work(task)
-
-    def _note_start(self, request: TaskRequest, started: float) -> None:
-        """Log the start on this machine, so that fault tests need not trust the coordinator's account.
-
-        Errors are ignored, because a full disk must not stop the task.
-        """
-        line = {"time": started, "run": request.run_id, **request.task._asdict()}
-        with suppress(OSError), self._starts_file.open("a") as file:
-            file.write(json.dumps(line) + "\n")
-            if file.tell() > _STARTS_FILE_BYTES:
-                self._starts_file.replace(self._starts_file.with_suffix(".old"))
