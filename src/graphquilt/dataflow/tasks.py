@@ -27,6 +27,8 @@ class RunSpec(Frozen):
     """The manifest of the published run that this one continues."""
     continuation: Literal["brief", "full", "none"] = "brief"
     """How the previous run is built on. A step revises this if the graph has changed much, or is another."""
+    lost: tuple[str, ...] = ()
+    """The digests of the previous run's blobs that are lost, and that this run does without."""
     nodes: int | None = None
     """How many nodes the graph has, if a step has counted them and found that they change the layout."""
 
@@ -34,6 +36,10 @@ class RunSpec(Frozen):
     def continues(self) -> bool:
         """Whether training starts from the previous run's vectors."""
         return self.previous is not None and self.continuation != "none"
+
+    def can_use(self, *refs: BlobRef | None) -> bool:
+        """Whether the previous run has all these blobs, and none of them is lost."""
+        return all(ref is not None and ref.digest not in self.lost for ref in refs)
 
     @property
     def is_brief(self) -> bool:

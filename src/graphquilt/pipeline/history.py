@@ -105,6 +105,8 @@ def _find(task: Task, keys: Keys, types: dict[str, bool]) -> _Before:
     wanted, count = Keys(old_codes[keys.types], keys.words, keys.lengths, keys.text), len(manifest.shards)
     for number in range(task.index * count // shards, -(-(task.index + 1) * count // shards)):
         shard = manifest.shards[number]
+        if not task.spec.can_use(shard.keys, shard.vectors):
+            continue  # Its nodes count as new.
         entries = read_shard(task.blobs, shard)
         rows = entries.keys.find(wanted)
         known = np.flatnonzero(rows >= 0)
@@ -114,7 +116,7 @@ def _find(task: Task, keys: Keys, types: dict[str, bool]) -> _Before:
             rows,
             entries.partitions[rows],
         )
-        if task.spec.is_brief and shard.signatures:
+        if task.spec.is_brief and task.spec.can_use(shard.degrees, shard.signatures):
             found.base_bias[known], found.degrees[known], found.signatures[known] = (
                 column[rows] for column in _read_state(task.blobs, shard)
             )

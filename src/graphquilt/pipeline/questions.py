@@ -43,11 +43,14 @@ class Unseen(NamedTuple):
 
 
 def _unseen(task: Task, trained_tonight: I64) -> Unseen:
-    """A run that kept no record is from a version that trained on every edge."""
+    """If the last run has no record, or it is lost, any edge may have been trained on."""
     nights = [Unseen(threshold(task.spec), trained_tonight)]
     if task.spec.continues:
         record = last_run(task).unseen
-        nights.append(Unseen.read(task.blobs, record) if record else Unseen(0, np.empty(0, np.int64)))
+        if record and task.spec.can_use(record):
+            nights.append(Unseen.read(task.blobs, record))
+        else:
+            nights.append(Unseen(0, np.empty(0, np.int64)))
     lowest = min(night.threshold for night in nights)
     exceptions = np.unique(np.concatenate([night.exceptions for night in nights]))
     return Unseen(lowest, exceptions[exceptions < lowest])

@@ -16,6 +16,7 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Replan, Stage, Step
 from graphquilt.errors import GraphquiltError, UnavailableError, describe
 from graphquilt.runs.execution.catalog_writer import CatalogWriter, DeposedError, ProgressTracker
+from graphquilt.runs.execution.previous_run import plan_without_lost_blobs
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.maintenance.copies import short_of_copies
 from graphquilt.runs.pipeline_loader import Pipeline
@@ -242,6 +243,9 @@ class Driver:
                 self._ask(lambda: events.StepIndexWritten(step, write()))
             case events.Audit(refs):
                 self._ask(lambda: events.Audited(refs, self._blobs.repair(refs, deep=True)))
+            case events.AuditPrevious(digests, overdue):
+                audit = partial(plan_without_lost_blobs, self.run, self._ledger, self._blobs, digests)
+                self._ask(lambda: events.PreviousAudited(instruction, audit(overdue=overdue)))
             case events.EnsureCopies(refs):
                 self._ask(lambda: self._ensure_copies(refs))
 

@@ -43,6 +43,13 @@ class Audited(NamedTuple):
     lost: list[BlobRef]
 
 
+class PreviousAudited(NamedTuple):
+    """The answer to an `AuditPrevious`."""
+
+    asked: "AuditPrevious"
+    replan: Replan | None
+
+
 class CopiesEnsured(NamedTuple):
     """The answer to `EnsureCopies`."""
 
@@ -58,7 +65,15 @@ class Ticked(NamedTuple):
 
 
 Event: TypeAlias = (
-    Joined | Left | StillRunning | Reported | StepIndexWritten | Audited | CopiesEnsured | Ticked
+    Joined
+    | Left
+    | StillRunning
+    | Reported
+    | StepIndexWritten
+    | Audited
+    | PreviousAudited
+    | CopiesEnsured
+    | Ticked
 )
 
 
@@ -104,6 +119,15 @@ class Audit(NamedTuple):
     refs: list[BlobRef]
 
 
+class AuditPrevious(NamedTuple):
+    """A worker could not read blobs that this run did not write. See if it can do without them."""
+
+    digests: frozenset[str]
+    overdue: bool
+    """Whether they have been waited for long enough."""
+    message: str
+
+
 class EnsureCopies(NamedTuple):
     """Every task is done. Make sure that each blob that will be published has all its copies."""
 
@@ -132,6 +156,7 @@ Instruction: TypeAlias = (
     | Free
     | WriteStepIndex
     | Audit
+    | AuditPrevious
     | EnsureCopies
     | End
     | Replan

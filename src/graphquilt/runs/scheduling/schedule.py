@@ -84,6 +84,7 @@ class Schedule:
         self._errors: dict[TaskId, str] = {}
         """A message for each task that has failed and has not yet succeeded."""
         self._auditing: set[BlobRef] = set()
+        self._auditing_previous = False
         self._check_copies_at: float | None = now
         self._short_of_copies: str | None = None
         self._held_up: str | None = None
@@ -185,6 +186,8 @@ class Schedule:
                 self._auditing.difference_update(asked)
                 self._missing.found(ref.digest for ref in set(asked).difference(lost))
                 self._on_lost(lost)
+            case events.PreviousAudited(question, replan):
+                self._on_previous_audited(question, replan)
             case events.CopiesEnsured(lost, short_of_copies):
                 self._on_copies_ensured(lost, short_of_copies)
             case events.Ticked(held_up):
@@ -291,9 +294,23 @@ class Schedule:
             self._auditing.update(suspects)
             self._out.append(events.Audit(suspects))
         being_remade = not self.backlog.steps[task.step].is_ready(task.number)
-        if not (step_indexes or stored or being_remade) and any(map(self._is_gone_for_good, digests)):
-            advice = "It is of the snapshot, which repeating the command puts back, or of the previous run"
-            self._fail(GraphquiltError(f"task {task}: {failure.message}. {advice}"))
+        if step_indexes or stored or being_remade:
+            return
+        overdue = any(map(self._is_gone_for_good, digests))
+        question = events.AuditPrevious(frozenset(digests), overdue, f"task {task}: {failure.message}")
+        if self._run.spec.previous is None:
+            self._on_previous_audited(question, None)
+        elif not self._auditing_previous:
+            self._auditing_previous = True
+            self._out.append(question)
+
+    def _on_previous_audited(self, asked: events.AuditPrevious, replan: Replan | None) -> None:
+        self._auditing_previous = False
+        if replan:
+            self._end(replan)
+        elif asked.overdue:
+            advice = "It is of the snapshot, which repeating the command puts back"
+            self._fail(GraphquiltError(f"{asked.message}. {advice}"))
 
     def _is_gone_for_good(self, digest: str) -> bool:
         """One worker's word is not enough, since it may be the only one that cannot reach the blob."""

@@ -1,0 +1,87 @@
+"""The usual night trains the nodes that are new, changed or due, and leaves the others as they were."""
+
+import numpy as np
+import pytest
+
+from benchmarks.inprocess import prepare, run
+from benchmarks.shapes import SHAPES, communities, edge_table, write_graph
+from graphquilt.settings import RunSettings
+from tests.pipeline.embedding import by_id
+
+NODES, PERIOD = 3000, RunSettings().refresh_nights
+SOURCES, TARGETS = communities(NODES, degree=10)
+
+
+class Nights:
+    def __init__(self, folder):
+        self.folder, self.count = folder, 0
+
+    def embed(self, edges, last=None, **settings):
+        self.count += 1
+        graph = write_graph(self.folder / f"graph-{self.count}", edges)
+        settings = {"partitions": 3} | settings
+        return run(*prepare(graph, self.folder / "blobs", last and last.manifest, **settings))
+
+
+@pytest.fixture(scope="module")
+def nights(tmp_path_factory):
+    return Nights(tmp_path_factory.mktemp("brief"))
+
+
+@pytest.fixture(scope="module")
+def first(nights):
+    return nights.embed(edge_table(SOURCES, TARGETS))
+
+
+def moved(before, after):
+    """For each id, whether its vector is no longer the same to the last bit."""
+    return (by_id(before)[0][:NODES] != by_id(after)[0][:NODES]).any(axis=1)
+
+
+def test_if_nothing_changes_each_node_is_trained_once_in_a_period_and_is_otherwise_untouched(nights, first):
+    last, turns = first, np.zeros(NODES, np.int64)
+    for _ in range(PERIOD):
+        tonight = nights.embed(edge_table(SOURCES, TARGETS), last)
+        assert tonight.spec.is_brief
+        assert sum(tonight.facts("bid_for_stale", "arcs")) < 0.2 * sum(first.facts("pack", "arcs"))
+        last, turns = tonight, turns + moved(last, tonight)
+    assert set(turns.tolist()) == {1}
+
+
+def test_with_a_period_of_one_night_every_node_is_trained(nights, first):
+    assert moved(first, nights.embed(edge_table(SOURCES, TARGETS), first, refresh_nights=1)).all()
+
+
+def test_the_order_of_the_input_is_not_a_change(nights, first):
+    order = np.random.default_rng(0).permutation(len(SOURCES))
+    in_order = nights.embed(edge_table(SOURCES, TARGETS), first)
+    shuffled = nights.embed(edge_table(SOURCES[order], TARGETS[order]), first)
+    assert (moved(first, shuffled) == moved(first, in_order)).all()
+
+
+def test_nodes_that_swap_their_edges_swap_their_places_at_once(nights, first):
+    """Their degrees may stay as they were, so only their signatures can tell."""
+    ones, others, names = np.arange(0, 1000, 100), np.arange(2000, 3000, 100), np.arange(NODES)
+    names[ones], names[others] = others, ones
+    tonight = nights.embed(edge_table(names[SOURCES], names[TARGETS]), first)
+    before, after = by_id(first)[0], by_id(tonight)[0]
+    assert tonight.spec.is_brief
+    assert ((after[ones] * before[others]).sum(axis=1) > 0.8).all()
+
+
+def test_partitions_report_all_the_nodes_that_they_own(nights, first):
+    tonight = nights.embed(edge_table(SOURCES, TARGETS), first)
+    assert tonight.facts("train", "nodes") == np.bincount(tonight.published().partitions).tolist()
+
+
+def test_another_weighting_of_the_edges_makes_the_night_a_full_one(nights, first):
+    tonight = nights.embed(edge_table(SOURCES, TARGETS), first, weights="literal")
+    assert tonight.spec.continuation == "full"
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+def test_no_awkward_shape_is_refused_on_a_continued_night(tmp_path, shape):
+    nights, edges = Nights(tmp_path), edge_table(*SHAPES[shape](2000))
+    tonight = nights.embed(edges, nights.embed(edges))
+    assert tonight.spec.is_brief
+    assert tonight.refusal is None

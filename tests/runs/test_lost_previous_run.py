@@ -1,0 +1,88 @@
+"""If a part of last night's run is lost or damaged, tonight's run makes it anew, in the same space."""
+
+import json
+from contextlib import closing
+
+import pytest
+from typer.testing import CliRunner
+
+from graphquilt.cli import app
+from graphquilt.home import Home
+from graphquilt.pipeline.published import Manifest
+from graphquilt.runs.ledger import Ledger
+from graphquilt.synth.recipe import Recipe
+from graphquilt.synth.writing import write_graph
+from tests.local_cluster import LocalCluster
+
+
+@pytest.fixture(scope="module")
+def graph(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("market") / "graph"
+    write_graph(folder, Recipe(edges=100_000), threads=1)
+    return folder
+
+
+def command(home, *words):
+    return CliRunner().invoke(app, [*map(str, words), "--home", str(home)])
+
+
+def first_night(home, graph):
+    """Returns the run's manifest, and the ref that names it. The run has several shards."""
+    home.mkdir(exist_ok=True)
+    with (home / "graphquilt.toml").open("a") as settings:
+        settings.write("[run]\ntask_memory_gib = 0.01\npartitions = 2\n")
+    assert command(home, "run", graph, "--run-id=one").exit_code == 0
+    with closing(Home(home).catalog()) as catalog, closing(Home(home).blobs()) as blobs:
+        ref = Ledger(catalog).run("one").manifest
+        return Manifest.read(blobs, ref), ref
+
+
+def damage(home, refs, how):
+    for ref in refs:
+        copies = list(home.rglob(f"{ref.space}/{ref.digest}"))
+        assert copies
+        for copy in copies:
+            if how == "deleted":
+                copy.unlink()
+            else:
+                copy.write_bytes(bytes(ref.size))
+
+
+def second_night(home, graph):
+    exit_code = command(home, "run", graph, "--run-id=two").exit_code
+    return exit_code, json.loads(command(home, "status", "--run=two", "--json").stdout)
+
+
+@pytest.mark.parametrize(
+    ("part", "how"),
+    [("keys", "deleted"), ("vectors", "zeroed"), ("degrees", "zeroed"), ("signatures", "deleted")],
+)
+def test_the_nodes_of_a_lost_shard_are_trained_again(tmp_path, graph, part, how):
+    manifest, _ = first_night(tmp_path, graph)
+    damage(tmp_path, [getattr(manifest.shards[1], part), manifest.unseen], how)
+    exit_code, status = second_night(tmp_path, graph)
+    assert (exit_code, status["state"]) == (0, "published")
+    assert status["nodes"] == sum(kind.nodes for kind in manifest.types)
+    assert status["drift"] < 0.1
+    assert command(tmp_path, "verify").exit_code == 0
+
+
+def test_without_the_manifest_the_run_starts_from_nothing_and_is_held(tmp_path, graph):
+    _, ref = first_night(tmp_path, graph)
+    damage(tmp_path, [ref], "deleted")
+    exit_code, status = second_night(tmp_path, graph)
+    assert (exit_code, status["state"]) == (3, "held")
+    assert command(tmp_path, "verify", "--run=two").exit_code == 0
+
+
+def test_a_cluster_whose_stores_all_answer_does_not_wait_for_what_none_of_them_has(tmp_path, graph):
+    cluster = LocalCluster(tmp_path / "home")
+    try:
+        cluster.up()
+        manifest, _ = first_night(tmp_path / "home", graph)
+        damage(tmp_path / "home", [shard.signatures for shard in manifest.shards], "zeroed")
+        exit_code, status = second_night(tmp_path / "home", graph)
+    finally:
+        cluster.down()
+    assert (exit_code, status["state"]) == (0, "published")
+    assert status["drift"] < 0.1
