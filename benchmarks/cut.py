@@ -78,10 +78,7 @@ def main() -> None:
         )
         done = run(spec, blobs, options.processes, until="assign")
         (nodes, arcs), ours = whole_graph(done), owners_of(done)
-    steps = [
-        "make_frame",
-        *(step.name for step in plan(spec) if step.stage == "cut" and step.name != "assign"),
-    ]
+    steps = {step.name for step in plan(spec) if step.stage in ("frame", "cut")} - {"link", "assign"}
     cuts = {
         "hash": ((hashes(0, nodes) % options.partitions).astype(np.int32), 0.0),
         "graphquilt": (ours, sum(sum(done.seconds[step]) for step in steps)),

@@ -3,7 +3,9 @@
 import numpy as np
 
 from graphquilt.kernels import fixed_point
+from graphquilt.kernels.grouping import inverse
 from graphquilt.method import diffusion, handles, landmarks
+from graphquilt.method.landmarks import LinkList
 
 SHARDS, COUNT, CLIQUE = 4, 3000, 100
 
@@ -19,7 +21,16 @@ def cliques():
 
 
 def link_graph(known, links):
-    return landmarks.link_graph(links, known, np.arange(SHARDS + 1) * (COUNT // SHARDS))
+    listed, row_of_number = LinkList.of(known, links), inverse(handles.numbers(known))
+    tails, heads = (row_of_number[handles.numbers(ends)] for ends in (listed.tails, listed.heads))
+    return landmarks.link_graph(tails, heads, listed.counts, known, COUNT)
+
+
+def frame(arcs, known, threads):
+    table = diffusion.random_table(known, 0, threads)
+    for turn in range(1, diffusion.DIFFUSIONS + 1):
+        table = diffusion.diffuse(turn, arcs, table, threads)
+    return table
 
 
 def test_the_link_graph_has_the_arcs_that_a_search_by_handle_finds():
@@ -34,8 +45,16 @@ def test_the_link_graph_has_the_arcs_that_a_search_by_handle_finds():
 def test_the_frame_follows_the_links_and_is_the_same_on_any_number_of_threads():
     known, links = cliques()
     arcs = link_graph(known, links)
-    alone, shared = (diffusion.fresh_frame(arcs, known, 0, threads) for threads in (1, 3))
+    alone, shared = (frame(arcs, known, threads) for threads in (1, 3))
     assert np.array_equal(alone, shared)
     vectors, clique = fixed_point.as_floats(alone), handles.numbers(known) // CLIQUE
     cosines, together = vectors @ vectors.T, clique[:, None] == clique
     assert cosines[together].mean() > 0.5 > 0.1 > cosines[~together].mean()
+
+
+def test_a_hub_keeps_a_sample_of_the_links_to_it_with_their_whole_weight():
+    heads = np.where(np.arange(1010) % 101, 7, np.arange(1010) + 8)
+    thinned = LinkList(np.arange(1010), heads, np.full(1010, 3, np.int32)).thinned(most=20)
+    to_hub = thinned.heads == 7
+    assert (to_hub.sum(), thinned.counts[to_hub].sum()) == (20, 3000)
+    assert thinned.counts[~to_hub].tolist() == [3] * 10

@@ -107,6 +107,6 @@ def test_a_type_with_both_kinds_of_id_is_bad_input(tmp_path):
 def test_the_layout_of_forty_billion_edges_fits_the_formats(tmp_path, memory):
     small = embed(tmp_path, edge_table([1], [2]), until="parse").spec.snapshot
     snapshot = small.model_copy(update={"edge_rows": 40 * 10**9, "node_rows": 21 * 10**8})
-    shards, partitions = layout(RunSpec(snapshot=snapshot, settings=RunSettings(task_memory_gib=memory)))
+    shards, partitions, _ = layout(RunSpec(snapshot=snapshot, settings=RunSettings(task_memory_gib=memory)))
     assert partitions <= 2**16
     assert 2 * snapshot.edge_rows / min(shards, partitions) < 2**30, "a task's arcs are counted in 32 bits"

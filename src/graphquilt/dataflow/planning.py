@@ -39,7 +39,7 @@ R = TypeVar("R")
 Rows = TypeVar("Rows", bound=Columns)
 Document = TypeVar("Document", bound=Frozen)
 
-Per: TypeAlias = Literal["split", "shard", "partition", "scorer", "run"]
+Per: TypeAlias = Literal["split", "shard", "piece", "partition", "scorer", "run"]
 """What a step has one task for. A step per "run" has a single task."""
 Reading: TypeAlias = Literal["own", "every", "joined", "total"]
 
@@ -177,7 +177,7 @@ def own(output: Table[Rows]) -> Table[Rows]:
 def build(last: object, tasks: Mapping[Per, int]) -> list[Step]:
     """The steps that `last` depends on, in the order in which the plan called them.
 
-    `tasks` says how many splits, shards, partitions and scorers there are. A step that is used more than
+    `tasks` says how many tasks there are of each kind, such as shards. A step that is used more than
     once is numbered, as in "vote-1" and "vote-2".
     """
     found: set[Call] = set()

@@ -60,6 +60,11 @@ def as_codes(table: I8) -> U8:
     return codes
 
 
+def from_codes(codes: U8) -> I8:
+    """The table from which `as_codes` made these codes."""
+    return np.ascontiguousarray(parts(codes)[0][:, :DIMENSION])
+
+
 @kernel("void(i1[:, ::1], i4[::1], f4[:, ::1])")
 def set_rows(table: I8, rows: I32, vectors: F32) -> None:
     """Set rows[i] of the table from vectors[i], which has length 1 or 0."""

@@ -3,6 +3,9 @@
 Diffusion finds the graph's coarse structure, which is all that the frame needs. The whole run waits for it,
 so it is built for speed: the vectors are kept in a fixed-point table, and are floats only for a block that
 fits the cache. The blocks are independent of each other, so any number of threads gives the same bits.
+
+Each function works on the landmarks whose arcs it is given. Those are either all the landmarks, or one
+*piece* of them. A table has their rows first, and then a row for each other landmark that an arc leads to.
 """
 
 from collections.abc import Callable
@@ -20,26 +23,33 @@ from graphquilt.method import handles
 from graphquilt.method.arcs import Arcs
 from graphquilt.settings import DIMENSION
 
-_BLOCK = 1024
-_SAMPLE = slice(0, 8192)
-"""Landmarks are in the order of a hash, so the first ones are a fair sample."""
-_WHITENINGS = 3
-_DIFFUSIONS_PER_WHITENING = 3
-_BLURS = 3
+DIFFUSIONS = 9
+BLURS = 3
 """More blurring would cut fewer edges, but lose some of the finest structure: see journal/the-cut.md."""
+
+_DIFFUSIONS_PER_WHITENING = 3
+_BLOCK = 1024
+_SAMPLED = 8192
+"""Landmarks are in the order of a hash, so the first ones are a fair sample.
+
+That holds in every piece. So each piece finds nearly the same whitening and the same means of the types from
+its own sample, and the pieces need no exchange to agree on them.
+"""
 
 _Rows = Callable[[Any], F32]
 """A function that computes the unit vectors of a slice of the landmarks."""
 
 
-def fresh_frame(arcs: Arcs, numbers: I64, seed: int, threads: int) -> I8:
-    """Diffuse random vectors, and whiten them now and then so that they do not all converge to one."""
-    table = _tabulate(lambda block: unit(random_vectors(seed, numbers[block])), arcs.nodes, threads)
-    for _ in range(_WHITENINGS):
-        for _ in range(_DIFFUSIONS_PER_WHITENING - 1):
-            table = _tabulate(partial(_diffuse, arcs, table, 0.5), arcs.nodes, threads)
-        table = _tabulate(_whitened(partial(_diffuse, arcs, table, 0.5)), arcs.nodes, threads)
-    return table
+def random_table(numbers: I64, seed: int, threads: int) -> I8:
+    return _tabulate(lambda block: unit(random_vectors(seed, numbers[block])), len(numbers), threads)
+
+
+def diffuse(turn: int, arcs: Arcs, table: I8, threads: int) -> I8:
+    """One round, counted from 1. Some rounds whiten the vectors, so that they do not all converge to one."""
+    rows: _Rows = partial(_mixed, arcs, table, 0.5)
+    if turn % _DIFFUSIONS_PER_WHITENING == 0:
+        rows = _whitened(rows, arcs.nodes)
+    return _tabulate(rows, arcs.nodes, threads)
 
 
 def last_nights_table(codes: U8, threads: int) -> I8:
@@ -48,20 +58,19 @@ def last_nights_table(codes: U8, threads: int) -> I8:
 
 def place_newcomers(arcs: Arcs, table: I8, numbers: I64, seed: int) -> None:
     """Give each landmark that has no vector from last night one that lies among its neighbours."""
-    new = np.flatnonzero(~fixed_point.has_vector(table)).astype(np.int32)
+    new = np.flatnonzero(~fixed_point.has_vector(table[: arcs.nodes])).astype(np.int32)
     around = unit(fixed_point.weighted_sums(table, *arcs.of_nodes(new)))
     fixed_point.set_rows(table, new, unit(around + np.float32(0.1) * random_vectors(seed, numbers[new])))
 
 
-def regions(arcs: Arcs, table: I8, types: I32, threads: int) -> F32:
-    """Blur the vectors until little is left but the coarse structure that a cut should follow.
+def blur(arcs: Arcs, table: I8, types: I32, threads: int) -> I8:
+    """One of the rounds that leave little but the coarse structure that a cut should follow.
 
     Most links join landmarks of one type, so blurring would bring out the types, and the cut would separate
     shoppers from their products. Each type's mean is therefore removed.
     """
-    for _ in range(_BLURS):
-        table = _tabulate(_without_types(partial(_diffuse, arcs, table, 0.1), types), arcs.nodes, threads)
-    return fixed_point.as_floats(table)
+    rows = _without_types(partial(_mixed, arcs, table, 0.1), types[: arcs.nodes])
+    return _tabulate(rows, arcs.nodes, threads)
 
 
 def agreement(arcs: Arcs, table: I8, types: I32) -> float:
@@ -88,27 +97,27 @@ def _tabulate(rows: _Rows, count: int, threads: int) -> I8:
 
     def fill(thread: int) -> None:
         for first in range(thread * _BLOCK, count, threads * _BLOCK):
-            block = np.arange(first, min(first + _BLOCK, count), dtype=np.int32)
-            fixed_point.set_rows(table, block, rows(slice(first, first + _BLOCK)))
+            end = min(first + _BLOCK, count)
+            fixed_point.set_rows(table, np.arange(first, end, dtype=np.int32), rows(slice(first, end)))
 
     with ThreadPoolExecutor(threads) as pool:
         list(pool.map(fill, range(threads)))
     return table
 
 
-def _diffuse(arcs: Arcs, table: I8, own_weight: float, block: slice) -> F32:
+def _mixed(arcs: Arcs, table: I8, own_weight: float, block: slice) -> F32:
     """Mix each vector of the block with the mean direction of its neighbours, and normalise it."""
     bounds = arcs.bounds[block.start : block.stop + 1]
     around = unit(fixed_point.weighted_sums(table, bounds, arcs.heads, arcs.weights))
     return unit(around + np.float32(own_weight) * fixed_point.as_floats(table[block]))
 
 
-def _whitened(rows: _Rows) -> _Rows:
+def _whitened(rows: _Rows, landmarks: int) -> _Rows:
     """Centre the vectors, and stretch them until they spread about equally in every direction.
 
     A small frame is mostly left alone, as if it came with 128 more vectors that were white already.
     """
-    sample = rows(_SAMPLE)
+    sample = rows(slice(0, min(landmarks, _SAMPLED)))
     count = np.float32(len(sample) + DIMENSION)
     mean = sample.sum(axis=0, dtype=np.float64).astype(np.float32) / count
     products = cross_products(sample, sample) + np.eye(DIMENSION, dtype=np.float32)
@@ -121,6 +130,7 @@ def _whitened(rows: _Rows) -> _Rows:
 
 def _without_types(rows: _Rows, types: I32) -> _Rows:
     """Subtract its type's mean from each vector, so that it says where a node is and not what type it is."""
-    members = np.eye(handles.TYPES, dtype=np.float32)[types[_SAMPLE]].T
-    means = multiply(members, rows(_SAMPLE)) / (members.sum(axis=1, keepdims=True) + 1)
+    sample = slice(0, min(len(types), _SAMPLED))
+    members = np.eye(handles.TYPES, dtype=np.float32)[types[sample]].T
+    means = multiply(members, rows(sample)) / (members.sum(axis=1, keepdims=True) + 1)
     return lambda block: unit(rows(block) - means.take(types[block], axis=0))

@@ -2,15 +2,13 @@
 
 import numpy as np
 
-from graphquilt.kernels.columns import F32, I32, I64, Mask
+from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask
 from graphquilt.kernels.compiling import kernel
-from graphquilt.kernels.grouping import distinct, group
+from graphquilt.kernels.grouping import distinct, group, inverse
 from graphquilt.kernels.randomness import below, mix
 from graphquilt.method import handles
 from graphquilt.method.arcs import Arcs
 
-MOST_LANDMARKS = 1 << 23
-"""The limit for a graph of any size, since one machine must hold their links and their vectors."""
 LINKS = 32
 """The most links that a landmark keeps."""
 MOST_COOCCURRENCES = 1024
@@ -28,8 +26,7 @@ def quota(nodes: int, shards: int, nodes_per_landmark: int | None = None) -> int
     """
     if nodes_per_landmark:
         return -(-nodes // nodes_per_landmark)
-    wanted = max(nodes // 200, min(16_000 // shards, nodes // 4 + 256 // shards))
-    return min(wanted, MOST_LANDMARKS // shards)
+    return max(nodes // 200, min(16_000 // shards, nodes // 4 + 256 // shards))
 
 
 def choose(degrees: I64, types: I32, quota: int) -> Mask:
@@ -106,33 +103,64 @@ def linked(links: I64, rows: I32, known: I64) -> Arcs:
     return Arcs.of(tails, heads, np.tile(weights, 2), len(known))
 
 
-@kernel("void(i8[:, ::1], i8[::1], f4[::1], i8[::1], i4[::1], f4[::1])")
-def _fill_link_graph(links: I64, firsts: I64, damping: F32, bounds: I64, heads: I32, weights: F32) -> None:
-    shards, bits = len(firsts) - 1, 0
-    while 1 << bits < shards:
-        bits += 1
+class LinkList(Columns):
+    """Links, each with the handles of its two ends and its number of co-occurrences."""
+
+    tails: I64
+    heads: I64
+    counts: I32
+
+    @classmethod
+    def of(cls, known: I64, links: I64) -> "LinkList":
+        """`links` has a row of `strongest_links` for each of the handles in `known`."""
+        present = links != 0
+        tails, links = known.repeat(present.sum(axis=1)), links[present]
+        return cls(tails, others_of(links), (links & 255).astype(np.int32))
+
+    def joined(self, other: "LinkList") -> "LinkList":
+        return LinkList(
+            np.concatenate([self.tails, other.tails]),
+            np.concatenate([self.heads, other.heads]),
+            np.concatenate([self.counts, other.counts]),
+        )
+
+    def thinned(self, most: int) -> "LinkList":
+        """With at most so many links to any one head. Those that stay count for those that are dropped."""
+        firsts, heads = distinct(self.heads)
+        order, bounds = group(heads, len(firsts))
+        strides = (-(-np.diff(bounds) // most)).astype(np.int32).take(heads)
+        kept = np.flatnonzero((inverse(order) - bounds.take(heads)) % strides == 0)
+        return LinkList(self.tails, self.heads, self.counts * strides).take(kept)
+
+
+@kernel("void(i4[::1], i4[::1], i4[::1], f4[::1], i8[::1], i4[::1], f4[::1])")
+def _fill_link_graph(
+    ones: I32, others: I32, counts: I32, damping: F32, bounds: I64, heads: I32, weights: F32
+) -> None:
+    nodes = len(bounds) - 2
     # The first pass counts the arcs. In the second, bounds[i + 1] is where the next arc of i goes.
     for filling in (False, True):
-        for tail in range(len(links)):
-            for link in links[tail]:
-                if link:
-                    number = link >> 8 + handles.NUMBER_SHIFT
-                    head = firsts[number & shards - 1] + (number >> bits)
-                    for one, other in ((tail, head), (head, tail)):
-                        if filling:
-                            heads[bounds[one + 1]] = other
-                            weights[bounds[one + 1]] = np.float32(link & 255) * damping[other]
-                        bounds[one + 2 - filling] += 1
-        for node in range(0 if filling else len(links)):
+        for link in range(len(counts)):
+            for tail, head in ((ones[link], others[link]), (others[link], ones[link])):
+                if tail < nodes:
+                    if filling:
+                        heads[bounds[tail + 1]] = head
+                        weights[bounds[tail + 1]] = np.float32(counts[link]) * damping[head]
+                    bounds[tail + 2 - filling] += 1
+        for node in range(0 if filling else nodes):
             bounds[node + 2] += bounds[node + 1]
 
 
-def link_graph(links: I64, known: I64, firsts: I64) -> Arcs:
-    """Turn all the links into damped arcs both ways. Shard s has the landmarks firsts[s]:firsts[s + 1].
+def link_graph(tails: I32, heads: I32, counts: I32, known: I64, nodes: int) -> Arcs:
+    """Turn links into damped arcs both ways. Their ends are given as rows of the handles in `known`.
 
-    Unlike `linked`, it needs no hash table of handles and no copy of the arcs, which would take gigabytes.
+    Only the first `nodes` rows get arcs.
     """
-    count, bounds = 2 * np.count_nonzero(links), np.zeros(len(links) + 2, np.int64)
-    heads, weights = np.empty(count, np.int32), np.empty(count, np.float32)
-    _fill_link_graph(links, firsts, handles.damping(known), bounds, heads, weights)
-    return Arcs(bounds[:-1], heads, weights)
+    count = np.count_nonzero(tails < nodes) + np.count_nonzero(heads < nodes)
+    bounds, ends, weights = (
+        np.zeros(nodes + 2, np.int64),
+        np.empty(count, np.int32),
+        np.empty(count, np.float32),
+    )
+    _fill_link_graph(tails, heads, counts, handles.damping(known), bounds, ends, weights)
+    return Arcs(bounds[:-1], ends, weights)

@@ -8,10 +8,11 @@ sample of the bids, so the workers need to share only one number for each partit
 
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from typing import Annotated
 
 import numpy as np
 
-from graphquilt.kernels.columns import F32, I32, I64, Mask
+from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Width
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.linalg import add_scaled, dot, inverse_length, set_scaled
 from graphquilt.kernels.randomness import below, fraction, mix
@@ -45,9 +46,9 @@ _MOST_GAIN = 8.0
 """No link is strengthened by more than this factor, since a lone weak link may be an accident."""
 
 
-@kernel("f4[::1](f4[:, ::1], i4[::1], i8)")
-def _main_axis(vectors: F32, members: I32, seed: int) -> F32:
-    """Each member's position along an axis that separates them well, found by 2-means on a sample."""
+@kernel("UniTuple(f4[::1], 2)(f4[:, ::1], i4[::1], i8)")
+def _main_axis(vectors: F32, members: I32, seed: int) -> tuple[F32, F32]:
+    """An axis that separates the members well, found by 2-means on a sample, and their positions along it."""
     axis, stride = np.zeros((3, DIMENSION), np.float32), len(members) // 2048 + 1
     for i in range(0, len(members), stride):
         add_scaled(axis, 0, stride / len(members), vectors, members[i])
@@ -64,7 +65,17 @@ def _main_axis(vectors: F32, members: I32, seed: int) -> F32:
     places = np.empty(len(members), np.float32)
     for i, member in enumerate(members):
         places[i] = dot(vectors, member, axis, 1)
-    return places
+    return axis[1], places
+
+
+def _halve(vectors: F32, members: I32, work: I64, partitions: int, seed: int) -> tuple[F32, float, I32, I32]:
+    """An axis, the position on it that halves the work, and the members below and above that position."""
+    axis, places = _main_axis(vectors, members, seed)
+    order = np.argsort(places, kind="stable")
+    members = members[order]
+    running = np.cumsum(work[members])
+    middle = np.searchsorted(running, running[-1] * (partitions // 2) // partitions, side="right")
+    return axis, places[order[min(middle, len(order) - 1)]], members[:middle], members[middle:]
 
 
 def bisect(vectors: F32, work: I64, partitions: int, seed: int) -> I32:
@@ -76,11 +87,50 @@ def bisect(vectors: F32, work: I64, partitions: int, seed: int) -> I32:
         if count == 1 or len(members) < 2:
             labels[members] = first
             continue
-        members = members[np.argsort(_main_axis(vectors, members, seed), kind="stable")]
-        running, half = np.cumsum(work[members]), count // 2
-        middle = np.searchsorted(running, running[-1] * half // count, side="right")
-        pending += [(members[:middle], first, half), (members[middle:], first + half, count - half)]
+        _, _, lower, upper = _halve(vectors, members, work, count, seed)
+        pending += [(lower, first, count // 2), (upper, first + count // 2, count - count // 2)]
     return labels
+
+
+class Regions(Columns):
+    """The first levels of a bisection, as a tree of planes. Its leaves can be bisected further in parallel.
+
+    Plane 1 is the root, and plane i has the children 2i and 2i + 1. Plane 0 is not used.
+    """
+
+    axes: Annotated[F32, Width(DIMENSION)]
+    thresholds: F32
+    partitions: I64
+    """How many partitions each region is to be divided into."""
+
+    @classmethod
+    def fit(cls, sample: F32, work: I64, partitions: int, most: int, seed: int) -> "Regions":
+        """`most` is a power of two. There are fewer regions than that only if there are fewer partitions."""
+        count = min(most, 1 << partitions.bit_length() - 1)
+        axes, thresholds = np.zeros((count, DIMENSION), np.float32), np.zeros(count, np.float32)
+        nodes = {1: (np.arange(len(sample), dtype=np.int32), partitions)}
+        for plane in range(1, count):
+            members, share = nodes.pop(plane)
+            lower = upper = members
+            if len(members):
+                axes[plane], thresholds[plane], lower, upper = _halve(sample, members, work, share, seed)
+            nodes |= {2 * plane: (lower, share // 2), 2 * plane + 1: (upper, share - share // 2)}
+        return cls(axes, thresholds, np.array([share for _, share in nodes.values()], np.int64))
+
+    def find(self, vectors: F32) -> I32:
+        """The region of each vector."""
+        return _descend(self.axes, self.thresholds, vectors)
+
+
+@kernel("i4[::1](f4[:, ::1], f4[::1], f4[:, ::1])")
+def _descend(axes: F32, thresholds: F32, vectors: F32) -> I32:
+    regions = np.empty(len(vectors), np.int32)
+    for row in range(len(vectors)):
+        plane = 1
+        while plane < len(axes):
+            plane = 2 * plane + (dot(vectors, row, axes, plane) >= thresholds[plane])
+        regions[row] = plane - len(axes)
+    return regions
 
 
 def firm_bids(labels: I32) -> I32:
@@ -216,14 +266,18 @@ def tie_types_together(links: Arcs, types: I32) -> Arcs:
     return links._replace(weights=_weights_between_types(*links, types))
 
 
-def divide_landmarks(links: Arcs, regions: F32, degrees: F32, partitions: int, seed: int) -> I32:
-    """Give each landmark a first partition, by bisecting `regions` and then voting over the links.
+def work_of_landmarks(degrees: F32) -> I64:
+    """How much work each landmark will attract to its partition.
 
-    A landmark with more edges attracts more nodes to its partition, but a hub attracts few for its degree,
-    because its neighbours lie everywhere. If hubs counted in full, some partitions would get only hubs.
+    A landmark with more edges attracts more nodes, but a hub attracts few for its degree, because its
+    neighbours lie everywhere. If hubs counted in full, some partitions would get only hubs.
     """
-    work = np.sqrt(np.minimum(degrees, MOST_ARCS)).astype(np.int64)
-    labels, nobody = bisect(regions, work, partitions, seed), np.zeros(len(work), np.bool_)
+    return np.sqrt(np.minimum(degrees, MOST_ARCS)).astype(np.int64)
+
+
+def divide_landmarks(links: Arcs, blurred: F32, work: I64, partitions: int, seed: int) -> I32:
+    """Give each landmark a first partition, by bisecting their vectors and then voting over the links."""
+    labels, nobody = bisect(blurred, work, partitions, seed), np.zeros(len(work), np.bool_)
     prices, sample = np.zeros(partitions, np.int32), sample_by_work(work, min(len(work), 200 * partitions))
     for turn in range(4):
         bids = bid(links, labels, nobody, partitions, seed ^ turn)

@@ -103,6 +103,14 @@ def is_landmark(nodes: I64, sizes: Sequence[ShardSize]) -> Mask:
     return ranks < landmark_counts(sizes).take(shards)
 
 
+def look_up_landmarks(table: Table[T], nodes: I64, sizes: Sequence[ShardSize]) -> T:
+    """The rows of the landmarks with these handles, from a table with a part for each shard or each piece."""
+    shards, ranks = locate(handles.numbers(nodes), len(sizes))
+    counts = landmark_counts(sizes).reshape(len(table.parts), -1)
+    first_rows = (counts.cumsum(axis=1) - counts).astype(np.int32).ravel()
+    return table.gather(shards // counts.shape[1], first_rows.take(shards) + ranks)
+
+
 def look_up(table: Table[T], nodes: I64) -> T:
     """The rows of the nodes with these handles, from a table with a part for each shard."""
     return table.gather(*locate(handles.numbers(nodes), len(table.parts)))

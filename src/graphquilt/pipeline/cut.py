@@ -19,7 +19,7 @@ from graphquilt.kernels.simd import prefetch_item
 from graphquilt.method import handles, partitioning
 from graphquilt.method.arcs import MOST_ARCS, Arcs, prefetch_head
 from graphquilt.method.partitioning import BIDS, NOWHERE, WORK_OF_A_NODE
-from graphquilt.pipeline.common import Adjacency, Nodes, ShardSize, is_landmark, look_up
+from graphquilt.pipeline.common import Adjacency, Nodes, ShardSize, is_landmark, look_up_landmarks
 from graphquilt.pipeline.frame import Owners
 from graphquilt.pipeline.history import History
 from graphquilt.pipeline.layout import layout
@@ -66,7 +66,7 @@ def first_vote(
     arcs, landmarks = adjacency.arcs, np.flatnonzero(is_landmark(nodes.handles, sizes))
     voters = landmarks[~is_hub(task, nodes.handles.take(landmarks))]
     labels = np.full(len(nodes.handles), NOWHERE, np.int32)
-    labels[voters] = look_up(seeds, nodes.handles.take(voters)).partitions
+    labels[voters] = look_up_landmarks(seeds, nodes.handles.take(voters), sizes).partitions
     voted = _bid(task, 1, arcs, labels, np.ones(arcs.nodes, np.bool_))
     above = partitioning.above_their_neighbours(*arcs, nodes.handles)
     return FirstVoted(voted.bids, voted.sample, Pinned(above))

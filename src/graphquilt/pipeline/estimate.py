@@ -9,7 +9,7 @@ from typing import Final, NamedTuple
 
 from graphquilt.dataflow.tasks import Stage
 from graphquilt.inputs.splitting import split_rows
-from graphquilt.method.landmarks import MOST_LANDMARKS, quota
+from graphquilt.method.landmarks import quota
 from graphquilt.pipeline import rates
 from graphquilt.pipeline.layout import MOST_SCORERS, layout_for
 from graphquilt.pipeline.rates import Rate
@@ -44,7 +44,7 @@ class Job:
         """Nodes that are `listed` in files of their own are rows of the input too."""
         rows = edges + nodes * listed
         splits = math.ceil(rows / split_rows(rows))
-        shards, partitions = layout_for(edges, nodes * listed, nodes, settings)
+        shards, partitions, _ = layout_for(edges, nodes * listed, nodes, settings)
         return cls(nodes, edges, splits, shards, partitions, quota(nodes, 1, settings.nodes_per_landmark))
 
     def width(self, over: str) -> int:
@@ -89,7 +89,7 @@ def _largeness(rate: Rate, job: Job) -> tuple[float, float]:
     second is a task's size divided by that of one in production.
     """
     if rate.grows_with == "landmarks":
-        size, small, large = float(job.landmarks), rates.LANDMARKS, float(MOST_LANDMARKS)
+        size, small, large = float(job.landmarks), rates.LANDMARKS, rates.LARGE_TASK_LANDMARKS
     else:
         size = (job.edges + job.nodes) / job.width(rate.tasks)
         small, large = rates.SMALL_TASK_ROWS, rates.LARGE_TASK_ROWS

@@ -112,6 +112,7 @@ def census(task: Task, labels: Labels, counts: NodeCounts) -> Census | Replan:
     counted = task.spec.model_copy(update={"nodes": sum(nodes.values())})
     if (needed := layout(counted)) != layout(task.spec):
         tasks = f"{needed.shards:,} shard(s) and {needed.partitions:,} partition(s)"
+        tasks += f", and a frame in {needed.pieces:,} piece(s)," if needed.pieces > 1 else ""
         return Replan(counted, f"its {counted.nodes:,} nodes need {tasks} to keep to task_memory_gib")
     if task.spec.is_brief and (reason := _reason_for_a_full_night(task, counts.changes)):
         return Replan(task.spec.model_copy(update={"continuation": "full"}), reason)

@@ -1,4 +1,4 @@
-"""How many shards and partitions a run has.
+"""How many shards, partitions and pieces of the frame a run has.
 
 This depends on the graph and the settings but never on the fleet, so that every fleet gives the same bits.
 """
@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from graphquilt.dataflow.planning import Per
 from graphquilt.dataflow.tasks import RunSpec
+from graphquilt.method.landmarks import quota
 from graphquilt.settings import RunSettings
 
 _BYTES_PER_ROW = 400
@@ -24,11 +25,24 @@ _MOST_PARTITIONS = 1 << 16
 MOST_SCORERS = 2048
 """Every scorer reads every question, so more of them would spend more on reading than on ranking."""
 
+_MOST_LANDMARKS_IN_ONE_TASK = 1 << 18
+"""One task embeds so many in a few seconds, which is what the exchanges between pieces would take."""
+_BYTES_PER_LANDMARK = 2500
+_BYTES_PER_LANDMARK_OF_A_PIECE = 20_000
+"""A piece holds the vectors of the landmarks that its own are linked to, which are up to 64 times as many."""
+_QUICK_LANDMARKS = 10_000
+_ENOUGH_PIECES = 512
+_FEWEST_LANDMARKS_OF_A_PIECE = 4096
+"""Each piece whitens by its own landmarks, and with fewer the pieces would not agree."""
+_USUAL_EDGES_PER_NODE = 20
+
 
 class Layout(NamedTuple):
     shards: int
     """Nodes are numbered and published in shards, by the hash of their key. This is a power of two."""
     partitions: int
+    pieces: int
+    """The frame is made in so many pieces, each from the landmarks of an equal run of the shards."""
 
     @property
     def scorers(self) -> int:
@@ -37,7 +51,12 @@ class Layout(NamedTuple):
 
     @property
     def tasks(self) -> dict[Per, int]:
-        return {"shard": self.shards, "partition": self.partitions, "scorer": self.scorers}
+        return {
+            "shard": self.shards,
+            "piece": self.pieces,
+            "partition": self.partitions,
+            "scorer": self.scorers,
+        }
 
 
 def layout(spec: RunSpec) -> Layout:
@@ -54,11 +73,29 @@ def layout_for(edge_rows: int, node_rows: int, nodes: int, settings: RunSettings
     memory = max(rows * _BYTES_PER_ROW, max(node_rows, nodes) * _BYTES_PER_NODE)
     fewest = memory / (settings.task_memory_gib * 2**30)
 
-    def pieces(enough: int) -> int:
+    def tasks(enough: int) -> int:
         count = 1
         while count < fewest or (rows / count > _QUICK_ROWS and count < enough):
             count *= 2
         return count
 
-    partitions = settings.partitions or min(pieces(_ENOUGH_PARTITIONS), _MOST_PARTITIONS)
-    return Layout(pieces(_ENOUGH_SHARDS), partitions)
+    partitions = settings.partitions or min(tasks(_ENOUGH_PARTITIONS), _MOST_PARTITIONS)
+    pieces = _pieces(edge_rows, node_rows, nodes, settings)
+    return Layout(max(tasks(_ENOUGH_SHARDS), pieces), partitions, pieces)
+
+
+def _pieces(edge_rows: int, node_rows: int, nodes: int, settings: RunSettings) -> int:
+    """The number that is quickest is judged from the input's rows, even if the nodes have been counted.
+
+    So the count changes the plan only if the pieces would be too large for memory, or too small to be sound.
+    """
+    memory = settings.task_memory_gib * 2**30
+    expected = quota(node_rows or edge_rows // _USUAL_EDGES_PER_NODE, 1, settings.nodes_per_landmark)
+    landmarks = quota(nodes, 1, settings.nodes_per_landmark) if nodes else expected
+    if expected <= _MOST_LANDMARKS_IN_ONE_TASK and landmarks * _BYTES_PER_LANDMARK <= memory:
+        return 1
+    quickest = min(expected / _QUICK_LANDMARKS, _ENOUGH_PIECES)
+    wanted, count = max(quickest, landmarks * _BYTES_PER_LANDMARK_OF_A_PIECE / memory), 1
+    while count < wanted and landmarks / (2 * count) >= _FEWEST_LANDMARKS_OF_A_PIECE:
+        count *= 2
+    return count

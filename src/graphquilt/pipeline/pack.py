@@ -24,6 +24,7 @@ from graphquilt.pipeline.common import (
     is_landmark,
     landmark_counts,
     look_up,
+    look_up_landmarks,
 )
 from graphquilt.pipeline.cut import Members
 from graphquilt.pipeline.history import last_codes
@@ -170,7 +171,7 @@ def _pack_anchors(
     linked = held_out | (task.spec.settings.start == "random")
     return PackedAnchors(
         rows=rows,
-        frame=look_up(frame, anchors).codes,
+        frame=look_up_landmarks(frame, anchors, sizes).codes,
         held_out=held_out,
         is_global=np.isin(anchors, overlap.global_anchors),
         linked_rows=rows[linked],

@@ -10,7 +10,8 @@ from graphquilt.dataflow import build, every, joined, own, total
 from graphquilt.dataflow.tasks import RunSpec, Step
 from graphquilt.pipeline import refresh
 from graphquilt.pipeline.cut import ROUNDS, announce, assign, first_vote, price, vote
-from graphquilt.pipeline.frame import distribute_frame, link, make_frame
+from graphquilt.pipeline.frame import link
+from graphquilt.pipeline.frame_plan import embed_landmarks
 from graphquilt.pipeline.index import Numbered, Routed, census, collect, number, route
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.neighbours import address, find_neighbours
@@ -72,8 +73,7 @@ def _train_every_node(
 
     # Frame: embed the landmarks. Their vectors are the space into which every partition is rotated.
     linked = link(collected.cooccurrences, numbered.nodes, history, numbered.size)
-    framed = make_frame(joined(linked.landmarks), sizes)
-    frame = distribute_frame(framed.vectors, framed.seeds, numbered.nodes)
+    frame = embed_landmarks(spec, linked)
 
     # Cut: give every node to one partition.
     graph = collected.nodes, collected.adjacency
@@ -87,7 +87,7 @@ def _train_every_node(
     assigned = assign(*graph, bids, prices, history)
 
     # Pack, train and align: each partition is trained alone, rotated onto the frame, and checked.
-    packed = pack(assigned.members, frame.vectors, frame.nodes, linked.links, sizes)
+    packed = pack(assigned.members, frame.vectors, linked.nodes, linked.links, sizes)
     addresses = address(assigned.owners, packed.first_rows)
     neighbours = find_neighbours(packed.graph, addresses)
     partition = packed.graph, packed.sample

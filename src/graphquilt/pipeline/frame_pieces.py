@@ -1,0 +1,166 @@
+"""The frame of a large graph, diffused in pieces.
+
+A *piece* is the landmarks of a run of shards, so it is a random sample of them all, and most of its links
+lead to other pieces. In each round it gathers the vectors at their far ends, in four bits a number.
+"""
+
+import numpy as np
+
+from graphquilt.dataflow import Facts, Outputs, Shuffle, Table, Task, step
+from graphquilt.kernels import fixed_point, quantization
+from graphquilt.kernels.columns import I8, I32, I64, Columns, Weights
+from graphquilt.kernels.grouping import bounds_of, distinct, inverse
+from graphquilt.kernels.randomness import derive
+from graphquilt.method import diffusion, handles, landmarks, partitioning
+from graphquilt.method.arcs import Arcs
+from graphquilt.method.landmarks import LinkList
+from graphquilt.pipeline.common import CoarseVectors, Links, Nodes, Vectors, locate
+from graphquilt.pipeline.frame import positions, rows_of_piece
+from graphquilt.pipeline.layout import layout
+
+_MOST_LINKS_TO_A_HUB = 32_768
+"""Every landmark may link to one hub, whose piece would then have to gather them all. It gets a sample."""
+
+
+class Sent(Outputs):
+    nodes: Table[Nodes]
+    own: LinkList
+    incoming: Shuffle[LinkList]
+    """For each piece, the links to its landmarks from those of other pieces."""
+
+
+@step("frame", per="piece")
+def send_links(task: Task, links: Table[Links], nodes: Table[Nodes]) -> Sent:
+    """Send each link to the piece at its far end, since a link pulls both ways."""
+    shards, pieces = layout(task.spec).shards, layout(task.spec).pieces
+
+    def pieces_of(ends: I64) -> I32:
+        return locate(handles.numbers(ends), shards)[0] // np.int32(shards // pieces)
+
+    rows = rows_of_piece(task, links.lengths)
+    known = nodes.gather_grouped(*rows)
+    own = LinkList.of(known.handles, links.gather_grouped(*rows).links)
+    leaving = own.take(np.flatnonzero(pieces_of(own.heads) != task.index))
+    leaving = leaving.thinned(-(-_MOST_LINKS_TO_A_HUB // pieces))
+    return Sent(Table.write(task, known), own, Shuffle.by(leaving, pieces_of(leaving.heads), pieces))
+
+
+class Piece(Columns):
+    """The arcs of a piece's landmarks. They lead to its own rows, and then to those of its neighbours."""
+
+    lengths: I64
+    heads: I32
+    weights: Weights
+    types: I32
+    """Of every row."""
+    bounds: I64
+    """With `rows_there`, this says where the neighbours are in a table with a part for each piece."""
+    rows_there: I32
+
+    def arcs(self) -> Arcs:
+        return Arcs(bounds_of(self.lengths), self.heads, self.weights)
+
+    def arcs_for_the_cut(self) -> Arcs:
+        return partitioning.tie_types_together(self.arcs(), self.types)
+
+    def table(self, own: Table[Vectors], others: Table[CoarseVectors]) -> I8:
+        """The vectors of all the rows."""
+        table, count = fixed_point.empty_table(len(self.types)), len(self.lengths)
+        table[:count] = fixed_point.from_codes(own.read().codes)
+        gathered = others.gather_grouped(self.bounds, self.rows_there)
+        fixed_point.set_from_coarse(table, np.arange(count, len(table), dtype=np.int32), gathered.codes)
+        return table
+
+
+class Round(Outputs):
+    """The vectors of a piece's landmarks after a round."""
+
+    vectors: Table[Vectors]
+    coarse: Table[CoarseVectors]
+
+
+def _written(task: Task, table: I8) -> tuple[Table[Vectors], Table[CoarseVectors]]:
+    coarse = quantization.coarsen(fixed_point.as_floats(table))
+    return Table.write(task, Vectors(fixed_point.as_codes(table))), Table.write(task, CoarseVectors(coarse))
+
+
+class Started(Round):
+    piece: Piece
+
+
+@step("frame", per="piece", threaded=True)
+def start_piece(
+    task: Task,
+    nodes: Table[Nodes],
+    own: LinkList,
+    incoming: Shuffle[LinkList],
+    links: Table[Links],
+    last_night: Table[Vectors],
+) -> Started:
+    """Turn the piece's links into arcs, and start from last night's vectors or with one round of diffusion.
+
+    That round needs no exchange, because any task can make any landmark's random vector.
+    """
+    counts = links.lengths
+    known, piece = _arrange(task, nodes.read().handles, own.joined(incoming.rows), counts)
+    if task.spec.continues:
+        codes = last_night.gather_grouped(*rows_of_piece(task, counts)).codes
+        table = diffusion.last_nights_table(codes, task.threads)
+    else:
+        seed = derive(task.spec.settings.seed, "frame")
+        table = diffusion.random_table(handles.numbers(known), seed, task.threads)
+        table = diffusion.diffuse(1, piece.arcs(), table, task.threads)
+    return Started(*_written(task, table), piece)
+
+
+def _arrange(task: Task, own: I64, links: LinkList, counts: I64) -> tuple[I64, Piece]:
+    """The handles of all the piece's rows, and the piece. Its neighbours are put in order of position."""
+    ends = np.concatenate([own, links.tails, links.heads])
+    firsts, rows = distinct(ends)
+    theirs = positions(ends.take(firsts[len(own) :]), counts)
+    by_position = np.argsort(theirs)
+    order = np.concatenate([np.arange(len(own)), len(own) + by_position])
+    known, theirs = ends.take(firsts.take(order)), theirs.take(by_position)
+    tails, heads = inverse(order).take(rows[len(own) :]).reshape(2, -1)
+    arcs = landmarks.link_graph(tails, heads, links.counts, known, len(own))
+
+    starts = bounds_of(counts)[:: len(counts) // layout(task.spec).pieces]
+    bounds = np.searchsorted(theirs, starts)
+    rows_there = (theirs - starts[:-1].repeat(np.diff(bounds))).astype(np.int32)
+    return known, Piece(arcs.counts(), arcs.heads, arcs.weights, handles.types(known), bounds, rows_there)
+
+
+@step("frame", per="piece", threaded=True)
+def diffuse(task: Task, turn: int, piece: Piece, own: Table[Vectors], others: Table[CoarseVectors]) -> Round:
+    """Mix each landmark's vector with those that it is linked to."""
+    table = diffusion.diffuse(turn, piece.arcs(), piece.table(own, others), task.threads)
+    return Round(*_written(task, table))
+
+
+@step("frame", per="piece", threaded=True)
+def blur(task: Task, piece: Piece, own: Table[Vectors], others: Table[CoarseVectors]) -> Round:
+    """Blur the frame, so that the bisection follows its coarse structure."""
+    table = diffusion.blur(piece.arcs_for_the_cut(), piece.table(own, others), piece.types, task.threads)
+    return Round(*_written(task, table))
+
+
+class Agreement(Facts):
+    """How well last night's vectors suit tonight's links: see `diffusion.agreement`."""
+
+    score: float
+
+
+class Placed(Round):
+    agreement: Agreement
+
+
+@step("frame", per="piece")
+def place_newcomers(
+    task: Task, nodes: Table[Nodes], piece: Piece, own: Table[Vectors], others: Table[CoarseVectors]
+) -> Placed:
+    """Put each landmark that had no vector last night among its neighbours."""
+    arcs, table = piece.arcs(), piece.table(own, others)
+    agreement = Agreement(score=diffusion.agreement(arcs, table, piece.types))
+    seed = derive(task.spec.settings.seed, "frame")
+    diffusion.place_newcomers(arcs, table, handles.numbers(nodes.read().handles), seed)
+    return Placed(*_written(task, table[: arcs.nodes]), agreement)

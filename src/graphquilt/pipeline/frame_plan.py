@@ -1,0 +1,46 @@
+"""The part of the plan that leads from the landmarks' links to the frame, in one task or in pieces."""
+
+from graphquilt.dataflow import own, total
+from graphquilt.dataflow.tasks import RunSpec
+from graphquilt.method.diffusion import BLURS, DIFFUSIONS
+from graphquilt.pipeline.frame import Frame, Linked, distribute_frame, make_frame
+from graphquilt.pipeline.frame_pieces import Round, blur, diffuse, place_newcomers, send_links, start_piece
+from graphquilt.pipeline.frame_seeds import (
+    bisect_region,
+    fit_regions,
+    label_piece,
+    mend_seeds,
+    send_to_regions,
+)
+from graphquilt.pipeline.layout import layout
+
+
+def embed_landmarks(spec: RunSpec, linked: Linked) -> Frame:
+    return _in_one_task(linked) if layout(spec).pieces == 1 else _in_pieces(spec, linked)
+
+
+def _in_one_task(linked: Linked) -> Frame:
+    framed = make_frame(linked.links, linked.nodes, linked.last_night)
+    return distribute_frame(framed.vectors, framed.seeds)
+
+
+def _in_pieces(spec: RunSpec, linked: Linked) -> Frame:
+    """The same work, with an exchange between the pieces for each round."""
+    sent = send_links(linked.links, linked.nodes)
+    started = start_piece(own(sent.nodes), sent.own, sent.incoming, linked.links, linked.last_night)
+    piece, agreement = started.piece, None
+    frame: Round = started
+    if spec.continues:
+        frame = placed = place_newcomers(own(sent.nodes), piece, own(frame.vectors), frame.coarse)
+        agreement = total(placed.agreement)
+    else:
+        for turn in range(2, DIFFUSIONS + 1):
+            frame = diffuse(turn, piece, own(frame.vectors), frame.coarse)
+
+    blurred = frame
+    for _ in range(BLURS):
+        blurred = blur(piece, own(blurred.vectors), blurred.coarse)
+    regions = fit_regions(sent.nodes, blurred.vectors, agreement)
+    grouped = send_to_regions(own(sent.nodes), own(blurred.vectors), regions)
+    labels = label_piece(bisect_region(grouped.points, regions), grouped.order)
+    return Frame(frame.vectors, seeds=mend_seeds(piece, labels))
