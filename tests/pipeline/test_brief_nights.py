@@ -79,6 +79,19 @@ def test_another_weighting_of_the_edges_makes_the_night_a_full_one(nights, first
     assert tonight.spec.continuation == "full"
 
 
+def test_a_new_node_is_trained_on_its_second_night_too(nights, first):
+    sources, targets = np.append(SOURCES, np.arange(NODES, NODES + 40)), np.append(TARGETS, np.arange(40))
+    second = nights.embed(edge_table(sources, targets), first)
+    third = nights.embed(edge_table(sources, targets), second)
+    assert (by_id(second)[0][NODES:] != by_id(third)[0][NODES:]).any(axis=1).all()
+
+
+def test_a_whole_new_region_makes_the_night_a_full_one(nights, first):
+    sources, targets = communities(200, degree=10)
+    edges = edge_table(np.append(SOURCES, sources + NODES), np.append(TARGETS, targets + NODES))
+    assert nights.embed(edges, first).spec.continuation == "full"
+
+
 @pytest.mark.parametrize("shape", SHAPES)
 def test_no_awkward_shape_is_refused_on_a_continued_night(tmp_path, shape):
     nights, edges = Nights(tmp_path), edge_table(*SHAPES[shape](2000))

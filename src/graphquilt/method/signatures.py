@@ -69,6 +69,13 @@ def merge(parts: U8, node_of_part: I32, nodes: int) -> U8:
     return signatures
 
 
+def as_changed(signatures: U8, nodes: Mask) -> U8:
+    """The signatures, with those of `nodes` altered so that no later one agrees with them."""
+    altered = signatures.copy()
+    altered[nodes, 0] = _NO_EDGES - 1
+    return altered
+
+
 def agreeing_lanes(before: U8, after: U8) -> I64:
     return np.asarray(np.count_nonzero(before == after, axis=1))
 

@@ -20,7 +20,7 @@ from graphquilt.pipeline.parse import Labels, list_labels, parse
 from graphquilt.pipeline.publish import Published, publish, write_manifest
 from graphquilt.pipeline.questions import Chosen, choose_questions
 from graphquilt.pipeline.scoring import rank_targets, score
-from graphquilt.pipeline.stale_cut import assign_stale, bid_for_stale, recall
+from graphquilt.pipeline.stale_cut import assign_stale, bid_for_stale, recall, review_new_nodes
 from graphquilt.pipeline.stitch import last_stitch, stitch
 from graphquilt.pipeline.train import Trained, train
 from graphquilt.settings import Frozen
@@ -116,10 +116,11 @@ def _train_stale_nodes(
     last_night = recall(numbered.nodes, history, numbered.size)
     voted = bid_for_stale(routed.arcs, numbered.nodes, degrees, history, last_night.owners)
     prices = price(joined(voted.sample), None)
+    size = review_new_nodes(total(voted.size))
     assigned = assign_stale(voted.nodes, voted.adjacency, voted.offers, voted.draws, prices, degrees, history)
     frame = last_night.vectors, last_night.offered, every(numbered.size)
     trained = refresh.train(assigned.members, assigned.loads, *frame)
 
     nodes = numbered.keys, degrees, numbered.signed, history
     published = refresh.publish(*nodes, labels, chosen.wanted, assigned.owners, trained.vectors)
-    return _Embedded(published, trained, [total(numbered.counts), total(voted.size)])
+    return _Embedded(published, trained, [total(numbered.counts), size])

@@ -15,7 +15,7 @@ from graphquilt.kernels.columns import F32, I8, I32, I64
 from graphquilt.kernels.grouping import bounds_of, renumber
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import multiply, unit
-from graphquilt.method import handles, schedules, starts, stitching
+from graphquilt.method import handles, schedules, signatures, starts, stitching
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.landmarks import LINKS
@@ -34,7 +34,7 @@ from graphquilt.pipeline.common import (
 )
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.frame import Owners
-from graphquilt.pipeline.history import History, last_vectors
+from graphquilt.pipeline.history import NEW, History, last_vectors
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.pack import _draw
 from graphquilt.pipeline.parse import Labels
@@ -181,4 +181,6 @@ def publish(
         refreshed.rows.base_bias,
     )
     nodes = NodeRows(keys, owners.partitions, owners.partitions, vectors, base_bias, degrees)
+    # Tonight a new node could not see its new neighbours in other partitions. Tomorrow it can.
+    signed = Signed(signatures.as_changed(signed.signatures, history.rows == NEW))
     return publish_shard(task, nodes, signed, history, labels, wanted.rows)

@@ -8,7 +8,7 @@ from typing import Annotated
 
 import numpy as np
 
-from graphquilt.dataflow import Facts, Outputs, Shuffle, Table, Task, step
+from graphquilt.dataflow import Facts, Outputs, Replan, Shuffle, Table, Task, step
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import I32, I64, Columns, Mask, Ragged, Weights, Width
 from graphquilt.kernels.grouping import group, renumber
@@ -26,6 +26,7 @@ from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.wanted import number_rows
 
 _SAMPLED_NODES = 65_536
+_MOST_EDGES_AMONG_NEW_NODES = 0.02
 _SHARE_OF_A_GROUP = 0.25
 """A new node with more than this share of new neighbours goes where they go, whatever it bid."""
 
@@ -61,6 +62,7 @@ class StaleArcs(Facts):
     arcs: int
     cut_arcs: int
     """Those between returning nodes that were in different partitions last night."""
+    among_new_nodes: int
 
 
 class Offers(Columns):
@@ -101,15 +103,25 @@ def bid_for_stale(
     bids = partitioning.bid(arcs, labels, np.zeros(arcs.nodes, np.bool_), shape.partitions, seed)
     bids[~history.stale] = partitioning.firm_bids(history.partitions[~history.stale])
 
+    among = _among(arcs, nodes, is_new)
     draws = np.where(is_new, hashes(task.spec.settings.seed, nodes) >> 32, 0).astype(np.int32)
     return StaleBids(
         nodes=Nodes(nodes),
         adjacency=Adjacency(arcs.counts(), arcs.heads, arcs.weights),
         offers=Offers(bids, is_new),
-        draws=Table.write(task, Draws(_highest_nearby(_among(arcs, nodes, is_new), draws))),
+        draws=Table.write(task, Draws(_highest_nearby(among, draws))),
         sample=sample_bids(task, bids, _arc_counts(degrees), is_final=True),
-        size=StaleArcs(arcs=len(arcs.heads), cut_arcs=cut_arcs),
+        size=StaleArcs(arcs=len(arcs.heads), cut_arcs=cut_arcs, among_new_nodes=len(among.heads)),
     )
+
+
+@step("cut", per="run")
+def review_new_nodes(task: Task, size: StaleArcs) -> StaleArcs | Replan:
+    """Ask for a full night if whole new regions have arrived, which old neighbours cannot place."""
+    if size.among_new_nodes > _MOST_EDGES_AMONG_NEW_NODES * 2 * task.spec.snapshot.edge_rows:
+        reason = f"over {_MOST_EDGES_AMONG_NEW_NODES:.0%} of its edges are between new nodes"
+        return Replan(task.spec.model_copy(update={"continuation": "full"}), reason)
+    return size
 
 
 def _arc_counts(degrees: Degrees) -> I64:
