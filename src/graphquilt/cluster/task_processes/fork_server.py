@@ -1,18 +1,23 @@
 """The process that loads the pipeline once, and forks a task process for each socket that it is sent."""
 
+import ctypes
 import gc
 import os
+import select
 import signal
 import socket
 import sys
 import traceback
 from contextlib import closing, suppress
 from pathlib import Path
+from typing import Final
 
 from graphquilt import logs
 from graphquilt.home import Home
 from graphquilt.runs.execution.executor import Executor
 from graphquilt.runs.pipeline_loader import Pipeline, load_pipeline
+
+KEEP_HEAP_SECONDS: Final = 10.0
 
 
 def main(home_path: str, name: str) -> None:
@@ -62,3 +67,14 @@ def _serve(line: socket.socket, home: Home, name: str, pipeline: Pipeline) -> No
         for request in line.makefile("rb"):
             expires, request = request.split(b" ", 1)
             line.sendall(executor.answer(request, float(expires)) + b"\n")
+            release_heap_if_idle(line)
+
+
+def release_heap_if_idle(line: socket.socket, seconds: float = KEEP_HEAP_SECONDS) -> None:
+    """The heap keeps its pages for the next task. If none comes soon, give them back to the machine."""
+    waiting = select.poll()
+    waiting.register(line, select.POLLIN)
+    if not waiting.poll(seconds * 1000):
+        gc.collect()
+        with suppress(AttributeError):  # Only glibc has this function.
+            ctypes.CDLL(None).malloc_trim(0)

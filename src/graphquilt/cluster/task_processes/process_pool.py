@@ -20,10 +20,10 @@ _ENVIRONMENT: Final = {
     "OPENBLAS_NUM_THREADS": "1",
     "MKL_NUM_THREADS": "1",
     "ARROW_IO_THREADS": "1",
-    # By default glibc returns large arrays to the kernel at once, and the next task faults them in again.
-    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
-    "MALLOC_TRIM_THRESHOLD_": str(512 << 20),
-    # NumPy asks for huge pages for its large arrays, but Numba does not. This makes malloc ask for both.
+    # By default glibc returns large arrays to the kernel at once, and the kernel must zero their pages again
+    # for the next ones. So all arrays come from the heap, which keeps what a task needs, in huge pages.
+    "MALLOC_MMAP_MAX_": "0",
+    "MALLOC_TRIM_THRESHOLD_": str(2 << 30),
     "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
     "ARROW_DEFAULT_MEMORY_POOL": "system",
 }
