@@ -15,9 +15,9 @@ import numpy as np
 
 import graphquilt
 from benchmarks.common import make_parser, print_table
+from graphquilt.pipeline.scan import vectors_of
 from graphquilt.reading.run import Run
 from graphquilt.reading.search import SMALL_TYPE
-from graphquilt.reading.shards import vectors_of
 
 FLOOR = 0.95
 

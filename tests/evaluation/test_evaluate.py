@@ -14,7 +14,6 @@ import graphquilt
 from graphquilt.cli import app
 from graphquilt.errors import BadInputError
 from graphquilt.evaluation.scores import MEANINGS, evaluate
-from graphquilt.export.writers import export
 from graphquilt.synth import Recipe, write_graph
 from tests.published_runs import publish, random_nodes, unit
 
@@ -56,7 +55,7 @@ def scored(home, graph, nodes):
 def test_the_scores_agree_with_the_referee(tmp_path, graph):
     ours = scored(tmp_path, graph, planted(graph, signal=0.3)).scores
     with graphquilt.open(tmp_path) as run:
-        export(run, tmp_path / "vectors")
+        run.export(tmp_path / "vectors")
     printed = subprocess.check_output([sys.executable, REFEREE, graph, tmp_path / "vectors"])
     assert set(ours) == set(MEANINGS)
     assert 0.2 < ours["community"] < 0.95

@@ -1,4 +1,3 @@
-from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import unquote
 
 import duckdb
@@ -13,10 +12,11 @@ from typer.testing import CliRunner
 import graphquilt
 from graphquilt import UnavailableError, UsageError
 from graphquilt.cli import app
-from graphquilt.export import writers as exporter
-from graphquilt.export.writers import export
+from graphquilt.export import bucket
+from graphquilt.export.places import open_place
 from graphquilt.inputs import s3
-from graphquilt.reading import shards
+from graphquilt.pipeline import scan
+from tests.export.looking import contents, download, uploads_under
 from tests.published_runs import bias_of, degree_of, publish, random_nodes
 
 NODES = random_nodes(product=[*range(600), -(2**63), 2**63 - 1], seller=[17])
@@ -24,9 +24,8 @@ TEXT = random_nodes(product=[1, 2], term=["007", "a b/c", "é\n%20"])
 
 
 @pytest.fixture
-def opened(tmp_path, monkeypatch):
+def opened(tmp_path):
     """Publishes the nodes as a new run, and opens it."""
-    monkeypatch.setattr(exporter, "_NODES_PER_JOB", (100, 100))
     runs = []
 
     def open_new(nodes):
@@ -51,28 +50,24 @@ def assert_holds(rows, nodes):
     np.testing.assert_allclose([found[key] for key in expected], list(expected.values()), atol=1e-4)
 
 
-def contents(folder):
-    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
-
-
 # pandas is no dependency of ours: once it is installed, PyArrow imports it in every process.
 READERS = {
     "pyarrow": lambda out: pq.read_table(out).to_pylist(),
     "hive": lambda out: ds.dataset(out, partitioning="hive").to_table().to_pylist(),
     "pandas": lambda out: pytest.importorskip("pandas").read_parquet(out).to_dict("records"),
-    "polars": lambda out: pl.read_parquet(out / "*/*.parquet").to_dicts(),
-    "duckdb": lambda out: duckdb.sql(f"from '{out}/*/*.parquet'").pl().to_dicts(),
+    "polars": lambda out: pl.read_parquet(out / "*.parquet").to_dicts(),
+    "duckdb": lambda out: duckdb.sql(f"from '{out}/*.parquet'").pl().to_dicts(),
 }
 
 
 @pytest.mark.parametrize("reader", READERS)
 def test_other_tools_read_the_folder(opened, out, reader):
-    assert export(opened(NODES), out) == 603
+    assert opened(NODES).export(out) == 603
     assert_holds(READERS[reader](out), NODES)
 
 
 def test_the_columns_are_the_documented_ones(opened, out):
-    export(opened(NODES), out, types=["seller"])
+    opened(NODES).export(out, types=["seller"])
     table = pq.read_table(out)
     vector = pa.list_(pa.float32(), 128)
     assert table.schema.types == [pa.string(), pa.int64(), vector, pa.int32(), pa.float32(), pa.int64()]
@@ -85,7 +80,23 @@ def test_the_columns_are_the_documented_ones(opened, out):
             "degree": degree_of(602),
         }
     ]
-    assert sorted(path.name for path in out.iterdir()) == ["_EXPORT", "_SUCCESS", "seller"]
+    assert [name[:4] for name in sorted(contents(out))] == ["_EXP", "_SUC", "int-"]
+
+
+@pytest.mark.parametrize("reader", ["pyarrow", "polars", "duckdb"])
+def test_half_precision_is_the_full_one_rounded(opened, out, reader):
+    (run := opened(NODES)).export(out / "full")
+    run.export(out / "half", precision="float16")
+    full, half = (np.array([row["vector"] for row in READERS[reader](out / n)]) for n in ("full", "half"))
+    assert np.array_equal(half, full.astype(np.float16))
+    assert pq.read_table(out / "half").schema.field("vector").type == pa.list_(pa.float16(), 128)
+
+
+def test_a_reader_of_one_type_can_skip_the_row_groups_of_the_others(opened, out):
+    opened(NODES).export(out)
+    files = ds.dataset(out).get_fragments()
+    [group] = (group for file in files for group in file.split_by_row_group(ds.field("type") == "seller"))
+    assert group.row_groups[0].num_rows == 1
 
 
 @pytest.mark.parametrize("reader", ["pyarrow", "hive", "duckdb"])
@@ -105,20 +116,23 @@ def test_any_type_name_stays_inside_the_export_and_comes_back(opened, out, reade
         "_SUCCESS",
     ]
     nodes = random_nodes(**{name: [1] for name in names})
-    export(opened(nodes), out)
+    (run := opened(nodes)).export(out, format="npy")
+    assert len(list(out.glob("[!._]*/ids.npy"))) == len(names)
+    run.export(out)
     assert list(out.parent.iterdir()) == [out]
     assert_holds(READERS[reader](out), nodes)
 
 
 def test_each_type_keeps_its_kind_of_id_and_the_whole_folder_still_reads(opened, out):
-    export(opened(TEXT), out)
-    for name in TEXT:
-        assert_holds(pq.read_table(out / name).to_pylist(), {name: TEXT[name]})
+    opened(TEXT).export(out)
+    for name, files in {"product": "int-*", "term": "string-*"}.items():
+        assert_holds(pl.read_parquet(out / files).to_dicts(), {name: TEXT[name]})
+    assert len(READERS["duckdb"](out)) == 5
     assert set(pq.read_table(out)["id"].to_pylist()) == {"1", "2", *TEXT["term"][0]}
 
 
 def test_numpy_files_load_without_pickles(opened, out):
-    export(opened(TEXT), out, format="npy")
+    opened(TEXT).export(out, format="npy")
     for name in TEXT:
         ids, vectors = (np.load(out / name / f"{what}.npy") for what in ("ids", "vectors"))
         rows = [{"type": name, "id": i, "vector": v} for i, v in zip(ids.tolist(), vectors, strict=True)]
@@ -126,7 +140,7 @@ def test_numpy_files_load_without_pickles(opened, out):
 
 
 def test_word2vec_text_has_one_word_for_each_node(opened, out):
-    export(opened(TEXT), out, format="word2vec", types=["term"])
+    opened(TEXT).export(out, format="word2vec", types=["term"])
     header, *lines = (line.split() for line in (out / "vectors.txt").read_text().splitlines())
     assert header == ["3", "128"]
     words = [(*map(unquote, word.split("/")), map(float, vector)) for word, *vector in lines]
@@ -159,114 +173,87 @@ def test_every_format_carries_the_bias_and_the_degree(opened, tmp_path, out, for
         np.testing.assert_allclose(biases, bias_of(ids, relation), atol=1e-6)
 
 
-def test_an_unknown_relation_leaves_the_older_export_alone(opened, out, monkeypatch):
-    export(run := opened(NODES), out)
-    monkeypatch.chdir(out)  # A folder that cannot be renamed is cleared first.
+def test_an_unknown_relation_leaves_the_older_export_alone(opened, out):
+    (run := opened(NODES)).export(out)
     before = contents(out)
     with pytest.raises(UsageError, match="no edges of the relation 'sold'"):
-        export(run, out, relation="sold")
+        run.export(out, relation="sold")
     assert contents(out) == before
 
 
-def test_parts_for_two_relations_do_not_mix(opened, out):
-    export(run := opened(NODES), out, relation="bought", part=(0, 2))
-    with pytest.raises(UsageError, match="another export"):
-        export(run, out, relation="viewed", part=(1, 2))
-
-
-@pytest.mark.parametrize("in_place", [False, True])
-def test_a_new_export_leaves_nothing_of_the_older(opened, out, monkeypatch, in_place):
-    export(opened(NODES), out)
-    if in_place:
-        monkeypatch.chdir(out)
+@pytest.mark.parametrize("format", ["parquet", "npy"])
+def test_a_new_export_leaves_nothing_of_the_older(opened, out, format):
+    opened(NODES).export(out, format=format)
     newer = random_nodes(1, shopper=[5])
-    export(opened(newer), out)
+    opened(newer).export(out)
     assert_holds(pq.read_table(out).to_pylist(), newer)
-    assert sorted(path.name for path in out.iterdir()) == ["_EXPORT", "_SUCCESS", "shopper"]
+    assert len(list(out.iterdir())) == 3
 
 
-@pytest.mark.parametrize("name", ["notes.txt", "product/mine.parquet", "_EXPORT"])
+def test_a_failed_export_leaves_the_older_one_whole(opened, place, monkeypatch):
+    opened(TEXT).export(place)
+    before, batches, run = contents(place), scan.batches, opened(NODES)
+
+    def failing(blobs, shard, *others):
+        yield from batches(blobs, shard, *others)
+        if shard == run.manifest.shards[3]:
+            raise UnavailableError("storage is down")
+
+    monkeypatch.setattr(scan, "batches", failing)
+    with pytest.raises(UnavailableError):
+        run.export(place)
+    assert contents(place) == before
+    assert not uploads_under(place)
+
+
+@pytest.mark.parametrize("name", ["notes.txt", "mine.parquet", "_EXPORT"])
 def test_a_place_with_other_files_is_refused_and_left_alone(opened, out, name):
     run = opened(NODES)
-    export(run, out)
+    run.export(out)
     (out / name).write_text("mine")
     before = contents(out)
     with pytest.raises(UsageError, match="which no export wrote"):
-        export(run, out)
+        run.export(out)
     assert contents(out) == before
 
 
-def test_a_failed_export_leaves_the_older_one_whole(opened, out, monkeypatch):
-    export(opened(TEXT), out)
-    before, batches = contents(out.parent), shards.batches
-
-    def failing(blobs, manifest, shard, *others):
-        if shard == 3:
-            raise UnavailableError("storage is down")
-        return batches(blobs, manifest, shard, *others)
-
-    monkeypatch.setattr(shards, "batches", failing)
-    with pytest.raises(UnavailableError):
-        export(opened(NODES), out)
-    assert contents(out.parent) == before
-
-
-def test_parts_add_up_and_only_the_last_marks_success(opened, out):
-    run = opened(NODES)
-    for part in (6, 0, 2, 2, 1, 3, 5, 4):
-        assert not (out / "_SUCCESS").exists()
-        export(run, out, part=(part, 7))
-    assert (out / "_SUCCESS").exists()
-    assert_holds(pq.read_table(out).to_pylist(), NODES)
-
-
-def test_parts_of_two_runs_do_not_mix(opened, out):
-    export(opened(NODES), out, part=(0, 2))
-    with pytest.raises(UsageError, match="another export, of run night-0"):
-        export(opened(TEXT), out, part=(1, 2))
-
-
-def download(url, folder):
-    for found in s3.list_under(url):
-        path = folder / found.url.removeprefix(f"{url}/")
-        path.parent.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(s3.read(found.url, found.etag, 0, found.size) if found.size else b"")
-    return folder
-
-
-def test_an_export_to_s3_replaces_the_older_and_spares_its_neighbours(opened, out, s3_url):
-    export(opened(TEXT), f"{s3_url}/vectors-old")
-    export(opened(TEXT), f"{s3_url}/vectors")
-    newer = random_nodes(1, **{"product": [*range(30_000)], "../a b%": [7]})
-    export(opened(newer), f"{s3_url}/vectors/")
+def test_an_export_to_s3_replaces_the_older_and_spares_its_neighbours(opened, out, s3_url, monkeypatch):
+    monkeypatch.setattr(bucket, "PART_BYTES", 5 << 20)
+    opened(TEXT).export(f"{s3_url}/vectors-old")
+    opened(TEXT).export(f"{s3_url}/vectors")
+    newer = random_nodes(1, **{"product": [*range(60_000)], "../a b%": [7]})
+    opened(newer).export(f"{s3_url}/vectors/")
     download(s3_url, out)
     assert_holds(pq.read_table(out / "vectors").to_pylist(), newer)
     assert (out / "vectors/_SUCCESS").exists()
     assert len(pq.read_table(out / "vectors-old")) == 5
 
 
-def test_a_broken_export_to_s3_has_no_marker_and_can_be_repeated(opened, out, s3_url, monkeypatch):
-    export(opened(TEXT), s3_url)
-    run = opened(NODES)
-    with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
-        patch.setattr(shards, "batches", lambda *_: 1 / 0)
-        export(run, s3_url)
-    assert [found.url for found in s3.list_under(s3_url)] == [f"{s3_url}/_EXPORT"]
-    export(run, s3_url)
-    assert_holds(pq.read_table(download(s3_url, out)).to_pylist(), NODES)
-
-
-def test_a_fleet_exports_to_s3_at_once(opened, out, s3_url):
-    run = opened(NODES)
-    with ThreadPoolExecutor(3) as fleet:
-        assert sum(fleet.map(lambda part: export(run, s3_url, part=(part, 3)), range(3))) == 603
-    assert (download(s3_url, out) / "_SUCCESS").exists()
-    assert_holds(pq.read_table(out).to_pylist(), NODES)
-
-
-def test_a_prefix_with_other_objects_is_refused(opened, tmp_path, s3_url):
-    (tmp_path / "notes").write_text("mine")
-    s3.upload(f"{s3_url}/notes", tmp_path / "notes")
+def test_a_prefix_with_other_objects_is_refused(opened, s3_url):
+    open_place(s3_url).touch("notes")
     with pytest.raises(UsageError, match="holds notes, which no export wrote"):
-        export(opened(NODES), s3_url)
+        opened(NODES).export(s3_url)
     assert len(s3.list_under(s3_url)) == 1
+
+
+@pytest.mark.parametrize(
+    ("url", "message"),
+    [
+        ("gs://bucket/out", "taken for a URL"),
+        ("s3:/bucket/out", "taken for a URL"),
+        ("s3://key:secret@bucket/out", "takes no credentials"),
+        ("", "not a usable name"),
+    ],
+)
+def test_other_urls_are_refused(opened, tmp_path, monkeypatch, url, message):
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(UsageError, match=message) as refusal:
+        opened(NODES).export(url)
+    assert "secret" not in str(refusal.value)
+
+
+def test_wrong_credentials_are_refused_and_not_quoted(opened, s3_url, monkeypatch):
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "hush")
+    with pytest.raises(UsageError, match="check the URL and the AWS_") as refusal:
+        opened(NODES).export(s3_url)
+    assert "hush" not in str(refusal.value)

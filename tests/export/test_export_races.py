@@ -1,46 +1,55 @@
 """However two exports to one place interleave, `_SUCCESS` never stands over wrong files."""
 
 import itertools
+import json
 import os
-import subprocess
-import sys
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
 from graphquilt.errors import UsageError
-from graphquilt.export.destinations import CLAIM, SUCCESS, WRITING, Bucket, Claim, Folder, exporting
-from graphquilt.inputs import s3
+from graphquilt.export import staging
+from graphquilt.export.bucket import Bucket
+from graphquilt.export.options import ExportOptions
+from graphquilt.export.places import TakenOverError, open_place
+from tests.export.looking import contents, exported_run
 
 
-def claim(run, parts=1):
+def draft(place, run):
     """Every run writes "shared", as NumPy exports do, and a file of its own, as Parquet exports do."""
-    return Claim(run_id=run, digest=run, parts=parts, files=("type/shared", f"type/{run}"))
+    for name in ("type/shared", run):
+        with place.drafting(name) as file:
+            file.write(run.encode())
+    return place.drafts[-2:]
 
 
-def export(out, claim, part=0, **options):
-    with exporting(out, claim, part, **options) as place:
-        for name in claim.files[part :: claim.parts]:
-            with place.writing(name) as path:
-                path.write_text(claim.run_id)
+def commit(place, run, drafts):
+    claim = staging.Claim.of(run, run, ExportOptions(place=""), drafts)
+    staging.clear(place, claim, drafts)
+    for each in drafts:
+        place.reveal([each])
+    staging.mark(place, claim, drafts)
 
 
-def try_export(out, claim, parts):
-    for part in parts:
-        with suppress(UsageError):
-            export(out, claim, part)
+def begun(out):
+    (place := open_place(out)).create()
+    staging.begin(place)
+    return place
+
+
+def export(out, run):
+    commit(place := begun(out), run, draft(place, run))
 
 
 def finished_run(out):
     """The run that `_SUCCESS` vouches for, once its files have been checked."""
-    place = Bucket(out, "") if out.startswith("s3://") else Folder(Path(out), "")
-    names = {name for name in place.names() if not name.startswith("_")}
-    if SUCCESS not in place.names():
+    if "_SUCCESS" not in (found := contents(out)):
         return None
-    claimed = Claim.model_validate_json(place.read(CLAIM))
-    assert {name: place.read(name).decode() for name in names} == dict.fromkeys(claimed.files, claimed.run_id)
-    return claimed.run_id
+    claim = json.loads(found["_EXPORT"])
+    files = {name: data.decode() for name, data in found.items() if not name.startswith("_")}
+    assert files == dict.fromkeys(claim["files"], claim["run_id"])
+    return claim["run_id"]
 
 
 class Interleaver:
@@ -48,7 +57,7 @@ class Interleaver:
 
     def __init__(self, monkeypatch):
         self.countdown, self.meanwhile, self.check = -1, None, None
-        operations = {s3: ["upload", "delete", "list_under"], Path: ["replace", "rename", "mkdir", "rmdir"]}
+        operations = {Bucket: ["_our_errors"], Path: ["replace", "mkdir", "rmdir", "exists", "read_bytes"]}
         for owner, names in operations.items():
             for name in names:
                 monkeypatch.setattr(owner, name, self._wrapped(getattr(owner, name)))
@@ -69,111 +78,97 @@ class Interleaver:
         return wrapped
 
 
-@pytest.mark.parametrize("kind", ["renamed", "in place", "s3"])
-@pytest.mark.parametrize(
-    ("earlier", "slow", "other"),
-    [
-        (claim("old"), claim("a"), claim("b")),
-        (claim("old"), claim("a"), claim("a")),
-        (claim("b", 2), claim("a"), claim("b", 2)),
-        (None, claim("a", 2), claim("b")),
-        (None, claim("a", 2), claim("b", 2)),
-    ],
-    ids=["two runs", "one run twice", "a part is repeated", "parts and a whole", "parts of two runs"],
-)
-def test_an_export_may_be_overtaken_at_any_step(request, tmp_path, monkeypatch, kind, earlier, slow, other):
-    root = request.getfixturevalue("s3_url") if kind == "s3" else tmp_path
-    if kind == "in place":
-        monkeypatch.setattr(Path, "is_mount", lambda _: True)
+@pytest.mark.parametrize("other", ["b", "old"])
+def test_an_export_may_be_overtaken_at_any_step(place, monkeypatch, other):
     interleaver = Interleaver(monkeypatch)
     for step in itertools.count():
-        out = f"{root}/{step}"
-        if earlier:
-            try_export(out, earlier, range(earlier.parts))
+        export(out := place, "old")
+        assert exported_run(out) == "old"
 
         def overtake(out=out):
-            try_export(out, other, range(other.parts))
+            export(out, other)
             interleaver.check = lambda: finished_run(out)
 
         interleaver.countdown, interleaver.meanwhile = step, overtake
-        try_export(out, slow, range(slow.parts))
+        with suppress(TakenOverError):
+            export(out, "a")
         was_overtaken = interleaver.countdown < 0
         interleaver.countdown, interleaver.check = -1, None
         if not was_overtaken:
             assert step > 5
-            assert finished_run(out) == "a"
+            assert exported_run(out) == "a"
             return
-        finished_run(out)
-        export(out, claim("next"))
-        assert finished_run(out) == "next"
+        # On S3 nothing can stop a deletion that was already on its way, which may take the mark.
+        assert finished_run(out) or out.startswith("s3://")
 
 
-def test_a_killed_export_does_not_block_a_folder(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    (tmp_path / f"{claim('a').writer_prefix}1").mkdir()
-    (tmp_path / f"{claim('a').writer_prefix}1" / "draft").touch()
-    export(".", claim("b"))
-    assert sorted(path.name for path in tmp_path.iterdir()) == [CLAIM, SUCCESS, "type"]
+def test_a_commit_may_be_repeated_by_another_worker_at_any_step(place, monkeypatch):
+    interleaver = Interleaver(monkeypatch)
+    for step in itertools.count():
+        export(out := f"{place}/{step}", "old")
+        drafts = draft(slow := begun(out), "a")
+
+        def repeat(out=out, marker=slow.marker, drafts=drafts):
+            with suppress(TakenOverError):  # The slow one has already finished.
+                commit(open_place(out, marker), "a", drafts)
+            assert finished_run(out) == "a"
+
+        interleaver.countdown, interleaver.meanwhile = step, repeat
+        with suppress(TakenOverError):
+            commit(slow, "a", drafts)
+        was_overtaken, interleaver.countdown = interleaver.countdown < 0, -1
+        assert finished_run(out) == "a" or (was_overtaken and out.startswith("s3://"))
+        if not was_overtaken:
+            return
 
 
-def test_an_interrupted_export_to_s3_can_be_repeated_and_names_its_marker_to_others(s3_url):
-    with pytest.raises(KeyboardInterrupt), exporting(s3_url, claim("a"), 0):
-        raise KeyboardInterrupt
-    export(s3_url, claim("a"))
-    with pytest.raises(UsageError, match=f"delete {s3_url}/{WRITING}") as refusal:
-        export(s3_url, claim("b"))
-    assert finished_run(s3_url) == "a"
-    s3.delete(str(refusal.value).split()[-1])
-    export(s3_url, claim("b"))
-    assert finished_run(s3_url) == "b"
+def test_drafts_are_invisible_and_those_of_a_killed_export_go_with_the_next(place):
+    export(place, "old")
+    draft(begun(place), "killed")
+    assert finished_run(place) == "old"
+    export(place, "next")
+    assert exported_run(place) == "next"
 
 
-@pytest.mark.parametrize("url", ["gs://bucket/out", "s3:/bucket/out"])
-def test_other_urls_are_refused(tmp_path, monkeypatch, url):
-    monkeypatch.chdir(tmp_path)
-    with pytest.raises(UsageError, match="taken for a URL"):
-        export(url, claim("a"))
+def test_a_second_attempt_at_a_file_leaves_nothing_whether_it_is_early_or_late(place):
+    zombie = open_place(place, (writer := begun(place)).marker)
+    drafts = draft(writer, "a")
+    early = draft(zombie, "a")
+    commit(writer, "a", drafts)
+    with pytest.raises(TakenOverError):
+        draft(zombie, "a")
+    with pytest.raises(TakenOverError):
+        zombie.reveal(early)
+    assert exported_run(place) == "a"
 
 
-def test_an_export_to_s3_can_take_over_from_a_killed_one(s3_url, caplog):
-    with pytest.raises(KeyboardInterrupt), exporting(s3_url, claim("a"), 0):
-        raise KeyboardInterrupt
-    export(s3_url, claim("a"))
-    assert f"{s3_url}/{WRITING}" in caplog.text
-    export(s3_url, claim("b"), take_over=True)
-    export(s3_url, claim("c"))
-    assert finished_run(s3_url) == "c"
+def test_an_export_that_has_lost_a_draft_spares_the_older(place):
+    export(place, "old")
+    drafts = draft(writer := begun(place), "a")
+    writer.withdraw()
+    writer.announce()
+    with pytest.raises(TakenOverError):
+        commit(writer, "a", drafts)
+    assert finished_run(place) == "old"
 
 
-def test_the_draft_of_a_killed_export_is_removed_by_the_next_and_a_live_one_is_not(tmp_path):
-    out = str(tmp_path / "out")
-    killed = "import os, sys; from tests.export.test_export_races import *\n"
-    killed += "with exporting(sys.argv[1], claim('a'), 0): os._exit(0)"
-    subprocess.run([sys.executable, "-c", killed, out], check=True, cwd=Path(__file__).parents[2])
-    [dead] = tmp_path.iterdir()
-    with exporting(out, claim("b"), 0):
-        [live] = tmp_path.iterdir()
-        export(out, claim("c"))
-        assert live.exists() and not dead.exists()
-    assert [path.name for path in tmp_path.iterdir()] == ["out"]
-
-
-def test_the_old_export_stays_if_the_new_one_cannot_be_renamed_into_place(tmp_path, monkeypatch):
-    def rename(path, target):
-        if path.name == "new":
-            raise OSError("no room")
-        return path.replace(target)
-
-    export(out := str(tmp_path / "out"), claim("a"))
-    monkeypatch.setattr(Path, "rename", rename)
-    with pytest.raises(UsageError, match="no room"):
-        export(out, claim("b"))
-    assert finished_run(out) == "a"
+def test_nothing_outside_a_folder_is_deleted_whatever_its_claim_lists(tmp_path):
+    (tmp_path / "mine").mkdir()
+    (tmp_path / "mine/notes").touch()
+    (out := tmp_path / "out").mkdir()
+    files = ["../mine/notes", str(tmp_path / "mine/notes"), "link/notes"]
+    (out / "_EXPORT").write_text(json.dumps({"run_id": "", "digest": "", "files": files}))
+    (out / "link").symlink_to(tmp_path / "mine")
+    with pytest.raises(UsageError, match="holds link"):
+        export(str(out), "a")
+    (out / "link").unlink()
+    export(str(out), "a")
+    assert (tmp_path / "mine/notes").exists()
 
 
 def test_every_file_is_synced_before_success_is(tmp_path, monkeypatch):
     synced = []
     monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
-    export(str(out := tmp_path / "out"), claim("a"))
-    before = synced[: synced.index((out / SUCCESS).stat().st_ino)]
-    assert {path.stat().st_ino for path in out.rglob("*") if path.name != SUCCESS} <= set(before)
+    export(str(out := tmp_path / "out"), "a")
+    before = synced[: synced.index((out / "_SUCCESS").stat().st_ino)]
+    assert {path.stat().st_ino for path in out.rglob("*") if path.name != "_SUCCESS"} <= set(before)

@@ -17,7 +17,6 @@ from typer.testing import CliRunner
 import graphquilt
 from graphquilt import UsageError
 from graphquilt.cli import app
-from graphquilt.export.writers import export
 from graphquilt.reading import search
 
 ORDERS = [(f"s{s}", s % 2 * 10 + (s // 2 + k) % 5) for s in range(12) for k in range(3)]
@@ -62,7 +61,7 @@ def test_its_vectors_can_be_exported(home, tmp_path, format):
         lambda run, _: run.degrees("product", ["0"]),
         lambda run, _: run.find("product", ["0"], "bought"),
         lambda run, _: run.similar("product", "0", with_bias=True),
-        lambda run, out: export(run, out, relation="bought"),
+        lambda run, out: run.export(out, relation="bought"),
     ],
 )
 def test_asking_for_its_bias_says_why_there_is_none(run, tmp_path, ask):

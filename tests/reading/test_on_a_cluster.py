@@ -6,7 +6,6 @@ import numpy as np
 import pyarrow.parquet as pq
 
 import graphquilt
-from graphquilt.export.writers import export
 from graphquilt.home import Home
 from graphquilt.home.setup import create_reader
 from graphquilt.runs.ledger import Ledger
@@ -30,5 +29,5 @@ def test_a_reader_carries_on_without_a_storage_node_or_the_catalog(cluster, tmp_
 
         cluster.kill("store-1", *cluster.names("catalog"))
         np.testing.assert_allclose(run.vectors("product", ids), vectors, atol=1e-4)
-        export(run, tmp_path / "vectors")
+        run.export(tmp_path / "vectors")
     assert sorted(pq.read_table(tmp_path / "vectors")["id"].to_pylist()) == ids

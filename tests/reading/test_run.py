@@ -8,6 +8,7 @@ import pytest
 import graphquilt
 from graphquilt import UnknownNodeError, UsageError
 from graphquilt.home import Home
+from graphquilt.pipeline.scan import vectors_of
 from graphquilt.reading import pin, shards
 from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.folder import FolderBlobs
@@ -144,7 +145,7 @@ def test_a_scan_gives_each_node_once_with_the_vector_of_a_lookup(run):
     assert sum(map(len, run.scan())) == sum(len(ids) for ids, _ in NODES.values())
     terms = pa.Table.from_batches(run.scan("term")).combine_chunks().to_batches()[0]
     assert sorted(terms["id"].to_pylist()) == sorted(NODES["term"][0])
-    np.testing.assert_array_equal(shards.vectors_of(terms), run.vectors("term", terms["id"]))
+    np.testing.assert_array_equal(vectors_of(terms), run.vectors("term", terms["id"]))
 
 
 def test_a_reader_stays_on_its_run(run, tmp_path):

@@ -1,13 +1,16 @@
-"""The `export` command."""
+"""The `export` command, and what `run` and `promote` say about a run's own export."""
 
-import re
-from typing import Annotated, Literal
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 import graphquilt
-from graphquilt.cli.options import HomeOption, RunOption
-from graphquilt.errors import UsageError
+from graphquilt.cli.options import HomeOption, PrecisionOption, RunOption
+from graphquilt.errors import GraphquiltError, UsageError
+from graphquilt.export.options import ExportOptions, Format, Precision, place_named
+
+if TYPE_CHECKING:
+    from graphquilt.runs.exporting.records import ExportRecord
 
 
 def export(
@@ -22,29 +25,44 @@ def export(
     relation: Annotated[
         str | None, typer.Option(help="Give biases and degrees for this relation only.")
     ] = None,
-    format: Annotated[
-        Literal["parquet", "npy", "word2vec"], typer.Option(help="The kind of files to write.")
-    ] = "parquet",
-    part: Annotated[str, typer.Option(metavar="I/N", help="Write share I of N, counted from 0.")] = "0/1",
-    take_over: Annotated[
-        bool, typer.Option("--take-over", help="In S3, displace an export that was killed.")
-    ] = False,
+    format: Annotated[Format, typer.Option(help="The kind of files to write.")] = "parquet",
+    precision: PrecisionOption = "float32",
+    here: Annotated[bool, typer.Option("--here", help="Write from this machine, not the fleet.")] = False,
 ) -> None:
     """Write a run's vectors, biases and degrees as files."""
-    from graphquilt.export.writers import export
+    from graphquilt.cli.progress import say
 
-    if not (share := re.fullmatch(r"(\d+)/(\d+)", part)):
-        raise UsageError(f"--part must look like 3/16, found {part!r}")
     with graphquilt.open(home, run_id) as run:
-        written = export(
-            run,
-            out,
-            types=types or (),
-            relation=relation,
-            format=format,
-            part=(int(share[1]), int(share[2])),
-            take_over=take_over,
+        written = run.export(
+            out, types=types or (), relation=relation, format=format, precision=precision, here=here, say=say
         )
     typer.echo(f"exported {written:,} vectors of run {run.id} to {out}")
     if not run.has_bias:
         typer.echo("note: an older version published this run, so it has no biases or degrees", err=True)
+
+
+def checked_options(out: str | None, precision: Precision) -> ExportOptions | None:
+    """The options of a run's own export. A place that cannot take it is refused now, before any work."""
+    if out is None:
+        if precision != "float32":
+            raise UsageError("--precision is that of an export, so it needs --export")
+        return None
+    from graphquilt.export import places, staging
+
+    options = ExportOptions(place=place_named(out), precision=precision)
+    staging.check(places.open_place(options.place))
+    return options
+
+
+def announce(export: "ExportRecord", *, is_published: bool) -> None:
+    """Say how a run's own export ended. It is an error if the run is published and the export is not."""
+    place = export.options.place
+    if export.state == "complete":
+        typer.echo(f"exported {export.vectors:,} vectors to {place}")
+    elif not is_published:
+        typer.echo(f"nothing was exported to {place}, because {export.reason}", err=True)
+    else:
+        advice = ". Repeat the command to try the export again" if export.state == "failed" else ""
+        raise GraphquiltError(
+            f"run {export.run_id} is published, but not exported to {place}: {export.reason}{advice}"
+        )

@@ -16,6 +16,7 @@ from rich.text import Text
 
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.pipeline.facts import Holdout
+from graphquilt.runs.exporting.records import ExportStatus
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import Progress, RunRecord
 from graphquilt.runs.status import RunStatus, StageStatus, concerns, seconds_left, stages, why_queued
@@ -71,6 +72,8 @@ def print_status(status: RunStatus) -> None:
         print(f"{status.nodes:,} nodes, {status.edges:,} edges, digest {status.digest}")
     if status.holdout:
         print(_describe_holdout(status.holdout))
+    for export in status.exports:
+        print(_describe_export(export))
     allowed = status.settings.max_alignment_error
     worst = f"; worst alignment error {max(errors):.3f} of {allowed} allowed" if errors else ""
     print(f"{saved} of {len(status.partitions)} partition(s) saved{worst}\n")
@@ -92,6 +95,16 @@ def _describe_holdout(holdout: Holdout) -> str:
         f"Recall@20 on {holdout.edges:,} held-out edges: {holdout.recall:.3f} "
         f"(standard error {holdout.standard_error:.3f}), and {holdout.popular_recall:.3f} by popularity alone"
     )
+
+
+def _describe_export(export: ExportStatus) -> str:
+    line = f"export to {export.options.place}: {export.state}" + (
+        f" ({export.reason})" if export.reason else ""
+    )
+    if not export.done:
+        return line
+    shards = f"{export.done:,} of {export.tasks:,} shards"
+    return f"{line}; {shards}, {export.bytes / 1e6:,.1f} MB in {export.seconds:,.1f} s"
 
 
 def print_table(rows: Sequence[Mapping[str, object]]) -> None:

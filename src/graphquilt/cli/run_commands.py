@@ -10,7 +10,8 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from graphquilt.cli import input_options
-from graphquilt.cli.options import HomeOption, JsonOption, RunOption
+from graphquilt.cli.export import announce, checked_options
+from graphquilt.cli.options import HomeOption, JsonOption, PrecisionOption, RunOption
 from graphquilt.errors import GraphquiltError, UnavailableError
 
 if TYPE_CHECKING:
@@ -39,6 +40,10 @@ def run(
     fresh: Annotated[bool, typer.Option("--fresh", help="Ignore the previous run.")] = False,
     no_promote: Annotated[bool, typer.Option("--no-promote", help="Hold it until `promote`.")] = False,
     deadline: Annotated[str | None, typer.Option(help="Fail it after so long, such as 6h or 90m.")] = None,
+    export: Annotated[
+        str | None, typer.Option(help="Also write Parquet to this folder or s3:// URL.")
+    ] = None,
+    precision: PrecisionOption = "float32",
     workers: Annotated[int | None, typer.Option(min=1, help="Embedded only; by default one a core.")] = None,
     column: input_options.Columns = None,
     default: input_options.Defaults = None,
@@ -54,6 +59,7 @@ def run(
     place = Home(home)
     csv = {"csv_ids": csv_ids, "csv_header": csv_header, "csv_delimiter": csv_delimiter}
     reading = input_options.input_settings(place.config.input, column, default, **csv)
+    exporting = checked_options(export, precision)
     with ExitStack() as stack:
         catalog, pool = stack.enter_context(closing(place.catalog())), None
         if place.cluster is None:
@@ -62,6 +68,7 @@ def run(
             logs.configure(place.log_file)
 
         from graphquilt.cli.progress import say, showing_progress
+        from graphquilt.runs.exporting.client import ExportClient
         from graphquilt.runs.ledger import Ledger
         from graphquilt.runs.submission import Request, Submitter, new_run_id
 
@@ -71,17 +78,24 @@ def run(
         request = Request(graph, run_id, given, fresh, promote=not no_promote, deadline=seconds)
         ledger, blobs = Ledger(catalog), stack.enter_context(closing(place.blobs()))
         submitter = Submitter(ledger, blobs, place.config.model_copy(update={"input": reading}), say)
+        exports = ExportClient(ledger, blobs, say, has_fleet=pool is None)
         with _on_ctrl_c(_NOT_SUBMITTED.format(run_id=run_id)):
             record = stack.enter_context(submitter.submitted(request))
+            exported = exports.request_with(record, exporting)
         fate = (_STOPPED if pool else _GOES_ON) + _HOW_TO_CANCEL
-        with _on_ctrl_c(fate.format(run_id=run_id, home=home)), showing_progress(ledger, record):
+        stack.enter_context(_on_ctrl_c(fate.format(run_id=run_id, home=home)))
+        with showing_progress(ledger, record):
             if pool:
                 from graphquilt.cluster.embedded import Embedded, default_workers
 
                 slots = workers or default_workers(record)
                 Embedded(place, ledger, blobs, pool).carry_out(record, slots, say)
             record = submitter.wait(record.id)
-    _announce(record, home)
+        _announce(record, home)
+        if exported:
+            announce(exports.wait(exported), is_published=record.state == "published")
+    if record.exit_code:
+        raise typer.Exit(record.exit_code)
 
 
 def status(
@@ -153,14 +167,22 @@ def cancel(run_id: RunArgument, home: HomeOption) -> None:
 
 
 def promote(run_id: RunArgument, home: HomeOption) -> None:
-    """Make a held run the current one, atomically."""
-    with _ledger(home) as ledger:
+    """Make a held run the current one, atomically, and export it if `run` was given --export."""
+    from graphquilt.cli.progress import say
+    from graphquilt.home import Home
+    from graphquilt.runs.exporting.client import ExportClient
+
+    with _ledger(home) as ledger, closing(Home(home).blobs()) as blobs, ExitStack() as stack:
         before = ledger.current()
         ledger.promote(run_id)
         typer.echo(f"run {run_id} is current")
         if before and before.order > ledger.run(run_id).order:
             undo = f"`graphquilt rollback {before.id}` undoes this"
             typer.echo(f"warning: it replaced run {before.id}, which is newer; {undo}", err=True)
+        exports = ExportClient(ledger, blobs, say, has_fleet=Home(home).cluster is not None)
+        if export := exports.request_with(ledger.run(run_id), None):
+            stack.callback(ledger.hold(run_id).release)
+            announce(exports.wait(export), is_published=True)
 
 
 def rollback(
@@ -220,7 +242,7 @@ def _on_ctrl_c(message: str) -> Iterator[None]:
 def _announce(record: "RunRecord", home: Path) -> None:
     if record.facts is None:
         typer.echo(f"error: run {record.id} {record.state}: {record.reason}", err=True)
-        raise typer.Exit(record.exit_code)
+        return
     facts = record.facts
     typer.echo(f"{record.state} run {record.id}: {facts.nodes:,} nodes, digest {facts.digest[:16]}")
     if record.restarted:
@@ -228,5 +250,3 @@ def _announce(record: "RunRecord", home: Path) -> None:
     if record.state == "held":
         typer.echo(f"To make it current: graphquilt promote {record.id} --home {home}", err=True)
         typer.echo(f"run {record.id} was {record.reason}", err=True)
-    if record.exit_code:
-        raise typer.Exit(record.exit_code)

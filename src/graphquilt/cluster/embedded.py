@@ -19,6 +19,7 @@ from graphquilt.home import Home
 from graphquilt.runs.execution.catalog_writer import DeposedError
 from graphquilt.runs.execution.driver import Driver
 from graphquilt.runs.execution.watchdog import Watchdog
+from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.maintenance import retention
 from graphquilt.runs.pipeline_loader import load_pipeline
@@ -42,13 +43,13 @@ class Embedded:
         self._home, self._ledger, self._blobs, self._pool = home, ledger, blobs, pool
 
     def carry_out(self, run: RunRecord, workers: int, say: Callable[[str], None]) -> None:
-        """Return once the run has ended, whether this process drove it or another did.
+        """Return once the run and its export have ended, whether this process drove it or another did.
 
         Processes that share a home take turns, by the same election that a cluster uses.
         """
         gc.freeze()  # The libraries' objects would make every full collection, and the exit, slow.
-        told = False
-        while self._ledger.run(run.id).state == "running":
+        told, exports = False, ExportClient(self._ledger, self._blobs, say, has_fleet=False)
+        while self._ledger.run(run.id).state == "running" or exports.due():
             term = election.campaign(
                 self._ledger.catalog, str(os.getpid()), "", seconds=LEASE_SECONDS, is_dead=_has_exited
             )
@@ -62,6 +63,7 @@ class Embedded:
                 if self._ledger.run(run.id).state == "running":
                     asyncio.run(self._drive(run, term, workers))
                 retention.fail_abandoned(self._ledger, term.fence)
+                exports.end_due()
                 retention.clean_up(self._ledger, self._blobs, term.fence, self._home.config.keep_runs)
             except* DeposedError:
                 say("this process was paused and lost its turn; it will wait for another")

@@ -17,7 +17,7 @@ from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.neighbours import address, find_neighbours
 from graphquilt.pipeline.pack import pack
 from graphquilt.pipeline.parse import Labels, list_labels, parse
-from graphquilt.pipeline.publish import Published, publish, write_manifest
+from graphquilt.pipeline.publish import Published, list_contents, publish, write_manifest
 from graphquilt.pipeline.questions import Chosen, choose_questions
 from graphquilt.pipeline.scoring import rank_targets, score
 from graphquilt.pipeline.stale_cut import assign_stale, bid_for_stale, recall, review_new_nodes
@@ -47,13 +47,12 @@ def plan(spec: RunSpec) -> list[Step]:
 
     # Score the vectors, and name everything in a manifest.
     shards = every(published.keys), every(published.vectors), every(published.degrees)
+    contents = list_contents(*shards, every(published.signatures), labels, counts)
     asked = chosen.questions, joined(published.ends)
     ranked = rank_targets(*asked, chosen.held_out_degrees, routed.known, published.listing, *shards[1:])
     holdout = score(*asked, joined(ranked), chosen.size, labels), chosen.unseen
-    contents = *shards, every(published.signatures), total(published.summary)
-    manifest = write_manifest(
-        *contents, total(trained.facts), trained.preview, labels, counts, *holdout, *statistics
-    )
+    summary = total(published.summary), total(trained.facts), trained.preview, counts
+    manifest = write_manifest(contents, *summary, *holdout, *statistics)
     return build(manifest, {"split": spec.snapshot.splits, **layout(spec).tasks})
 
 

@@ -21,6 +21,7 @@ from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.neighbours import Addresses
 from graphquilt.pipeline.parse import Labels
 from graphquilt.pipeline.published import (
+    Contents,
     Manifest,
     NodeRows,
     NodeType,
@@ -100,36 +101,18 @@ def publish_shard(
     )
 
 
-class Concluded(Outputs):
-    manifest: Kept[BlobRef]
-    preview: Kept[BlobRef]
-    facts: RunFacts
-
-
 @step("publish", per="run")
-def write_manifest(
+def list_contents(
     task: Task,
     keys: Sequence[BlobRef],
     vectors: Sequence[BlobRef],
     degrees: Sequence[BlobRef],
     signatures: Sequence[BlobRef],
-    likeness: Likeness,
-    trained: PartitionFacts,
-    previews: Table[Preview],
     labels: Labels,
     census: Census,
-    holdout: Holdout,
-    unseen: BlobRef,
-    *statistics: Frozen,
-) -> Concluded:
-    """Write the one blob that names all the others. To publish the run is then to point at that blob."""
-    nodes = sum(census.nodes.values())
-    counts = {"in partitions": trained.nodes, "published": sum(table.count for table in vectors)}
-    if set(counts.values()) != {nodes}:
-        raise BrokenPromiseError(f"the graph has {nodes} nodes, but the counts of vectors are {counts}")
-    if len(set(map(type, statistics))) < len(statistics):
-        raise TypeError("statistics are recorded under the names of their types, so no two may share a type")
-    manifest = Manifest(
+) -> Contents:
+    """List the shards, so that an export can be drafted while the run is being scored."""
+    return Contents(
         types=tuple(
             NodeType(name=n, textual=text, nodes=census.nodes[n]) for n, text in labels.types.items()
         ),
@@ -139,14 +122,44 @@ def write_manifest(
             Shard(keys=k, vectors=v, degrees=d, signatures=s)
             for k, v, d, s in zip(keys, vectors, degrees, signatures, strict=True)
         ),
+    )
+
+
+class Concluded(Outputs):
+    manifest: Kept[BlobRef]
+    preview: Kept[BlobRef]
+    facts: RunFacts
+
+
+@step("publish", per="run")
+def write_manifest(
+    task: Task,
+    contents: Contents,
+    likeness: Likeness,
+    trained: PartitionFacts,
+    previews: Table[Preview],
+    census: Census,
+    holdout: Holdout,
+    unseen: BlobRef,
+    *statistics: Frozen,
+) -> Concluded:
+    """Write the one blob that names all the others. To publish the run is then to point at that blob."""
+    nodes, shards = sum(census.nodes.values()), contents.shards
+    counts = {"in partitions": trained.nodes, "published": sum(shard.vectors.count for shard in shards)}
+    if set(counts.values()) != {nodes}:
+        raise BrokenPromiseError(f"the graph has {nodes} nodes, but the counts of vectors are {counts}")
+    if len(set(map(type, statistics))) < len(statistics):
+        raise TypeError("statistics are recorded under the names of their types, so no two may share a type")
+    manifest = Manifest(
+        **dict(contents),
         partition_count=len(previews.parts),
         night=night_number(task),
         preview=_merge_previews(task, previews),
         unseen=unseen,
         statistics={type(each).__name__: each.model_dump(mode="json") for each in statistics},
     )
-    digests = [blob.digest for blob in (*keys, *vectors, *degrees)]
-    content = [*labels.types.items(), manifest.relations, manifest.temperature, digests]
+    types = [(kind.name, kind.textual) for kind in contents.types]
+    content = [*types, contents.relations, contents.temperature, contents.digests]
     facts = RunFacts(
         nodes=nodes,
         edges=task.spec.snapshot.edge_rows,

@@ -54,7 +54,9 @@ class Shard(Frozen):
     """One section, by which the next night tells whose edges have changed. Older runs have none."""
 
 
-class Manifest(Frozen):
+class Contents(Frozen):
+    """All that it takes to read a run's vectors. It is known before the run has been scored."""
+
     types: tuple[NodeType, ...]
     """`Keys.types` are places in this list."""
     relations: tuple[str, ...] = ()
@@ -62,6 +64,22 @@ class Manifest(Frozen):
     temperature: float | None = None
     """What `method.bias` needs besides the shards' data. Runs of version 0.1 have no bias, and so none."""
     shards: tuple[Shard, ...]
+
+    @property
+    def digests(self) -> list[str]:
+        """The digests of all the shards' keys, then of their vectors, and then of their degrees."""
+        blobs = zip(*((shard.keys, shard.vectors, shard.degrees) for shard in self.shards), strict=True)
+        return [blob.digest for column in blobs for blob in column if blob]
+
+    def write(self, blobs: Blobs, space: str) -> BlobRef:
+        return blobs.put_sections(space, [self.model_dump_json().encode()])
+
+    @classmethod
+    def read(cls, blobs: Blobs, ref: BlobRef) -> Self:
+        return cls.model_validate_json(bytes(blobs.read_sections([(ref, 0)])[0]))
+
+
+class Manifest(Contents):
     partition_count: int | None = None
     """It is None in the runs whose shards have no signatures."""
     night: int = 0
@@ -87,13 +105,6 @@ class Manifest(Frozen):
         shards = finest * len(self.shards) >> 31
         counts = self._bucket_counts[shards]
         return shards, (finest * len(self.shards) * counts >> 31) % counts
-
-    def write(self, blobs: Blobs, space: str) -> BlobRef:
-        return blobs.put_sections(space, [self.model_dump_json().encode()])
-
-    @classmethod
-    def read(cls, blobs: Blobs, ref: BlobRef) -> Self:
-        return cls.model_validate_json(bytes(blobs.read_sections([(ref, 0)])[0]))
 
 
 @dataclass(frozen=True)

@@ -100,6 +100,7 @@ RATES: Final = (
     Rate("stitch-2", "stitch", _PA, "edges", 96, 1.3, 3.2, 6.5, 1.3, (_PA,), 12.2, 0.9),
     Rate("last_stitch", "stitch", _PA, "edges", 99, 1.3, 4.4, 6.5, 1.3, (_PA,), 13.3, 0.9),
     Rate("publish", "publish", _SH, "nodes", 27, 1.2, 4.8, 2.2, 1.0, (_PA,), 10.3, 0.4),
+    Rate("list_contents", "publish", "one", "shards", 0.02, 1.0, 0.0, 0.0, 1.0, (_SH,), 10.3, 0.0),
     Rate("rank_targets", "publish", _SC, "nodes", 10, 1.0, 0.0, 0.6, 1.0, (_IN, _SH), 10.3, 0.0),
     Rate("score", "publish", "one", "shards", 0.02, 1.0, 0.0, 0.0, 1.0, (_SH, _SC), 7.8, 0.0),
     Rate("write_manifest", "publish", "one", "shards", 0.02, 1.0, 0.0, 0.0, 1.0, (_SH, _PA), 7.8, 0.0),

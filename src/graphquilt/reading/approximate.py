@@ -23,8 +23,8 @@ from numpy.typing import NDArray
 from graphquilt.errors import UsageError
 from graphquilt.kernels.columns import F32
 from graphquilt.pipeline.published import NodeType
+from graphquilt.pipeline.scan import vectors_of
 from graphquilt.reading.ids import arrow_type
-from graphquilt.reading.shards import vectors_of
 from graphquilt.settings import DIMENSION
 
 if TYPE_CHECKING:

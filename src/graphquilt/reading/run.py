@@ -1,9 +1,10 @@
 """A published run, as `graphquilt.open` returns it."""
 
+import logging
 import os
 import threading
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from typing import NamedTuple, Self
 
@@ -12,15 +13,19 @@ import pyarrow as pa
 from numpy.typing import ArrayLike
 
 from graphquilt.errors import UnknownNodeError, UsageError
+from graphquilt.export.options import ExportOptions, Format, Precision, place_named
 from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
 from graphquilt.pipeline.published import Manifest, NodeType
+from graphquilt.pipeline.scan import BiasFormula, batches
 from graphquilt.reading import approximate, search, shards
 from graphquilt.reading.ids import Id, Ids, id_array, listed, unknown
 from graphquilt.reading.pin import Pin
 from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import Blobs
+
+log = logging.getLogger(__name__)
 
 _MOST_NAMES_IN_AN_ERROR = 20
 
@@ -83,7 +88,7 @@ class Run:
         biases, degrees = (places.biases, places.degrees) if formula else (None, None)
         return Found(known, vectors, places.partitions, biases, degrees)
 
-    def _locate(self, type: str, ids: Ids, formula: shards.BiasFormula | None) -> tuple[Mask, shards.Places]:
+    def _locate(self, type: str, ids: Ids, formula: BiasFormula | None) -> tuple[Mask, shards.Places]:
         """Whether each id is known, and the places of those that are."""
         asked = id_array(self.kind(type), ids)
         known = asked.is_valid().to_numpy(zero_copy_only=False, writable=True)
@@ -95,7 +100,7 @@ class Run:
         known[known.copy()] = there
         return known, shards.Places._make(column[there] for column in places)
 
-    def _locate_all(self, type: str, ids: Ids, formula: shards.BiasFormula | None) -> shards.Places:
+    def _locate_all(self, type: str, ids: Ids, formula: BiasFormula | None) -> shards.Places:
         ids = listed(ids)
         known, places = self._locate(type, ids, formula)
         if len(missing := np.flatnonzero(~known)):
@@ -103,13 +108,40 @@ class Run:
         return places
 
     def scan(self, type: str | None = None, relation: str | None = None) -> Iterator[pa.RecordBatch]:
-        """Every node, or those of one type, in batches that each hold one type. See `shards.schema`."""
-        types, formula = self.type_numbers([] if type is None else [type]), self.bias_formula(relation)
-        return (
-            batch
-            for shard in range(len(self.manifest.shards))
-            for _, batch in shards.batches(self.blobs, self.manifest, shard, types, formula)
+        """Every node, or those of one type, in batches that each hold one type. See `scan.schema`."""
+        numbers, formula = self.type_numbers([] if type is None else [type]), self.bias_formula(relation)
+        types = {number: self.manifest.types[number] for number in numbers}
+        return (b for shard in self.manifest.shards for _, b in batches(self.blobs, shard, types, formula))
+
+    def export(
+        self,
+        out: str | os.PathLike[str],
+        *,
+        types: Sequence[str] = (),
+        relation: str | None = None,
+        format: Format = "parquet",
+        precision: Precision = "float32",
+        here: bool = False,
+        say: Callable[[str], None] = log.info,
+    ) -> int:
+        """Write all types, or those named, to a folder or an s3:// URL, and return how many vectors that is.
+
+        On a cluster the fleet writes Parquet, unless `here` is set. `say` is given messages about progress.
+        """
+        from graphquilt.export.local import export_here
+        from graphquilt.runs.exporting.client import ExportClient
+
+        self.bias_formula(relation)  # An unknown relation or type is refused before the place is touched.
+        names = tuple(self.manifest.type_names[number] for number in self.type_numbers(list(types)) if types)
+        options = ExportOptions(
+            place=place_named(out), format=format, precision=precision, types=names, relation=relation
         )
+        pin = self._open_pin()
+        if pin.home.cluster and format == "parquet" and not here:
+            if pin.home.credentials.is_node:
+                return ExportClient(pin.ledger, pin.blobs, say, has_fleet=True).export(pin.record, options)
+            say(f"this machine is writing {options.place} alone, because a reader cannot give the fleet work")
+        return export_here(pin.blobs, self.manifest, self.id, self.digest, options).vectors
 
     def similar(
         self,
@@ -222,7 +254,7 @@ class Run:
             raise UnknownNodeError(f"no edge with any weight leads to a node that run {self.id} has")
         return (total / np.linalg.norm(total)).astype(np.float32)
 
-    def bias_formula(self, relation: str | None, *, required: bool = False) -> shards.BiasFormula | None:
+    def bias_formula(self, relation: str | None, *, required: bool = False) -> BiasFormula | None:
         """A run that has no bias gives None, or an error if the bias is required or a relation is named."""
         if self.manifest.temperature is None:
             if required or relation is not None:
@@ -232,12 +264,12 @@ class Run:
                 )
             return None
         if relation is None:
-            return shards.BiasFormula(self.manifest.temperature, None)
+            return BiasFormula(self.manifest.temperature, None)
         if relation not in self.relations:
             names = ", ".join(map(repr, self.relations[:_MOST_NAMES_IN_AN_ERROR])) or "none"
             more = " and more" if len(self.relations) > _MOST_NAMES_IN_AN_ERROR else ""
             raise UsageError(f"run {self.id} has no edges of the relation {relation!r}; it has {names}{more}")
-        return shards.BiasFormula(self.manifest.temperature, self.relations.index(relation))
+        return BiasFormula(self.manifest.temperature, self.relations.index(relation))
 
     def kind(self, type: str) -> NodeType:
         if type not in self.types:

@@ -9,8 +9,8 @@ from numpy.typing import NDArray
 
 from graphquilt.kernels.columns import F32
 from graphquilt.pipeline.published import NodeType
+from graphquilt.pipeline.scan import vectors_of
 from graphquilt.reading.ids import Id
-from graphquilt.reading.shards import vectors_of
 
 SMALL_TYPE: Final = 250_000
 """A type of this size takes 128 MB, and comparing a query with all of its vectors takes milliseconds."""

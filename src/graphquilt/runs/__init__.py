@@ -6,6 +6,7 @@ scheduling/        which task runs where and when: a state machine that does no 
 task_requests      the messages between the coordinator and a worker
 execution/         the I/O that carries out the schedule, on the coordinator and on a worker
 checks, promotion  whether a complete run becomes current, or is held
+exporting/         when a run is exported, and by whom
 status             what people are shown
 maintenance/       retention, and the checking of stored copies
 

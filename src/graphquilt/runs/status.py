@@ -9,6 +9,7 @@ from graphquilt.dataflow.tasks import Stage
 from graphquilt.errors import UsageError
 from graphquilt.pipeline.facts import Census, Holdout, PartitionFacts
 from graphquilt.runs import promotion
+from graphquilt.runs.exporting.records import Exports, ExportStatus
 from graphquilt.runs.ledger import LEADER, Ledger, progress_key
 from graphquilt.runs.records import PARTITION_STEP, Progress, Receipt, RunRecord, State, StepProgress
 from graphquilt.settings import Frozen, RunSettings
@@ -69,6 +70,7 @@ class RunStatus(Frozen):
     stages: list[StageStatus]
     steps: tuple[StepProgress, ...]
     partitions: list[PartitionStatus]
+    exports: list[ExportStatus]
 
 
 def chosen_run(ledger: Ledger, run_id: str | None) -> RunRecord:
@@ -110,6 +112,7 @@ def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
         stages=stages(run, progress),
         steps=progress.steps,
         partitions=_partitions(run, ledger.receipts(run, PARTITION_STEP)),
+        exports=[ExportStatus.model_validate(dict(e), extra="ignore") for e in Exports(ledger).all(run)],
     )
 
 

@@ -23,6 +23,7 @@ from distributed.scheduler import WorkerState, heartbeat_interval
 from pydantic import ValidationError
 
 from graphquilt.cluster.dask_engine import dask_setup
+from graphquilt.cluster.dask_engine.calls import Caller
 from graphquilt.cluster.dask_engine.dask_worker import perform, task_key
 from graphquilt.errors import describe
 from graphquilt.runs.scheduling import events
@@ -65,6 +66,7 @@ class DaskEngine(SchedulerPlugin):
 
     def __init__(self, scheduler: _Scheduler) -> None:
         self.address: str = scheduler.address
+        self.caller = Caller(scheduler)
         self._scheduler = scheduler
         self._listener: Callable[[events.Event], None] | None = None
         self._names: dict[str, str] = {}

@@ -13,6 +13,7 @@ from distributed import Worker, get_worker
 from tornado.ioloop import PeriodicCallback
 
 from graphquilt.cluster.dask_engine import dask_setup
+from graphquilt.cluster.dask_engine.calls import Callee
 from graphquilt.cluster.task_processes.process_pool import ProcessPool, TaskProcessError
 from graphquilt.errors import describe
 from graphquilt.runs.task_requests import LATE, REQUEST_EXPIRY_SECONDS, TaskFailure
@@ -123,8 +124,10 @@ async def working_for(
     worker = TaskWorker(
         address, pool, code_version, name=name, nthreads=slots, local_directory=str(folder), **listen
     )
+    callee = Callee(worker, pool)
     try:
         await asyncio.wait_for(worker, JOIN_SECONDS)
         yield worker
     finally:
+        callee.close()
         await asyncio.wait_for(worker.close(timeout=0.5, executor_wait=False), CLOSE_SECONDS)

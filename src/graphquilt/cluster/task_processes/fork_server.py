@@ -15,6 +15,7 @@ from typing import Final
 from graphquilt import logs
 from graphquilt.home import Home
 from graphquilt.runs.execution.executor import Executor
+from graphquilt.runs.exporting.records import EXPORT_REQUEST
 from graphquilt.runs.pipeline_loader import Pipeline, load_pipeline
 
 KEEP_HEAP_SECONDS: Final = 10.0
@@ -66,7 +67,12 @@ def _serve(line: socket.socket, home: Home, name: str, pipeline: Pipeline) -> No
         line.sendall(f"{os.getpid()} {pipeline.CODE_VERSION}\n".encode())
         for request in line.makefile("rb"):
             expires, request = request.split(b" ", 1)
-            line.sendall(executor.answer(request, float(expires)) + b"\n")
+            if request.startswith(EXPORT_REQUEST):
+                from graphquilt.export import tasks  # Most processes never need it.
+
+                line.sendall(tasks.answer(blobs, request.removeprefix(EXPORT_REQUEST)) + b"\n")
+            else:
+                line.sendall(executor.answer(request, float(expires)) + b"\n")
             release_heap_if_idle(line)
 
 

@@ -17,6 +17,7 @@ from typing import Final, TypeAlias
 from graphquilt.crashpoints import crash_point
 from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
 from graphquilt.inputs.stored import StoredGraphs
+from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored
 from graphquilt.runs.receipt_batches import scratch_prefix
 from graphquilt.runs.records import SPACE_PREFIX, RunRecord
@@ -63,7 +64,7 @@ def clean_up(ledger: Ledger, blobs: Blobs, fence: int, keep_runs: int) -> None:
 
 def _runs_and_holds(ledger: Ledger) -> tuple[list[Stored], set[str]]:
     """The records, and the spaces that are held. An unreadable one holds its own run and the one before."""
-    held = ledger.holds.spaces()
+    held = ledger.holds.spaces() | Exports(ledger).spaces_in_use()
     runs, unreadable = ledger.records()
     continued = {outline.continues for outline in unreadable.values()}
     held |= {outline.space for outline in unreadable.values()}
@@ -135,6 +136,7 @@ def _drop_scratch(ledger: Ledger, sweep: Sweep, record: RunRecord, spaces: set[s
 def _purge(ledger: Ledger, sweep: Sweep, stored: Stored, spaces: set[str], fence: int) -> None:
     for space in spaces:
         sweep(space, ())
+    Exports(ledger).erase(stored.record)
     ledger.erase(stored, fence)
 
 

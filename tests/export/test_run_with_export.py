@@ -1,0 +1,73 @@
+"""`run --export` from the command line, with the real pipeline."""
+
+import json
+import signal
+
+import pytest
+
+from graphquilt.home import Home
+from graphquilt.home.setup import create_reader
+from graphquilt.runs.records import CONTENTS_STEP
+from tests.export.looking import contents, exported_run
+from tests.faults.commands import Commands
+from tests.local_cluster import eventually
+
+
+@pytest.fixture
+def graph(tmp_path):
+    rows = (f"{node},{(node * step + 1) % 400}\n" for node in range(400) for step in (1, 7, 31))
+    (tmp_path / "edges.csv").write_text("src,dst\n" + "".join(rows))
+    return tmp_path / "edges.csv"
+
+
+def test_embedded_nights(graph, tmp_path):
+    commands, out = Commands(tmp_path / "home"), tmp_path / "out"
+    code, _, errors = commands.attempt("run", graph, "--export", graph)
+    assert code == 2 and "is a file" in errors and not commands.home.exists()
+
+    crashing = Commands(commands.home, {"GRAPHQUILT_CRASH_AT": "before-marking-export"})
+    assert crashing.attempt("run", graph, "--run-id", "a", "--export", out)[0] == -signal.SIGKILL
+    assert not (out / "_SUCCESS").exists()
+
+    # The next run mends that export, and its own waits for the promotion.
+    commands.do("run", graph, "--run-id", "b", "--export", out, "--precision", "float16", "--no-promote")
+    assert exported_run(out) == "a"
+    assert CONTENTS_STEP in [step["name"] for step in commands.ask("status", "--run", "b")["steps"]]
+    assert "`promote` will export it" in commands.do("status", "--run", "b")
+    assert "exported 400 vectors" in commands.do("promote", "b")
+    commands.do("export", tmp_path / "again", "--precision", "float16")
+    assert contents(out) == contents(tmp_path / "again")
+
+    commands.do("run", graph, "--run-id", "a", "--export", out)
+    assert exported_run(out) == "b"
+    commands.do("run", graph, "--run-id", "a", "--export", tmp_path / "other")
+    assert exported_run(tmp_path / "other") == "a"
+
+
+def test_a_cluster_exports_to_s3_while_a_worker_and_leaders_die(
+    idle_cluster, s3_url, graph, tmp_path, monkeypatch
+):
+    cluster, commands = idle_cluster, Commands(idle_cluster.home.path)
+    deaths = {"worker": "before-drafting-export", "coordinator": "after-revealing-export"}
+    for node in cluster.description.nodes:
+        role = node.name.split("-")[0]
+        monkeypatch.setenv("GRAPHQUILT_CRASH_AT", deaths.get(role, ""))
+        monkeypatch.setenv("GRAPHQUILT_CRASH_ONCE", str(tmp_path / role))
+        cluster.start(node.name)
+    monkeypatch.delenv("GRAPHQUILT_CRASH_AT")
+    cluster.wait_until_ready(*(node.name for node in cluster.description.nodes))
+
+    with commands.start("run", graph, "--run-id", "a", "--export", s3_url) as client:
+        eventually(lambda: (tmp_path / "worker").exists() or client.poll() is not None)
+        client.kill()
+    eventually(lambda: commands.ask("status")["exports"][0]["state"] == "complete")
+    assert all((tmp_path / role).exists() for role in deaths)
+    assert exported_run(s3_url) == "a"
+    assert "not-a-secret" not in json.dumps(commands.ask("status"))
+
+    code, _, errors = commands.attempt("export", tmp_path / "by-fleet")
+    assert (code, errors) == (0, "")
+    create_reader(cluster.home, Home(tmp_path / "reader"))
+    code, _, errors = Commands(tmp_path / "reader").attempt("export", tmp_path / "by-reader")
+    assert code == 0 and "alone, because a reader cannot" in errors
+    assert contents(s3_url) == contents(tmp_path / "by-fleet") == contents(tmp_path / "by-reader")
