@@ -26,11 +26,11 @@ def ref(step, number=0):
 
 
 class Bench:
-    def __init__(self, *plan, workers=(("a", 1), ("b", 1)), health=None, receipts=()):
+    def __init__(self, *plan, workers=(("a", 1), ("b", 1)), health=None, receipts=(), homes=()):
         self.now, self.out = 0.0, []
         self.health = health or WorkerHealth(len(workers))
         self.schedule = Schedule(
-            toy_run(MemoryBlobs(), 1), plan, receipts, self.now, PATIENCE, (), self.health
+            toy_run(MemoryBlobs(), 1), plan, receipts, self.now, PATIENCE, homes, self.health
         )
         self.tell(*(Joined(*worker, "toy") for worker in workers))
 

@@ -21,6 +21,7 @@ from graphquilt.runs.scheduling.events import (
     WriteStepIndex,
 )
 from graphquilt.runs.task_requests import REQUEST_EXPIRY_SECONDS, TaskSuccess
+from graphquilt.storage.blobs import is_scratch
 from tests.runs.bench import PATIENCE, Bench, ref, step
 from tests.runs.simulation import COST
 
@@ -296,3 +297,17 @@ def test_each_saved_partition_that_goes_missing_is_waited_for_in_full():
         bench.tell(CopiesEnsured([ref("train", number)], short_of_copies=1))
         bench.wait(PATIENCE / 4)
     assert len(bench.all(Start)) == 8
+
+
+def test_a_task_goes_to_its_home_and_is_stolen_only_by_a_worker_with_nothing_of_its_own():
+    bench = Bench(step("work", 6), homes=("b", "a"))
+    for number in (1, 3, 5):
+        assert bench.latest("work", number).worker == "a"
+        bench.finish(bench.latest("work", number))
+    assert [bench.latest("work", number).worker for number in (0, 2)] == ["b", "a"]
+
+
+def test_only_steps_that_keep_nothing_and_train_no_partition_write_scratch():
+    plan = step("passing", 1), step("keeping", 1, keeps=("out",)), step("train", 1)
+    bench = Bench(*plan, workers=[("a", 3)])
+    assert [is_scratch(bench.latest(each.name).request.space) for each in plan] == [True, False, False]

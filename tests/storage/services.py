@@ -20,6 +20,7 @@ from cryptography.x509.oid import NameOID
 
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.connections import Timing
+from graphquilt.storage.own_disk import OwnDisk
 from graphquilt.storage.replicated import ReplicatedBlobs
 from graphquilt.storage.wire import READER, WRITER
 
@@ -167,6 +168,7 @@ class Stores:
         self.authority = authority
         self.nodes = [Store(folder / f"store{n}", authority) for n in range(count)]
         self.urls = {node.folder.name: node.url for node in self.nodes}
+        self.workers: dict[str, str] = {}
         self._clients: list[ReplicatedBlobs] = []
         for node in self.nodes:
             node.start()
@@ -174,9 +176,16 @@ class Stores:
             eventually(node.listens)
 
     def client(
-        self, role: str = WRITER, timing: Timing | None = None, catalog: str = "ours"
+        self,
+        role: str = WRITER,
+        timing: Timing | None = None,
+        catalog: str = "ours",
+        here: Store | None = None,
     ) -> ReplicatedBlobs:
-        self._clients.append(ReplicatedBlobs(self.urls, self.authority.client(role), lambda: catalog, timing))
+        tls, disk = self.authority.client(role), here and OwnDisk(here.folder.name, here.folder)
+        self._clients.append(
+            ReplicatedBlobs(self.urls, tls, lambda: catalog, timing, workers=self.workers, here=disk)
+        )
         return self._clients[-1]
 
     def put_in_a_process(self, section: bytes, **environment: str) -> int:

@@ -120,6 +120,7 @@ class Home:
     ) -> "Blobs":
         """A new client. `late` is how many seconds a storage node may take before another is asked too.
 
+        `here` names the worker that this process runs on, whose disk it then uses directly.
         A writer asks the catalog for its identity, unless `catalog_identity` has another way to learn it.
         """
         catalog_identity = catalog_identity or self.catalog_identity
@@ -128,15 +129,16 @@ class Home:
 
             return FolderBlobs(self._blobs_folder, catalog_identity)
         from graphquilt.storage.connections import Timing
+        from graphquilt.storage.own_disk import OwnDisk
         from graphquilt.storage.replicated import ReplicatedBlobs
 
-        stores = {node.name: node.url(Port.STORE) for node in self.cluster.having("store")}
         return ReplicatedBlobs(
-            stores,
+            {node.name: node.url(Port.STORE) for node in self.cluster.having("store")},
             self.credentials.client_context(),
             catalog_identity,
             Timing(late) if late else None,
-            here,
+            workers={node.name: node.url(Port.STORE) for node in self.cluster.having("worker")},
+            here=OwnDisk(here, self.data_dir(here) / "store") if here else None,
         )
 
     def catalog_identity(self) -> str:

@@ -49,6 +49,11 @@ class Node(Frozen):
     port: int = Field(default=DEFAULT_PORT, ge=1, le=65_536 - len(Port), description="Its base port.")
     slots: int | None = Field(default=None, ge=1, description="Tasks at once; by default one a core.")
 
+    @property
+    def services(self) -> tuple[Role, ...]:
+        """What it runs. A worker that is no storage node still runs a store, to serve its own scratch."""
+        return (*self.roles, "store") if "worker" in self.roles and "store" not in self.roles else self.roles
+
     def port_of(self, service: Port) -> int:
         return self.port + service
 

@@ -49,7 +49,7 @@ class Cost(Frozen):
 
 
 class Receipt(Frozen):
-    """Records that a segment of a task is done and its blobs are durable. It never changes once written."""
+    """Records that a segment of a task is done and its blobs are stored. It never changes once written."""
 
     task: TaskId
     result: Result

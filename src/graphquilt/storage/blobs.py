@@ -7,15 +7,25 @@ A blob is immutable, named by the SHA-256 of its bytes, and has one of two shape
 
 Every section and every row carries a checksum that is bound to its blob and its position and is checked
 by the reader, so a partial read is as safe as a whole one.
+
+The name of a blob's space says how well the blob must be kept. *Scratch* can be recomputed, so it may lie
+on a worker and is never synced to the disk. Every other blob is *precious*.
 """
 
 from collections.abc import Collection, Sequence
-from typing import Any, NamedTuple, Protocol, TypeAlias
+from typing import Any, Final, NamedTuple, Protocol, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
 Bytes: TypeAlias = bytes | bytearray | memoryview | NDArray[Any]
+
+SCRATCH: Final = ".scratch"
+"""The end of the name of every space that holds scratch."""
+
+
+def is_scratch(space: str) -> bool:
+    return space.endswith(SCRATCH)
 
 
 class BlobRef(NamedTuple):
@@ -32,15 +42,15 @@ class BlobRef(NamedTuple):
     width: int
     """The bytes in each row of a table, or 0 for a blob of sections."""
     place: int | None = None
-    """Its number among blobs that are read together, which spreads those evenly over the storage nodes."""
+    """The number of the task that wrote it, which decides the machine that holds its first copy."""
 
 
 class Blobs(Protocol):
     """Safe to share between threads.
 
-    A put returns once the blob is durable, and raises `UnavailableError` if it cannot be made so. A read
-    returns sound bytes, or raises `BlobLostError` or `UnavailableError`. Reads take lists so that
-    thousands of small parts cost one request for each storage node.
+    A put returns once the blob has all its copies, which are durable unless it is scratch, and raises
+    `UnavailableError` if they cannot be made. A read returns sound bytes, or raises `BlobLostError` or
+    `UnavailableError`. Reads take lists so that thousands of small parts cost one request for each node.
     """
 
     def put_sections(self, space: str, sections: Sequence[Bytes], place: int | None = None) -> BlobRef: ...
@@ -86,7 +96,14 @@ class Blobs(Protocol):
 
     @property
     def nodes(self) -> Sequence[str]:
-        """The storage nodes. A blob with place p prefers node number p, modulo the number of nodes."""
+        """The storage nodes, which alone hold precious blobs."""
+
+    @property
+    def homes(self) -> Sequence[str]:
+        """The workers, in order. A blob with place p prefers worker number p, modulo their number.
+
+        So that is the best machine for task number p. This is empty if no machine is better than another.
+        """
 
     @property
     def copies(self) -> int:

@@ -109,10 +109,10 @@ class StoreConnections:
                 pass
         return {call.node for call in calls if not call.succeeded}
 
-    def ping_all(self, seconds: float) -> list[str]:
-        """The nodes that do not answer within this time."""
+    def ping(self, nodes: Iterable[str], seconds: float) -> list[str]:
+        """Those of the nodes that do not answer within this time."""
         with RequestGroup(self, seconds) as group:
-            calls = [group.start(node, _PING) for node in self.urls]
+            calls = [group.start(node, _PING) for node in nodes]
             for _ in group:
                 pass
         return [call.node for call in calls if not call.succeeded]

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UsageError
+from graphquilt.storage.blobs import is_scratch
 from graphquilt.storage.durable import make_folder, sync_folder
 from graphquilt.storage.formats import HEADER, OFFSET, ROW_CHECKSUM_BYTES
 
@@ -25,6 +26,8 @@ _SPACE = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}")
 _DIGEST = re.compile(r"[0-9a-f]{64}")
 _SPAN = struct.Struct("<QQ")
 _ONE_READ = 1 << 30
+_ABANDONED_SECONDS = 600
+"""Other processes write to the folder too, so a draft must be this old to count as abandoned."""
 NOTHING = memoryview(b"")
 """What a read gives for a part that is missing or unreadable. No stored part is empty."""
 
@@ -51,7 +54,12 @@ class Disk:
         self._incoming = self._root / ".incoming"
 
     def write(self, space: str, digest: str, chunks: Iterable[memoryview]) -> None:
-        """Store a blob durably, over any copy that is there. If `chunks` raises, nothing is stored."""
+        """Store a blob over any copy that is there. If `chunks` raises, nothing is stored.
+
+        Scratch is not synced. Much of it is deleted before the kernel has written it out, and a file that a
+        power cut has torn fails its checksums, as a corrupt one does.
+        """
+        durable = not is_scratch(space)
         target = Path(self._path(space, digest))
         make_folder(self._incoming)
         draft = self._incoming / uuid.uuid4().hex
@@ -60,16 +68,18 @@ class Disk:
                 file.writelines(chunks)
                 file.flush()
                 crash_point("blob-before-fsync")
-                os.fsync(file.fileno())
+                if durable:
+                    os.fsync(file.fileno())
             crash_point("blob-after-fsync")
             while not _move(draft, target):
                 pass
         except BaseException:
             draft.unlink(missing_ok=True)
             raise
-        sync_folder(target.parent)
-        # The root is always synced, because whoever made the space's folder may not have done so yet.
-        sync_folder(self._root)
+        if durable:
+            sync_folder(target.parent)
+            # The root is always synced, because whoever made the space's folder may not have done so yet.
+            sync_folder(self._root)
 
     def section(self, space: str, digest: str, index: int) -> memoryview:
         try:
@@ -147,6 +157,7 @@ class Disk:
                 if path.name not in keep:
                     path.unlink(missing_ok=True)
             (self._root / space).rmdir()
+        self.drop_drafts(older_than=_ABANDONED_SECONDS)
 
     def spaces(self) -> set[str]:
         return {path.name for path in self._root.glob("*/") if _SPACE.fullmatch(path.name)}

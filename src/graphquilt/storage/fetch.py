@@ -8,18 +8,22 @@ from functools import partial
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.connections import Call, RequestGroup, StoreConnections
+from graphquilt.storage.disk import Disk
 from graphquilt.storage.links import Request
-from graphquilt.storage.placement import COPIES, Ring
+from graphquilt.storage.own_disk import OwnDisk
+from graphquilt.storage.placement import Ring
 
 _ITEMS_PER_REQUEST = 4096
 _WEIGHT_PER_REQUEST = 8 << 20
+_FEW_FOR_EACH_NODE = 4
 
 
 class Fetch:
     """One batched read, with an item for each of `refs`. Each item tries its blob's nodes in order.
 
     `encode` makes the body of a request for some items, and `weights` says how many bytes each adds to it.
-    `accept` is given the bytes that arrive for an item, and says whether they are sound.
+    `read` takes one item from this machine's disk instead. `accept` is given the bytes that arrive for an
+    item, and says whether they are sound.
     """
 
     def __init__(
@@ -27,20 +31,27 @@ class Fetch:
         route: str,
         refs: Sequence[BlobRef],
         encode: Callable[[list[int]], memoryview],
+        read: Callable[[Disk, int], memoryview],
         accept: Callable[[int, memoryview], bool],
         weights: Sequence[int] | None = None,
     ) -> None:
         self._route, self._refs, self._encode, self._accept = route, refs, encode, accept
+        self._read = read
         self._weights = weights or [0] * len(refs)
         self._missing = set(range(len(refs)))
         self._asked = [0] * len(refs)
         self._unsettled: dict[Call, list[int]] = {}
         self._anyone_answered = False
 
-    def run(self, stores: StoreConnections, ring: Ring, here: str | None) -> None:
-        if not self._refs:
+    def run(self, stores: StoreConnections, ring: Ring, here: OwnDisk | None) -> None:
+        if here:
+            self._read_here(ring, here)
+        if not self._missing:
             return
-        choose = partial(_choose, ring, stores.suspects(), here, random.random() < 0.5)
+        # The first copies of many blobs are spread evenly, and leaving the second copies unread keeps them
+        # from crowding the page cache. The readers of only a few blobs share the load between both copies.
+        swap = len(self._refs) < _FEW_FOR_EACH_NODE * len(ring.names) and random.random() < 0.5
+        choose = partial(_choose, ring, stores.suspects(), swap)
         failures: dict[str, str] = {}
         with RequestGroup(stores, stores.timing.patience) as group:
             self._ask_next(group, choose, range(len(self._refs)))
@@ -56,7 +67,12 @@ class Fetch:
             raise BlobLostError(sorted({self._refs[item].digest for item in self._missing}), failures)
         if self._missing:
             failure = next(reversed(failures.values()), None)
-            raise UnavailableError(f"waiting for any of {len(stores.urls)} storage node(s); {failure}")
+            raise UnavailableError(f"waiting for any of {len(ring.names)} storage node(s); {failure}")
+
+    def _read_here(self, ring: Ring, here: OwnDisk) -> None:
+        for item, ref in enumerate(self._refs):
+            if here.name in ring.likely_holders(ref) and self._accept(item, self._read(here, item)):
+                self._missing.remove(item)
 
     def _ask_next(
         self, group: RequestGroup, choose: Callable[[BlobRef, int], Sequence[str]], items: Iterable[int]
@@ -92,15 +108,13 @@ class Fetch:
         return receive
 
 
-def _choose(
-    ring: Ring, suspects: set[str], here: str | None, swap: bool, ref: BlobRef, attempt: int
-) -> Sequence[str]:
-    """The nodes to ask for a blob next. Readers share the load between its holders, and ask suspects last."""
+def _choose(ring: Ring, suspects: set[str], swap: bool, ref: BlobRef, attempt: int) -> Sequence[str]:
+    """The nodes to ask for a blob next. Suspects are asked last, and `swap` puts the second copy first."""
     likely: Sequence[str] = ring.likely_holders(ref)
     if attempt >= len(likely):
         # Ask all the remaining nodes at once, since a miss costs almost nothing.
         return list(ring.order(ref))[attempt:] if attempt == len(likely) else ()
-    if likely[0] != here and (swap or here in likely[:COPIES]):
+    if swap:
         likely = (*likely[1::-1], *likely[2:])
     if suspects:
         likely = sorted(likely, key=suspects.__contains__)

@@ -14,18 +14,16 @@ from graphquilt.storage.disk import Copy, Disk
 from graphquilt.storage.ownership import Stamp, check_same_catalog
 
 _MANY_SECTIONS = 16
-_ABANDONED_SECONDS = 600
-"""Other processes write to the folder too, so a draft must be this old to count as abandoned."""
 
 
 class FolderBlobs:
     """Implements `Blobs`. Many processes may share the folder."""
 
     copies = 1
-    nodes = ()
+    nodes = homes = ()
 
     def __init__(self, path: Path | str, catalog_identity: Callable[[], str] = str) -> None:
-        """Without `catalog_identity` it is a scratch folder, which no catalog owns."""
+        """Without `catalog_identity` it is a temporary folder, which no catalog owns."""
         self._catalog_identity = functools.cache(catalog_identity)
         self._path = Path(path)
         self._disk = Disk(self._path)
@@ -72,7 +70,6 @@ class FolderBlobs:
         check_same_catalog(decided_by, self._catalog_identity())
         self._stamp.check(self._catalog_identity())
         self._disk.sweep(space, {ref.digest for ref in keep})
-        self._disk.drop_drafts(older_than=_ABANDONED_SECONDS)
 
     def adopt(self) -> list[str]:
         self._stamp.claim(self._catalog_identity(), take_over=True)

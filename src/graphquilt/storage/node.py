@@ -1,4 +1,4 @@
-"""The storage node, which serves one disk over mutual TLS. It knows nothing about the other nodes."""
+"""Serves the disk of a storage node or a worker over mutual TLS. It knows nothing about the other nodes."""
 
 import errno
 import hashlib
@@ -21,6 +21,7 @@ from pydantic import Field, TypeAdapter, ValidationError
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UsageError
 from graphquilt.storage import wire
+from graphquilt.storage.blobs import is_scratch
 from graphquilt.storage.disk import NOTHING, Copy, Disk
 from graphquilt.storage.ownership import Stamp, WrongOwnerError
 from graphquilt.storage.prefork import accept_forever, fork_together
@@ -54,8 +55,13 @@ class _RefusalError(Exception):
         self.status = status
 
 
-def serve(name: str, data_dir: Path | str, host: str, port: int, tls: ssl.SSLContext) -> None:
-    """Serve until killed, as there is nothing to flush. This forks, so call it in a fresh process."""
+def serve(
+    name: str, data_dir: Path | str, host: str, port: int, tls: ssl.SSLContext, cores: int | None = None
+) -> None:
+    """Serve until killed, as there is nothing to flush.
+
+    This forks a process for each of the `cores` that it may use, so call it in a fresh process.
+    """
     wire.allow_many_sockets()
     tls.verify_mode = ssl.CERT_REQUIRED
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
@@ -64,7 +70,7 @@ def serve(name: str, data_dir: Path | str, host: str, port: int, tls: ssl.SSLCon
         with suppress(OSError):  # A disk too full for a stamp can still be read.
             stamp.claim()
         disk.drop_drafts(older_than=0)
-        processes = min(_MAX_PROCESSES, len(os.sched_getaffinity(0)))
+        processes = min(cores or _MAX_PROCESSES, _MAX_PROCESSES, len(os.sched_getaffinity(0)))
         metrics = StoreMetrics(Path(data_dir), processes)
         REGISTRY.register(metrics)  # So that the node's supervisor serves them too.
         metrics.process = fork_together(processes)
@@ -171,7 +177,10 @@ class _Handler(BaseHTTPRequestHandler):
         space, _, digest = self.path.removeprefix("/blobs/").partition("/")
         size = self._unread
         try:
-            self._disk.write(space, digest, _checked(self._body(), digest))
+            # Scratch is not hashed again. TLS has guarded it so far, and its readers check each part.
+            self._disk.write(
+                space, digest, self._body() if is_scratch(space) else _checked(self._body(), digest)
+            )
         except (ConnectionError, TimeoutError, ssl.SSLError):
             raise
         except OSError as error:

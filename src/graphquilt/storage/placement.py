@@ -1,6 +1,4 @@
-"""Decides which storage nodes a blob prefers. Every client computes the same answer, so no directory is
-needed.
-"""
+"""Decides which nodes a blob prefers. Every client computes the same answer, so no directory is needed."""
 
 import hashlib
 import itertools
@@ -10,7 +8,7 @@ from collections.abc import Iterable, Iterator
 
 import numpy as np
 
-from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.blobs import BlobRef, is_scratch
 
 COPIES = 2
 LIKELY_HOLDERS = 4
@@ -24,10 +22,16 @@ class Ring:
 
     A blob that has a *place* first prefers two nodes that are assigned round-robin. With hashing alone, some
     node would get three times its share of a step's few hundred blobs, and every reader would wait for it.
+
+    The first of those two is the place's *home*: the worker that the task with this number is sent to, so
+    that it writes one copy, and reads its own inputs, without the network. A worker that is no storage node
+    is the home of scratch only. Every other copy is on a storage node.
     """
 
-    def __init__(self, names: Iterable[str]) -> None:
-        self.names = sorted(names)
+    def __init__(self, stores: Iterable[str], workers: Iterable[str] = ()) -> None:
+        self.names = sorted(stores)
+        self.homes = sorted(workers)
+        self._numbers = {name: number for number, name in enumerate(self.names)}
         stream = b"".join(
             hashlib.shake_128(name.encode()).digest(8 * _POINTS_PER_NODE) for name in self.names
         )
@@ -49,20 +53,29 @@ class Ring:
         return holders
 
     def order(self, ref: BlobRef) -> Iterator[str]:
-        """Yield every node once, starting with the one that the blob prefers most."""
+        """Yield every node that may hold the blob once, starting with the one that it prefers most."""
+        assigned = self._round_robin(ref)
+        yield from assigned
+        seen = {self._numbers[node] for node in assigned if node in self._numbers}
         start = bisect(self._points, int(ref.digest[:16], 16))
-        seen = set()
-        for owner in itertools.chain(self._round_robin(ref), self._owners[start:], self._owners[:start]):
+        for owner in itertools.chain(self._owners[start:], self._owners[:start]):
+            if len(seen) == len(self.names):
+                return
             if owner not in seen:
                 seen.add(owner)
                 yield self.names[owner]
-                if len(seen) == len(self.names):
-                    return
 
-    def _round_robin(self, ref: BlobRef) -> tuple[int, ...]:
+    def _round_robin(self, ref: BlobRef) -> tuple[str, ...]:
         count = len(self.names)
         if ref.place is None or count < COPIES:
             return ()
-        # Each lap pairs the nodes differently, so that a lost node's load falls on many others.
         lap, first = divmod(ref.place, count)
-        return first, (first + 1 + zlib.crc32(f"{ref.space}/{lap}".encode()) % (count - 1)) % count
+        if self.homes:
+            home_lap, turn = divmod(ref.place, len(self.homes))
+            if (home := self.homes[turn]) in self._numbers:
+                lap, first = home_lap, self._numbers[home]
+            elif is_scratch(ref.space):
+                return home, self.names[first]
+        # Each lap pairs the nodes differently, so that a lost node's load falls on many others.
+        second = (first + 1 + zlib.crc32(f"{ref.space}/{lap}".encode()) % (count - 1)) % count
+        return self.names[first], self.names[second]

@@ -1,4 +1,4 @@
-"""The cluster's blob store: the client writes each blob to two storage nodes, and reads from either."""
+"""The cluster's blob store: the client writes each blob to two nodes, and reads from either."""
 
 import functools
 import hashlib
@@ -17,11 +17,12 @@ from numpy.typing import NDArray
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage import formats, wire
-from graphquilt.storage.blobs import BlobRef, Bytes
+from graphquilt.storage.blobs import BlobRef, Bytes, is_scratch
 from graphquilt.storage.connections import Call, RequestGroup, StoreConnections, Timing
-from graphquilt.storage.disk import check_space
+from graphquilt.storage.disk import Disk, check_space
 from graphquilt.storage.fetch import Fetch
 from graphquilt.storage.links import Request
+from graphquilt.storage.own_disk import OwnDisk
 from graphquilt.storage.ownership import check_same_catalog
 from graphquilt.storage.placement import COPIES, Ring
 from graphquilt.storage.survey import Findings, survey
@@ -34,7 +35,7 @@ _FIRST_COPY_GRACE = 5
 
 
 class ReplicatedBlobs:
-    """Implements `Blobs`. `stores` maps each node's name to its URL. The names decide where blobs go."""
+    """Implements `Blobs`. `stores` and `workers` map names to URLs, and the names decide where blobs go."""
 
     copies = COPIES
 
@@ -44,16 +45,17 @@ class ReplicatedBlobs:
         tls: ssl.SSLContext,
         catalog_identity: Callable[[], str],
         timing: Timing | None = None,
-        here: str | None = None,
+        *,
+        workers: Mapping[str, str] | None = None,
+        here: OwnDisk | None = None,
     ) -> None:
-        """`catalog_identity` is called only for writes. `here` names this machine, whose copies are read
-        first.
-        """
+        """`catalog_identity` is called only for writes. `here` is this machine's disk, if it is a worker."""
+        workers = workers or {}
         self._catalog_identity = functools.cache(catalog_identity)
-        self._stores = StoreConnections(stores, tls, timing or Timing())
-        self._ring = Ring(stores)
+        self._stores = StoreConnections({**workers, **stores}, tls, timing or Timing())
+        self._ring = Ring(stores, workers)
         self._here = here
-        self.nodes = self._ring.names
+        self.nodes, self.homes = self._ring.names, self._ring.homes
 
     def put_sections(self, space: str, sections: Sequence[Bytes], place: int | None = None) -> BlobRef:
         return self._put(formats.seal_sections(space, sections, place))
@@ -69,13 +71,16 @@ class ReplicatedBlobs:
         def encode(items: list[int]) -> memoryview:
             return wire.request_body([(refs[i].space, refs[i].digest, indices[i]) for i in items])
 
+        def read(disk: Disk, item: int) -> memoryview:
+            return disk.section(refs[item].space, refs[item].digest, indices[item])
+
         def accept(item: int, stored: memoryview) -> bool:
             section = formats.open_section(refs[item], indices[item], stored)
             if section is not None:
                 sections[item] = section
             return section is not None
 
-        Fetch("/sections", refs, encode, accept).run(self._stores, self._ring, self._here)
+        Fetch("/sections", refs, encode, read, accept).run(self._stores, self._ring, self._here)
         return sections
 
     def gather_rows(self, wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]]) -> NDArray[np.uint8]:
@@ -86,11 +91,15 @@ class ReplicatedBlobs:
             listing = [(ref.space, ref.digest, ref.width, len(indices)) for ref, indices, _ in some]
             return wire.request_body(listing, [run.indices.data for run in some])
 
+        def read(disk: Disk, item: int) -> memoryview:
+            ref, indices, _ = runs[item]
+            return disk.rows(ref.space, ref.digest, ref.width, indices)
+
         def accept(item: int, stored: memoryview) -> bool:
             return formats.open_rows(runs[item], stored)
 
         weights = [run.indices.nbytes for run in runs]
-        fetch = Fetch("/rows", [run.ref for run in runs], encode, accept, weights)
+        fetch = Fetch("/rows", [run.ref for run in runs], encode, read, accept, weights)
         fetch.run(self._stores, self._ring, self._here)
         return rows
 
@@ -112,7 +121,7 @@ class ReplicatedBlobs:
         self._catalog_identity.cache_clear()
         request = self._change("/sweep", [space, *{ref.digest for ref in keep}])
         check_same_catalog(decided_by, request.catalog)
-        self._tell((node, request) for node in self._stores.urls)
+        self._tell((node, request) for node in (self._stores.urls if is_scratch(space) else self.nodes))
 
     def adopt(self) -> list[str]:
         request = self._change("/adopt", [])
@@ -127,7 +136,7 @@ class ReplicatedBlobs:
         return found
 
     def unreachable(self, seconds: float) -> list[str]:
-        return self._stores.ping_all(seconds)
+        return self._stores.ping(self.nodes, seconds)
 
     def audit(self, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = ()) -> list[int]:
         surveyed = survey(self._stores, self._ring, refs, deep=deep, without=without)
@@ -152,7 +161,15 @@ class ReplicatedBlobs:
 
     def _put(self, blob: formats.Sealed) -> BlobRef:
         check_space(blob.ref.space)
-        self._store(blob, self._writable(blob.ref), self.copies)
+        nodes, copies = self._writable(blob.ref), self.copies
+        if here := self._here:
+            chosen = list(itertools.islice(nodes, copies))
+            if here.name in chosen:
+                chosen.remove(here.name)
+                copies -= here.put(blob, self._catalog_identity())
+            nodes = itertools.chain(chosen, nodes)
+        if copies:
+            self._store(blob, nodes, copies)
         crash_point("put-before-return")
         return blob.ref
 
@@ -184,16 +201,16 @@ class ReplicatedBlobs:
         self._catalog_identity.cache_clear()  # The stores may have been given to a new catalog.
         reasons = "".join(f"; {call.node}: {call.error}" for call in calls[:5] if call.error)
         raise UnavailableError(
-            f"waiting for {copies} storage nodes that can take a copy, and {len(confirmed)} of "
-            f"{len(self._stores.urls)} can{reasons}"
+            f"waiting for {self.copies} storage nodes that can take a copy, and "
+            f"{self.copies - copies + len(confirmed)} of {len(self.nodes)} can{reasons}"
         )
 
     def _tell(self, requests: Iterable[tuple[str, Request]]) -> None:
-        """Send the requests without insisting on answers. Silent nodes are left out, unless all are
-        silent.
+        """Send the requests without insisting on answers. Silent nodes are left out, unless all the
+        storage nodes are silent.
         """
         silent = self._stores.silent()
-        if len(silent) == len(self._stores.urls):
+        if silent.issuperset(self.nodes):
             silent.clear()
         self._stores.broadcast((node, request) for node, request in requests if node not in silent)
 
@@ -226,6 +243,9 @@ class ReplicatedBlobs:
                 found.append(data)
             return bool(found)
 
+        def read(disk: Disk, _: int) -> memoryview:
+            return disk.whole(ref.space, ref.digest)
+
         body = wire.request_body([(ref.space, ref.digest)])
-        Fetch("/blobs", [ref], lambda _: body, accept).run(self._stores, self._ring, self._here)
+        Fetch("/blobs", [ref], lambda _: body, read, accept).run(self._stores, self._ring, self._here)
         return formats.Sealed(ref, found[0])

@@ -11,7 +11,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 _COUNTERS = {
     "requests": "Requests received.",
     "refusals": "Requests answered with an error.",
-    "stored_bytes": "Bytes made durable.",
+    "stored_bytes": "Bytes stored for clients.",
     "sent_bytes": "Bytes read for clients.",
     "rotten_copies": "Times that an audit found a corrupt copy.",
 }

@@ -34,7 +34,7 @@ def survey(
     coordinator recompute it. The nodes in `without` are never asked.
     """
     blobs = [Findings(ref, set(), set()) for ref in refs]
-    everyone = set(stores.urls)
+    everyone = set(ring.names)
     silent = set(without) if deep else stores.silent().union(without)
 
     # Only a deep survey cares about spare copies, which may be rotten.
@@ -48,8 +48,11 @@ def survey(
     plan = ((blob, everyone.difference(ring.likely_holders(blob.ref), silent)) for blob in short)
     silent |= stores.broadcast(_requests(plan, deep), deep=deep)
 
-    lost = [(blob, silent.difference(without)) for blob in blobs if not blob.sound]
-    if lost and stores.broadcast(_requests(lost, deep), patient=True, deep=deep) == everyone:
+    unheard = silent.difference(without)
+    lost = [
+        (blob, unheard & everyone.union(ring.likely_holders(blob.ref))) for blob in blobs if not blob.sound
+    ]
+    if lost and stores.broadcast(_requests(lost, deep), patient=True, deep=deep) >= everyone:
         raise UnavailableError(f"waiting for any of {len(everyone)} storage node(s)")
     return blobs
 

@@ -70,9 +70,9 @@ class Supervisor:
         self._credentials_expire = home.credentials.expiry()  # The roles are about to load these credentials.
         self.witness = Witness(home.require_cluster(), data_dir)
         self._version = version("graphquilt")
-        self._starts = dict.fromkeys(node.roles, 0)
+        self._starts = dict.fromkeys(node.services, 0)
         self._services: dict[Role, Service] = {
-            role: PythonRole(home, node, role, data_dir) for role in node.roles if role != "catalog"
+            role: PythonRole(home, node, role, data_dir) for role in node.services if role != "catalog"
         }
         self.member, self.gateway = None, None
         if "catalog" in node.roles:

@@ -18,7 +18,8 @@ def main(role: str, home_path: str, name: str, pipe: str) -> None:
 
         node = home.require_cluster().node(name)
         tls = home.credentials.server_context(admit_readers=True)
-        serve(name, home.data_dir(name) / "store", node.listen, node.port_of(Port.STORE), tls)
+        cores = None if "store" in node.roles else node.slots
+        serve(name, home.data_dir(name) / "store", node.listen, node.port_of(Port.STORE), tls, cores)
     elif role == "coordinator":
         from graphquilt.cluster import coordinator
 

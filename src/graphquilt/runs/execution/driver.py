@@ -26,7 +26,7 @@ from graphquilt.runs.scheduling.blame import WorkerHealth
 from graphquilt.runs.scheduling.events import End, Event, Instruction
 from graphquilt.runs.scheduling.schedule import Schedule
 from graphquilt.runs.step_indexes import write_step_index
-from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.blobs import SCRATCH, BlobRef, Blobs
 from graphquilt.storage.ownership import catalog_identity
 
 T = TypeVar("T")
@@ -172,7 +172,7 @@ class Driver:
         tracker.add(receipts)
         patience = PATIENCE_SECONDS if self._blobs.copies > 1 else 0
         schedule = Schedule(
-            self.run, plan, receipts, time.monotonic(), patience, self._blobs.nodes, self._health, catalog
+            self.run, plan, receipts, time.monotonic(), patience, self._blobs.homes, self._health, catalog
         )
         return schedule, tracker
 
@@ -238,7 +238,7 @@ class Driver:
             case events.Evict(worker):
                 self._spawn(self._engine.evict(worker))
             case events.WriteStepIndex(step, results, outputs):
-                space = self.run.space_of("step_indexes")
+                space = self.run.space_of("step_indexes") + SCRATCH
                 write = partial(write_step_index, self._blobs, space, results, outputs)
                 self._ask(lambda: events.StepIndexWritten(step, write()))
             case events.Audit(refs):

@@ -24,7 +24,7 @@ from graphquilt.runs.task_requests import (
     TaskRequest,
     TaskSuccess,
 )
-from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.blobs import Blobs, is_scratch
 
 log = logging.getLogger(__name__)
 
@@ -121,4 +121,7 @@ class Executor:
                 last_segment=request.last_segment,
                 threads=min(request.threads, len(os.sched_getaffinity(0))),  # Slots may outnumber cores.
             )
-            return step.work(task)
+            result = step.work(task)
+        if any(is_scratch(ref.space) for name, ref in result.blobs.items() if name in step.keeps):
+            raise BrokenPromiseError("it passed scratch on as an output to be kept, and must write it again")
+        return result

@@ -50,6 +50,11 @@ class StepState:
             and not any(number in source.due for source in self.reads_own)
         )
 
+    @property
+    def is_precious(self) -> bool:
+        """Whether any of its outputs is retained. A task writes to one space, so all are then precious."""
+        return bool(self.step.keeps) or self.step.name == PARTITION_STEP
+
     def is_retained(self, blob: str) -> bool:
         """Whether this output is kept while the run lasts. If it goes missing, we wait for it to return."""
         return blob in self.step.keeps or self.step.name == PARTITION_STEP

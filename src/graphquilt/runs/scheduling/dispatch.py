@@ -15,7 +15,7 @@ from graphquilt.runs.scheduling.backlog import Backlog, StepState
 from graphquilt.runs.scheduling.blame import Blame
 from graphquilt.runs.scheduling.worker_pool import WorkerPool
 from graphquilt.runs.task_requests import REQUEST_EXPIRY_SECONDS, TaskRequest
-from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.blobs import SCRATCH, BlobRef
 
 INLINE_TASKS: Final = 8
 """A step with this many tasks or fewer needs no step index, since its results fit inside each request."""
@@ -38,13 +38,13 @@ class Dispatcher:
         backlog: Backlog,
         workers: WorkerPool,
         blame: Blame,
-        stores: Sequence[str],
+        homes: Sequence[str],
         catalog: str,
         instruct: Callable[[events.Instruction], None],
     ) -> None:
         self._run, self._backlog, self._workers, self._blame = run, backlog, workers, blame
         self._catalog, self._instruct = catalog, instruct
-        self._first_places = {name: place for place, name in enumerate(stores)}
+        self._first_places = {name: place for place, name in enumerate(homes)}
         self._by_priority = sorted(backlog.steps.values(), key=lambda state: state.step.tasks > 1)
         self._step_indexes: dict[str, BlobRef | None] = {}
         """The step index of each large step that has finished, or None while it is being written."""
@@ -212,7 +212,7 @@ class Dispatcher:
             code_version=self._run.code_version,
             spec=self._run.spec,
             task=task,
-            space=self._run.space_of(task.step),
+            space=self._run.space_of(task.step) + ("" if state.is_precious else SCRATCH),
             every={name: steps[name].results() for name, ref in step_indexes.items() if not ref},
             step_indexes={name: ref for name, ref in step_indexes.items() if ref},
             own={source.step.name: source.segments[task.number][-1] for source in state.reads_own},

@@ -1,6 +1,6 @@
 """The coordinator's logic for one run. It takes events and returns instructions, and does no I/O.
 
-Nothing here waits for the catalog. A task's blobs are already durable when it reports, and a repeat would
+Nothing here waits for the catalog. A task's blobs are already stored when it reports, and a repeat would
 give the same bytes. So the tasks that read them start at once, and the receipt follows in the next commit.
 """
 
@@ -53,14 +53,14 @@ class Schedule:
         receipts: Collection[Receipt],
         now: float,
         patience: float,
-        stores: Sequence[str] = (),
+        homes: Sequence[str] = (),
         health: WorkerHealth | None = None,
         catalog: str = "",
     ) -> None:
         """Resume the run from the `receipts` that earlier coordinators recorded.
 
         `patience` is how many seconds to wait for a missing blob that we do not want to recompute, or cannot.
-        `stores` lists the storage nodes in the order in which blobs are assigned to them.
+        `homes` lists the workers in the order in which blobs are assigned to them.
         `catalog` is the catalog's identity, which is passed on to the tasks.
         """
         health = health or WorkerHealth()
@@ -74,7 +74,7 @@ class Schedule:
         self.workers = WorkerPool(first_attempt=int(now * 1e6))
         self._blame = Blame(self.workers, health)
         self._dispatcher = Dispatcher(
-            run, self.backlog, self.workers, self._blame, stores, catalog, self._instruct
+            run, self.backlog, self.workers, self._blame, homes, catalog, self._instruct
         )
         self._delay = ReceiptDelay(now, resumed=bool(receipts) and health.machines > 1)
         self._other_versions: dict[str, str] = {}

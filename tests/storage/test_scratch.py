@@ -1,0 +1,103 @@
+"""Scratch on the workers' own disks, and what a task does without the network."""
+
+import os
+from collections.abc import Iterator
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from graphquilt.errors import BlobLostError, UnavailableError
+from graphquilt.storage.blobs import SCRATCH
+from graphquilt.storage.folder import FolderBlobs
+from graphquilt.storage.ownership import Stamp
+from tests.storage.services import Authority, Stores
+
+SPACE = "run" + SCRATCH
+TABLE = np.arange(4000, dtype=np.uint8).reshape(500, 8)
+ALL_ROWS = np.arange(500, dtype=np.uint32)
+
+
+@pytest.fixture
+def fleet(tmp_path: Path, authority: Authority) -> Iterator[Stores]:
+    """Nodes 0 and 1 only store. Node 2 stores and is place 0's home, and node 3 is only place 1's home."""
+    with closing(Stores(tmp_path, authority, 4)) as fleet:
+        fleet.workers = {name: fleet.urls[name] for name in ("store2", "store3")}
+        del fleet.urls["store3"]
+        yield fleet
+
+
+def test_scratch_has_a_copy_at_home_wherever_its_task_ran_and_precious_blobs_stay_on_stores(
+    fleet: Stores,
+) -> None:
+    worker = fleet.nodes[3]
+    for here in fleet.nodes[2:]:
+        blobs, content = fleet.client(here=here), [here.url.encode()]
+        scratch, precious = (blobs.put_sections(space, content, place=1) for space in (SPACE, "run"))
+        assert worker in fleet.holders(scratch) and worker not in fleet.holders(precious)
+        assert fleet.nodes[2] in fleet.holders(blobs.put_sections("run", content, place=0))
+        assert fleet.client().audit([scratch, precious], deep=True) == [2, 2]
+    blobs.delete([scratch])
+    assert not fleet.holders(scratch) and blobs.spaces() == {SPACE, "run"}
+    blobs.sweep(SPACE)
+    assert blobs.spaces() == {"run"} and not (worker.folder / SPACE).exists()
+
+
+def test_a_task_writes_and_reads_its_own_machines_copy_without_any_server(fleet: Stores) -> None:
+    here = fleet.nodes[2]
+    here.kill()
+    blobs = fleet.client(here=here)
+    sections, table = blobs.put_sections(SPACE, [b"a", b"b"], 0), blobs.put_table("run", TABLE, 0)
+    for node in fleet.nodes:
+        node.kill()
+    assert blobs.read_sections([(sections, 1)]) == [b"b"]
+    assert np.array_equal(blobs.gather_rows([(table, ALL_ROWS)]), TABLE)
+    with pytest.raises(UnavailableError, match="waiting for 2 storage nodes that can take a copy, and 1 of"):
+        blobs.put_sections("run", [b"one copy is not enough"], 0)
+
+
+@pytest.mark.parametrize("tear", [lambda data: b"", lambda data: data[:999], lambda data: bytes(len(data))])
+def test_scratch_that_a_power_cut_tore_is_read_around_and_repaired_or_else_lost(fleet: Stores, tear) -> None:
+    here = fleet.nodes[3]
+    ref = fleet.client(here=here).put_table(SPACE, TABLE, 1)
+    torn = tear(here.file(ref).read_bytes())
+    here.file(ref).write_bytes(torn)
+    for blobs in (fleet.client(here=here), fleet.client()):
+        assert np.array_equal(blobs.gather_rows([(ref, ALL_ROWS)]), TABLE)
+    assert blobs.repair([ref], deep=True) == [] and blobs.audit([ref], deep=True) == [2]
+    for node in fleet.holders(ref):
+        node.file(ref).write_bytes(torn)
+    with pytest.raises(BlobLostError):
+        fleet.client(here=here).gather_rows([(ref, ALL_ROWS)])
+    assert blobs.repair([ref], deep=True) == [ref]
+
+
+def test_the_scratch_of_a_lost_worker_is_read_and_repaired_from_the_stores(fleet: Stores) -> None:
+    ref = fleet.client(here=fleet.nodes[3]).put_sections(SPACE, [b"a"], 1)
+    fleet.nodes[3].kill()
+    blobs = fleet.client()
+    assert blobs.read_sections([(ref, 0)]) == [b"a"]
+    assert blobs.repair([ref], deep=False) == [] and blobs.audit([ref], deep=True) == [2]
+    assert blobs.unreachable(5) == []
+
+
+@pytest.mark.parametrize("fault", ["another catalog's", "broken"])
+def test_a_workers_unfit_disk_is_passed_over(fleet: Stores, fault: str) -> None:
+    here = fleet.nodes[3]
+    if fault == "broken":
+        (here.folder / ".incoming").touch()
+    else:
+        Stamp(here.folder, here.folder.name).claim("theirs")
+    holders = fleet.holders(fleet.client(here=here).put_sections(SPACE, [b"a"], 1))
+    assert len(holders) == 2 and here not in holders
+
+
+def test_only_precious_blobs_are_synced(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    blobs, synced = FolderBlobs(tmp_path), []
+    blobs.put_sections("run", [b"stamps the folder"])
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
+    blobs.put_sections(SPACE, [b"a"])
+    assert not synced
+    ref = blobs.put_sections("run", [b"a"])
+    assert (tmp_path / ref.space / ref.digest).stat().st_ino in synced
