@@ -3,7 +3,6 @@
 import enum
 import hashlib
 import itertools
-import mmap
 import os
 import re
 import struct
@@ -20,7 +19,8 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UsageError
 from graphquilt.storage.blobs import is_scratch
 from graphquilt.storage.durable import make_folder, sync_folder
-from graphquilt.storage.formats import HEADER, OFFSET, ROW_CHECKSUM_BYTES
+from graphquilt.storage.formats import HEADER, OFFSET
+from graphquilt.storage.mapped_tables import TableCache, map_table
 
 _SPACE = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}")
 _DIGEST = re.compile(r"[0-9a-f]{64}")
@@ -49,9 +49,10 @@ class Disk:
     Reads return the stored bytes unchecked: the checksums are for whoever finally uses them.
     """
 
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, *, cache_tables: bool = False) -> None:
         self._root = root.absolute()
         self._incoming = self._root / ".incoming"
+        self._open_table = TableCache().table if cache_tables else map_table
 
     def write(self, space: str, digest: str, chunks: Iterable[memoryview]) -> None:
         """Store a blob over any copy that is there. If `chunks` raises, nothing is stored.
@@ -110,20 +111,10 @@ class Disk:
 
     def rows(self, space: str, digest: str, width: int, indices: NDArray[np.uint32]) -> memoryview:
         try:
-            fd = os.open(self._path(space, digest), os.O_RDONLY)
-        except OSError:
-            return NOTHING
-        try:
-            # Mapped for this read alone, at the size that the file has now: a kept map would pin a
-            # deleted file, and would kill the process if the file were later cut short.
-            mapped = mmap.mmap(fd, 0, prot=mmap.PROT_READ)
-            stride = width + ROW_CHECKSUM_BYTES
-            table = np.ndarray(((len(mapped) - HEADER.size) // stride, stride), np.uint8, mapped, HEADER.size)
+            table = self._open_table(self._path(space, digest), width)
             return table.take(indices, axis=0).reshape(-1).data
         except (OSError, ValueError, IndexError):
             return NOTHING
-        finally:
-            os.close(fd)
 
     def whole(self, space: str, digest: str) -> memoryview:
         try:

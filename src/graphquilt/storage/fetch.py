@@ -14,14 +14,14 @@ from graphquilt.storage.own_disk import OwnDisk
 from graphquilt.storage.placement import Ring
 
 _ITEMS_PER_REQUEST = 4096
-_WEIGHT_PER_REQUEST = 8 << 20
+_ROWS_PER_REQUEST = 2 << 20
 _FEW_FOR_EACH_NODE = 4
 
 
 class Fetch:
     """One batched read, with an item for each of `refs`. Each item tries its blob's nodes in order.
 
-    `encode` makes the body of a request for some items, and `weights` says how many bytes each adds to it.
+    `encode` makes the body of a request for some items, and `weights` says how many rows each asks for.
     `read` takes one item from this machine's disk instead. `accept` is given the bytes that arrive for an
     item, and says whether they are sound.
     """
@@ -92,7 +92,7 @@ class Fetch:
         start = weight = 0
         for end, item in enumerate(items, 1):
             weight += self._weights[item]
-            if end == len(items) or end - start == _ITEMS_PER_REQUEST or weight > _WEIGHT_PER_REQUEST:
+            if end == len(items) or end - start == _ITEMS_PER_REQUEST or weight > _ROWS_PER_REQUEST:
                 yield items[start:end]
                 start, weight = end, 0
 

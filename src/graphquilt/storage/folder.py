@@ -11,6 +11,7 @@ from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage import formats
 from graphquilt.storage.blobs import BlobRef, Bytes
 from graphquilt.storage.disk import Copy, Disk
+from graphquilt.storage.gather import Gather
 from graphquilt.storage.ownership import Stamp, check_same_catalog
 
 _MANY_SECTIONS = 16
@@ -49,15 +50,11 @@ class FolderBlobs:
         return sections
 
     def gather_rows(self, wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]]) -> NDArray[np.uint8]:
-        rows, runs = formats.plan_gather(wanted)
-        lost = set()
-        for run in runs:
-            stored = self._disk.rows(run.ref.space, run.ref.digest, run.ref.width, run.indices)
-            if not formats.open_rows(run, stored):
-                lost.add(run.ref.digest)
-        if lost:
+        gather = Gather(wanted)
+        runs = enumerate(gather.refs)
+        if lost := {ref.digest for run, ref in runs if not gather.accept(run, gather.read(self._disk, run))}:
             raise BlobLostError(sorted(lost))
-        return rows
+        return gather.rows
 
     def delete(self, refs: Sequence[BlobRef]) -> None:
         self._stamp.check(self._catalog_identity())

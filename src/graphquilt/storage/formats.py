@@ -20,7 +20,6 @@ SECTION_CHECKSUM = struct.Struct("<Q")
 ROW_CHECKSUM_BYTES = 4
 
 _GOLDEN = 0x9E3779B97F4A7C15
-_RUN_BYTES = 1 << 20
 
 
 class Sealed(NamedTuple):
@@ -28,14 +27,6 @@ class Sealed(NamedTuple):
 
     ref: BlobRef
     data: memoryview
-
-
-class RowRun(NamedTuple):
-    """Some rows of one table, and the part of a gather's result that they fill."""
-
-    ref: BlobRef
-    indices: NDArray[np.uint32]
-    out: NDArray[np.uint32]
 
 
 def seal_sections(space: str, sections: Sequence[Bytes], place: int | None = None) -> Sealed:
@@ -76,43 +67,11 @@ def open_section(ref: BlobRef, index: int, stored: memoryview) -> memoryview | N
     return section if checksum == _bind(xxh3_64_intdigest(section), ref.salt, index) else None
 
 
-def open_rows(run: RowRun, stored: memoryview) -> bool:
-    """Copy the rows to `run.out` without their checksums. False if any is not sound."""
-    from graphquilt.storage import row_checksums
-
-    if len(stored) != len(run.indices) * (run.ref.width + ROW_CHECKSUM_BYTES):
-        return False
-    records = np.frombuffer(stored, np.uint32).reshape(len(run.indices), -1)
-    return row_checksums.unseal(records, run.indices, np.uint64(run.ref.salt), run.out)
-
-
 def check_sections(wanted: Sequence[tuple[BlobRef, int]]) -> None:
     """Refuse a section that does not exist, so that a caller's mistake is not taken for a lost blob."""
     for ref, index in wanted:
         if ref.width or not 0 <= index < ref.count:
             raise UsageError(f"{ref} has no section {index}")
-
-
-def plan_gather(
-    wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]],
-) -> tuple[NDArray[np.uint8], list[RowRun]]:
-    """An empty result, and the runs of rows that fill it. Each run is small enough for a processor's
-    cache.
-    """
-    width = wanted[0][0].width if wanted else 0
-    out = np.empty((sum(len(indices) for _, indices in wanted), width // 4), np.uint32)
-    step = max(1, _RUN_BYTES // (width + ROW_CHECKSUM_BYTES))
-    runs, filled = [], 0
-    for ref, indices in wanted:
-        if ref.width != width or not width:
-            raise UsageError(f"expected tables of one width, found {wanted[0][0]} and {ref}")
-        if len(indices) and indices.max() >= ref.count:
-            raise UsageError(f"{ref} has no row {indices.max()}")
-        for start in range(0, len(indices), step):
-            some = np.ascontiguousarray(indices[start : start + step], np.uint32)
-            runs.append(RowRun(ref, some, out[filled : filled + len(some)]))
-            filled += len(some)
-    return out.view(np.uint8), runs
 
 
 def _flat(section: Bytes) -> memoryview:

@@ -103,8 +103,9 @@ class Link:
             f"{method} {path} HTTP/1.1\r\nHost: {self._url.netloc}\r\nContent-Length: {len(body)}\r\n"
             f"{wire.STORE_HEADER}: {self._name}\r\n{wire.CATALOG_HEADER}: {catalog}\r\n\r\n"
         )
-        yield from self._send(connection, memoryview(head.encode() + body[:_RECORD_BYTES]))
-        yield from self._send(connection, body[_RECORD_BYTES:])
+        with wire.full_packets(connection):
+            yield from self._send(connection, memoryview(head.encode() + body[:_RECORD_BYTES]))
+            yield from self._send(connection, body[_RECORD_BYTES:])
         yield from self._receive_head(connection)
         line = memoryview(bytearray(_CHUNK_LINE_BYTES))
         size = -1

@@ -64,9 +64,10 @@ def serve(
     """
     wire.allow_many_sockets()
     tls.verify_mode = ssl.CERT_REQUIRED
+    tls.num_tickets = 0  # Clients keep their connections and never resume a session.
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     with socket.create_server((host, port), family=family, backlog=4096) as listener:
-        disk, stamp = Disk(Path(data_dir)), Stamp(Path(data_dir), name)
+        disk, stamp = Disk(Path(data_dir), cache_tables=True), Stamp(Path(data_dir), name)
         with suppress(OSError):  # A disk too full for a stamp can still be read.
             stamp.claim()
         disk.drop_drafts(older_than=0)
@@ -296,14 +297,15 @@ class _Handler(BaseHTTPRequestHandler):
     def _write(self, pieces: list[bytes | memoryview]) -> None:
         """Small pieces are joined, to fill TLS records. Large ones are not worth copying."""
         small: list[bytes | memoryview] = []
-        for piece in pieces:
-            if len(piece) < _CHUNK_BYTES // 4:
-                small.append(piece)
-            else:
-                self.connection.sendall(b"".join(small))
-                self.connection.sendall(piece)
-                small.clear()
-        self.connection.sendall(b"".join(small))
+        with wire.full_packets(self.connection):
+            for piece in pieces:
+                if len(piece) < _CHUNK_BYTES // 4:
+                    small.append(piece)
+                else:
+                    self.connection.sendall(b"".join(small))
+                    self.connection.sendall(piece)
+                    small.clear()
+            self.connection.sendall(b"".join(small))
 
 
 def _chunks(parts: _Parts) -> Iterator[tuple[list[bytes | memoryview], int, bool]]:

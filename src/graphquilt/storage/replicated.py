@@ -21,6 +21,7 @@ from graphquilt.storage.blobs import BlobRef, Bytes, is_scratch
 from graphquilt.storage.connections import Call, RequestGroup, StoreConnections, Timing
 from graphquilt.storage.disk import Disk, check_space
 from graphquilt.storage.fetch import Fetch
+from graphquilt.storage.gather import Gather
 from graphquilt.storage.links import Request
 from graphquilt.storage.own_disk import OwnDisk
 from graphquilt.storage.ownership import check_same_catalog
@@ -84,24 +85,16 @@ class ReplicatedBlobs:
         return sections
 
     def gather_rows(self, wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]]) -> NDArray[np.uint8]:
-        rows, runs = formats.plan_gather(wanted)
+        gather = Gather(wanted)
+        refs, lengths = gather.refs, gather.lengths
 
-        def encode(items: list[int]) -> memoryview:
-            some = [runs[item] for item in items]
-            listing = [(ref.space, ref.digest, ref.width, len(indices)) for ref, indices, _ in some]
-            return wire.request_body(listing, [run.indices.data for run in some])
+        def encode(runs: list[int]) -> memoryview:
+            listing = [(refs[run].space, refs[run].digest, refs[run].width, lengths[run]) for run in runs]
+            return wire.request_body(listing, [gather.indices(run).data for run in runs])
 
-        def read(disk: Disk, item: int) -> memoryview:
-            ref, indices, _ = runs[item]
-            return disk.rows(ref.space, ref.digest, ref.width, indices)
-
-        def accept(item: int, stored: memoryview) -> bool:
-            return formats.open_rows(runs[item], stored)
-
-        weights = [run.indices.nbytes for run in runs]
-        fetch = Fetch("/rows", [run.ref for run in runs], encode, read, accept, weights)
+        fetch = Fetch("/rows", refs, encode, gather.read, gather.accept, lengths)
         fetch.run(self._stores, self._ring, self._here)
-        return rows
+        return gather.rows
 
     def delete(self, refs: Sequence[BlobRef]) -> None:
         shares = defaultdict(list)

@@ -11,7 +11,7 @@ from graphquilt.kernels.compiling import inline, kernel
 
 _GOLDEN = np.uint64(0x9E3779B97F4A7C15)
 _ROWS = "Array(uint32, 2, 'C', readonly=True)"
-_INDICES = "Array(uint32, 1, 'C', readonly=True)"
+_WORDS = "Array(uint32, 1, 'C', readonly=True)"
 
 
 @inline
@@ -44,19 +44,20 @@ def seal(rows: NDArray[np.uint32], salt: np.uint64, records: NDArray[np.uint32])
         records[i, words] = _mix(total) >> np.uint64(32)
 
 
-@kernel(f"boolean({_ROWS}, {_INDICES}, uint64, uint32[:, ::1])")
+@kernel(f"boolean({_WORDS}, {_WORDS}, int64, int64, uint32[:, ::1])")
 def unseal(
-    records: NDArray[np.uint32], indices: NDArray[np.uint32], salt: np.uint64, rows: NDArray[np.uint32]
+    stored: NDArray[np.uint32], indices: NDArray[np.uint32], first: int, salt: int, rows: NDArray[np.uint32]
 ) -> bool:
-    """Fill `rows` (count, words) from `records` (count, words + 1), which claim to be rows `indices`."""
-    count, words = rows.shape
-    keys = _keys(words, salt)
-    for i in range(count):
-        total = salt + (np.uint64(indices[i]) + np.uint64(1)) * _GOLDEN
+    """Fill `rows[first:]` from the `stored` records, which claim to be the table's rows `indices[first:]`."""
+    words, seed = rows.shape[1], np.uint64(salt)
+    keys = _keys(words, seed)
+    for i in range(len(stored) // (words + 1)):
+        record, row = stored[i * (words + 1) :], rows[first + i]
+        total = seed + (np.uint64(indices[first + i]) + np.uint64(1)) * _GOLDEN
         for j in range(words):
-            word = records[i, j]
-            rows[i, j] = word
+            word = record[j]
+            row[j] = word
             total += keys[j] * np.uint64(word)
-        if records[i, words] != _mix(total) >> np.uint64(32):
+        if record[words] != _mix(total) >> np.uint64(32):
             return False
     return True

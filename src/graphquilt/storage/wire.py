@@ -7,10 +7,11 @@ it landed.
 
 import json
 import resource
+import socket
 import ssl
 import struct
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from typing import Any
 
 WRITER = "graphquilt-node"
@@ -49,6 +50,14 @@ def parts(chunk: memoryview) -> Iterator[memoryview]:
         start = at + LENGTH.size
         at = start + LENGTH.unpack_from(chunk, at)[0]
         yield chunk[start:at]
+
+
+@contextmanager
+def full_packets(connection: socket.socket) -> Iterator[None]:
+    """Send only full packets until the block ends. Otherwise each TLS record of 16 KiB travels by itself."""
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+    yield
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
 
 
 def common_name(connection: ssl.SSLSocket) -> str | None:
