@@ -24,7 +24,7 @@ from graphquilt.dataflow.tasks import Output, Result, RunSpec, Step, Task
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.kernels.columns import F32, I32
 from graphquilt.kernels.keys import Keys
-from graphquilt.pipeline.history import PublishedVectors
+from graphquilt.pipeline.common import Vectors
 from graphquilt.pipeline.plan import plan
 from graphquilt.pipeline.published import Manifest, published_vectors, read_shard
 from graphquilt.settings import InputSettings, RunSettings
@@ -148,7 +148,7 @@ class Run:
             Keys.joined([each.keys for each in entries]),
             np.concatenate([each.partitions for each in entries]),
             published_vectors(
-                Table(self.blobs, [shard.vectors for shard in manifest.shards], PublishedVectors).read().codes
+                Table(self.blobs, [shard.vectors for shard in manifest.shards], Vectors).read().codes
             ),
         )
 

@@ -12,6 +12,7 @@ from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.home import Home
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.kernels.keys import Keys
+from graphquilt.kernels.quantization import decode, encode
 from graphquilt.method.bias import TEMPERATURE
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.facts import RunFacts
@@ -40,7 +41,7 @@ def unit(vectors):
 def random_nodes(seed=0, **ids_by_type) -> Nodes:
     rng = np.random.default_rng(seed)
     return {
-        name: (ids, unit(rng.standard_normal((len(ids), DIMENSION), np.float32)))
+        name: (ids, unit(decode(encode(rng.standard_normal((len(ids), DIMENSION), np.float32)))))
         for name, ids in ids_by_type.items()
     }
 
@@ -65,7 +66,7 @@ def bias_of(places, relation=None):
 def _degrees(places) -> Degrees:
     counts = np.stack([degree_of(places, relation) for relation in RELATIONS], axis=1).astype(np.int64)
     nodes, relations = (each.astype(np.int32) for each in counts.nonzero())
-    return Degrees.count([nodes], relations, counts[nodes, relations], len(places))
+    return Degrees.count(nodes[None], relations, counts[nodes, relations], len(places))
 
 
 def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> RunRecord:
@@ -84,7 +85,7 @@ def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> R
             rows = np.flatnonzero(places == shard).astype(np.int32)
             buckets = buckets_of(keys.take(rows), names, shards, bucket_count(len(rows)))
             some = NodeRows(
-                keys.take(rows), rows % 4, rows, vectors[rows], base_bias_of(rows), _degrees(rows)
+                keys.take(rows), rows % 4, encode(vectors[rows]), base_bias_of(rows), _degrees(rows)
             )
             written.append(Shard(**write_shard(blobs, space, shard, some, buckets)._asdict()))
         nothing = blobs.put_sections(space, [b"", b"", b""])

@@ -28,7 +28,7 @@ def test_neighbourhoods_merge_repeats_and_temper_a_common_relation(scale):
     random = np.random.default_rng(0)
     tails, heads, relations = random.integers([[9], [30], [3]], size=(3, 400), dtype=np.int32)
     weights = ((0.1 + random.random(400)) * 3**relations * scale).astype(np.float32)
-    merged = neighbourhoods(tails, heads, weights, relations, nodes=10, targets=30)
+    merged = neighbourhoods(tails, heads, weights, relations, nodes=10)
     for node in range(10):
         mine, shares = tails == node, Counter()
         masses = np.bincount(relations[mine], weights[mine])

@@ -138,7 +138,7 @@ def test_a_lookup_is_two_reads_of_only_what_it_needs(run, monkeypatch):
     run.vectors("product", [1, 2, 3] * 100)
     keys, rows = reads
     assert keys < 3 * 10_000
-    assert rows == 3 * 260
+    assert rows == 3 * 132
 
 
 def test_a_scan_gives_each_node_once_with_the_vector_of_a_lookup(run):

@@ -104,7 +104,12 @@ def _write(column: Column, bounds: I64, shapes: I64, words: I64, cursors: I64) -
         if header & _WITHOUT_REPEATS:
             runs = _leave_out_repeats(values, words[at:], kept)
             at, values = at + _words(len(values)), kept[:runs]
-        _write_values(values, least, header & 127, words[at:])
+        if header & 127 == 8:  # Whole bytes, such as the codes of vectors, can be moved many at a time.
+            words[at + _words(8 * len(values)) - 1], target = 0, words[at:].view(np.uint8)
+            for i in range(len(values)):
+                target[i] = values[i] - least
+        else:
+            _write_values(values, least, header & 127, words[at:])
         cursors[piece] += shapes[2, piece]
 
 
@@ -128,6 +133,10 @@ def _read(words: I64, cursors: I64, column: Column) -> None:
             for i in range(len(values)):
                 stored += marks[i >> 6] >> (i & 63) & 1
                 values[i] = least + _bits_at(words, (at << 6) + (stored - 1) * width, mask)
+        elif width == 8:
+            source = words[at:].view(np.uint8)
+            for i in range(len(values)):
+                values[i] = least + source[i]
         elif width:
             for i in range(len(values)):
                 values[i] = least + _bits_at(words, (at << 6) + i * width, mask)

@@ -13,15 +13,16 @@ from numpy.typing import NDArray
 from graphquilt.kernels.columns import I32, I64, U8
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.randomness import mix
-from graphquilt.kernels.simd import prefetch
+from graphquilt.kernels.simd import prefetch, prefetch_item
 from graphquilt.kernels.text import same_text
 
 Values = TypeVar("Values", bound=NDArray[Any])
 
 _SIZES = ("u1", "u4", "u8")
-_CACHED_SLOTS = 1 << 14
 _AHEAD = 64
-"""In a larger hash table than that, a slot is prefetched this many rows before it is needed."""
+"""Memory is prefetched this many rows before it is needed."""
+_CACHED_SLOTS = 1 << 14
+"""A hash table of this size stays in the cache, and needs no prefetching."""
 
 
 @kernel("Tuple((i4[::1], i8[::1]))(i4[::1], i8)")
@@ -60,6 +61,7 @@ def spread(labels: I32, groups: int) -> tuple[I32, I64]:
 @kernel(*(f"void({size}[::1], i4[::1], {size}[::1])" for size in _SIZES))
 def _take(values: NDArray[Any], rows: I32, taken: NDArray[Any]) -> None:
     for at in range(len(rows)):
+        prefetch_item(values, np.uint32(rows[min(at + _AHEAD, len(rows) - 1)]))
         if np.uint32(rows[at]) >= len(values):
             raise IndexError("a row is out of range")
         taken[at] = values[np.uint32(rows[at])]
@@ -68,6 +70,7 @@ def _take(values: NDArray[Any], rows: I32, taken: NDArray[Any]) -> None:
 @kernel(*(f"void({size}[::1], i4[::1], {size}[::1])" for size in _SIZES))
 def _scatter(values: NDArray[Any], places: I32, scattered: NDArray[Any]) -> None:
     for at in range(len(places)):
+        prefetch_item(scattered, np.uint32(places[min(at + _AHEAD, len(places) - 1)]))
         scattered[np.uint32(places[at])] = values[at]
 
 

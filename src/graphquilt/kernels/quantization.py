@@ -9,7 +9,7 @@ from typing import Annotated, Any, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from graphquilt.kernels.columns import F32, U8, Width
+from graphquilt.kernels.columns import F32, U8, Mask, Width
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.linalg import empty_vectors, inverse_length
 from graphquilt.kernels.simd import WIDTH, larger, largest, load, load_integers, splat, store
@@ -63,6 +63,28 @@ def decode(codes: U8) -> F32:
     vectors = empty_vectors(len(codes))
     _decode(*parts(codes), vectors)
     return vectors
+
+
+@kernel("b1[::1](i1[:, ::1], f4[:])")
+def _normalise(integers: NDArray[Any], scales: F32) -> Mask:
+    sound = np.empty(len(scales), np.bool_)
+    for i in range(len(scales)):
+        square = 0
+        for k in range(DIMENSION):
+            square += integers[i, k] * integers[i, k]
+        sound[i] = 1e-15 < scales[i] * np.sqrt(square) < 1e19
+        scales[i] = 1 / np.sqrt(square)
+    return sound
+
+
+def normalise(codes: U8) -> Mask:
+    """Scale 8-bit codes to unit length, in place. Returns which of them had a finite length above zero."""
+    return _normalise(*parts(codes))
+
+
+def coarsen_codes(codes: U8) -> U8:
+    """`coarsen` for codes, a few at a time so that their floats stay in the cache."""
+    return np.concatenate([coarsen(decode(some)) for some in np.array_split(codes, len(codes) // 512 + 1)])
 
 
 @kernel("u1[:, ::1](f4[:, ::1])")

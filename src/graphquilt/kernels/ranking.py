@@ -47,7 +47,7 @@ def count_better(
 ) -> I32:
     """For each query, how many candidates score as well as its target does, up to `most`.
 
-    The candidates are the unit vectors of these 16-bit codes. Only those that are visited are decoded.
+    The candidates are the unit vectors of these 8-bit codes. Only those that are visited are decoded.
     """
     order = _falling(biases)
     positions = np.append(inverse(order), np.int32(-1))
@@ -92,7 +92,7 @@ def _strike_out(scores: F32, row: int, start: int, cursors: I64, query: int, ski
 
 
 @kernel(
-    "i4[::1](f4[:, ::1], f4[:, ::1], i8[:, ::1], i4[::1], i2[:, ::1], i4[::1], f4[::1], i8,"
+    "i4[::1](f4[:, ::1], f4[:, ::1], i8[:, ::1], i4[::1], i1[:, ::1], i4[::1], f4[::1], i8,"
     " f4[:, ::1], f4[:, ::1], f4[:, ::1])"
 )
 def _scan(

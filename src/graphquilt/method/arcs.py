@@ -7,12 +7,16 @@ from numpy.typing import NDArray
 
 from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.compiling import inline, kernel
-from graphquilt.kernels.grouping import bounds_of, group, ranges
+from graphquilt.kernels.grouping import bounds_of, group, ranges, scatter, spread, take
 from graphquilt.kernels.randomness import fraction, mix
 from graphquilt.kernels.simd import prefetch_item
 
 MOST_ARCS = 1024
 """About how many arcs a hub keeps. Its edges all survive as arcs of their other ends."""
+_BLOCK_BITS = 8
+_NEXT_BLOCK = 16_384
+"""About how far the next block's arcs are. A processor cannot foresee reads that jump about in a block."""
+_SMALLEST_TABLE = 2048
 _ARCS_AHEAD = 128
 
 
@@ -103,64 +107,99 @@ def _normalise(bounds: I64, heads: I32, weights: F32, by_head: F32) -> F32:
     return result
 
 
-@kernel("f4[::1](i4[::1], i4[::1], f4[::1], f4[::1], i8)")
 def sample_hubs(tails: I32, relations: I32, weights: F32, degrees: F32, seed: int) -> F32:
     """New weights, 0 for the arcs that hubs drop. Every hub's expected weights are what they were.
 
     A hub's first arc of each relation is always kept, so that a rare relation survives.
     """
-    hubs = np.cumsum(degrees > MOST_ARCS)
-    if not len(tails):
-        return weights
-    sums = np.zeros((hubs[-1] + 1, 2))
-    seen = np.zeros((hubs[-1] + 1, relations.max() // 64 + 1), np.int64)  # one bit for each relation
-    for arc, tail in enumerate(tails):
-        if degrees[tail] > MOST_ARCS:
-            sums[hubs[tail], 0] += 1
-            sums[hubs[tail], 1] += weights[arc]
-    sampled = weights.copy()
-    for arc, tail in enumerate(tails):
-        if degrees[tail] > MOST_ARCS and weights[arc] > 0:
-            hub, word, bit = hubs[tail], relations[arc] >> 6, 1 << (relations[arc] & 63)
-            probability = MOST_ARCS / degrees[tail] * weights[arc] * sums[hub, 0] / sums[hub, 1]
+    hubs, hub_of_node = np.flatnonzero(degrees > MOST_ARCS), np.full(len(degrees), -1, np.int32)
+    hub_of_node[hubs] = np.arange(len(hubs))
+    return _sample(take(hub_of_node, tails), relations, weights, degrees[hubs], seed)
+
+
+@kernel("f4[::1](i4[::1], i4[::1], f4[::1], f4[::1], i8)")
+def _sample(hubs: I32, relations: I32, weights: F32, degrees: F32, seed: int) -> F32:
+    """hubs[arc] is the row of the arc's tail in `degrees`, or -1 if that is not a hub."""
+    sampled, arcs = weights.copy(), np.flatnonzero(hubs >= 0)
+    if not len(arcs):
+        return sampled
+    sums = np.zeros((len(degrees), 2))
+    seen = np.zeros((len(degrees), relations.max() // 64 + 1), np.int64)  # one bit for each relation
+    for arc in arcs:
+        sums[hubs[arc], 0] += 1
+        sums[hubs[arc], 1] += weights[arc]
+    for arc in arcs:
+        if weights[arc] > 0:
+            hub, word, bit = hubs[arc], relations[arc] >> 6, 1 << (relations[arc] & 63)
+            probability = MOST_ARCS / degrees[hub] * weights[arc] * sums[hub, 0] / sums[hub, 1]
             if seen[hub, word] & bit and probability < 1:
                 sampled[arc] = (
-                    min(weights[arc] / probability, 3e38) if fraction(mix(seed, arc)) < probability else 0
+                    min(weights[arc] / probability, 3e38)
+                    if fraction(mix(seed, int(arc))) < probability
+                    else 0
                 )
             seen[hub, word] |= bit
     return sampled
 
 
-@kernel("Tuple((i8[::1], i4[::1], f4[::1]))(i8[::1], i4[::1], f4[::1], i4[::1], i8)")
-def _merge(bounds: I64, heads: I32, weights: F32, relations: I32, targets: int) -> tuple[I64, I32, F32]:
+@inline
+def _slot(head: int, heads: I32, first: int, table: I32, mask: int) -> int:
+    """The slot of a hash table that has the head's place in `heads`, or that is free for it.
+
+    A slot with a place before `first` was filled for an earlier node and is free, so none need be cleared.
+    """
+    slot = head * 0x9E3779B1 >> 20 & mask
+    while table[slot] >= first and heads[table[slot]] != head:
+        slot = slot + 1 & mask
+    return slot
+
+
+@kernel("Tuple((i8[::1], i4[::1], f4[::1]))(i4[::1], i8[::1], i4[::1], f4[::1], i4[::1])")
+def _merge(order: I32, bounds: I64, heads: I32, weights: F32, relations: I32) -> tuple[I64, I32, F32]:
+    """Node i has the arcs order[bounds[i]:bounds[i + 1]]."""
     new_bounds, new_heads = np.zeros(len(bounds), np.int64), np.empty(len(heads), np.int32)
-    new_weights, places = np.zeros(len(heads), np.float32), np.full(targets, -1, np.int32)
+    new_weights, table = np.zeros(len(heads), np.float32), np.full(_SMALLEST_TABLE, -1, np.int32)
     masses, done = np.zeros(relations.max() + 1 if len(relations) else 0), 0
     for node in range(len(bounds) - 1):
-        whole, first, strength = 0.0, done, 0.0
-        for arc in range(bounds[node], bounds[node + 1]):
+        arcs, size = order[bounds[node] : bounds[node + 1]], _SMALLEST_TABLE
+        while size < 4 * len(arcs):
+            size *= 2
+        if size > len(table):
+            table = np.full(size, -1, np.int32)
+        whole, first, strength, relation, divisor = 0.0, done, 0.0, -1, 1.0
+        for ahead in range(bounds[node] + _NEXT_BLOCK, bounds[node + 1] + _NEXT_BLOCK, 16):
+            prefetch_item(heads, ahead)
+            prefetch_item(weights, ahead)
+            prefetch_item(relations, ahead)
+        for arc in arcs:
             masses[relations[arc]] += weights[arc]
             whole += weights[arc]
-        for arc in range(bounds[node], bounds[node + 1]):
-            head = heads[arc]
-            if places[head] < first:
-                places[head], new_heads[done], done = done, head, done + 1
-            share = weights[arc] / whole / np.sqrt(np.sqrt(masses[relations[arc]] / whole))
-            new_weights[places[head]] += share
+        for arc in arcs:
+            slot = _slot(heads[arc], new_heads, first, table, size - 1)
+            if table[slot] < first:
+                table[slot], new_heads[done], done = done, heads[arc], done + 1
+            if relations[arc] != relation:
+                relation, divisor = relations[arc], np.sqrt(np.sqrt(masses[relations[arc]] / whole))
+            share = weights[arc] / whole / divisor
+            new_weights[table[slot]] += share
             strength += share
-        for arc in range(bounds[node], bounds[node + 1]):
+        for arc in arcs:
             masses[relations[arc]] = 0
-        for arc in range(first, done):
-            new_weights[arc] = max(new_weights[arc] * (done - first) / strength, 1e-6)
+        for place in range(first, done):
+            new_weights[place] = max(new_weights[place] * (done - first) / strength, 1e-6)
         new_bounds[node + 1] = done
     return new_bounds, new_heads[:done], new_weights[:done]
 
 
-def neighbourhoods(tails: I32, heads: I32, weights: F32, relations: I32, nodes: int, targets: int) -> Arcs:
+def neighbourhoods(tails: I32, heads: I32, weights: F32, relations: I32, nodes: int) -> Arcs:
     """One arc for each pair, with a mean weight of 1 around each node.
 
     A relation that holds the share s of a node's weight counts as s^3/4, so that a few purchases are
     not drowned by many views.
     """
-    order, bounds = group(tails, nodes)
-    return Arcs(*_merge(bounds, heads.take(order), weights.take(order), relations.take(order), targets))
+    # The arcs are first brought together in blocks of nodes, so that the rest is done within the cache.
+    places, _ = spread(tails >> _BLOCK_BITS, (nodes >> _BLOCK_BITS) + 1)
+    by_tail = group(scatter(tails, places), nodes)
+    return Arcs(
+        *_merge(*by_tail, scatter(heads, places), scatter(weights, places), scatter(relations, places))
+    )

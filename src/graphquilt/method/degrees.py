@@ -1,13 +1,14 @@
 """Exact degrees by relation. They are sparse, since a node has only a few of the graph's relations."""
 
-from collections.abc import Sequence
 from typing import Annotated, Self
 
 import numpy as np
 
 from graphquilt.kernels.columns import I32, I64, Columns, RaggedBy
 from graphquilt.kernels.compiling import kernel
-from graphquilt.kernels.grouping import bounds_of, group, ranges, take
+from graphquilt.kernels.grouping import bounds_of, ranges, scatter, spread, take
+
+_BLOCK_BITS = 13
 
 
 class Degrees(Columns):
@@ -18,11 +19,17 @@ class Degrees(Columns):
     edge_counts: Annotated[I64, RaggedBy("relation_counts")]
 
     @classmethod
-    def count(cls, ends: Sequence[I32], relations: I32, edge_counts: I64 | None, node_count: int) -> Self:
-        """Add up rows of edges. Each row gives a positive count, or 1, to its node in each of `ends`."""
-        by_relation = group(relations, int(relations.max(initial=0)) + 1)
-        counts = np.empty(0, np.int64) if edge_counts is None else edge_counts
-        return cls(*_add_up(np.stack(ends), counts, *by_relation, node_count))
+    def count(cls, ends: I32, relations: I32, edge_counts: I64 | None, node_count: int) -> Self:
+        """Edge i is of relations[i], and counts for each node in ends[:, i].
+
+        If `ends` has a single row, `edge_counts` may say for how many edges each stands.
+        """
+        kinds = int(relations.max(initial=0)) + 1
+        # Sorting by blocks of nodes, and by relation within each, keeps the counting within the cache.
+        labels = (ends >> _BLOCK_BITS) * np.int32(kinds) + relations
+        places, bounds = spread(labels.ravel(), ((node_count >> _BLOCK_BITS) + 1) * kinds)
+        counts = np.empty(0, np.int64) if edge_counts is None else scatter(edge_counts, places)
+        return cls(*_add_up(scatter(ends.ravel(), places), counts, bounds, kinds, node_count))
 
     def of(self, relation: int | None = None) -> I64:
         """Each node's degree in the relation with this code, or in all relations together."""
@@ -36,31 +43,31 @@ class Degrees(Columns):
         return type(self)(counts, take(self.relations, entries), take(self.edge_counts, entries))
 
 
-@kernel("Tuple((i8[::1], i4[::1], i8[::1]))(i4[:, ::1], i8[::1], i4[::1], i8[::1], i8)")
-def _add_up(ends: I32, edge_counts: I64, order: I32, bounds: I64, node_count: int) -> tuple[I64, I32, I64]:
-    """The columns of `Degrees`. The rows order[bounds[r]:bounds[r + 1]] are those of relation r.
+@kernel("Tuple((i8[::1], i4[::1], i8[::1]))(i4[::1], i8[::1], i8[::1], i8, i8)")
+def _add_up(nodes: I32, edge_counts: I64, bounds: I64, kinds: int, node_count: int) -> tuple[I64, I32, I64]:
+    """The columns of `Degrees`. The rows in `bounds` are those of one block of nodes and one relation.
 
-    Relations are taken one at a time, so a node needs to remember only the last one that it had, however
-    many there are. The first pass counts each node's relations, and the second fills in their entries.
+    So a node needs to remember only the last relation that it had, however many there are. For each block,
+    the first pass counts each node's relations, and the second fills in their entries.
     """
-    state = np.zeros((node_count, 2), np.int32)  # 1 + that last relation, and the end of the node's entries
-    for relation in range(len(bounds) - 1):
-        for nodes in ends:
-            for row in order[bounds[relation] : bounds[relation + 1]]:
-                node = np.uint32(nodes[row])
-                state[node, 1] += state[node, 0] != relation + 1
-                state[node, 0] = relation + 1
-    relation_counts, entries = np.empty(node_count, np.int64), 0
-    for at in range(node_count):
-        relation_counts[at], state[at, 0], state[at, 1] = state[at, 1], 0, entries
-        entries += relation_counts[at]
-    relations, sums = np.empty(entries, np.int32), np.zeros(entries, np.int64)
-    for relation in range(len(bounds) - 1):
-        for nodes in ends:
-            for row in order[bounds[relation] : bounds[relation + 1]]:
-                node = np.uint32(nodes[row])
-                state[node, 1] += state[node, 0] != relation + 1
-                state[node, 0], entry = relation + 1, np.uint32(state[node, 1] - 1)
-                relations[entry] = relation
-                sums[entry] += edge_counts[row] if len(edge_counts) else 1
-    return relation_counts, relations, sums
+    relation_counts, found = np.zeros(node_count, np.int64), 0
+    relations, sums = np.empty(len(nodes), np.int32), np.empty(len(nodes), np.int64)
+    last, entries = np.empty(1 << _BLOCK_BITS, np.int32), np.empty(1 << _BLOCK_BITS, np.uint32)
+    for block in range((len(bounds) - 1) // kinds):
+        starts, counts = bounds[block * kinds :], relation_counts[block << _BLOCK_BITS :][: len(last)]
+        last[:] = -1
+        for relation in range(kinds):
+            for node in nodes[starts[relation] : starts[relation + 1]]:
+                at = node & (1 << _BLOCK_BITS) - 1
+                counts[at], last[at] = counts[at] + (last[at] != relation), relation
+        last[:], first = -1, found
+        for at in range(len(counts)):
+            entries[at], found = found, found + counts[at]
+        sums[first:found] = 0
+        for relation in range(kinds):
+            for row in range(starts[relation], starts[relation + 1]):
+                at = nodes[row] & (1 << _BLOCK_BITS) - 1
+                entries[at], last[at] = entries[at] + (last[at] != relation), relation
+                relations[entries[at] - 1] = relation
+                sums[entries[at] - 1] += edge_counts[row] if len(edge_counts) else 1
+    return relation_counts, relations[:found], sums[:found]

@@ -28,6 +28,15 @@ def make(numbers: I64, types: I32, degrees: I64) -> I64:
     return numbers << NUMBER_SHIFT | (types % TYPES) << 6 | grades
 
 
+def in_shard(local: I64, shard: int | I64, shards: int) -> I64:
+    """The full handles of nodes, from *local* ones that have the rank in place of the number."""
+    made: I64 = local >> NUMBER_SHIFT
+    made *= shards - 1
+    made += shard
+    made <<= NUMBER_SHIFT
+    return np.add(made, local, out=made)
+
+
 def numbers(handles: I64) -> I64:
     return handles >> NUMBER_SHIFT
 

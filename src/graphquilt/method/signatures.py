@@ -9,63 +9,67 @@ common. So the more of its edges a node has changed, the likelier it is to be no
 from typing import Annotated, TypeAlias
 
 import numpy as np
+from numpy.typing import NDArray
 
 from graphquilt.kernels.columns import F32, I32, I64, U8, Mask, Width
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.randomness import mix
+from graphquilt.kernels.simd import prefetch_item
 
 LANES = 4
 Signatures: TypeAlias = Annotated[U8, Width(LANES)]
 
+_AHEAD = 64
+_BITS_OF_ONE = 127 << 23
 _LANE_BITS = 15
 _NO_EDGES = 255
 _GROWTH = 1 / 8
 """A degree that moves by more than this share is a change, whatever the signature says."""
 
 
-def _codes_of_hashes() -> U8:
-    """A byte for each hash of one lane. It rises like a logarithm, since a minimum of many is small."""
-    bits = np.arange(1, (1 << _LANE_BITS) + 1, dtype=np.float32).view(np.int32)
-    return np.asarray((bits - bits[0]) >> 19, np.uint8)
-
-
-_CODES = _codes_of_hashes()
-
-
 @inline
-def _lower(signatures: U8, node: int, bits: int, codes: U8) -> None:
+def _signature(bits: int) -> int:
+    """That of a single edge with this hash, as four bytes.
+
+    Each is the upper bits of a float, so it rises like a logarithm, which suits a minimum of many.
+    """
+    signature = 0
     for lane in range(LANES):
-        code = codes[bits >> lane * _LANE_BITS & (1 << _LANE_BITS) - 1]
-        signatures[node, lane] = min(signatures[node, lane], code)
+        value = np.float32((bits >> lane * _LANE_BITS & (1 << _LANE_BITS) - 1) + 1)
+        signature |= (int(value.view(np.int32)) - _BITS_OF_ONE >> 19) << 8 * lane
+    return signature
 
 
-@kernel("u1[:, ::1](i8[::1], i4[::1], i4[::1], i8[::1], i4[::1], i4[::1], u1[::1])")
-def _sign(hashes: I64, sources: I32, targets: I32, seeds: I64, relations: I32, weights: I32, codes: U8) -> U8:
-    signatures = np.full((len(hashes), LANES), _NO_EDGES, np.uint8)
-    for edge in range(len(sources)):
-        source, target = sources[edge], targets[edge]
+@kernel("u4[:, ::1](i8[::1], i8[::1], i8[::1], i4[::1], i4[::1])")
+def _sign_ends(sources: I64, targets: I64, seeds: I64, relations: I32, weights: I32) -> NDArray[np.uint32]:
+    signatures = np.empty((2, len(relations)), np.uint32)
+    for edge in range(len(relations)):
         octave = weights[edge] >> 23
-        bits = mix(mix(seeds[relations[edge]] + octave, hashes[source]), hashes[target])
-        _lower(signatures, source, bits, codes)
-        _lower(signatures, target, mix(bits, 1), codes)
+        bits = mix(mix(seeds[np.uint32(relations[edge])] + octave, sources[edge]), targets[edge])
+        signatures[0, edge], signatures[1, edge] = _signature(bits), _signature(mix(bits, 1))
     return signatures
 
 
-def sign(hashes: I64, sources: I32, targets: I32, seeds: I64, relations: I32, weights: F32) -> U8:
-    """A signature for each node. `hashes` are of the nodes' keys, and `seeds` of the relations' names.
+def sign(ends: I32, hashes: I64, seeds: I64, relations: I32, weights: F32, nodes: int) -> U8:
+    """A signature for each node. Edge i joins the nodes ends[:, i], whose keys have the hashes[:, i].
 
-    An edge whose weight has doubled or halved counts as another edge.
+    `seeds` are of the relations' names. An edge whose weight has doubled or halved counts as another edge.
     """
-    return _sign(hashes, sources, targets, seeds, relations, weights.view(np.int32), _CODES)
+    parts = _sign_ends(hashes[0], hashes[1], seeds, relations, weights.view(np.int32))
+    return merge(parts.view(np.uint8).reshape(-1, LANES), ends.ravel(), nodes)
 
 
 @kernel("u1[:, ::1](u1[:, ::1], i4[::1], i8)")
 def merge(parts: U8, node_of_part: I32, nodes: int) -> U8:
     """Each node's signature, from those of parts of its edges."""
-    signatures = np.full((nodes, LANES), _NO_EDGES, np.uint8)
+    signatures, words = np.full((nodes, LANES), _NO_EDGES, np.uint8), parts.ravel().view(np.uint32)
+    merged = signatures.ravel().view(np.uint32)
     for part, node in enumerate(node_of_part):
+        prefetch_item(merged, node_of_part[min(part + _AHEAD, len(parts) - 1)])
+        least = 0
         for lane in range(LANES):
-            signatures[node, lane] = min(signatures[node, lane], parts[part, lane])
+            least |= min(merged[node] & 255 << 8 * lane, words[part] & 255 << 8 * lane)
+        merged[node] = least
     return signatures
 
 

@@ -12,6 +12,7 @@ import numpy as np
 
 from graphquilt.dataflow import Facts, Table
 from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Weights, Width
+from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import bounds_of
 from graphquilt.kernels.quantization import Codes4, Codes8, encode
 from graphquilt.method import handles
@@ -99,8 +100,16 @@ def locate(numbers: I64, shards: int) -> tuple[I32, I32]:
 
 
 def is_landmark(nodes: I64, sizes: Sequence[ShardSize]) -> Mask:
-    shards, ranks = locate(handles.numbers(nodes), len(sizes))
-    return ranks < landmark_counts(sizes).take(shards)
+    return _is_landmark(nodes, landmark_counts(sizes))
+
+
+@kernel("b1[::1](i8[::1], i8[::1])")
+def _is_landmark(nodes: I64, counts: I64) -> Mask:
+    found = np.empty(len(nodes), np.bool_)
+    for row, node in enumerate(nodes):
+        number = node >> handles.NUMBER_SHIFT
+        found[row] = number < counts[number & len(counts) - 1] * len(counts)
+    return found
 
 
 def look_up_landmarks(table: Table[T], nodes: I64, sizes: Sequence[ShardSize]) -> T:

@@ -10,9 +10,10 @@ from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.method import signatures
+from graphquilt.pipeline.common import Vectors
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.published import Manifest, Shard, published_vectors, read_degrees, read_shard
-from graphquilt.settings import DIMENSION, Frozen
+from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 NEW = -1
@@ -40,7 +41,7 @@ class Changes(Frozen):
     agreeing_lanes: int
 
 
-class PublishedVectors(Columns):
+class _OldVectors(Columns):
     codes: quantization.Codes16
 
 
@@ -131,15 +132,14 @@ def _read_state(blobs: Blobs, shard: Shard) -> tuple[F32, I64, U8]:
     return base_bias, degrees.of(), np.frombuffer(signed, np.uint8).reshape(-1, signatures.LANES)
 
 
-def last_vectors(task: Task, shards: I32, rows: I32) -> F32:
-    """The vectors that were published last night at these places of a `History`. New nodes get zeros."""
-    vectors = np.zeros((len(rows), DIMENSION), np.float32)
-    if len(known := np.flatnonzero(rows != NEW)):
-        published = Table(task.blobs, [shard.vectors for shard in last_run(task).shards], PublishedVectors)
-        vectors[known] = published_vectors(published.gather(shards[known], rows[known]).codes)
-    return vectors
-
-
 def last_codes(task: Task, shards: I32, rows: I32) -> U8:
-    """The same, as 8-bit codes."""
-    return quantization.encode(last_vectors(task, shards, rows))
+    """The codes that were published last night at these places of a `History`. New nodes get zeros."""
+    codes = np.zeros((len(rows), quantization.WIDTH_8), np.uint8)
+    if len(known := np.flatnonzero(rows != NEW)):
+        tables, places = [shard.vectors for shard in last_run(task).shards], (shards[known], rows[known])
+        if tables[0].width == quantization.WIDTH_8:
+            codes[known] = Table(task.blobs, tables, Vectors).gather(*places).codes
+        else:
+            old = Table(task.blobs, tables, _OldVectors).gather(*places)
+            codes[known] = quantization.encode(published_vectors(old.codes))
+    return codes

@@ -17,6 +17,7 @@ from graphquilt.dataflow import Shuffle
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.kernels.columns import I32, I64, Columns, Mask
 from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.grouping import take
 from graphquilt.kernels.randomness import mix
 from graphquilt.method import handles
 from graphquilt.pipeline.common import locate
@@ -36,25 +37,19 @@ class EdgeSample(Columns):
     edge_rows: I32
     tickets: I64
 
-    def degrees(self, sources: I32, targets: I32, nodes: int) -> I64:
-        """How many of these edges each of the split's nodes has."""
-        ends = np.concatenate([sources.take(self.edge_rows), targets.take(self.edge_rows)])
-        return np.bincount(ends, minlength=nodes)
 
-
-def sample_edges(spec: RunSpec, hashes: I64, sources: I32, targets: I32) -> EdgeSample:
-    """The edges' ends are rows of `hashes`, which are those of the nodes' keys."""
-    tickets = _tickets(hashes, sources, targets)
+def sample_edges(spec: RunSpec, hashes: I64) -> EdgeSample:
+    """hashes[:, i] are those of the keys at the two ends of edge i."""
+    tickets = _tickets(*hashes)
     rows = np.flatnonzero(tickets < threshold(spec)).astype(np.int32)
     return EdgeSample(rows, tickets.take(rows))
 
 
-@kernel("i8[::1](i8[::1], i4[::1], i4[::1])")
-def _tickets(hashes: I64, sources: I32, targets: I32) -> I64:
-    tickets = np.empty(len(sources), np.int64)
-    for edge in range(len(sources)):
-        one, other = hashes[sources[edge]], hashes[targets[edge]]
-        tickets[edge] = mix(min(one, other), max(one, other))
+@kernel("i8[::1](i8[::1], i8[::1])")
+def _tickets(ones: I64, others: I64) -> I64:
+    tickets = np.empty(len(ones), np.int64)
+    for edge in range(len(ones)):
+        tickets[edge] = mix(min(ones[edge], others[edge]), max(ones[edge], others[edge]))
     return tickets
 
 
@@ -102,19 +97,18 @@ def hold_out(
     sample: EdgeSample, sources: I32, relations: I32, targets: I32, nodes: I64, can_spare: Mask, scorers: int
 ) -> SplitHoldout:
     """Decide on one split's sample. The edges' ends are rows of `nodes`, which are handles."""
-    numbers, types, rows = handles.numbers(nodes), handles.types(nodes), sample.edge_rows
-    source_spares, target_spares = can_spare.take(sources), can_spare.take(targets)
+    rows, source_spares, target_spares = sample.edge_rows, take(can_spare, sources), take(can_spare, targets)
     held_out, trained = source_spares[rows] & target_spares[rows], np.ones(len(sources), np.bool_)
     trained[rows[held_out]] = False
-    ends = numbers.take(sources[rows]), relations[rows], numbers.take(targets[rows])
+    ends = handles.numbers(nodes[sources[rows]]), relations[rows], handles.numbers(nodes[targets[rows]])
     sampled = SampledEdges(sample.tickets, *ends, held_out, np.ones(len(rows), np.int64)).merged()
 
     # Between two nodes of one type, an edge is known from either end.
     forward, backward = np.flatnonzero(source_spares & trained), np.flatnonzero(target_spares & trained)
-    backward = backward[types.take(sources[backward]) == types.take(targets[backward])]
+    backward = backward[handles.types(nodes[sources[backward]]) == handles.types(nodes[targets[backward]])]
     known = KnownTargets(
-        sources=numbers.take(np.concatenate([sources[forward], targets[backward]])),
+        sources=handles.numbers(nodes[np.concatenate([sources[forward], targets[backward]])]),
         relations=np.concatenate([relations[forward], relations[backward]]),
-        targets=numbers.take(np.concatenate([targets[forward], sources[backward]])),
+        targets=handles.numbers(nodes[np.concatenate([targets[forward], sources[backward]])]),
     )
     return SplitHoldout(trained, sampled, Shuffle.by(known, locate(known.targets, scorers)[0], scorers))

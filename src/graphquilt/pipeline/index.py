@@ -10,8 +10,9 @@ import numpy as np
 
 from graphquilt.dataflow import Outputs, Replan, Shuffle, Task, step
 from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Weights
-from graphquilt.kernels.grouping import bounds_of, group, inverse
-from graphquilt.kernels.keys import Keys
+from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.grouping import bounds_of, inverse, take
+from graphquilt.kernels.keys import Keys, place
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import handles, landmarks, signatures
 from graphquilt.method.arcs import neighbourhoods, sample_hubs
@@ -26,6 +27,8 @@ from graphquilt.pipeline.parse import LabelCodes, Labels, SplitEdges, SplitKeys,
 from graphquilt.pipeline.wanted import Wanted, ask, number_rows
 from graphquilt.settings import Frozen
 
+_CACHED_KEYS = 4096
+"""The hash table for so many keys stays in the cache."""
 _MOST_NEW_NODES = 0.1
 _LEAST_LIKENESS = 0.5
 """A brief night needs the average node to have kept this share of its edges."""
@@ -36,7 +39,9 @@ class NodeCounts(Frozen):
     changes: Changes
 
 
-class Replies(Nodes):
+class Replies(Columns):
+    local_handles: I64
+    """Handles that have the rank in place of the number, since the split knows which shard replied."""
     can_spare: Mask
     """Whether the node has sampled edges that may be held out."""
     stale: Mask
@@ -59,30 +64,31 @@ class Numbered(Outputs):
 @step("index", per="shard")
 def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCodes) -> Numbered:
     """Rank the shard's nodes, landmarks first, and tell each split the handles of the keys that it sent."""
-    first_code_of_split = np.repeat(bounds_of(codes.type_counts)[:-1], np.diff(sent.bounds))
-    types = codes.types.take(first_code_of_split + sent.rows.types)
-    keys = Keys(types, sent.rows.words, sent.rows.lengths, sent.rows.text)
-    firsts, node_of_key = keys.distinct()
-    keys, shards = keys.take(firsts), layout(task.spec).shards
+    types = _recode(sent.rows.types, sent.bounds, codes.types, bounds_of(codes.type_counts))
+    keys, shards = Keys(types, sent.rows.words, sent.rows.lengths, sent.rows.text), layout(task.spec).shards
+    groups = len(keys) // _CACHED_KEYS + 1
+    keys, _, node_of_key = keys.distinct_by(place(_rank_hashes(keys), groups), groups)
     by_relation = _add_degrees(sent, codes, node_of_key, len(keys))
     degrees = by_relation.of()
-    spared = spared_edges(degrees, np.bincount(node_of_key, sent.rows.sampled_degrees).astype(np.int64))
+    sampled = np.flatnonzero(sent.rows.sampled_degrees)
+    ends = node_of_key[sampled].repeat(sent.rows.sampled_degrees[sampled])
+    spared = spared_edges(degrees, np.bincount(ends, minlength=len(keys)))
     degrees -= spared  # Not even a handle or the choice of landmarks may tell training of a held-out edge.
 
-    # Nodes are ranked by a hash, so any run of ranks is a fair sample, whatever the order of the input.
-    order = np.argsort(hashes(derive("rank"), keys.words + keys.types), kind="stable")
+    order = np.argsort(_rank_hashes(keys), kind="stable")
     quota = landmarks.quota(len(keys), shards, task.spec.settings.nodes_per_landmark)
     chosen = landmarks.choose(degrees[order], keys.types[order], quota)
     order = np.concatenate([order[chosen], order[~chosen]])
     keys = keys.take(order)
-    nodes = handles.make(np.arange(len(keys)) * shards + task.index, keys.types, degrees[order])
+    local = handles.make(np.arange(len(keys)), keys.types, degrees[order])
     signed = signatures.merge(sent.rows.signatures, node_of_key, len(keys)).take(order, axis=0)
     history, changes = compare_with_last_run(task, keys, labels.types, (degrees + spared)[order], signed)
-    replies = Replies(nodes, spared[order] > 0, history.stale).take(inverse(order).take(node_of_key))
+    ranks = take(inverse(order), node_of_key)
+    replies = Replies(take(local, ranks), take(spared[order] > 0, ranks), take(history.stale, ranks))
     by_type = np.bincount(keys.types, minlength=len(labels.types)).tolist()
     return Numbered(
         keys=keys,
-        nodes=Nodes(nodes),
+        nodes=Nodes(handles.in_shard(local, task.index, shards)),
         degrees=by_relation.take(order),
         signed=Signed(signed),
         history=history,
@@ -92,13 +98,27 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
     )
 
 
+def _rank_hashes(keys: Keys) -> I64:
+    """Nodes are ranked by a hash, so any run of ranks is a fair sample, whatever the order of the input."""
+    return hashes(derive("rank"), keys.words + keys.types)
+
+
+@kernel("i4[::1](i4[::1], i8[::1], i4[::1], i8[::1])")
+def _recode(positions: I32, bounds: I64, codes: I32, code_bounds: I64) -> I32:
+    """Turn positions in each split's own list of types or relations into the codes of the whole graph."""
+    recoded = np.empty_like(positions)
+    for split in range(len(bounds) - 1):
+        for row in range(bounds[split], bounds[split + 1]):
+            recoded[row] = codes[code_bounds[split] + positions[row]]
+    return recoded
+
+
 def _add_degrees(sent: Shuffle[SplitKeys], codes: LabelCodes, node_of_key: I32, nodes: int) -> Degrees:
     """Each node's degrees in the whole graph, from those that the splits counted."""
     counts = sent.rows.relation_counts
-    entries_of_split = np.diff(bounds_of(counts)[sent.bounds])
-    first_code_of_split = np.repeat(bounds_of(codes.relation_counts)[:-1], entries_of_split)
-    relations = codes.relations.take(first_code_of_split + sent.rows.relations)
-    return Degrees.count([node_of_key.repeat(counts)], relations, sent.rows.edge_counts, nodes)
+    entry_bounds = bounds_of(counts)[sent.bounds]
+    relations = _recode(sent.rows.relations, entry_bounds, codes.relations, bounds_of(codes.relation_counts))
+    return Degrees.count(node_of_key.repeat(counts)[None], relations, sent.rows.edge_counts, nodes)
 
 
 @step("index", per="run")
@@ -156,17 +176,19 @@ def route(
     labels: Labels,
 ) -> Routed:
     """Set the held-out edges aside, and send the others on to be trained."""
-    nodes, can_spare, scorers = replies.rows.handles, replies.rows.can_spare, layout(task.spec).scorers
+    shape, stale = layout(task.spec), replies.rows.stale
+    shard_of_key = np.arange(shape.shards).repeat(np.diff(replies.bounds))
+    nodes = handles.in_shard(replies.rows.local_handles, shard_of_key, shape.shards)
     code_of = {name: code for code, name in enumerate(labels.relations_with_edges)}
-    codes = np.array([code_of.get(name, -1) for name in own.relations], np.int32)
-    relations = codes.take(edges.relations)
-    edges = SplitEdges(
-        edges.sources, edges.targets, relations, _final_weights(task, labels, relations, edges.weights)
-    )
-    holdout = hold_out(sample, edges.sources, edges.relations, edges.targets, nodes, can_spare, scorers)
-    stale = replies.rows.stale
-    wanted = holdout.trained & (stale.take(edges.sources) | stale.take(edges.targets))
-    arcs = _send_arcs(task, edges.take(np.flatnonzero(wanted)), nodes, stale)
+    relations = take(np.array([code_of.get(name, -1) for name in own.relations], np.int32), edges.relations)
+    sources, targets, can_spare = edges.sources, edges.targets, replies.rows.can_spare
+    holdout = hold_out(sample, sources, relations, targets, nodes, can_spare, shape.scorers)
+
+    wanted = np.flatnonzero(holdout.trained & (take(stale, sources) | take(stale, targets)))
+    relations = relations.take(wanted)
+    weights = _final_weights(task, labels, relations, edges.weights.take(wanted))
+    tails = np.concatenate([sources.take(wanted), targets.take(wanted)])
+    arcs = _send_arcs(task, tails, relations, weights, nodes, stale)
     return Routed(arcs, holdout.sampled, holdout.known)
 
 
@@ -184,23 +206,32 @@ def _final_weights(task: Task, labels: Labels, relations: I32, weights: F32) -> 
     return np.asarray((weights * factors.take(relations)).clip(limits.tiny, limits.max), np.float32)
 
 
-def _send_arcs(task: Task, edges: SplitEdges, nodes: I64, stale: Mask) -> Shuffle[RoutedArcs]:
-    """Send each edge, as an arc, to the shard of each end that is stale. A hub gets only a sample."""
-    count = layout(task.spec).shards
-    relations = np.concatenate([2 * edges.relations, 2 * edges.relations + 1])
-    tails = np.concatenate([edges.sources, edges.targets])
-    heads = np.concatenate([edges.targets, edges.sources])
-    seed = derive(task.spec.settings.seed, "route", task.index)
-    weights = sample_hubs(
-        tails, relations, np.tile(edges.weights, 2) * stale.take(tails), handles.degrees(nodes), seed
-    )
+def _send_arcs(
+    task: Task, tails: I32, relations: I32, weights: F32, nodes: I64, stale: Mask
+) -> Shuffle[RoutedArcs]:
+    """Send each edge, as an arc, to the shard of each end that is stale. A hub gets only a sample.
 
-    shards, ranks = locate(handles.numbers(nodes), count)
-    # The arcs that were dropped are put in one extra group after the last shard's, which is then cut off.
-    order, bounds = group(np.where(weights > 0, shards.take(tails), np.int32(count)), count + 1)
-    order, bounds = order[: bounds[-2]], bounds[:-1]
-    ends = ranks.take(tails.take(order)), nodes.take(heads.take(order))
-    return Shuffle(RoutedArcs(*ends, relations.take(order), weights.take(order)), bounds)
+    `tails` has every edge's source, and then every edge's target.
+    """
+    count, seed = layout(task.spec).shards, derive(task.spec.settings.seed, "route", task.index)
+    relations, weights = np.concatenate([2 * relations, 2 * relations + 1]), np.tile(weights, 2)
+    weights *= take(stale, tails)
+    weights = sample_hubs(tails, relations, weights, handles.degrees(nodes), seed)
+    sent = np.flatnonzero(weights > 0)
+    shards, ranks, heads = _address(take(nodes, tails), sent, count.bit_length() - 1)
+    return Shuffle.by(RoutedArcs(ranks, heads, relations.take(sent), weights.take(sent)), shards, count)
+
+
+@kernel("Tuple((i4[::1], i4[::1], i8[::1]))(i8[::1], i8[::1], i8)")
+def _address(tails: I64, arcs: I64, shard_bits: int) -> tuple[I32, I32, I64]:
+    """For some arcs: the tail's shard, its rank there, and the head, which is the reverse arc's tail."""
+    shards, ranks, heads = np.empty(len(arcs), np.int32), np.empty(len(arcs), np.int32), np.empty_like(arcs)
+    edges = len(tails) // 2
+    for at, arc in enumerate(arcs):
+        number = tails[arc] >> handles.NUMBER_SHIFT
+        shards[at], ranks[at] = number & (1 << shard_bits) - 1, number >> shard_bits
+        heads[at] = tails[arc + edges if arc < edges else arc - edges]
+    return shards, ranks, heads
 
 
 class Cooccurrences(Columns):
@@ -225,9 +256,9 @@ def collect(task: Task, routed: Shuffle[RoutedArcs], own: Nodes, sizes: Sequence
     """Merge the arcs of the shard's nodes, and tell landmarks which other landmarks they occur with."""
     sent = routed.rows
     nodes, heads = number_rows(own.handles, sent.head_handles, len(sizes))
-    arcs = neighbourhoods(sent.tail_ranks, heads, sent.weights, sent.relations, len(own.handles), len(nodes))
+    arcs = neighbourhoods(sent.tail_ranks, heads, sent.weights, sent.relations, len(own.handles))
 
-    to_landmarks = arcs.where(is_landmark(nodes, sizes).take(arcs.heads))
+    to_landmarks = arcs.where(take(is_landmark(nodes, sizes), arcs.heads))
     most = landmarks.MOST_COOCCURRENCES // len(sizes) + 1
     seed = derive(task.spec.settings.seed, "companions", task.index)
     pairs = landmarks.cooccurrences(

@@ -10,9 +10,9 @@ import pyarrow as pa
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.errors import BadInputError
 from graphquilt.inputs.splits import Rows, read_split
-from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, RaggedBy, Weights
-from graphquilt.kernels.grouping import group, inverse
-from graphquilt.kernels.keys import Keys
+from graphquilt.kernels.columns import F32, I32, I64, Columns, RaggedBy, Weights
+from graphquilt.kernels.grouping import take
+from graphquilt.kernels.keys import Keys, place
 from graphquilt.kernels.randomness import derive
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.signatures import Signatures, sign
@@ -79,24 +79,30 @@ def parse(task: Task) -> Parsed:
     ends = [rows.ends[end] for end in (0, 1) for rows in edges]
     ends += [rows.ends[0] for rows in split if rows.relations is None]
     keys = Keys.joined([Keys.of(_positions(type_names, labels), ids) for _, labels, ids in ends])
-    firsts, key_of_end = keys.distinct()
-    order, bounds = group(keys.places(type_names, shards).take(firsts), shards)
-    keys = keys.take(firsts.take(order))
+    hashes = keys.hashes(type_names)
+    keys, bounds, key_of_end = keys.distinct_by(place(hashes, shards), shards)
 
     relation_names, relations, weights = _relations_and_weights(edges)
-    sources, targets = inverse(order).take(key_of_end[: 2 * len(weights)]).reshape(2, -1)
+    pairs, hashes = key_of_end[: 2 * len(weights)].reshape(2, -1), hashes[: 2 * len(weights)].reshape(2, -1)
     # A self-loop or an edge of weight zero shows that its nodes exist, and nothing more.
     counts = np.array([task.spec.settings.relation_weights.get(name) != 0 for name in relation_names], bool)
-    useful = np.flatnonzero((sources != targets) & (weights > 0) & counts.take(relations))
-    kept = SplitEdges(sources, targets, relations, weights).take(useful)
-    sums = moments(kept.relations, kept.weights, len(relation_names))
-    hashes = keys.hashes(type_names)
-    sample = sample_edges(task.spec, hashes, kept.sources, kept.targets)
+    useful = (pairs[0] != pairs[1]) & (weights > 0) & take(counts, relations)
+    if not useful.all():
+        pairs, hashes = pairs.compress(useful, axis=1), hashes.compress(useful, axis=1)
+        relations, weights = relations[useful], weights[useful]
+    kept = SplitEdges(pairs[0], pairs[1], relations, weights)
+    sums, sample = moments(relations, weights, len(relation_names)), sample_edges(task.spec, hashes)
     seeds = _relation_seeds(task.spec.settings, relation_names)
-    signatures = sign(hashes, kept.sources, kept.targets, seeds, kept.relations, kept.weights)
+    # The degrees travel with the keys, so counting them needs no exchange of its own.
+    sent = SplitKeys(
+        **vars(keys),
+        **vars(Degrees.count(pairs, relations, None, len(keys))),
+        sampled_degrees=np.bincount(pairs[:, sample.edge_rows].ravel(), minlength=len(keys)),
+        signatures=sign(pairs, hashes, seeds, relations, weights, len(keys)),
+    )
     return Parsed(
         labels=SplitLabels(types=types, relations=dict(zip(relation_names, sums, strict=True))),
-        keys=Shuffle(_with_degrees(keys, kept, sample, signatures), bounds),
+        keys=Shuffle(sent, bounds),
         edges=kept,
         sample=sample,
     )
@@ -106,14 +112,6 @@ def _relation_seeds(settings: RunSettings, names: list[str]) -> I64:
     """An edge that the settings weigh differently from last night counts as another edge."""
     seeds = [derive(name, settings.weights, settings.relation_weights.get(name, 1.0)) for name in names]
     return np.array(seeds, np.int64)
-
-
-def _with_degrees(keys: Keys, edges: SplitEdges, sample: EdgeSample, signatures: U8) -> SplitKeys:
-    """The degrees travel with the keys, so counting them needs no exchange of its own."""
-    ones = np.ones(len(edges.relations), np.int64)
-    degrees = Degrees.count([edges.sources, edges.targets], edges.relations, ones, len(keys))
-    sampled = sample.degrees(edges.sources, edges.targets, len(keys))
-    return SplitKeys(**vars(keys), **vars(degrees), sampled_degrees=sampled, signatures=signatures)
 
 
 class Labels(Frozen):
@@ -175,7 +173,7 @@ def _types_in(split: list[Rows]) -> list[TypeUse]:
         TypeUse(name=name, textual=not pa.types.is_integer(ids.type), file=rows.file, column=column)
         for rows in split
         for column, types, ids in rows.ends
-        for name in types.dictionary.take(types.indices.unique()).to_pylist()
+        for name in types.dictionary.to_pylist()
     )
 
 
@@ -211,7 +209,7 @@ def _relations_and_weights(edges: list[Rows]) -> tuple[list[str], I32, F32]:
 def _positions(names: list[str], column: pa.DictionaryArray) -> I32:
     position_of = {name: position for position, name in enumerate(names)}
     positions = np.array([position_of.get(name, 0) for name in column.dictionary.to_pylist()], np.int32)
-    return positions.take(np.asarray(column.indices))
+    return take(positions, np.asarray(column.indices))
 
 
 def _check_count(what: str, found: int, most: int) -> None:

@@ -10,13 +10,13 @@ from graphquilt.errors import BrokenPromiseError
 from graphquilt.kernels import quantization
 from graphquilt.kernels.grouping import inverse
 from graphquilt.kernels.keys import Keys
-from graphquilt.kernels.linalg import lengths, row_dots, unit
+from graphquilt.kernels.linalg import row_dots
 from graphquilt.method.bias import TEMPERATURE
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.attempts import Preview
 from graphquilt.pipeline.common import Embedding, Signed
 from graphquilt.pipeline.facts import Census, Holdout, PartitionFacts, RunFacts
-from graphquilt.pipeline.history import NEW, History, last_vectors, night_number
+from graphquilt.pipeline.history import NEW, History, last_codes, night_number
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.neighbours import Addresses
 from graphquilt.pipeline.parse import Labels
@@ -29,6 +29,7 @@ from graphquilt.pipeline.published import (
     bucket_count,
     buckets_of,
     published_rows,
+    published_vectors,
     write_preview,
     write_shard,
 )
@@ -73,8 +74,7 @@ def publish(
     """Gather the vectors of the shard's nodes, check them, and write them in the published format."""
     at = addresses.read()
     gathered = finished.gather(at.partitions, at.rows)
-    vectors = unit(quantization.decode(gathered.codes))
-    nodes = NodeRows(keys, at.partitions, at.rows, vectors, gathered.base_bias, degrees)
+    nodes = NodeRows(keys, at.partitions, gathered.codes, gathered.base_bias, degrees)
     return publish_shard(task, nodes, signed, history, labels, wanted.rows)
 
 
@@ -82,16 +82,15 @@ def publish_shard(
     task: Task, nodes: NodeRows, signed: Signed, history: History, labels: Labels, wanted: WantedEnds
 ) -> Published:
     """Check that each node has a sound vector, and write them all. Everything is in order of rank."""
-    keys, vectors, base_bias = nodes.keys, nodes.vectors, nodes.base_bias
-    sound = int(((np.abs(lengths(vectors) - 1) < 1e-3) & np.isfinite(base_bias)).sum())
+    keys, sound = nodes.keys, int((quantization.normalise(nodes.codes) & np.isfinite(nodes.base_bias)).sum())
     if sound != len(keys):
         raise BrokenPromiseError(f"shard {task.index} has {sound} sound vectors for {len(keys)} nodes")
     buckets = buckets_of(keys, list(labels.types), layout(task.spec).shards, bucket_count(len(keys)))
     shard = write_shard(task.blobs, task.space, task.index, nodes, buckets)
     returning, rows = np.flatnonzero(history.rows != NEW), published_rows(buckets)
     returning = returning[:: len(returning) // _DRIFT_SAMPLE + 1]
-    before = last_vectors(task, history.shards[returning], history.rows[returning])
-    cosines = float(row_dots(vectors[returning], before).sum(dtype=np.float64))
+    before = published_vectors(last_codes(task, history.shards[returning], history.rows[returning]))
+    cosines = float(row_dots(published_vectors(nodes.codes[returning]), before).sum(dtype=np.float64))
     return Published(
         *shard,
         signatures=task.blobs.put_sections(task.space, [signed.signatures[inverse(rows)]], task.index),

@@ -14,26 +14,20 @@ from pydantic import Field, JsonValue
 
 from graphquilt.kernels import bitpack
 from graphquilt.kernels.columns import F32, I32, I64, U8
-from graphquilt.kernels.grouping import bounds_of, group, inverse
+from graphquilt.kernels.grouping import bounds_of, group, inverse, ranges
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
-from graphquilt.kernels.quantization import WIDTH_8, decode, encode
+from graphquilt.kernels.quantization import WIDTH_8, decode
 from graphquilt.method.degrees import Degrees
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 KEYS_PER_BUCKET = 256
 
-_ENTRY = np.dtype(
-    [
-        ("word", "i8"),
-        ("type", "i4"),
-        ("length", "i4"),
-        ("partition", "i4"),
-        ("partition_row", "i4"),
-        ("row", "u4"),
-    ]
+_OLD_ENTRY = np.dtype(
+    [("word", "i8"), ("type", "i4"), ("length", "i4"), ("partition", "i4"), ("unused", "i4"), ("row", "i4")]
 )
+"""How a run whose vectors have 16 bits lists a node."""
 
 
 class NodeType(Frozen):
@@ -47,7 +41,7 @@ class Shard(Frozen):
     keys: BlobRef
     """Two sections for each bucket: its entries, and the text of its string ids."""
     vectors: BlobRef
-    """A table of 16-bit codes."""
+    """A table of 8-bit codes. In older runs they have 16 bits."""
     degrees: BlobRef | None = None
     """One section for each bucket: its nodes' base biases and degrees. Runs of version 0.1 have none."""
     signatures: BlobRef | None = None
@@ -113,8 +107,6 @@ class Entries:
 
     keys: Keys
     partitions: I32
-    partition_rows: I32
-    """Each node's row in its saved partition."""
     rows: I32
     """Each node's row in its shard's table of vectors."""
 
@@ -124,8 +116,8 @@ class NodeRows(NamedTuple):
 
     keys: Keys
     partitions: I32
-    partition_rows: I32
-    vectors: F32
+    codes: U8
+    """The vectors, in 8 bits."""
     base_bias: F32
     degrees: Degrees
 
@@ -139,17 +131,15 @@ class ShardBlobs(NamedTuple):
 def write_shard(blobs: Blobs, space: str, place: int, nodes: NodeRows, buckets: I32) -> ShardBlobs:
     """Write the nodes in the order of their `buckets`, which come from `buckets_of`."""
     order, bounds = group(buckets, bucket_count(len(buckets)))
-    keys, entries = nodes.keys.take(order), np.empty(len(order), _ENTRY)
-    entries["word"], entries["type"], entries["length"] = keys.words, keys.types, keys.lengths
-    entries["partition"], entries["partition_row"] = nodes.partitions[order], nodes.partition_rows[order]
-    entries["row"] = np.arange(len(keys))
+    keys, first_rows = nodes.keys.take(order), (bounds[:-1], np.arange(len(bounds)))
+    columns = keys.words, keys.types, keys.lengths, nodes.partitions[order]
+    entries = bitpack.pack([first_rows, *((column, bounds) for column in columns)])
     texts = np.split(keys.text, bounds_of(keys.lengths)[bounds[1:-1]])
-    buckets_bytes = np.split(entries.view(np.uint8), bounds[1:-1] * _ENTRY.itemsize)
-    sections = [part for pair in zip(buckets_bytes, texts, strict=True) for part in pair]
+    sections = [part for pair in zip(entries, texts, strict=True) for part in pair]
     degrees = _pack_degrees(nodes.base_bias[order], nodes.degrees.take(order), bounds)
     return ShardBlobs(
         keys=blobs.put_sections(space, sections, place),
-        vectors=blobs.put_table(space, encode(nodes.vectors, bits=16)[order], place),
+        vectors=blobs.put_table(space, nodes.codes.take(order, axis=0), place),
         degrees=blobs.put_sections(space, degrees, place),
     )
 
@@ -190,12 +180,15 @@ def buckets_of(keys: Keys, type_names: Sequence[str], shards: int, buckets: int)
 def read_buckets(blobs: Blobs, wanted: Sequence[tuple[Shard, int]]) -> Entries:
     sections = [(shard.keys, 2 * bucket + half) for shard, bucket in wanted for half in (0, 1)]
     parts = blobs.read_sections(sections)
-    entries = np.frombuffer(b"".join(parts[::2]), _ENTRY)
     text = np.frombuffer(bytearray().join(parts[1::2]), np.uint8)
-    keys = Keys(entries["type"].copy(), entries["word"].copy(), entries["length"].copy(), text)
-    return Entries(
-        keys, entries["partition"].copy(), entries["partition_row"].copy(), entries["row"].astype(np.int32)
-    )
+    if any(shard.vectors.width != WIDTH_8 for shard, _ in wanted[:1]):
+        old = np.frombuffer(b"".join(parts[::2]), _OLD_ENTRY)
+        keys = Keys(old["type"].copy(), old["word"].copy(), old["length"].copy(), text)
+        return Entries(keys, old["partition"].copy(), old["row"].copy())
+    packed = bitpack.Unpacker(parts[::2])
+    rows = ranges(packed.next(np.int64), packed.counts())
+    words, types, lengths = packed.next(np.int64), packed.next(np.int32), packed.next(np.int32)
+    return Entries(Keys(types, words, lengths, text), packed.next(np.int32), rows)
 
 
 def read_shard(blobs: Blobs, shard: Shard) -> Entries:

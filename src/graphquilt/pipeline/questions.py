@@ -148,7 +148,7 @@ class Ends(Columns):
     degrees: I64
     degrees_in_relation: I64
     base_bias: F32
-    codes: quantization.Codes16
+    codes: quantization.Codes8
 
     @classmethod
     def of(cls, nodes: NodeRows, wanted: WantedEnds) -> Self:
@@ -163,7 +163,7 @@ class Ends(Columns):
             degrees=degrees.of() - wanted.held_out_edges,
             degrees_in_relation=degrees.edge_counts[matching] - wanted.held_out_in_relation,
             base_bias=nodes.base_bias[ranks],
-            codes=quantization.encode(nodes.vectors[ranks], bits=16),
+            codes=nodes.codes[ranks],
         )
 
     def sources_and_targets(self) -> tuple[Self, Self]:

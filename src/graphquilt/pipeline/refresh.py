@@ -34,7 +34,7 @@ from graphquilt.pipeline.common import (
 )
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.frame import Owners
-from graphquilt.pipeline.history import NEW, History, last_vectors
+from graphquilt.pipeline.history import NEW, History, last_codes
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.pack import _draw
 from graphquilt.pipeline.parse import Labels
@@ -175,12 +175,10 @@ def publish(
     stale, bounds = in_order_of_owner(owners.partitions, history, layout(task.spec).partitions)
     if not np.array_equal(bounds, refreshed.bounds):
         raise BrokenPromiseError(f"shard {task.index} did not get back one vector for each node that it sent")
-    vectors, base_bias = last_vectors(task, history.shards, history.rows), history.base_bias.copy()
-    vectors[stale], base_bias[stale] = (
-        unit(quantization.decode(refreshed.rows.codes)),
-        refreshed.rows.base_bias,
-    )
-    nodes = NodeRows(keys, owners.partitions, owners.partitions, vectors, base_bias, degrees)
+    codes = last_codes(task, history.shards, np.where(history.stale, np.int32(NEW), history.rows))
+    base_bias = history.base_bias.copy()
+    codes[stale], base_bias[stale] = refreshed.rows.codes, refreshed.rows.base_bias
+    nodes = NodeRows(keys, owners.partitions, codes, base_bias, degrees)
     # Tonight a new node could not see its new neighbours in other partitions. Tomorrow it can.
     signed = Signed(signatures.as_changed(signed.signatures, history.rows == NEW))
     return publish_shard(task, nodes, signed, history, labels, wanted.rows)

@@ -18,9 +18,8 @@ from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.kernels.ranking import Exclusions, count_better
 from graphquilt.method.bias import bias
 from graphquilt.method.degrees import Degrees
-from graphquilt.pipeline.common import locate
+from graphquilt.pipeline.common import Vectors, locate
 from graphquilt.pipeline.facts import Holdout, Recall
-from graphquilt.pipeline.history import PublishedVectors
 from graphquilt.pipeline.holdout import KnownTargets
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.parse import Labels
@@ -129,7 +128,7 @@ def _read(
 ) -> Iterator[_Candidates]:
     """A shard's nodes of the given types. The vectors of other types, usually most, are never read."""
     base_bias, by_relation = read_degrees(task.blobs, [(degrees, bucket) for bucket in range(degrees.count)])
-    table = Table(task.blobs, [vectors], PublishedVectors)
+    table = Table(task.blobs, [vectors], Vectors)
     for kind in np.intersect1d(types, np.flatnonzero(np.bincount(listing.types))).tolist():
         ranks = np.flatnonzero(listing.types == kind)
         numbers, rows = ranks * layout(task.spec).shards + shard, listing.rows[ranks]

@@ -20,7 +20,7 @@ from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Adjacency, CoarseVectors, Nodes, ShardSize, look_up
 from graphquilt.pipeline.cut import Bids, Prices, is_hub, sample_bids
 from graphquilt.pipeline.frame import Owners
-from graphquilt.pipeline.history import NEW, History, last_codes, last_vectors
+from graphquilt.pipeline.history import NEW, History, last_codes
 from graphquilt.pipeline.index import RoutedArcs
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.wanted import number_rows
@@ -43,7 +43,7 @@ class Recalled(Outputs):
 @step("frame", per="shard")
 def recall(task: Task, own: Nodes, history: History, size: ShardSize) -> Recalled:
     """Lay out last night's vectors, which are tonight's frame, by tonight's node numbers."""
-    coarse = quantization.coarsen(last_vectors(task, history.shards, history.rows))
+    coarse = quantization.coarsen_codes(last_codes(task, history.shards, history.rows))
     offered = own.handles[: size.landmarks + -(-_SAMPLED_NODES // layout(task.spec).shards)]
     return Recalled(
         vectors=Table.write(task, CoarseVectors(coarse)),
@@ -93,7 +93,7 @@ def bid_for_stale(
     """Merge the arcs of the shard's stale nodes, and let those bid for their neighbours' partitions."""
     sent, shape = routed.rows, layout(task.spec)
     nodes, heads = number_rows(own.handles, sent.head_handles, shape.shards)
-    arcs = neighbourhoods(sent.tail_ranks, heads, sent.weights, sent.relations, len(own.handles), len(nodes))
+    arcs = neighbourhoods(sent.tail_ranks, heads, sent.weights, sent.relations, len(own.handles))
     labels = np.concatenate([history.partitions, look_up(owners, nodes[len(own.handles) :]).partitions])
     is_new, ends = labels == NEW, (labels.take(arcs.tails()), labels.take(arcs.heads))
     cut_arcs = int(np.count_nonzero((ends[0] != ends[1]) & (np.minimum(*ends) != NEW)))
