@@ -36,4 +36,6 @@ def test_a_target_loses_a_tie_so_collapsed_vectors_do_not_look_perfect():
     vectors = unit(np.tile(np.random.default_rng(0).normal(size=128).astype("f4"), (50, 1)))
     only_itself = Exclusions(np.zeros(1, "i8"), np.zeros(0, "i8"), np.zeros(0, "i4"), np.zeros(1, "i4"))
     codes = encode(vectors)
-    assert count_better(unit(decode(codes[:1])), np.ones(1, "f4"), codes, np.zeros(50, "f4"), only_itself, 99) == [49]
+    assert count_better(
+        unit(decode(codes[:1])), np.ones(1, "f4"), codes, np.zeros(50, "f4"), only_itself, 99
+    ) == [49]
