@@ -60,3 +60,14 @@ def test_the_command_counts_a_graph_or_takes_its_size(tmp_path):
     table = CliRunner().invoke(app, ["plan", "--nodes=2.1e9", "--edges=40e9", "--machines=600"]).stdout
     assert "8,192 partitions" in table
     assert "would meet 6 hours" in table
+
+
+def test_the_export_is_estimated_in_either_precision_and_may_be_bound_by_its_destination():
+    def export(*flags):
+        words = ["plan", "--nodes=2.1e9", "--edges=40e9", "--machines=600", "--json", *flags]
+        return json.loads(CliRunner().invoke(app, words).stdout)["export"]
+
+    assert export()["gb"] == pytest.approx(1100, rel=0.05)
+    assert export("--precision=float16")["gb"] == pytest.approx(600, rel=0.05)
+    slow = export("--export-gbit=8")
+    assert (slow["bound_by"], slow["seconds"]) == ("destination", pytest.approx(slow["gb"], rel=0.01))

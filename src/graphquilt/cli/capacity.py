@@ -1,6 +1,7 @@
 """The command that says what a run would cost, before any machine is hired."""
 
 import json
+import math
 from contextlib import closing
 from datetime import timedelta
 from itertools import groupby
@@ -9,7 +10,7 @@ from typing import TYPE_CHECKING, Annotated
 
 from typer import Argument, Option
 
-from graphquilt.cli.options import JsonOption
+from graphquilt.cli.options import JsonOption, PrecisionOption
 from graphquilt.errors import UsageError
 from graphquilt.home import Config, Home
 from graphquilt.settings import InputSettings
@@ -32,12 +33,14 @@ def plan(
     slowness: Annotated[float, Option(min=0.1, help="CPU time against Zen 5's; 1.6 for a 2023 Xeon.")] = 1,
     hours: Annotated[float, Option(min=0, help="The deadline.")] = 6,
     partitions: Annotated[int | None, Option(help="By default, chosen from the graph's size.")] = None,
+    precision: PrecisionOption = "float32",
+    export_gbit: Annotated[float | None, Option(min=0.001, help="What the export's place can take.")] = None,
     home: Annotated[Path | None, Option(envvar="GRAPHQUILT_HOME", help="For its settings.")] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Estimate a fresh run's time, memory, disk and network, and how few machines meet a deadline."""
     from graphquilt.cli.progress import print_table
-    from graphquilt.pipeline.estimate import Fleet, Job, estimate, fewest_machines
+    from graphquilt.pipeline.estimate import Fleet, Job, estimate, export_cost, fewest_machines
 
     if (graph is None) == (edges is None):
         raise UsageError("give either a graph or --edges")
@@ -50,14 +53,24 @@ def plan(
     fleet = Fleet(machines, cores, memory_gib, gbit, slowness)
     found, fewest = estimate(job, fleet), fewest_machines(job, fleet, hours * 3600)
     stages = [_stage(name, list(costs)) for name, costs in groupby(found.steps, lambda cost: cost.stage)]
+    export = export_cost(job, fleet, precision, export_gbit)
     if as_json:
         details = {"stages": stages, "steps": [cost._asdict() for cost in found.steps]}
-        print(json.dumps(vars(job) | found._asdict() | details | {"fewest_machines": fewest}))
+        print(
+            json.dumps(
+                vars(job)
+                | found._asdict()
+                | details
+                | {"fewest_machines": fewest, "export": export._asdict()}
+            )
+        )
         return
     print(f"{job.nodes:,} nodes, {job.edges:,} edges, {job.partitions:,} partitions\n")
     print_table(stages)
     print("\nDisk and memory are a machine's peak.")
     print(f"About {timedelta(seconds=round(found.seconds))} on {machines:,} machine(s).")
+    added = f"{timedelta(seconds=math.ceil(export.seconds))}, bound by {export.bound_by}"
+    print(f"An export in {precision} would write {export.gb:,.1f} GB and add {added}.")
     if fewest:
         disk = max(cost.disk_gb for cost in estimate(job, fleet._replace(machines=fewest)).steps)
         margin = ", barely" if fewest > 1 else ""

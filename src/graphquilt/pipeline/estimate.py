@@ -82,6 +82,13 @@ class Estimate(NamedTuple):
     fits_memory: bool
 
 
+class ExportCost(NamedTuple):
+    gb: float
+    seconds: float
+    bound_by: str
+    cpu_seconds: float
+
+
 def _largeness(rate: Rate, job: Job) -> tuple[float, float]:
     """Return two measures of the size of the step's tasks.
 
@@ -145,6 +152,21 @@ def estimate(job: Job, fleet: Fleet) -> Estimate:
     steps = [_cost(rate, job, fleet) for rate in rates.RATES]
     seconds = rates.START_SECONDS + sum(cost.seconds for cost in steps)
     return Estimate(steps, seconds, max(cost.memory_gib for cost in steps) <= fleet.memory_gib)
+
+
+def export_cost(job: Job, fleet: Fleet, precision: str, destination_gbit: float | None) -> ExportCost:
+    """What an export adds to a run. No time is taken off for its overlap with the scoring, which also needs
+    the cores. Each task reads a shard that is stored on its own machine.
+    """
+    gb = job.nodes * rates.EXPORT_BYTES_A_NODE[precision] / 1e9
+    cpu = fleet.slowness * job.nodes * rates.EXPORT_CPU_SECONDS_A_NODE[precision]
+    needs = {
+        "cpu": cpu / min(fleet.machines * fleet.cores, job.shards),
+        "network": gb * 8 / fleet.gbit / min(fleet.machines, job.shards),
+        "destination": gb * 8 / (destination_gbit or math.inf),
+    }
+    bound_by = max(needs, key=needs.__getitem__)
+    return ExportCost(gb, needs[bound_by] + rates.EXPORT_BARRIERS * rates.BARRIER_SECONDS, bound_by, cpu)
 
 
 def fewest_machines(job: Job, fleet: Fleet, seconds: float) -> int | None:
