@@ -3,16 +3,14 @@
 import asyncio
 import os
 import socket
-import sys
 import threading
 import time
-from pathlib import Path
 
 from distributed.comm.tcp import TLSConnector
 from distributed.security import Security
 
-from graphquilt.cluster.dask_engine.dask_scheduler import dask_engine
-from graphquilt.cluster.dask_engine.dask_worker import working_for
+from graphquilt.cluster.dask_engine.engine import dask_engine
+from graphquilt.cluster.dask_engine.task_worker import working_for
 
 WORKERS = 64
 BUSY_SECONDS = 4
@@ -31,26 +29,25 @@ async def counting_connect(self, address, **options):
         raise
 
 
-async def work(address, tls, folder):
+async def work(address, tls):
     async def one(name):
-        options = {"name": name, "slots": 1, "folder": folder, "host": "127.0.0.1", "security": tls}
-        async with working_for(address, None, "toy", **options):
+        async with working_for(address, None, "toy", name=name, slots=1, security=tls):
             await asyncio.Event().wait()
 
     await asyncio.gather(*(one(str(number)) for number in range(WORKERS)))
 
 
-async def lead(folder):
+async def lead():
     tls = Security.temporary()
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = probe.getsockname()[1]
-    async with dask_engine(host="127.0.0.1", port=port, protocol="tls", security=tls) as engine:
-        fleet = threading.Thread(target=asyncio.run, args=[work(engine.address, tls, folder)], daemon=True)
+    async with dask_engine(host="127.0.0.1", port=port, security=tls) as engine:
+        fleet = threading.Thread(target=asyncio.run, args=[work(engine.address, tls)], daemon=True)
         fleet.start()
         while len(dialled) < WORKERS and fleet.is_alive():
             time.sleep(0.05)  # This blocks the leader's loop, as a crowd of handshakes would.
         time.sleep(BUSY_SECONDS)
-        while engine.workers < WORKERS and fleet.is_alive():
+        while engine.workers < WORKERS and fleet.is_alive() and not abandoned:
             await asyncio.sleep(0.05)
         print(f"{engine.workers} workers joined, and {len(abandoned)} handshakes were abandoned", flush=True)
         os._exit(engine.workers < WORKERS or bool(abandoned))
@@ -58,4 +55,4 @@ async def lead(folder):
 
 if __name__ == "__main__":
     TLSConnector.connect = counting_connect
-    asyncio.run(lead(Path(sys.argv[1])))
+    asyncio.run(lead())

@@ -12,6 +12,7 @@ from graphquilt.home import Port
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.maintenance.copies import verify
 from tests.local_cluster import eventually
+from tests.runs import toy
 from tests.runs.commands import Commands, toy_environment
 from tests.runs.simulation import Simulation
 
@@ -42,6 +43,12 @@ def train_starts(cli):
     return {task: count for task, count in cli.starts("a").items() if task.step == "train"}
 
 
+def is_running(pid):
+    with suppress(psutil.NoSuchProcess):
+        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+    return False
+
+
 def is_sound(cli):
     with closing(cli.home.catalog()) as catalog, closing(cli.home.blobs()) as blobs:
         ledger = Ledger(catalog)
@@ -63,6 +70,40 @@ def test_a_standby_finishes_the_run_without_the_client(cli, cluster, gate, fault
     assert cluster.leader() == first
     assert cli.status("a")["digest"] == cli.status("b")["digest"] == DIGEST
     assert train_starts(cli) == starts
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_long_task_outlasts_its_leader_and_starts_once(cli, cluster, gate, fault):
+    def stitching():
+        return {task: count for task, count in cli.starts("a").items() if task.step == "stitch"}
+
+    def adopted():
+        with closing(cli.home.catalog()) as catalog:
+            ledger = Ledger(catalog)
+            return {entry.task for entry in ledger.history(ledger.run("a")) if entry.kind == "adopted"}
+
+    client, _ = run_until_saved(cli)
+    eventually(stitching)
+    getattr(cluster, fault)(cluster.leader())
+    eventually(lambda: adopted() == stitching().keys())
+    gate.touch()
+    cli.finish(client)
+    assert {stitching()[task] for task in adopted()} == {1}
+    assert cli.status()["digest"] == DIGEST
+
+
+def test_a_run_that_is_cancelled_while_there_is_no_leader_has_its_tasks_stopped(
+    cli, idle_cluster, tmp_path, monkeypatch
+):
+    (pids := tmp_path / "pids").mkdir()
+    monkeypatch.setenv("TOY_STUCK_PIDS", str(pids))
+    idle_cluster.up()
+    client = cli.start_run("a", "--seed", toy.STUCK_SEED)
+    eventually(lambda: any(pids.iterdir()))
+    idle_cluster.kill(idle_cluster.leader())
+    cli.call("cancel", "a")
+    cli.finish(client, 1)
+    eventually(lambda: not any(is_running(int(file.name)) for file in pids.iterdir()))
 
 
 def test_a_paused_worker_and_a_lost_catalog_member_do_not_hold_up_the_run(cli, cluster, gate):
@@ -151,10 +192,13 @@ def test_dask_listens_on_its_own_ports_alone_and_admits_only_nodes(cli, cluster)
             return bool(line.recv(1))  # Dask speaks first.
         return False
 
-    for name, port in ((cluster.leader(), Port.SCHEDULER), ("worker-0", Port.WORKER)):
-        node = cluster.description.node(name)
+    def listening(name):
         roles = psutil.Process(cluster.pgid(name)).children(recursive=True)
-        listening = [c.laddr for role in roles for c in role.net_connections() if c.status == "LISTEN"]
-        assert listening == [("127.0.0.1", node.port_of(port))]
-        assert is_admitted(node, port, cluster.home.credentials)
-        assert not is_admitted(node, port, cluster.home.credentials.reader)
+        return [c.laddr for role in roles for c in role.net_connections() if c.status == "LISTEN"]
+
+    assert listening("worker-0") == []
+    for name in cluster.names("coordinator"):
+        node = cluster.description.node(name)
+        assert listening(name) == [("127.0.0.1", node.port_of(Port.SCHEDULER))]
+        assert is_admitted(node, Port.SCHEDULER, cluster.home.credentials)
+        assert not is_admitted(node, Port.SCHEDULER, cluster.home.credentials.reader)

@@ -5,7 +5,7 @@ import os
 import subprocess
 import sys
 from collections import Counter
-from contextlib import closing, contextmanager, nullcontext, suppress
+from contextlib import asynccontextmanager, closing, nullcontext, suppress
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -15,7 +15,8 @@ from graphquilt.cluster.coordinator import handover as handovers
 from graphquilt.cluster.coordinator.handover import Handover, UnfitError
 from graphquilt.cluster.election import campaign
 from graphquilt.runs.execution import driver
-from graphquilt.runs.execution.catalog_writer import CatalogWriter, DeposedError
+from graphquilt.runs.execution.catalog_writer import CatalogWriter, DeposedError, ProgressTracker
+from graphquilt.runs.execution.finished_steps import FinishedSteps
 from graphquilt.runs.ledger import Ledger, queue_key, run_key
 from graphquilt.runs.records import HistoryEntry
 from graphquilt.runs.scheduling.blame import WorkerHealth
@@ -57,7 +58,8 @@ def queue(ledger, order):
 def leader_duties(ledger, blobs, term, engine=None, name="one", standbys=()):
     handover = Handover(name, ledger, Mock(nodes=()), lambda: standbys)
     upgrades = AsyncMock(wait_for_our_turn=AsyncMock(return_value=None))
-    return coordinator._LeaderDuties(ledger, blobs, engine, term, 1, WorkerHealth(), upgrades, handover)
+    parts = WorkerHealth(), upgrades, handover, FinishedSteps(ledger)
+    return coordinator._LeaderDuties(ledger, blobs, engine, term, 1, *parts)
 
 
 async def until(condition, duty):
@@ -82,8 +84,8 @@ def test_runs_that_break_the_coordinator_hold_up_no_later_run(ledger, elect, tmp
     def conclude_unless_second(self, end):
         return conclude(self, end) if self._run.id != "r2" else 1 / 0
 
-    @contextmanager
-    def listening(listener):
+    @asynccontextmanager
+    async def listening(work, listener):
         raise RuntimeError("\udcff" * 10_000_000)
         yield
 
@@ -109,7 +111,7 @@ def test_a_fault_of_the_leader_is_blamed_on_the_run_only_if_a_standby_meets_it_t
     if fault == "error":
         engine = Mock(listening=Mock(side_effect=MemoryError))
     else:
-        engine = Mock(listening=nullcontext, workers=0)
+        engine = Mock(listening=lambda *_: nullcontext(), workers=0)
         monkeypatch.setattr(coordinator, "NO_WORKERS_SECONDS", 0)
     queue(ledger, 1)
     blobs = FolderBlobs(tmp_path / "blobs")
@@ -147,6 +149,21 @@ def test_a_new_leader_continues_the_timeline_without_reading_the_history(ledger,
     CatalogWriter(ledger, run, term.fence).write([], [HistoryEntry(500.0, "worker lost", "a")], None)
     monkeypatch.delattr(Ledger, "history")
     assert driver.Driver(run, ledger, Mock(), Mock(), term, WorkerHealth())._timeline_so_far([]) == 500
+
+
+def test_a_standby_reads_ahead_only_the_steps_that_are_complete(ledger, elect, monkeypatch):
+    run, simulation = queue(ledger, 1), Simulation(0, faults=0)
+    simulation.run()
+    receipts, tracker = [*simulation.catalog.values()], ProgressTracker([*simulation.plan.values()])
+    writer, standby = CatalogWriter(ledger, run, elect().fence), FinishedSteps(ledger)
+    tracker.add(receipts[:15])
+    writer.write(receipts[:15], [], tracker.progress(None))
+    standby.read_ahead()
+    writer.write(receipts[15:], [], None)
+    assert len(standby.take(run, "gather")) == 10
+    assert standby.take(run.model_copy(update={"restarts": 1}), "scatter") == []
+    monkeypatch.delattr(Ledger, "receipts")
+    assert len(standby.take(run, "scatter")) == 10
 
 
 def test_a_restart_that_is_interrupted_leaves_receipts_that_nobody_resumes_from(ledger, elect, monkeypatch):
@@ -189,10 +206,10 @@ def test_a_cluster_that_is_never_idle_is_still_scrubbed(ledger, elect, monkeypat
     assert scrubs == [0, 0, 0, 1, 1, 1, 1, 2]
 
 
-def test_a_fleet_waits_for_a_busy_new_leader_and_abandons_no_handshake(tmp_path):
+def test_a_fleet_waits_for_a_busy_new_leader_and_abandons_no_handshake():
     """Abandoned handshakes stay in the leader's queue, and with hundreds of workers it never catches up."""
     subprocess.run(
-        [sys.executable, "-m", "tests.cluster.joining_fleet", tmp_path],
+        [sys.executable, "-m", "tests.cluster.joining_fleet"],
         check=True,
         env=os.environ | toy_environment(),
     )

@@ -71,7 +71,9 @@ def toy_run(blobs: MemoryBlobs, partitions: int) -> RunRecord:
 
 
 class Simulation:
-    def __init__(self, seed: int, *, faults: int, partitions: int = 10, sick: bool = False) -> None:
+    def __init__(
+        self, seed: int, *, faults: int, partitions: int = 10, sick: bool = False, leaders: int = 0
+    ) -> None:
         self.random = random.Random(seed)
         self.now = 0.0
         self.blobs = MemoryBlobs()
@@ -84,16 +86,22 @@ class Simulation:
         self._agenda: list[tuple[float, int, Callable[[], None]]] = []
         self._numbers = itertools.count()
         self._slots = {f"w{n}": self.random.randint(1, 3) for n in range(self.random.randint(2, 6))}
-        self._running: dict[str, dict[int, int]] = {name: {} for name in self._slots}
+        self._running: dict[str, dict[int, events.Start]] = {name: {} for name in self._slots}
+        self._remembered: dict[str, list[tuple[TaskId, bytes]]] = {name: [] for name in self._slots}
+        self._absent: set[str] = set()
+        """The workers that are up, but have yet to join the latest leader."""
         self._paused_until = dict.fromkeys(self._slots, 0.0)
         self._slowness = dict.fromkeys(self._slots, 1.0)
         self._sick = {"w0"} if sick else set()
-        self._term = 0
+        self._term, self._is_calm = 0, True
         self._elect()
         self._tick()
         kinds = [self._crash, self._pause, self._slow, self._lose_scratch, self._hide_blobs, self._elect]
         for _ in range(faults):
             self._after(self.random.uniform(0, 3 * faults), self.random.choice(kinds))
+        for _ in range(leaders):
+            self._after(self.random.uniform(0, 10), self._elect)
+        self._is_calm = not faults
 
     def run(self) -> events.End:
         while self.end is None:
@@ -135,6 +143,7 @@ class Simulation:
             item = self._unwritten.pop(0)
             if isinstance(item, Receipt):
                 assert item.task not in self.catalog, "a receipt was written twice"
+                assert self._has_inputs(item.task), f"{item.task} has a receipt before its inputs do"
                 self.catalog[item.task] = item
             else:
                 self._after(self.random.uniform(0, 3), partial(self._delete, item.refs))
@@ -145,6 +154,15 @@ class Simulation:
         for ref in refs:
             self.blobs.data.pop(ref, None)
 
+    def _has_inputs(self, task: TaskId) -> bool:
+        step = self.plan[task.step]
+        inputs = {(name, task.number) for name, _ in step.reads_own}
+        inputs |= {(name, number) for name, _ in step.reads_all for number in range(self.plan[name].tasks)}
+        finished = {done.task[:2] for done in self.catalog.values() if not done.result.unfinished}
+        return inputs <= finished and (
+            not task.segment or task._replace(segment=task.segment - 1) in self.catalog
+        )
+
     def _is_saved(self, task: TaskId) -> bool:
         segments = (self.catalog.get(task._replace(segment=segment)) for segment in range(toy.SEGMENTS))
         return task.step == "train" and any(segment and not segment.result.unfinished for segment in segments)
@@ -153,8 +171,9 @@ class Simulation:
         attempt, worker, request = start
         assert not self._is_saved(request.task), f"{request.task} was saved, and is started again"
         self.starts[request.task] += 1
-        self._running[worker][attempt] = request.threads
-        assert sum(self._running[worker].values()) <= self._slots[worker], "a task is queued on a worker"
+        self._running[worker][attempt] = start
+        threads = sum(running.request.threads for running in self._running[worker].values())
+        assert threads <= self._slots[worker], "a task is queued on a worker"
         self._after(self.random.uniform(0.5, 0.9) * self._slowness[worker], partial(self._finish, start))
 
     def _finish(self, start: events.Start) -> None:
@@ -167,7 +186,9 @@ class Simulation:
             outcome = TaskFailure(kind=self.random.choice(["crash", "usage", "unavailable"]), message="sick")
         if self._running.get(worker, {}).pop(attempt, None):
             self.failures += isinstance(outcome, TaskFailure)
-            self._tell(events.Reported(attempt, outcome))
+            self._remembered[worker].append((request.task, outcome.model_dump_json().encode()))
+            if worker not in self._absent:
+                self._tell(events.Reported(attempt, outcome))
 
     def _perform(self, request: TaskRequest) -> Outcome:
         reads = self.plan[request.task.step].reads_all
@@ -194,7 +215,6 @@ class Simulation:
     def _elect(self) -> None:
         self._term += 1
         self._unwritten: list[Receipt | events.Free] = []
-        self._running = {name: {} for name in self._running}
         self.schedule = Schedule(
             self.record,
             [*self.plan.values()],
@@ -204,11 +224,27 @@ class Simulation:
             (),
             WorkerHealth(len(self._slots)),
         )
-        self._tell(*(events.Joined(name, self._slots[name], "toy") for name in self._running))
+        late = [name for name in self._running if not self._is_calm and self.random.random() < 0.3]
+        self._absent = set(late)
+        self._tell(*(self._joined(name) for name in self._running if name not in late))
+        for name in late:
+            self._after(self.random.uniform(0, 5), partial(self._join_late, name))
+
+    def _join_late(self, worker: str) -> None:
+        if worker in self._absent:
+            self._absent.remove(worker)
+            self._tell(self._joined(worker))
+
+    def _joined(self, worker: str) -> events.Joined:
+        starts = self._running[worker].values()
+        running = [events.Orphan(attempt, request.task, request.threads) for attempt, _, request in starts]
+        return events.Joined(worker, self._slots[worker], "toy", running, self._remembered[worker])
 
     def _crash(self, worker: str | None = None) -> None:
         worker = worker or self.random.choice([*self._slots])
         if self._running.pop(worker, None) is not None:
+            self._remembered[worker] = []
+            self._absent.discard(worker)
             self._tell(events.Left(worker))
             self._after(self.random.uniform(0, 20), partial(self._rejoin, worker))
 

@@ -39,6 +39,13 @@ def test_a_calm_run_starts_each_task_once_and_frees_all_its_scratch(seed):
     assert set(backlog.stored()) == set(backlog.kept())
 
 
+@pytest.mark.parametrize("seed", range(30))
+def test_changes_of_leader_alone_start_no_task_twice(seed):
+    simulation = Simulation(seed, faults=0, leaders=3)
+    assert simulation.run() == calm_end(10)
+    assert set(simulation.starts.values()) == {1}
+
+
 def test_a_seed_replays_exactly():
     first, second = Simulation(7, faults=20), Simulation(7, faults=20)
     first.run()

@@ -25,7 +25,7 @@ def init(
     slots: Annotated[
         int | None, typer.Option(help="Tasks at once on a worker; by default one a core.")
     ] = None,
-    port: Annotated[int, typer.Option(help="The first of the seven ports of each machine.")] = DEFAULT_PORT,
+    port: Annotated[int, typer.Option(help="The first of the six ports of each machine.")] = DEFAULT_PORT,
 ) -> None:
     """Write the description and credentials of a cluster of real machines. A host may have several roles."""
     from graphquilt.home.setup import create_cluster

@@ -29,7 +29,7 @@ class _Claim(Frozen):
 class Leader(NamedTuple):
     name: str
     address: str
-    """The address of its Dask scheduler."""
+    """The address at which it accepts workers."""
     fence: int
 
 

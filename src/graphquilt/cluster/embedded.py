@@ -12,8 +12,8 @@ from typing import Final
 import psutil
 
 from graphquilt.cluster import election
-from graphquilt.cluster.dask_engine.dask_scheduler import DaskEngine, dask_engine
-from graphquilt.cluster.dask_engine.dask_worker import working_for
+from graphquilt.cluster.dask_engine.engine import DaskEngine, dask_engine
+from graphquilt.cluster.dask_engine.task_worker import working_for
 from graphquilt.cluster.task_processes.process_pool import ProcessPool
 from graphquilt.home import Home
 from graphquilt.runs.execution.catalog_writer import DeposedError
@@ -72,29 +72,23 @@ class Embedded:
 
     async def _drive(self, run: RunRecord, term: election.Term, workers: int) -> None:
         name, pipeline = self._pool.name, load_pipeline()
-        folder = self._home.data_dir(name) / "dask"
         try:
             async with (
                 dask_engine() as engine,
-                working_for(
-                    engine.address,
-                    self._pool,
-                    str(pipeline.CODE_VERSION),
-                    name=name,
-                    slots=workers,
-                    folder=folder,
-                ),
+                working_for(engine.address, self._pool, str(pipeline.CODE_VERSION), name=name, slots=workers),
                 asyncio.TaskGroup() as group,
             ):
                 watch = group.create_task(_watch(term, engine))
                 driver = Driver(run, self._ledger, self._blobs, engine, term, WorkerHealth())
-                await Watchdog(self._ledger, term.fence).guard(run, driver.drive(pipeline))
+                with engine.leading(term.fence):
+                    await Watchdog(self._ledger, term.fence).guard(run, driver.drive(pipeline))
                 watch.cancel()
         finally:
             self._pool.close_idle()
 
 
 async def _watch(term: election.Term, engine: DaskEngine) -> None:
+    await asyncio.sleep(1)  # By then the worker has connected.
     while term.alive and engine.workers:
         await asyncio.sleep(1)
     raise DeposedError

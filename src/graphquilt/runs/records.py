@@ -6,6 +6,7 @@ begins at its snapshot and is advanced by each leader's monotonic clock. So a ma
 wrong cannot distort them.
 """
 
+import hashlib
 from pathlib import PurePosixPath
 from typing import Final, Literal, NamedTuple, Self, TypeAlias
 
@@ -66,7 +67,7 @@ class HistoryEntry(NamedTuple):
     """One event in a run's history. The history is for people and tests, and no run resumes from it."""
 
     time: float
-    kind: Literal["started", "raced", "failed", "worker lost", "coordinator"]
+    kind: Literal["started", "adopted", "raced", "failed", "worker lost", "coordinator"]
     machine: str
     task: TaskId | None = None
 
@@ -200,6 +201,15 @@ class RunRecord(Frozen):
     def work_space(self) -> str:
         """The prefix of the receipts and the spaces of the latest start."""
         return f"{self.space}-{self.restarts}" if self.restarts else self.space
+
+    @property
+    def work(self) -> str:
+        """A name for all that decides the results of its tasks. Only attempts of the same work are adopted.
+
+        The spec counts too, since a run that has no receipts yet may be given another without a restart.
+        """
+        spec = hashlib.sha256(self.spec.model_dump_json().encode()).hexdigest()
+        return f"{self.work_space} {self.code_version} {spec}"
 
     def space_of(self, step: str) -> str:
         """Each step has its own space, so freeing its scratch cannot delete an equal blob of another step."""

@@ -18,12 +18,14 @@ from graphquilt.cluster.coordinator.handover import PING_SECONDS, Handover, Unfi
 from graphquilt.cluster.coordinator.run_metrics import REFRESH_SECONDS, RunMetrics
 from graphquilt.cluster.coordinator.upgrades import Upgrades
 from graphquilt.cluster.dask_engine import dask_setup
-from graphquilt.cluster.dask_engine.dask_scheduler import DaskEngine, dask_engine
+from graphquilt.cluster.dask_engine.engine import DaskEngine, dask_engine
 from graphquilt.cluster.election import Term
+from graphquilt.cluster.worker import joining_seconds
 from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Home, Port
 from graphquilt.runs.execution.catalog_writer import DeposedError
 from graphquilt.runs.execution.driver import Driver
+from graphquilt.runs.execution.finished_steps import FinishedSteps
 from graphquilt.runs.execution.watchdog import Watchdog
 from graphquilt.runs.exporting.exporter import Exporter
 from graphquilt.runs.ledger import FAILING, LEADER, REASONS, SCRUB, Ledger
@@ -38,6 +40,7 @@ log = logging.getLogger(__name__)
 
 LEASE_SECONDS: Final = 5
 POLL_SECONDS: Final = 0.2
+READ_AHEAD_SECONDS: Final = 2.0
 REPAIR_SECONDS: Final = 3.0
 SPOT_CHECK_BLOBS: Final = 100
 FULL_CHECK_SHARE: Final = 0.01
@@ -88,9 +91,12 @@ def _standby_versions(home: Home, name: str) -> set[str]:
 
 
 def collect_rarely() -> None:
-    """Collect garbage seldom. Each collection pauses dispatch, and the libraries' objects make it long."""
+    """Look for cycles only among young objects. The rest are searched between runs, in `_drive_runs`.
+
+    A run's results are millions of objects, and a pass over them would stop dispatch for seconds.
+    """
     gc.freeze()
-    gc.set_threshold(50_000)
+    gc.set_threshold(20_000, 1, 2**30)
 
 
 async def _serve(home: Home, name: str, ledger: Ledger, blobs: Blobs) -> None:
@@ -106,32 +112,41 @@ async def _serve(home: Home, name: str, ledger: Ledger, blobs: Blobs) -> None:
 
 
 async def _lead_when_elected(home: Home, name: str, ledger: Ledger, blobs: Blobs, handover: Handover) -> None:
-    node = home.require_cluster().node(name)
+    node, workers = home.require_cluster().node(name), len(home.require_cluster().having("worker"))
     tls = dask_setup.mutual_tls(home.credentials)
-    port = node.port_of(Port.SCHEDULER)
-    stand_aside_until = 0.0
-    while True:
-        await asyncio.sleep(max(0, stand_aside_until - time.monotonic()))
-        # The scheduler is up before the election, so that workers can join the moment they learn of it.
-        async with dask_engine(host=node.listen, port=port, protocol="tls", security=tls) as engine:
+    async with dask_engine(node.listen, node.port_of(Port.SCHEDULER), tls) as engine:
+        # A leader that had only some of its workers would start tasks again that the others are running.
+        await asyncio.sleep(joining_seconds(workers) + POLL_SECONDS)
+        while True:
+            finished = FinishedSteps(ledger)
+            reading = asyncio.create_task(_repeat(finished.read_ahead, READ_AHEAD_SECONDS, share=1))
             term = await _win_election(ledger, name, node.url(Port.SCHEDULER, "tls"))
+            reading.cancel()
             log.info("elected", extra={"fence": term.fence})
             standbys = partial(_standby_versions, home, name)
             upgrades = Upgrades(ledger, term.fence, _code_version(), engine.code_versions, standbys)
-            health = WorkerHealth(machines=len(home.require_cluster().having("worker")))
+            health, rest = WorkerHealth(machines=workers), 0.0
             try:
-                with LEADING.track_inprogress():
+                with LEADING.track_inprogress(), engine.leading(term.fence):
                     await _LeaderDuties(
-                        ledger, blobs, engine, term, home.config.keep_runs, health, upgrades, handover
+                        ledger,
+                        blobs,
+                        engine,
+                        term,
+                        home.config.keep_runs,
+                        health,
+                        upgrades,
+                        handover,
+                        finished,
                     ).perform()
             except* UnfitError:
-                stand_aside_until = time.monotonic() + STAND_ASIDE_SECONDS
+                rest = STAND_ASIDE_SECONDS
             except* DeposedError:
                 log.warning("stepping down")
             finally:
-                # This runs in a thread, so that a silent catalog cannot keep our workers from the next
-                # leader.
-                asyncio.get_running_loop().run_in_executor(None, term.lease.release)
+                await asyncio.to_thread(term.lease.release)
+            gc.collect()
+            await asyncio.sleep(rest)
 
 
 async def _win_election(ledger: Ledger, name: str, address: str) -> Term:
@@ -168,10 +183,11 @@ class _LeaderDuties:
         health: WorkerHealth,
         upgrades: Upgrades,
         handover: Handover,
+        finished: FinishedSteps,
     ) -> None:
         self._ledger, self._blobs, self._engine, self._term = ledger, blobs, engine, term
         self._keep_runs, self._health, self._upgrades = keep_runs, health, upgrades
-        self._handover = handover
+        self._handover, self._finished = handover, finished
         self._set_aside: dict[str, float] = {}
         """When each run that was set aside may be tried again, by its space."""
         self._failing: dict[str, str] | None = None
@@ -189,10 +205,7 @@ class _LeaderDuties:
         """Do the duties until the term ends, and then raise `DeposedError`."""
         async with asyncio.TaskGroup() as group:
             group.create_task(self._drive_runs())
-            group.create_task(
-                Exporter(self._ledger, self._blobs, self._engine.caller, self._term.fence).serve()
-            )
-            group.create_task(self._engine.watch())
+            group.create_task(Exporter(self._ledger, self._blobs, self._engine, self._term.fence).serve())
             group.create_task(self._handover.watch_stores())
             group.create_task(self._measure_runs())
             group.create_task(_repeat(self._repair, REPAIR_SECONDS, share=0.2))
@@ -215,11 +228,15 @@ class _LeaderDuties:
             except* Exception:
                 log.exception("setting a run aside", extra={"run": run.id})
                 self._set_aside[run.space] = time.monotonic() + SET_ASIDE_SECONDS
+            self._engine.dismiss()
             self._driver, self._runs_ended = None, self._runs_ended + 1
             self._run_ended.set()
+            gc.collect()
 
     async def _drive(self, run: RunRecord) -> State:
-        driver = self._driver = Driver(run, self._ledger, self._blobs, self._engine, self._term, self._health)
+        driver = self._driver = Driver(
+            run, self._ledger, self._blobs, self._engine, self._term, self._health, self._finished
+        )
         if gave_up := await self._upgrades.wait_for_our_turn(run):
             return await driver.fail(gave_up)
         async with asyncio.TaskGroup() as group:
@@ -248,6 +265,7 @@ class _LeaderDuties:
                 for run in await asyncio.to_thread(self._ledger.queue):
                     if self._set_aside.get(run.space, 0) <= time.monotonic():
                         return run
+                self._engine.dismiss()  # The last leader's run may have been cancelled since.
             await asyncio.sleep(POLL_SECONDS / 2)
 
     async def _measure_runs(self) -> None:

@@ -7,7 +7,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable, Coroutine, Sequence
-from contextlib import AbstractContextManager, suppress
+from contextlib import AbstractAsyncContextManager, suppress
 from functools import partial
 from typing import Any, Final, Protocol, TypeVar
 
@@ -16,6 +16,7 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Replan, Stage, Step
 from graphquilt.errors import GraphquiltError, UnavailableError, describe
 from graphquilt.runs.execution.catalog_writer import CatalogWriter, DeposedError, ProgressTracker
+from graphquilt.runs.execution.finished_steps import FinishedSteps
 from graphquilt.runs.execution.previous_run import plan_without_lost_blobs
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.maintenance.copies import short_of_copies
@@ -50,17 +51,18 @@ PATIENCE_SECONDS: Final = 900.0
 class Engine(Protocol):
     """What a driver needs in order to reach the workers."""
 
-    def listening(self, listener: Callable[[Event], None]) -> AbstractContextManager[None]:
+    def listening(self, work: str, listener: Callable[[Event], None]) -> AbstractAsyncContextManager[None]:
         """Send the listener every event about workers and attempts, starting with the workers already there.
 
-        Attempts that are still running when the block ends are aborted.
+        Attempts at any other `work` are aborted. Those at this one go on when the block ends, since another
+        leader may adopt them.
         """
 
     def submit(self, starts: Sequence[events.Start]) -> None: ...
 
     def abort(self, attempt: int, worker: str) -> None: ...
 
-    async def evict(self, worker: str) -> None: ...
+    def evict(self, worker: str) -> None: ...
 
 
 class Term(Protocol):
@@ -81,12 +83,19 @@ class Driver:
     """Takes one run to its end. If the term ends first it raises `DeposedError`, perhaps in a group."""
 
     def __init__(
-        self, run: RunRecord, ledger: Ledger, blobs: Blobs, engine: Engine, term: Term, health: WorkerHealth
+        self,
+        run: RunRecord,
+        ledger: Ledger,
+        blobs: Blobs,
+        engine: Engine,
+        term: Term,
+        health: WorkerHealth,
+        finished: FinishedSteps | None = None,
     ) -> None:
         self.run = run
         self.progress = Progress()
         self._ledger, self._blobs, self._engine, self._term = ledger, blobs, engine, term
-        self._health = health
+        self._health, self._finished = health, finished or FinishedSteps(ledger)
         self._writer = CatalogWriter(ledger, run, term.fence)
         self._schedule: Schedule | None = None
         self._stages: dict[str, Stage] = {}
@@ -165,7 +174,7 @@ class Driver:
 
     def _resume(self, plan: list[Step]) -> tuple[Schedule, ProgressTracker]:
         """Build the run's state from its receipts. This can take seconds, so it must not block the loop."""
-        receipts = [receipt for step in plan for receipt in self._ledger.receipts(self.run, step.name)]
+        receipts = [receipt for step in plan for receipt in self._finished.take(self.run, step.name)]
         catalog = catalog_identity(self._ledger.catalog)
         self._timeline_offset = self._timeline_so_far(receipts) - time.monotonic()
         tracker = ProgressTracker(plan)
@@ -184,16 +193,15 @@ class Driver:
         self._schedule = schedule
         self._carry_out(HistoryEntry(time.monotonic(), "coordinator", self._term.name))
         ended = asyncio.Event()
-        with self._engine.listening(self._receive):
-            async with self._group:
-                writer = self._group.create_task(self._keep_writing(schedule, tracker, ended))
-                self._spawn(self._tick())
-                self._spawn(self._keep_freeing(schedule))
-                end = await self._react(schedule)
-                ended.set()
-                await writer
-                for job in self._background_jobs:
-                    job.cancel()
+        async with self._engine.listening(self.run.work, self._receive), self._group:
+            writer = self._group.create_task(self._keep_writing(schedule, tracker, ended))
+            self._spawn(self._tick())
+            self._spawn(self._keep_freeing(schedule))
+            end = await self._react(schedule)
+            ended.set()
+            await writer
+            for job in self._background_jobs:
+                job.cancel()
         return end
 
     def _receive(self, event: Event) -> None:
@@ -236,7 +244,7 @@ class Driver:
             case events.Abort(attempt, worker):
                 self._engine.abort(attempt, worker)
             case events.Evict(worker):
-                self._spawn(self._engine.evict(worker))
+                self._engine.evict(worker)
             case events.WriteStepIndex(step, results, outputs):
                 space = self.run.space_of("step_indexes") + SCRATCH
                 write = partial(write_step_index, self._blobs, space, results, outputs)
@@ -306,7 +314,7 @@ class Driver:
             await asyncio.sleep(min(TICK_SECONDS + cpu_seconds / FREEING_SHARE, FREEING_AT_MOST_SECONDS))
 
     def _log(self, entry: HistoryEntry) -> None:
-        level = logging.DEBUG if entry.kind == "started" else logging.INFO
+        level = logging.DEBUG if entry.kind in ("started", "adopted") else logging.INFO
         if log.isEnabledFor(level):
             about = {"stage": self._stages[entry.task.step], "task": str(entry.task)} if entry.task else {}
             log.log(level, entry.kind, extra={"machine": entry.machine, **about})

@@ -9,11 +9,14 @@ for every pair of tasks.
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from typing import Final
+from typing import Final, TypeVar
 
 from graphquilt.dataflow.tasks import Output, Result, Step
 from graphquilt.runs.records import PARTITION_STEP, Receipt, RunRecord, TaskId
+from graphquilt.runs.scheduling.blob_claims import BlobClaims
 from graphquilt.storage.blobs import BlobRef
+
+Key = TypeVar("Key")
 
 FREED_WITHIN_SECONDS: Final = 10.0
 """A new leader assumes that scratch was freed within this time. Retention deletes any that was not."""
@@ -30,8 +33,10 @@ class StepState:
         """For each task that is due, the segment to run next."""
         self.queue = dict.fromkeys(range(step.tasks))
         """An ordered set of tasks that may have become ready. It has every ready task that is not running."""
-        self.stored: defaultdict[str, set[int]] = defaultdict(set)
-        """For each output, the finished tasks whose blob has been neither freed nor lost."""
+        self.stored: defaultdict[str, dict[int, BlobRef]] = defaultdict(dict)
+        """By output and then by task, the blobs of last segments that have been neither freed nor lost."""
+        self.checkpoints: defaultdict[int, dict[tuple[int, str], BlobRef]] = defaultdict(dict)
+        """Likewise for the other segments, by task and then by segment and output."""
         self.reads_all: list[StepState] = []
         self.reads_own: list[StepState] = []
         self.all_readers: dict[str | None, list[StepState]] = {}
@@ -59,11 +64,14 @@ class StepState:
         """Whether this output is kept while the run lasts. If it goes missing, we wait for it to return."""
         return blob in self.step.keeps or self.step.name == PARTITION_STEP
 
-    def needed(self, blob: str) -> list[Collection[int]]:
-        """The tasks whose output is still needed, in groups that may overlap."""
-        if self.is_retained(blob) or any(reader.due for reader in self.all_readers.get(blob, ())):
-            return [range(self.step.tasks)]
-        return [reader.due for reader in self.own_readers[blob] if reader.due]
+    def is_needed_in_full(self, blob: str) -> bool:
+        return self.is_retained(blob) or any(reader.due for reader in self.all_readers.get(blob, ()))
+
+    def needed(self, blob: str) -> set[int]:
+        """The tasks whose output is still needed."""
+        if self.is_needed_in_full(blob):
+            return set(range(self.step.tasks))
+        return {number for reader in self.own_readers[blob] for number in reader.due}
 
 
 class Backlog:
@@ -72,8 +80,8 @@ class Backlog:
     def __init__(self, run: RunRecord, plan: Sequence[Step]) -> None:
         self.steps = {step.name: StepState(step) for step in plan}
         self._own_spaces = run.space_of("")
-        self._holders: dict[str, dict[tuple[TaskId, str], BlobRef]] = {}
-        """By digest, the results that name each blob believed to be in storage. Several may share a blob."""
+        self._claims = BlobClaims()
+        """One claim for each entry of the steps' `stored` and `checkpoints`."""
         for state in self.steps.values():
             for source, blob in self._outputs(state.step.reads_all):
                 source.all_readers.setdefault(blob, []).append(state)
@@ -96,15 +104,13 @@ class Backlog:
 
     def stored(self) -> list[BlobRef]:
         """The blobs that the run has written and has not yet freed."""
-        # It is copied in one step first, because a background job calls this from another thread.
-        holders = map(dict.copy, self._holders.copy().values())
-        return list({ref: None for named in holders for ref in named.values()})
+        return self._claims.all()
 
-    def stored_with(self, digests: Iterable[str]) -> list[BlobRef]:
-        return list({ref: None for digest in digests for ref in self._holders.get(digest, {}).values()})
+    def stored_with(self, digests: Collection[str]) -> list[BlobRef]:
+        return self._claims.with_digests(digests)
 
     def is_stored(self, ref: BlobRef) -> bool:
-        return ref in self._holders.get(ref.digest, {}).values()
+        return ref in self._claims
 
     def kept(self) -> list[BlobRef]:
         """The blobs that stay with the run once it is complete."""
@@ -113,11 +119,17 @@ class Backlog:
         )
         return [ref for keeps, result in finals for blob, ref in result.blobs.items() if blob in keeps]
 
-    def is_retained(self, ref: BlobRef) -> bool:
-        return any(
-            self.steps[task.step].is_retained(blob) and task.number not in self.steps[task.step].due
-            for task, blob in self._holders_of(ref)
-        )
+    def retained(self, refs: Iterable[BlobRef]) -> set[BlobRef]:
+        """Those of the blobs that finished tasks have written, and that are kept while the run lasts."""
+        asked = set(refs)
+        return {
+            ref
+            for state in (self.steps.values() if asked else ())
+            for blob, stored in state.stored.items()
+            if state.is_retained(blob)
+            for number, ref in stored.items()
+            if ref in asked and number not in state.due
+        }
 
     def restore(self, receipts: Mapping[str, Sequence[Receipt]]) -> None:
         """Take in the steps that ended a while ago, given each step's receipts in order of task.
@@ -130,10 +142,11 @@ class Backlog:
             for name, some in receipts.items()
             if some
         }
+        long_ago = max(ends.values(), default=0) - FREED_WITHIN_SECONDS
         for name, ended in ends.items():
             state, results = self.steps[name], [receipt.result for receipt in receipts[name]]
             is_complete = sum(not r.unfinished and r.refusal is None for r in results) == state.step.tasks
-            if is_complete and ended < max(ends.values()) - FREED_WITHIN_SECONDS:
+            if is_complete and ended < long_ago:
                 for receipt, result in zip(receipts[name], results, strict=True):
                     state.segments[receipt.task.number].append(result)
                 state.due, state.queue = {}, {}
@@ -143,10 +156,10 @@ class Backlog:
 
     def _hold_what_is_needed(self, state: StepState) -> None:
         for blob in dict.fromkeys(blob for result in state.results() for blob in result.blobs):
-            state.stored[blob] = set()
-            for number in set().union(*state.needed(blob)):
+            stored = state.stored[blob]
+            for number in state.needed(blob):
                 if ref := state.segments[number][-1].blobs.get(blob):
-                    self._hold(state, self._last_segment(state, number), blob, ref)
+                    self._hold(stored, number, ref)
 
     def finish(self, task: TaskId, result: Result) -> list[BlobRef]:
         """Record the result of a task's segment, and return the blobs that nothing needs any more."""
@@ -156,13 +169,12 @@ class Backlog:
         if number not in state.due or task.segment < state.due[number]:
             return []
         for blob, ref in result.blobs.items():
-            self._hold(state, task, blob, ref)
-        freed = [
-            ref
-            for segment, checkpoint in enumerate(state.segments[number][: task.segment])
-            for blob, ref in checkpoint.blobs.items()
-            if self._release(task._replace(segment=segment), blob, ref)
-        ]
+            if result.unfinished:
+                self._hold(state.checkpoints[number], (task.segment, blob), ref)
+            else:
+                self._hold(state.stored[blob], number, ref)
+        checkpoints = state.checkpoints.get(number, {})
+        freed = self._release(checkpoints, [key for key in checkpoints if key[0] < task.segment])
         if result.unfinished:
             state.due[number] = task.segment + 1
             state.queue[number] = None
@@ -172,15 +184,15 @@ class Backlog:
             for reader in readers:
                 reader.queue[number] = None
         if state.due:
-            return freed + self._free(state.reads_own, {number})
+            return freed + self._free(state.reads_own, [number])
         return freed + self._free([state, *state.reads_all, *state.reads_own], None)
 
     def lose(self, refs: Iterable[BlobRef]) -> None:
         """Mark as due the tasks that can restore these blobs, and the tasks of any inputs that were freed."""
-        for ref in refs:
-            for task, blob in self._holders_of(ref):
-                self._release(task, blob, ref)
-                self.steps[task.step].stored[blob].discard(task.number)
+        lost = set(refs)
+        for state in self.steps.values():
+            self._forget(state.stored.values(), lost)
+            self._forget(state.checkpoints.values(), lost)
         for name, state in reversed(self.steps.items()):
             under_way = {number: segment for number, segment in state.due.items() if segment}
             for number, segment in sorted((under_way | self._to_repeat(state)).items()):
@@ -190,17 +202,18 @@ class Backlog:
                 state.due[number] = first
                 state.queue[number] = None
 
+    def _forget(self, groups: Iterable[dict[Key, BlobRef]], lost: set[BlobRef]) -> None:
+        for held in groups:
+            self._release(held, [key for key, ref in held.items() if ref in lost])
+
     def _to_repeat(self, state: StepState) -> dict[int, int]:
         """The last segment of each finished task that has an output which is needed and is gone."""
         missing = (
-            (self._last_segment(state, number), blob)
+            (TaskId(state.step.name, number, len(state.segments[number]) - 1), blob)
             for blob, stored in state.stored.items()
-            for number in set().union(*state.needed(blob)).difference(stored, state.due)
+            for number in state.needed(blob).difference(stored, state.due)
         )
         return {task.number: task.segment for task, blob in missing if blob in self._gone(task)}
-
-    def _last_segment(self, state: StepState, number: int) -> TaskId:
-        return TaskId(state.step.name, number, len(state.segments[number]) - 1)
 
     def _outputs(self, outputs: Sequence[Output]) -> list[tuple[StepState, str | None]]:
         return [(self.steps[output.step], output.blob) for output in outputs]
@@ -209,43 +222,33 @@ class Backlog:
         """A result may also name a blob of the snapshot or of an earlier run, which we must not free."""
         return ref.space.startswith(self._own_spaces)
 
-    def _holders_of(self, ref: BlobRef) -> list[tuple[TaskId, str]]:
-        return [holder for holder, held in self._holders.get(ref.digest, {}).items() if held == ref]
-
     def _gone(self, task: TaskId) -> list[str]:
         """The names of the task's blobs that have been freed or lost."""
-        blobs = self.steps[task.step].segments[task.number][task.segment].blobs.items()
-        return [
-            b for b, ref in blobs if self._is_ours(ref) and (task, b) not in self._holders.get(ref.digest, ())
-        ]
+        state, (_, number, segment) = self.steps[task.step], task
+        result = state.segments[number][segment]
+        ours = [blob for blob, ref in result.blobs.items() if self._is_ours(ref)]
+        if result.unfinished:
+            return [blob for blob in ours if (segment, blob) not in state.checkpoints[number]]
+        return [blob for blob in ours if number not in state.stored[blob]]
 
-    def _free(self, states: Sequence[StepState], numbers: set[int] | None) -> list[BlobRef]:
+    def _free(self, states: Sequence[StepState], numbers: list[int] | None) -> list[BlobRef]:
         freed = []
         for state in states:
             if state.due:  # One of its tasks may be writing the same bytes at this moment.
                 continue
             for blob, stored in state.stored.items():
-                unneeded: Iterable[int] = stored & numbers if numbers else stored
-                for needed in state.needed(blob) if unneeded else ():
-                    unneeded = [number for number in unneeded if number not in needed]
-                for number in sorted(unneeded):
-                    stored.remove(number)
-                    ref = state.segments[number][-1].blobs[blob]
-                    if self._release(self._last_segment(state, number), blob, ref):
-                        freed.append(ref)
+                if stored and not state.is_needed_in_full(blob):
+                    unneeded = numbers or list(stored)
+                    for reader in state.own_readers[blob]:
+                        unneeded = [number for number in unneeded if number not in reader.due]
+                    freed += self._release(stored, unneeded)
         return freed
 
-    def _hold(self, state: StepState, task: TaskId, blob: str, ref: BlobRef) -> None:
-        if self._is_ours(ref):
-            self._holders.setdefault(ref.digest, {})[task, blob] = ref
-            if not state.segments[task.number][task.segment].unfinished:
-                state.stored[blob].add(task.number)
+    def _hold(self, held: dict[Key, BlobRef], key: Key, ref: BlobRef) -> None:
+        if key not in held and self._is_ours(ref):
+            held[key] = ref
+            self._claims.add(ref)
 
-    def _release(self, task: TaskId, blob: str, ref: BlobRef) -> bool:
-        """Drop the task's claim on a blob. Returns True if it had one, and no other result does."""
-        holders = self._holders.get(ref.digest, {})
-        if holders.pop((task, blob), None) is None:
-            return False
-        if not holders:
-            del self._holders[ref.digest]
-        return ref not in holders.values()
+    def _release(self, held: dict[Key, BlobRef], keys: Iterable[Key]) -> list[BlobRef]:
+        """Drop these claims, and return the blobs that no other result claims."""
+        return [ref for key in keys if (ref := held.pop(key, None)) and self._claims.drop(ref)]

@@ -1,19 +1,31 @@
 """The events that a schedule is told about, and the instructions that it gives in return."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, TypeAlias
 
 from graphquilt.dataflow.tasks import Replan, Result
 from graphquilt.errors import brief
-from graphquilt.runs.records import HistoryEntry, Receipt, State
+from graphquilt.runs.records import HistoryEntry, Receipt, State, TaskId
 from graphquilt.runs.task_requests import Outcome, TaskRequest
 from graphquilt.storage.blobs import BlobRef
+
+
+class Orphan(NamedTuple):
+    """An attempt that a worker was already running when it joined, usually for an earlier leader."""
+
+    attempt: int
+    task: TaskId
+    threads: int
 
 
 class Joined(NamedTuple):
     worker: str
     slots: int
     code_version: str
+    running: Sequence[Orphan] = ()
+    finished: Sequence[tuple[TaskId, bytes]] = ()
+    """Its latest outcomes, as JSON. Like the orphans, they are all of the same `RunRecord.work`."""
 
 
 class Left(NamedTuple):

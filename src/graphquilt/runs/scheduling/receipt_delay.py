@@ -17,15 +17,19 @@ EXPIRED_SECONDS: Final = REQUEST_EXPIRY_SECONDS + 0.5
 class ReceiptDelay:
     """Receipts and `Free` instructions stay in order here, so one that waits delays the rest."""
 
-    def __init__(self, now: float, *, resumed: bool) -> None:
+    def __init__(self, now: float) -> None:
         self._waiting: list[Receipt | Free] = []
         self._until = now
-        self._inherited_requests_expire = now + EXPIRED_SECONDS if resumed else now
+        self._began = self._inherited_requests_expire = now
         self._expiries: dict[int, dict[int, float]] = {}
         """When each unanswered request to train expires, by partition and then by attempt."""
 
     def __bool__(self) -> bool:
         return bool(self._waiting)
+
+    def inherit(self) -> None:
+        """Note that an earlier leader drove this run, and may have left requests that we know nothing of."""
+        self._inherited_requests_expire = self._began + EXPIRED_SECONDS
 
     def requested(self, start: Start, now: float) -> None:
         if (task := start.request.task).step == PARTITION_STEP:

@@ -13,6 +13,7 @@ from graphquilt.dataflow.tasks import Replan, Step
 from graphquilt.errors import BrokenPromiseError, GraphquiltError, RefusedError
 from graphquilt.runs.records import HistoryEntry, Receipt, RunRecord, TaskId
 from graphquilt.runs.scheduling import events
+from graphquilt.runs.scheduling.adoption import AdoptedResults
 from graphquilt.runs.scheduling.backlog import Backlog
 from graphquilt.runs.scheduling.blame import Blame, WorkerHealth
 from graphquilt.runs.scheduling.dispatch import Dispatcher
@@ -70,13 +71,15 @@ class Schedule:
         self._out: list[Instruction] = []
         self._ended = False
         self.backlog = Backlog(run, plan)
-        # An attempt can outlive its schedule, so the IDs must not start again from zero.
-        self.workers = WorkerPool(first_attempt=int(now * 1e6))
+        self.workers = WorkerPool(seed=now)
+        self._adopted = AdoptedResults(self.backlog)
         self._blame = Blame(self.workers, health)
         self._dispatcher = Dispatcher(
             run, self.backlog, self.workers, self._blame, homes, catalog, self._instruct
         )
-        self._delay = ReceiptDelay(now, resumed=bool(receipts) and health.machines > 1)
+        self._delay = ReceiptDelay(now)
+        if receipts and health.machines > 1:
+            self._delay.inherit()
         self._other_versions: dict[str, str] = {}
         """The workers that cannot take part, each with the code version that it has."""
         self._storage_waits: dict[TaskId, _StorageWait] = {}
@@ -143,6 +146,9 @@ class Schedule:
             ticked |= isinstance(event, events.Ticked)
             if not self._ended:
                 self._apply(event)
+        for attempt, done in self._adopted.usable():
+            if not self._ended:
+                self._on_done(attempt, done)
         self._out += self._delay.release(now)
         if not self._ended:
             for worker in self._blame.to_rest(now):
@@ -164,8 +170,8 @@ class Schedule:
 
     def _apply(self, event: Event) -> None:
         match event:
-            case events.Joined(worker, slots, version) if version == self._run.code_version:
-                self.workers.join(worker, slots)
+            case events.Joined(code_version=self._run.code_version):
+                self._on_joined(event)
             case events.Joined(worker, _, version):
                 self._other_versions[worker] = version
             case events.Left(worker):
@@ -176,10 +182,12 @@ class Schedule:
             case events.Reported(attempt_id, outcome) if attempt_id in self.workers.attempts:
                 attempt = self.workers.end(attempt_id)
                 self._delay.answered(attempt.task.number, attempt_id)
-                if isinstance(outcome, TaskSuccess):
-                    self._on_done(attempt, outcome)
-                else:
+                if isinstance(outcome, TaskFailure):
                     self._on_failure(attempt, outcome)
+                elif attempt.adopted:
+                    self._adopted.add(attempt, outcome)
+                else:
+                    self._on_done(attempt, outcome)
             case events.StepIndexWritten(step, step_index):
                 self._dispatcher.step_index_written(step, step_index)
             case events.Audited(asked, lost):
@@ -193,6 +201,20 @@ class Schedule:
             case events.Ticked(held_up):
                 self._held_up = held_up
                 self._on_tick()
+
+    def _on_joined(self, joined: events.Joined) -> None:
+        """Count on whatever the worker is running or has finished, as if we had asked for it."""
+        worker, now = joined.worker, self._now
+        self.workers.join(worker, joined.slots)
+        if joined.running or joined.finished:
+            self._delay.inherit()
+        for attempt_id, task, threads in joined.running:
+            attempt = self.workers.add(Attempt(attempt_id, task, worker, threads, now, now, adopted=True))
+            self._out.append(HistoryEntry(now, "adopted", worker, task))
+            if self.backlog.result(task) is not None and not self.backlog.is_due(task):
+                attempt.abort_at = now  # It has lost a race.
+        for task, outcome in joined.finished:
+            self._adopted.add_remembered(worker, task, outcome, now)
 
     # Results
 
@@ -219,7 +241,7 @@ class Schedule:
         self._missing.succeeded(task)
         self._blame.succeeded(attempt, self._now)
         for loser in self.workers.attempts_at(task):
-            loser.outrun = loser.id < attempt.id
+            loser.outrun = loser.started < attempt.started and not attempt.adopted
             loser.abort_at = self._now + UNWANTED_SECONDS
         self._accept(receipt)
 
@@ -319,10 +341,9 @@ class Schedule:
 
     def _on_lost(self, missing: list[BlobRef]) -> None:
         """Recompute scratch at once, and anything else when it has been waited for long enough."""
+        retained = self.backlog.retained(missing)
         lost = [
-            ref
-            for ref in missing
-            if not self.backlog.is_retained(ref) or self._missing.is_overdue(ref.digest, self._now)
+            ref for ref in missing if ref not in retained or self._missing.is_overdue(ref.digest, self._now)
         ]
         if lost:
             self._missing.found(ref.digest for ref in lost)  # Their new copies get new clocks.

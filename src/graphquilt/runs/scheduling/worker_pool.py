@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import random
 from collections import Counter
 from collections.abc import Container
 from dataclasses import dataclass, field
@@ -26,6 +27,8 @@ class Attempt:
     """When to kill it. This is set once another attempt has finished the task."""
     outrun: bool = False
     """Whether the attempt that finished the task had started later than this one."""
+    adopted: bool = False
+    """It was already running when its worker joined, so `started` is only when we learnt of it."""
 
 
 @dataclass
@@ -37,9 +40,10 @@ class _Worker:
 
 
 class WorkerPool:
-    def __init__(self, first_attempt: int) -> None:
+    def __init__(self, seed: float) -> None:
         self.attempts: dict[int, Attempt] = {}
-        self._ids = itertools.count(first_attempt)
+        # Attempts outlive their schedule, so each schedule numbers its own from a random point.
+        self._ids = itertools.count(random.Random(seed).getrandbits(62))
         self._by_task: dict[TaskId, list[Attempt]] = {}
         self._workers: dict[str, _Worker] = {}
         self._idle: dict[tuple[int, bool], dict[str, None]] = {}
@@ -107,7 +111,10 @@ class WorkerPool:
         return [attempt for attempt in self.attempts_at(task) if not attempt.silent]
 
     def begin(self, task: TaskId, name: str, threads: int, now: float) -> Attempt:
-        attempt = Attempt(next(self._ids), task, name, threads, started=now, heard=now)
+        return self.add(Attempt(next(self._ids), task, name, threads, started=now, heard=now))
+
+    def add(self, attempt: Attempt) -> Attempt:
+        task, name, threads = attempt.task, attempt.worker, attempt.threads
         self.attempts[attempt.id] = attempt
         self._by_task.setdefault(task, []).append(attempt)
         self._workers[name].attempts.add(attempt.id)
@@ -136,5 +143,5 @@ class WorkerPool:
                 del self._idle[rank]
         worker.free = free
         worker.warm |= bool(worker.attempts)
-        if free and name not in self._resting:
+        if free > 0 and name not in self._resting:
             self._idle.setdefault((free, worker.warm), {})[name] = None
