@@ -6,14 +6,15 @@ gathers are most of a run's traffic, so they fetch vectors in four bits a number
 
 import numpy as np
 
-from graphquilt.dataflow import Shuffle, Table, Task, step
+from graphquilt.dataflow import Outputs, Shuffle, Table, Task, step
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import I8, I32, I64, Columns
-from graphquilt.kernels.grouping import group, inverse
-from graphquilt.pipeline.common import CoarseVectors, Graph, look_up
+from graphquilt.kernels.grouping import bounds_of, group, inverse
+from graphquilt.pipeline.common import CoarseVectors, Graph
 from graphquilt.pipeline.frame import Owners
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.pack import FirstRows
+from graphquilt.pipeline.pack import Enquiries, Rows
+from graphquilt.pipeline.wanted import Wanted, answer
 
 
 class Addresses(Columns):
@@ -23,13 +24,20 @@ class Addresses(Columns):
     rows: I32
 
 
+class Addressed(Outputs):
+    own: Table[Addresses]
+    answers: Shuffle[Addresses]
+
+
 @step("pack", per="shard")
-def address(task: Task, owners: Owners, firsts: Shuffle[FirstRows]) -> Table[Addresses]:
-    """Work out where in its partition each of the shard's nodes has ended up."""
-    partitions, first_rows = owners.partitions, firsts.rows.rows
+def address(task: Task, owners: Owners, sent: Shuffle[Enquiries]) -> Addressed:
+    """Work out where each of the shard's nodes has ended up, and tell the partitions that have asked."""
+    partitions, first_rows = owners.partitions, sent.rows.first_rows
     order, bounds = group(partitions, len(first_rows))
     rows = inverse(order) - bounds[partitions] + first_rows[partitions]
-    return Table.write(task, Addresses(partitions, rows.astype(np.int32)))
+    addresses = Addresses(partitions, rows.astype(np.int32))
+    wanted = Shuffle(Wanted(sent.rows.gaps), bounds_of(sent.rows.lengths))
+    return Addressed(Table.write(task, addresses), answer(wanted, addresses))
 
 
 class Neighbours(Columns):
@@ -41,12 +49,15 @@ class Neighbours(Columns):
 
 
 @step("pack", per="partition")
-def find_neighbours(task: Task, graph: Graph, addresses: Table[Addresses]) -> Neighbours:
-    """Look up where the partition's outside neighbours are."""
-    owned = len(graph.lengths)
-    outside = look_up(addresses, graph.handles[owned:])
+def find_neighbours(task: Task, enquired: Rows, answers: Shuffle[Addresses]) -> Neighbours:
+    """Group the partition's outside neighbours by owner.
+
+    Both the answers and an owner's rows are in order of shard and rank, so each owner's table is later read
+    from front to back.
+    """
+    outside = answers.rows
     order, bounds = group(outside.partitions, layout(task.spec).partitions)
-    return Neighbours(bounds, outside.rows[order], np.int32(owned) + order)
+    return Neighbours(bounds, outside.rows[order], enquired.rows[order])
 
 
 def gather_table(graph: Graph, neighbours: Neighbours, vectors: Table[CoarseVectors]) -> I8:

@@ -7,8 +7,8 @@ import numpy as np
 
 from graphquilt.dataflow import Facts, Outputs, Shuffle, Table, Task, step
 from graphquilt.kernels import quantization
-from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Width
-from graphquilt.kernels.grouping import bounds_of, distinct, renumber
+from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Ragged, Width
+from graphquilt.kernels.grouping import bounds_of, distinct, inverse, renumber
 from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import handles
@@ -28,6 +28,7 @@ from graphquilt.pipeline.common import (
 )
 from graphquilt.pipeline.cut import Members
 from graphquilt.pipeline.history import last_codes
+from graphquilt.pipeline.wanted import ask, number_rows
 
 _SAMPLED = 2048
 """A partition samples so many landmarks from the whole graph, and as many other nodes, as global negatives.
@@ -67,8 +68,18 @@ class NodeSample(Columns):
         return Population.of(graph.handles, self.rows, self.represents)
 
 
-class FirstRows(Columns):
-    rows: I64
+class Enquiries(Columns):
+    """What a partition tells a shard, in a single row, and what it asks of it."""
+
+    first_rows: I64
+    """The row at which the shard's nodes begin in the partition."""
+    lengths: I64
+    gaps: Ragged[I32]
+    """The shard's nodes that the partition has arcs to but does not own, as in `Wanted`."""
+
+
+class Rows(Columns):
+    rows: I32
 
 
 class PartitionSize(Facts):
@@ -86,8 +97,9 @@ class Packed(Outputs):
     last_night: Vectors
     """Of the partition's own nodes, with zeros for new ones. It is empty unless the run continues another."""
     last_night_coarse: Table[CoarseVectors]
-    first_rows: Shuffle[FirstRows]
-    """For each shard, the row at which its nodes begin in this partition."""
+    enquiries: Shuffle[Enquiries]
+    enquired: Rows
+    """The rows of the nodes that were asked about, in the order in which the answers will come."""
     size: PartitionSize
 
 
@@ -119,17 +131,28 @@ def pack(
     last_night = last_codes(task, members.last_shards[returning], members.last_rows[returning])
     coarse = CoarseVectors(quantization.coarsen(quantization.decode(last_night)))
     cut_arcs = int((heads >= len(own)).sum())
+    enquiries, enquired = _enquire(in_order, sent.bounds)
     return Packed(
         graph=Graph(in_order, members.lengths, new_rows.take(heads), members.weights),
         anchors=_pack_anchors(task, subgraph, overlap, frame, links, sizes),
         sample=NodeSample(new_rows[len(nodes) :], represents),
         last_night=Vectors(last_night),
         last_night_coarse=Table.write(task, coarse),
-        first_rows=Shuffle(FirstRows(sent.bounds[:-1]), np.arange(len(sent.bounds))),
+        enquiries=enquiries,
+        enquired=enquired,
         size=PartitionSize(
             subgraph_rows=len(subgraph), halo=len(overlap.halo), arcs=len(heads), cut_arcs=cut_arcs
         ),
     )
+
+
+def _enquire(nodes: I64, bounds_by_shard: I64) -> tuple[Shuffle[Enquiries], Rows]:
+    """Ask where the nodes of the partition's graph are that other partitions own."""
+    shards, owned = len(bounds_by_shard) - 1, bounds_by_shard[-1]
+    outside, places = number_rows(nodes[:0], nodes[owned:], shards)
+    wanted = ask(outside, shards)
+    enquiries = Enquiries(bounds_by_shard[:-1], np.diff(wanted.bounds), wanted.rows.gaps)
+    return Shuffle(enquiries, np.arange(shards + 1)), Rows(np.int32(owned) + inverse(places))
 
 
 class _Overlap(NamedTuple):

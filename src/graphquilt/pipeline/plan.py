@@ -87,8 +87,8 @@ def _train_every_node(
 
     # Pack, train and align: each partition is trained alone, rotated onto the frame, and checked.
     packed = pack(assigned.members, frame.vectors, linked.nodes, linked.links, sizes)
-    addresses = address(assigned.owners, packed.first_rows)
-    neighbours = find_neighbours(packed.graph, addresses)
+    addresses = address(assigned.owners, packed.enquiries)
+    neighbours = find_neighbours(packed.enquired, addresses.answers)
     partition = packed.graph, packed.sample
     last_night = (neighbours, packed.last_night_coarse) if spec.continues else (None, None)
     trained = train(*partition, packed.anchors, packed.size, packed.last_night, *last_night)
@@ -103,7 +103,7 @@ def _train_every_node(
         finished = last_stitch(rounds, *partition, neighbours, own(vectors), coarse)
 
     nodes = numbered.keys, numbered.degrees, numbered.signed, history
-    published = publish(*nodes, labels, chosen.wanted, own(addresses), finished)
+    published = publish(*nodes, labels, chosen.wanted, own(addresses.own), finished)
     return _Embedded(published, trained, [total(packed.size)])
 
 
