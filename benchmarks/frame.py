@@ -5,7 +5,7 @@
 
 The landmarks' links are made up, so no graph is needed. Most stay within a community, and the others lead
 anywhere, which gives a piece as many neighbours as it can have. It takes about 3 GB of disk for a million
-landmarks. `strays` is the share of the links within communities that the seeds cut.
+landmarks. `strays` is the share of pairs in a community that the seeds separate.
 """
 
 import tempfile
@@ -68,6 +68,10 @@ def strays(done: Run, last: str) -> float:
     return float((by_community != np.roll(by_community, 1, axis=1)).mean())
 
 
+def written(results: list[Result]) -> int:
+    return sum(ref.size for result in results for ref in result.blobs.values())
+
+
 def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("--edges", type=float, default=4e9)
@@ -94,7 +98,7 @@ def main() -> None:
                 "tasks": len(seconds := done.seconds[step]),
                 "median cpu_seconds": round(float(np.median(seconds)), 2),
                 "most": round(max(seconds), 2),
-                "written MB": sum(ref.size for each in done.results[step] for ref in each.blobs.values()) >> 20,
+                "written MB": written(done.results[step]) >> 20,
                 "peak GiB": round(max(done.peaks[step]) / 2**30, 2),
             }
             for step in steps[1:]

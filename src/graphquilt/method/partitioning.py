@@ -30,6 +30,11 @@ BIDS = 4
 """A node bids for the three partitions with the most votes, and for one at random, so that prices can move
 it out of a crowded region or into an empty partition. A bid is stored as its votes * 2^16 + the partition."""
 
+LANDMARK_VOTES = 4
+"""The bisection cuts through many communities, and so many votes among the landmarks join them again."""
+LANDMARK_BIDS_PER_PARTITION = 200
+"""The size of the sample from which the prices of those votes are found."""
+
 _ALL_VOTES = 1024
 """The votes of all of a node's neighbours add up to this."""
 _OWN_VOTE = 0.08
@@ -278,8 +283,9 @@ def work_of_landmarks(degrees: F32) -> I64:
 def divide_landmarks(links: Arcs, blurred: F32, work: I64, partitions: int, seed: int) -> I32:
     """Give each landmark a first partition, by bisecting their vectors and then voting over the links."""
     labels, nobody = bisect(blurred, work, partitions, seed), np.zeros(len(work), np.bool_)
-    prices, sample = np.zeros(partitions, np.int32), sample_by_work(work, min(len(work), 200 * partitions))
-    for turn in range(4):
+    prices = np.zeros(partitions, np.int32)
+    sample = sample_by_work(work, min(len(work), LANDMARK_BIDS_PER_PARTITION * partitions))
+    for turn in range(LANDMARK_VOTES):
         bids = bid(links, labels, nobody, partitions, seed ^ turn)
         prices = find_prices(bids[sample], prices)
         labels = choose(bids, prices)

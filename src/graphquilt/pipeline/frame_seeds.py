@@ -1,7 +1,8 @@
 """The first partitions of the landmarks, for a frame that is made in pieces.
 
 One task fits the first levels of the bisection to a sample. That divides the space into *regions*, as many as
-there are pieces, and each region is then bisected by a task of its own. One vote mends the borders.
+there are pieces, and each region is then bisected by a task of its own. A few votes, with prices as
+in the cut, then mend the borders.
 """
 
 import numpy as np
@@ -9,12 +10,13 @@ import numpy as np
 from graphquilt.dataflow import Outputs, Replan, Shuffle, Table, Task, step
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import F32, I32, I64, Columns
-from graphquilt.kernels.grouping import bounds_of, group
+from graphquilt.kernels.grouping import bounds_of, group, inverse
 from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.randomness import derive, random_vectors
 from graphquilt.method import handles, partitioning
 from graphquilt.method.partitioning import Regions
 from graphquilt.pipeline.common import Nodes, Vectors
+from graphquilt.pipeline.cut import Bids, Prices
 from graphquilt.pipeline.frame import Owners, replan_unless_suited
 from graphquilt.pipeline.frame_pieces import Agreement, Piece
 from graphquilt.pipeline.layout import layout
@@ -83,25 +85,58 @@ def bisect_region(task: Task, sent: Shuffle[Points], regions: Regions) -> Shuffl
     return Shuffle(Owners(labels + np.int32(first)), sent.bounds)
 
 
-@step("frame", per="piece")
-def label_piece(task: Task, replies: Shuffle[Owners], order: Order) -> Table[Owners]:
-    """Write the partitions of the piece's landmarks in the order of its rows, for others to gather."""
-    labels = np.empty_like(order.rows)
-    labels[order.rows] = replies.rows.partitions
-    return Table.write(task, Owners(labels))
+class Ballot(Outputs):
+    bids: Table[Bids]
+    sample: Bids
+    """A sample of the bids, in which each stands for an equal amount of work."""
+    last_prices: Prices
+
+
+def _ballot(task: Task, nodes: Table[Nodes], bids: I32, last_prices: I32) -> Ballot:
+    work, shape = partitioning.work_of_landmarks(handles.degrees(nodes.read().handles)), layout(task.spec)
+    count = -(-partitioning.LANDMARK_BIDS_PER_PARTITION * shape.partitions // shape.pieces)
+    sample = bids[partitioning.sample_by_work(work, min(len(work), count))]
+    return Ballot(Table.write(task, Bids(bids)), Bids(sample), Prices(last_prices))
 
 
 @step("frame", per="piece")
-def mend_seeds(task: Task, piece: Piece, labels: Table[Owners]) -> Table[Owners]:
-    """Move each landmark to the partition that most of its links lead to.
+def receive_seeds(task: Task, replies: Shuffle[Owners], order: Order) -> Table[Bids]:
+    """Put the partitions that the regions have sent back in the order of the piece's rows."""
+    labels = replies.rows.partitions.take(inverse(order.rows))
+    return Table.write(task, Bids(partitioning.firm_bids(labels)))
 
-    A single vote moves too few landmarks to upset the balance, so it needs no prices.
-    """
-    partitions, arcs = layout(task.spec).partitions, piece.arcs_for_the_cut()
-    own, others = labels.part(task.index).read(), labels.gather_grouped(piece.bounds, piece.rows_there)
-    known, nobody = np.concatenate([own.partitions, others.partitions]), np.zeros(arcs.nodes, np.bool_)
-    bids = partitioning.bid(arcs, known, nobody, partitions, derive(_seed(task), task.index))
-    return Table.write(task, Owners(partitioning.choose(bids, np.zeros(partitions, np.int32))))
+
+@step("frame", per="piece", threaded=True)
+def vote_on_seeds(
+    task: Task,
+    turn: int,
+    nodes: Table[Nodes],
+    piece: Piece,
+    bids: Table[Bids],
+    sample: Bids | None,
+    last_prices: Prices | None,
+) -> Ballot:
+    """See where the last round's bids have put the piece's landmarks and their neighbours, and bid anew."""
+    prices, arcs = _prices(task, sample, last_prices), piece.arcs_for_the_cut()
+    rows = bids.part(task.index).read(), bids.gather_grouped(piece.bounds, piece.rows_there)
+    labels = np.concatenate([partitioning.choose(some.bids, prices) for some in rows])
+    nobody, seed = np.zeros(arcs.nodes, np.bool_), derive(_seed(task), turn, task.index)
+    return _ballot(task, nodes, partitioning.bid(arcs, labels, nobody, len(prices), seed), prices)
+
+
+@step("frame", per="piece", threaded=True)
+def settle_seeds(task: Task, bids: Table[Bids], sample: Bids, last_prices: Prices) -> Table[Owners]:
+    """Give each of the piece's landmarks to its best bid at the final prices."""
+    return Table.write(
+        task, Owners(partitioning.choose(bids.read().bids, _prices(task, sample, last_prices)))
+    )
+
+
+def _prices(task: Task, sample: Bids | None, last: Prices | None) -> I32:
+    """Every piece works out the same prices, which is quicker than waiting for one task to do it."""
+    if sample is None or last is None:
+        return np.zeros(layout(task.spec).partitions, np.int32)
+    return partitioning.find_prices(sample.bids, last.by_partition, task.threads)
 
 
 def _seed(task: Task) -> int:
