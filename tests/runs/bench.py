@@ -43,9 +43,9 @@ class Bench:
     def latest(self, step, number=0):
         return [start for start in self.all(Start) if start.request.task[:2] == (step, number)][-1]
 
-    def finish(self, start, **fields):
+    def finish(self, start, waited=None, **fields):
         result = Result(blobs={"out": ref(*start.request.task[:2])}, **fields)
-        self.tell(Reported(start.attempt, TaskSuccess(result=result, cost=COST)))
+        self.tell(Reported(start.attempt, TaskSuccess(result=result, cost=COST, waited=waited or {})))
 
     def fail(self, start, kind, *refs):
         digests = tuple(ref.digest for ref in refs)

@@ -25,12 +25,16 @@ from graphquilt.storage.replicated import ReplicatedBlobs
 from graphquilt.storage.wire import READER, WRITER
 
 NODE = """
-import ssl, sys
+import json, ssl, sys
 from graphquilt.storage.node import serve
-name, folder, port, ca, identity = sys.argv[1:]
+from graphquilt.storage.relay import Relay
+name, folder, port, ca, identity, *urls = sys.argv[1:]
 tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=ca)
 tls.load_cert_chain(identity)
-serve(name, folder, "127.0.0.1", int(port), tls)
+onward = ssl.create_default_context(cafile=ca)
+onward.verify_flags &= ~ssl.VERIFY_X509_STRICT
+onward.load_cert_chain(identity)
+serve(name, folder, "127.0.0.1", int(port), tls, relay=Relay(json.loads(*urls), onward) if urls else None)
 """
 PUT = """
 import json, ssl, sys
@@ -171,6 +175,7 @@ class Stores:
         self.workers: dict[str, str] = {}
         self._clients: list[ReplicatedBlobs] = []
         for node in self.nodes:
+            node.command.append(json.dumps(self.urls))
             node.start()
         for node in self.nodes:
             eventually(node.listens)

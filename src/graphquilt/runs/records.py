@@ -67,7 +67,7 @@ class HistoryEntry(NamedTuple):
     """One event in a run's history. The history is for people and tests, and no run resumes from it."""
 
     time: float
-    kind: Literal["started", "adopted", "raced", "failed", "worker lost", "coordinator"]
+    kind: Literal["started", "adopted", "raced", "failed", "worker lost", "avoided", "coordinator"]
     machine: str
     task: TaskId | None = None
 

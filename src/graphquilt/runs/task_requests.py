@@ -6,7 +6,7 @@ its results in a blob, called the *step index*, so that a request need only name
 
 from typing import Annotated, Final, Literal, TypeAlias
 
-from pydantic import BeforeValidator, TypeAdapter
+from pydantic import BeforeValidator, Field, TypeAdapter
 
 from graphquilt.dataflow.tasks import Result, RunSpec
 from graphquilt.errors import brief
@@ -35,11 +35,15 @@ class TaskRequest(Frozen):
     threads: int
     catalog: str = ""
     """The catalog's identity, which stores demand of writers. Thousands of tasks need not ask the catalog."""
+    avoid: tuple[str, ...] = ()
+    """The machines that tasks have found to be slow, which this one should use only if it must."""
 
 
 class TaskSuccess(Frozen):
     result: Result
     cost: Cost
+    waited: dict[str, float] = Field(default_factory=dict)
+    """The stores that held it up for longest, each with the seconds."""
 
 
 class TaskFailure(Frozen):

@@ -81,6 +81,12 @@ class Blobs(Protocol):
     def unreachable(self, seconds: float) -> list[str]:
         """The nodes that do not answer within this time."""
 
+    def avoid(self, nodes: Collection[str]) -> None:
+        """Until the next call, read from and write to these nodes only when no others will do."""
+
+    def take_waits(self) -> dict[str, float]:
+        """The seconds for which each node has held up reads and puts since the last call."""
+
     def audit(self, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = ()) -> list[int]:
         """Count each blob's sound copies, ignoring the nodes in `without`. Only a `deep` audit reads the
         bytes.

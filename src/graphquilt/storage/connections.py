@@ -3,14 +3,18 @@
 Each request has two timeouts. After the short one it is *late*: its node becomes a suspect and the caller may
 ask another, but the request keeps running, because the node may only be busy. It fails only after the long
 one, which is called its *patience*.
+
+A node that answers no probe may be alive, with only the link to it dead. So a worker then tries to reach it
+through a relay, which is another node, and keeps that route until the node answers directly again.
 """
 
+import random
 import selectors
 import ssl
 import threading
 import time
-from collections import deque
-from collections.abc import Iterable, Iterator, Mapping
+from collections import defaultdict, deque
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from http import HTTPStatus
@@ -30,6 +34,9 @@ _UNUSED_SECONDS = 30.0
 _FIRST_PENALTY = 1.0
 _LONGEST_PENALTY = 32.0
 _FORGIVEN_SECONDS = 60.0
+_RELAYS_TRIED = 2
+_STRAGGLERS = 4
+"""Once a group has only this many calls left, the time that passes counts as waiting for their nodes."""
 _PING = Request("POST", "/audit", wire.request_body([]))
 
 
@@ -51,10 +58,21 @@ class _Penalty(NamedTuple):
 class StoreConnections:
     """One client's connections, and what it has learnt about each node. Threads may share it."""
 
-    def __init__(self, stores: Mapping[str, str], tls: ssl.SSLContext, timing: Timing) -> None:
+    def __init__(
+        self, stores: Mapping[str, str], tls: ssl.SSLContext, timing: Timing, relays: Collection[str] = ()
+    ) -> None:
+        """`relays` are the nodes that may be asked to pass a connection on."""
         wire.allow_many_sockets()
         self.urls = dict(stores)
         self.timing = timing
+        self.avoided: Collection[str] = ()
+        """The nodes that other clients have found to be slow."""
+        self.routes: dict[str, str] = {}
+        """The relay for each node that cannot be reached directly."""
+        self._relays = set(relays)
+        self._unrouted: set[str] = set()
+        """The nodes that a request has missed since a route to them was last looked for."""
+        self._waited: defaultdict[str, float] = defaultdict(float)
         self._tls = tls
         self._idle: dict[str, list[Link]] = {name: [] for name in stores}
         self._silent: set[str] = set()
@@ -75,7 +93,18 @@ class StoreConnections:
         now = time.monotonic()
         with self._lock:
             self._keep_probing()
-            return self._silent | {node for node, penalty in self._penalties.items() if now < penalty.ends}
+            penalised = (node for node, penalty in self._penalties.items() if now < penalty.ends)
+            return self._silent.union(penalised, self.avoided)
+
+    def note_wait(self, nodes: Collection[str], seconds: float) -> None:
+        with self._lock:
+            for node in nodes:
+                self._waited[node] += seconds / len(nodes)
+
+    def take_waits(self) -> dict[str, float]:
+        with self._lock:
+            waited, self._waited = self._waited, defaultdict(float)
+        return waited
 
     def penalise(self, node: str) -> None:
         """Avoid a slow or full node for a time that doubles with each offence. Probes cannot detect these."""
@@ -88,9 +117,11 @@ class StoreConnections:
                 seconds = min(2 * last.seconds, _LONGEST_PENALTY)
                 self._penalties[node] = _Penalty(seconds, now + seconds)
 
-    def mark_silent(self, node: str) -> None:
+    def mark_silent(self, node: str, *, by_probe: bool = False) -> None:
         with self._lock:
             self._silent.add(node)
+            if not by_probe:
+                self._unrouted.add(node)
             if not self._probing:  # A failed probe comes here too, and must not prolong the probing.
                 self._keep_probing()
 
@@ -117,16 +148,18 @@ class StoreConnections:
                 pass
         return [call.node for call in calls if not call.succeeded]
 
-    def borrow(self, node: str) -> Link:
+    def borrow(self, node: str, via: str | None) -> Link:
         with self._lock:
-            return self._idle[node].pop() if self._idle[node] else Link(node, self.urls[node], self._tls)
+            idle = self._idle[node]
+            if link := next((link for link in reversed(idle) if link.via == via), None):
+                idle.remove(link)
+            return link or Link(node, self.urls[via or node], self._tls, via)
 
     def give_back(self, node: str, link: Link) -> None:
         with self._lock:
-            if len(self._idle[node]) < _IDLE_LINKS and not self._closed.is_set():
-                self._idle[node].append(link)
-            else:
-                link.close()
+            self._idle[node].append(link)
+            if len(self._idle[node]) > _IDLE_LINKS or self._closed.is_set():
+                self._idle[node].pop(0).close()
 
     def close(self) -> None:
         self._closed.set()
@@ -151,19 +184,40 @@ class StoreConnections:
                     self._probing = False
                     return
             # If our certificate is refused, the next real request will say so.
-            with suppress(UsageError), RequestGroup(self, self.timing.patience) as group:
-                for node in silent:
-                    group.start(node, _PING)
-                for call in group.until_late():
-                    if call.succeeded:
-                        with self._lock:
-                            self._silent.discard(call.node)
+            with suppress(UsageError):
+                for call in self._answered((node, None) for node in silent):
+                    with self._lock:
+                        self._silent.discard(call.node)
+                        self._unrouted.discard(call.node)
+                        self.routes.pop(call.node, None)
+                self._find_routes(silent)
+
+    def _find_routes(self, probed: Collection[str]) -> None:
+        """Try a few relays for each node that is needed and has just missed a direct probe."""
+        with self._lock:
+            nodes = self._unrouted.intersection(probed)
+            self._unrouted -= nodes
+            relays = list(self._relays.difference(self._silent, self.avoided))
+        chosen = random.sample(relays, min(_RELAYS_TRIED, len(relays)))
+        for call in self._answered((node, relay) for node in nodes for relay in chosen):
+            if call.via and call.node in nodes:
+                nodes.remove(call.node)
+                self.routes[call.node] = call.via
+
+    def _answered(self, routes: Iterable[tuple[str, str | None]]) -> Iterator["Call"]:
+        """Ping each node by the given relay, or directly, and yield the calls that are answered in time."""
+        with RequestGroup(self, self.timing.patience) as group:
+            for node, via in routes:
+                group.start(node, _PING).via = via
+            yield from (call for call in group.until_late() if call.succeeded)
 
 
 @dataclass(eq=False)
 class Call:
     node: str
     request: Request
+    via: str | None = None
+    """The node that relays it, if any."""
     late: bool = False
     ended: bool = False
     error: OSError | None = None
@@ -197,6 +251,8 @@ class RequestGroup:
         """How many bytes the requests must move in all to count as progress, so that a trickle is late
         too.
         """
+        self.notes_waits = False
+        """Whether the time spent on the last few calls is held against their nodes."""
         self._stores = stores
         self._patience = patience
         self._selector = selectors.PollSelector()
@@ -212,7 +268,7 @@ class RequestGroup:
             active.link.close()
 
     def start(self, node: str, request: Request) -> Call:
-        self._waiting.append(Call(node, request))
+        self._waiting.append(Call(node, request, self._stores.routes.get(node)))
         return self._waiting[-1]
 
     def __iter__(self) -> Iterator[Call]:
@@ -224,7 +280,10 @@ class RequestGroup:
             else:
                 # Timeouts are judged by the time before the poll, so no node is blamed for our own slowness.
                 now = time.monotonic()
-                for key, _ in self._selector.select(_TICK_SECONDS):
+                ready = self._selector.select(_TICK_SECONDS)
+                if self.notes_waits and len(self._active) <= _STRAGGLERS:
+                    self._stores.note_wait([call.node for call in self._active], time.monotonic() - now)
+                for key, _ in ready:
                     self._advance(key.data)
                 self._check_clocks(now)
 
@@ -236,7 +295,7 @@ class RequestGroup:
                 return
 
     def _begin(self, call: Call) -> None:
-        link = self._stores.borrow(call.node)
+        link = self._stores.borrow(call.node, call.via)
         self._active[call] = _ActiveCall(link, link.exchange(call.request), progressed_to=link.moved)
         self._advance(call)
 
@@ -262,8 +321,18 @@ class RequestGroup:
             elif not call.late and now - active.progressed_at > self.late_after:
                 call.late = True
                 self._stores.penalise(call.node)
-                self._stores.mark_silent(call.node)
+                self._stores.mark_silent(call.node, by_probe=call.request is _PING)
                 self._to_yield.append(call)
+            elif call.late and not active.link.answered and call.request is not _PING:
+                self._follow_route(call)
+
+    def _follow_route(self, call: Call) -> None:
+        """Send an unanswered request again if a new relay for its node has been found."""
+        if (via := self._stores.routes.get(call.node)) and via != call.via:
+            active, call.via = self._active.pop(call), via
+            self._unwatch(active)
+            active.link.close()
+            self._begin(call)
 
     def _finish(self, call: Call, error: OSError | None) -> None:
         active = self._active.pop(call)
@@ -276,7 +345,7 @@ class RequestGroup:
         active.link.close()
         # If another store answers at a node's address, then the node itself is as good as silent.
         if not isinstance(error, StatusError) or error.status == HTTPStatus.MISDIRECTED_REQUEST:
-            self._stores.mark_silent(call.node)
+            self._stores.mark_silent(call.node, by_probe=call.request is _PING)
         elif error.status == HTTPStatus.FORBIDDEN:
             raise UsageError(f"{call.node} does not allow this: {error}")
         else:

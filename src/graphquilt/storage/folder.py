@@ -78,6 +78,12 @@ class FolderBlobs:
     def unreachable(self, seconds: float) -> list[str]:
         return []
 
+    def avoid(self, nodes: Collection[str]) -> None:
+        """There are no nodes to choose between."""
+
+    def take_waits(self) -> dict[str, float]:
+        return {}
+
     def audit(self, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = ()) -> list[int]:
         return [int(self._inspect(ref, deep=deep) is Copy.SOUND) for ref in refs]
 

@@ -44,13 +44,15 @@ class StatusError(OSError):
 class Link:
     """A connection that is made when it is first needed, and kept. One thread uses it at a time."""
 
-    def __init__(self, name: str, url: str, tls: ssl.SSLContext) -> None:
-        self._name = name
+    def __init__(self, name: str, url: str, tls: ssl.SSLContext, via: str | None = None) -> None:
+        """With `via`, the URL is that of this other node, which relays the connection."""
+        self._name, self.via = name, via
         self._url = urlsplit(url)
         self._tls = tls
         self._socket: socket.socket | None = None
         self._ahead = memoryview(b"")
-        self._answered = False
+        self.answered = False
+        """Whether any of the reply to the latest request has arrived."""
         self.moved = 0
         """Bytes sent and received so far."""
 
@@ -69,10 +71,13 @@ class Link:
                 return (yield from self._send_and_receive(self._socket, request))
             except OSError:
                 # The node may have restarted while the connection lay idle. Every request is safe to repeat.
-                if self._answered:
+                if self.answered:
                     raise
                 self.close()
         connection = yield from self._connect()
+        if self.via:
+            yield from self._send(connection, memoryview(f"CONNECT {self._name} HTTP/1.1\r\n\r\n".encode()))
+            yield from self._receive_head(connection)
         return (yield from self._send_and_receive(connection, request))
 
     def _connect(self) -> Generator[int, None, socket.socket]:
@@ -97,7 +102,7 @@ class Link:
                 yield _needs(blocked)
 
     def _send_and_receive(self, connection: socket.socket, request: Request) -> Steps:
-        self._answered = False
+        self.answered = False
         method, path, body, on_part, catalog = request
         head = (
             f"{method} {path} HTTP/1.1\r\nHost: {self._url.netloc}\r\nContent-Length: {len(body)}\r\n"
@@ -139,7 +144,7 @@ class Link:
                 yield _needs(blocked)
         if not record:
             raise ConnectionResetError("the node closed the connection")
-        self._answered = True
+        self.answered = True
         head, _, rest = record.partition(b"\r\n\r\n")
         status = _number(head.removeprefix(b"HTTP/1.1 ")[:3], 10)
         if status != 200:

@@ -1,4 +1,4 @@
-"""Serves the disk of a storage node or a worker over mutual TLS. It knows nothing about the other nodes."""
+"""Serves the disk of a storage node or a worker over mutual TLS. It keeps no state about other nodes."""
 
 import errno
 import hashlib
@@ -25,6 +25,7 @@ from graphquilt.storage.blobs import is_scratch
 from graphquilt.storage.disk import NOTHING, Copy, Disk
 from graphquilt.storage.ownership import Stamp, WrongOwnerError
 from graphquilt.storage.prefork import accept_forever, fork_together
+from graphquilt.storage.relay import Relay, splice
 from graphquilt.storage.store_metrics import StoreMetrics
 
 log = logging.getLogger(__name__)
@@ -56,7 +57,13 @@ class _RefusalError(Exception):
 
 
 def serve(
-    name: str, data_dir: Path | str, host: str, port: int, tls: ssl.SSLContext, cores: int | None = None
+    name: str,
+    data_dir: Path | str,
+    host: str,
+    port: int,
+    tls: ssl.SSLContext,
+    cores: int | None = None,
+    relay: Relay | None = None,
 ) -> None:
     """Serve until killed, as there is nothing to flush.
 
@@ -82,7 +89,7 @@ def serve(
                 plain.settimeout(_HANDSHAKE_SECONDS)
                 plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 with tls.wrap_socket(plain, server_side=True) as connection:
-                    _Handler(connection, disk, stamp, metrics)
+                    _Handler(connection, disk, stamp, metrics, relay)
 
         accept_forever(listener, handle)
 
@@ -91,8 +98,10 @@ class _Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     connection: ssl.SSLSocket
 
-    def __init__(self, connection: ssl.SSLSocket, disk: Disk, stamp: Stamp, metrics: StoreMetrics) -> None:
-        self._disk, self._stamp, self._metrics = disk, stamp, metrics
+    def __init__(
+        self, connection: ssl.SSLSocket, disk: Disk, stamp: Stamp, metrics: StoreMetrics, relay: Relay | None
+    ) -> None:
+        self._disk, self._stamp, self._metrics, self._relay = disk, stamp, metrics, relay
         self._role = wire.common_name(connection)
         self._unread = 0
         self._replying = False
@@ -114,6 +123,16 @@ class _Handler(BaseHTTPRequestHandler):
     def do_POST(self) -> None:
         route = self.path.removeprefix("/")
         self._answer(route if route in self._ROUTES else "unknown", lambda: self._batch(route))
+
+    def do_CONNECT(self) -> None:
+        """Relay the connection. Readers may not ask for this, since it goes on with a node's certificate."""
+        self.close_connection = True
+        if self._role != wire.WRITER or self._relay is None:
+            self._refuse(HTTPStatus.NOT_IMPLEMENTED, "this node does not relay for you")
+            return
+        with self._relay.connect(self.path) as onward:
+            self.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n")
+            splice(self.connection, onward)
 
     def _answer(self, route: str, act: Callable[[], None]) -> None:
         self.connection.settimeout(_STALLED_SECONDS)

@@ -53,7 +53,9 @@ class ReplicatedBlobs:
         """`catalog_identity` is called only for writes. `here` is this machine's disk, if it is a worker."""
         workers = workers or {}
         self._catalog_identity = functools.cache(catalog_identity)
-        self._stores = StoreConnections({**workers, **stores}, tls, timing or Timing())
+        urls = {**workers, **stores}
+        relays = urls.keys() - {here.name} if here else ()
+        self._stores = StoreConnections(urls, tls, timing or Timing(), relays)
         self._ring = Ring(stores, workers)
         self._here = here
         self.nodes, self.homes = self._ring.names, self._ring.homes
@@ -131,6 +133,12 @@ class ReplicatedBlobs:
     def unreachable(self, seconds: float) -> list[str]:
         return self._stores.ping(self.nodes, seconds)
 
+    def avoid(self, nodes: Collection[str]) -> None:
+        self._stores.avoided = nodes
+
+    def take_waits(self) -> dict[str, float]:
+        return self._stores.take_waits()
+
     def audit(self, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = ()) -> list[int]:
         surveyed = survey(self._stores, self._ring, refs, deep=deep, without=without)
         return [len(findings.sound) for findings in surveyed]
@@ -154,7 +162,7 @@ class ReplicatedBlobs:
 
     def _put(self, blob: formats.Sealed) -> BlobRef:
         check_space(blob.ref.space)
-        nodes, copies = self._writable(blob.ref), self.copies
+        nodes, copies, began = self._writable(blob.ref), self.copies, time.monotonic()
         if here := self._here:
             chosen = list(itertools.islice(nodes, copies))
             if here.name in chosen:
@@ -162,7 +170,7 @@ class ReplicatedBlobs:
                 copies -= here.put(blob, self._catalog_identity())
             nodes = itertools.chain(chosen, nodes)
         if copies:
-            self._store(blob, nodes, copies)
+            self._store(blob, nodes, copies, time.monotonic() - began if copies < self.copies else None)
         crash_point("put-before-return")
         return blob.ref
 
@@ -171,14 +179,20 @@ class ReplicatedBlobs:
         yield from (node for node in self._ring.order(ref) if node not in suspects)
         yield from (node for node in self._ring.order(ref) if node in suspects)
 
-    def _store(self, blob: formats.Sealed, nodes: Iterator[str], copies: int) -> None:
-        """Write to the first `copies` nodes, and to one more for each node that fails or is late."""
+    def _store(
+        self, blob: formats.Sealed, nodes: Iterator[str], copies: int, first_took: float | None = None
+    ) -> None:
+        """Write to the first `copies` nodes, and to one more for each node that fails or is late.
+
+        `first_took` is the seconds that a copy on this machine took, which tells when the others are late.
+        """
         path = f"/blobs/{blob.ref.space}/{blob.ref.digest}"
         request = Request("PUT", path, blob.data, catalog=self._catalog_identity())
         began = time.monotonic()
         confirmed: set[str] = set()
         with RequestGroup(self._stores, self._stores.timing.disk_patience) as group:
-            group.late_after *= _FIRST_COPY_GRACE
+            group.notes_waits = True
+            group.late_after = self._late_after(first_took)
             calls = [group.start(node, request) for node in itertools.islice(nodes, copies)]
             replaced: set[Call] = set()
             for call in group:
@@ -187,7 +201,7 @@ class ReplicatedBlobs:
                     if len(confirmed) == copies:
                         return
                     crash_point("put-after-first-copy")
-                    group.late_after = self._stores.timing.late + 2 * (time.monotonic() - began)
+                    group.late_after = self._late_after(time.monotonic() - began)
                 elif call not in replaced:
                     replaced.add(call)
                     calls += [group.start(node, request) for node in itertools.islice(nodes, 1)]
@@ -197,6 +211,10 @@ class ReplicatedBlobs:
             f"waiting for {self.copies} storage nodes that can take a copy, and "
             f"{self.copies - copies + len(confirmed)} of {len(self.nodes)} can{reasons}"
         )
+
+    def _late_after(self, first_took: float | None) -> float:
+        late = self._stores.timing.late
+        return late * _FIRST_COPY_GRACE if first_took is None else late + 2 * first_took
 
     def _tell(self, requests: Iterable[tuple[str, Request]]) -> None:
         """Send the requests without insisting on answers. Silent nodes are left out, unless all the

@@ -1,5 +1,6 @@
 """The worker's side of a task request: it runs the task, measures it and reports the outcome."""
 
+import heapq
 import logging
 import os
 import resource
@@ -30,6 +31,7 @@ log = logging.getLogger(__name__)
 
 LONGEST_OUTCOME_BYTES: Final = 1 << 20
 """Outcomes are limited because a result goes into the catalog, which refuses large values."""
+_WAITS_REPORTED: Final = 3
 _STEP_INDEXES_CACHED: Final = 8
 
 
@@ -88,7 +90,8 @@ class Executor:
             cpu_seconds=round(time.process_time() - cpu, 4),
             peak_rss=resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024,
         )
-        return TaskSuccess(result=result, cost=cost)
+        waits = heapq.nlargest(_WAITS_REPORTED, self._blobs.take_waits().items(), key=lambda wait: wait[1])
+        return TaskSuccess(result=result, cost=cost, waited={node: round(took, 2) for node, took in waits})
 
     def _indexed_results(self, step: Step, request: TaskRequest) -> dict[str, list[Result]]:
         """The results of the large steps that this step reads in full."""
@@ -106,6 +109,7 @@ class Executor:
             self._steps = {step.name: step for step in self._pipeline.plan(request.spec)}
             self._spec = request.spec
         self.catalog = request.catalog
+        self._blobs.avoid(request.avoid)
         step = self._steps[request.task.step]
         with (
             logs.context(run=request.run_id, stage=step.stage, task=str(request.task)),

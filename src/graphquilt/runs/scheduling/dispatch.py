@@ -13,6 +13,7 @@ from graphquilt.runs.records import PARTITION_STEP, HistoryEntry, RunRecord, Tas
 from graphquilt.runs.scheduling import events
 from graphquilt.runs.scheduling.backlog import Backlog, StepState
 from graphquilt.runs.scheduling.blame import Blame
+from graphquilt.runs.scheduling.slow_machines import SlowMachines
 from graphquilt.runs.scheduling.worker_pool import WorkerPool
 from graphquilt.runs.task_requests import REQUEST_EXPIRY_SECONDS, TaskRequest
 from graphquilt.storage.blobs import SCRATCH, BlobRef
@@ -52,6 +53,7 @@ class Dispatcher:
         self._postponed: dict[TaskId, float] = {}
         self._retries: dict[TaskId, None] = {}
         """Tasks that failed. They start before all others, on a worker that `Blame` chooses."""
+        self.slow = SlowMachines()
 
     def enqueue(self, task: TaskId) -> None:
         self._backlog.steps[task.step].queue[task.number] = None
@@ -66,6 +68,17 @@ class Dispatcher:
         for task in [task for task, until in self._postponed.items() if until <= now]:
             del self._postponed[task]
             self.retry(task)
+        self._avoid_slow_machines(now)
+
+    def _avoid_slow_machines(self, now: float) -> None:
+        """Start the tasks of a machine elsewhere as soon as it is found to be slow."""
+        found = self.slow.judge(len(self._workers), self._workers.slots(), now)
+        self._workers.avoid(self.slow.avoided)
+        for machine in found:
+            self._instruct(HistoryEntry(now, "avoided", machine))
+            for attempt in self._workers.attempts.values():
+                if attempt.worker == machine:
+                    self.retry(attempt.task)
 
     def measured(self, step: str, seconds: float) -> None:
         bisect.insort(self._seconds[step], seconds)
@@ -219,6 +232,7 @@ class Dispatcher:
             last_segment=state.segments[task.number][task.segment - 1] if task.segment else None,
             threads=threads,
             catalog=self._catalog,
+            avoid=self._workers.avoided,
         )
         self._instruct(events.Start(self._workers.begin(task, worker, threads, now).id, worker, request))
         self._instruct(HistoryEntry(now, kind, worker, task))

@@ -240,6 +240,7 @@ class Schedule:
         self._errors.pop(task, None)
         self._missing.succeeded(task)
         self._blame.succeeded(attempt, self._now)
+        self._dispatcher.slow.report(attempt.worker, done.waited, self._now)
         for loser in self.workers.attempts_at(task):
             loser.outrun = loser.started < attempt.started and not attempt.adopted
             loser.abort_at = self._now + UNWANTED_SECONDS

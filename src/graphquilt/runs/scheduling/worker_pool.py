@@ -4,7 +4,7 @@ import itertools
 import math
 import random
 from collections import Counter
-from collections.abc import Container
+from collections.abc import Collection, Container
 from dataclasses import dataclass, field
 
 from graphquilt.runs.records import TaskId
@@ -34,6 +34,7 @@ class Attempt:
 @dataclass
 class _Worker:
     free: int
+    slots: int = 0
     warm: bool = False
     """It has had a task, so it already has connections to the storage nodes and cached step indexes."""
     attempts: set[int] = field(default_factory=set)
@@ -53,6 +54,8 @@ class WorkerPool:
         self.duplicates: Counter[str] = Counter()
         """How many of those are second or third attempts at a task."""
         self._resting: dict[str, float] = {}
+        self.avoided: tuple[str, ...] = ()
+        """The slow machines. They get no tasks, and those that they are running are not counted on."""
 
     def __len__(self) -> int:
         return len(self._workers)
@@ -64,7 +67,7 @@ class WorkerPool:
         return any(name not in names for name in self._workers)
 
     def join(self, name: str, slots: int) -> None:
-        self._workers.setdefault(name, _Worker(0))
+        self._workers.setdefault(name, _Worker(0)).slots = slots
         self._set_free(name, slots)
 
     def leave(self, name: str) -> list[Attempt]:
@@ -87,6 +90,14 @@ class WorkerPool:
             del self._resting[name]
             self._set_free(name, self._workers[name].free)
 
+    def avoid(self, names: Collection[str]) -> None:
+        changed, self.avoided = set(names).symmetric_difference(self.avoided), tuple(names)
+        for name in sorted(changed & self._workers.keys()):
+            self._set_free(name, self._workers[name].free)
+
+    def slots(self) -> int:
+        return sum(worker.slots for worker in self._workers.values())
+
     def idle_workers(self) -> int:
         return sum(map(len, self._idle.values()))
 
@@ -107,8 +118,8 @@ class WorkerPool:
         return self._by_task.get(task, [])
 
     def counted_on(self, task: TaskId) -> list[Attempt]:
-        """The attempts at this task whose workers have not gone silent."""
-        return [attempt for attempt in self.attempts_at(task) if not attempt.silent]
+        """The attempts at this task whose workers have not gone silent, and are not avoided."""
+        return [each for each in self.attempts_at(task) if not (each.silent or each.worker in self.avoided)]
 
     def begin(self, task: TaskId, name: str, threads: int, now: float) -> Attempt:
         return self.add(Attempt(next(self._ids), task, name, threads, started=now, heard=now))
@@ -143,5 +154,5 @@ class WorkerPool:
                 del self._idle[rank]
         worker.free = free
         worker.warm |= bool(worker.attempts)
-        if free > 0 and name not in self._resting:
+        if free > 0 and name not in self._resting and name not in self.avoided:
             self._idle.setdefault((free, worker.warm), {})[name] = None

@@ -1,0 +1,94 @@
+"""Links that are dead between live machines, and stores that are slow."""
+
+import socket
+from collections.abc import Iterator
+from contextlib import closing, suppress
+from pathlib import Path
+
+import pytest
+
+from graphquilt.errors import BlobLostError
+from graphquilt.storage.connections import Call, RequestGroup, StoreConnections, Timing
+from graphquilt.storage.links import Request
+from graphquilt.storage.own_disk import OwnDisk
+from graphquilt.storage.replicated import ReplicatedBlobs
+from graphquilt.storage.wire import READER, WRITER, request_body
+from tests.storage.services import Stores, eventually
+from tests.storage.test_replicated_faults import FOREVER, put_some, read_back
+
+PATIENT = Timing(0.3, FOREVER, FOREVER)
+
+
+@pytest.fixture
+def dead_end() -> Iterator[socket.socket]:
+    """A port that accepts connections and never answers, as a link that drops packets would."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        yield listener
+
+
+def worker_cut_off_from_two(stores: Stores, dead_end: socket.socket, folder: Path) -> ReplicatedBlobs:
+    urls = stores.urls | dict.fromkeys(["store0", "store1"], f"https://127.0.0.1:{dead_end.getsockname()[1]}")
+    here = OwnDisk("worker", folder / "worker")
+    return ReplicatedBlobs(urls, stores.authority.client(), lambda: "ours", PATIENT, here=here)
+
+
+def test_a_worker_that_can_reach_neither_copy_reads_and_writes_through_a_third_node(
+    stores: Stores, dead_end: socket.socket, tmp_path: Path
+) -> None:
+    refs = put_some(stores.client(), count=40)
+    assert any(stores.nodes[2] not in stores.holders(ref) for ref in refs)
+    with closing(worker_cut_off_from_two(stores, dead_end, tmp_path)) as blobs:
+        assert read_back(blobs, refs)
+        large = bytes(range(256)) * 40_000
+        ref = blobs.put_sections("later", [large])
+        assert len(stores.holders(ref)) >= 2
+        stores.nodes[2].file(ref).unlink(missing_ok=True)
+        assert blobs.read_sections([(ref, 0)]) == [large]
+
+
+def test_a_link_that_refuses_connections_is_relayed_too(stores: Stores, tmp_path: Path) -> None:
+    refs = put_some(stores.client(), count=40)
+
+    def can_read() -> bool:
+        with suppress(BlobLostError):
+            return read_back(blobs, refs)
+        return False
+
+    with socket.socket() as refusing:
+        refusing.bind(("127.0.0.1", 0))
+        with closing(worker_cut_off_from_two(stores, refusing, tmp_path)) as blobs:
+            eventually(can_read)
+
+
+@pytest.mark.parametrize(("role", "relayed"), [(WRITER, True), (READER, False), ("guest", False)])
+def test_only_a_node_may_use_a_relay(shared_stores: Stores, role: str, relayed: bool) -> None:
+    connections = StoreConnections(shared_stores.urls, shared_stores.authority.client(role), Timing())
+    connections.routes["store0"] = "store1"
+    with closing(connections), RequestGroup(connections, FOREVER) as group:
+        call: Call = group.start("store0", Request("POST", "/audit", request_body([])))
+        list(group)
+    assert call.succeeded == relayed
+
+
+def test_a_client_names_the_store_that_it_waited_for(stores: Stores) -> None:
+    refs = put_some(stores.client(), count=40)
+    blobs = stores.client(timing=Timing(2, FOREVER, FOREVER))
+    assert read_back(blobs, refs)
+    blobs.take_waits()
+    stores.nodes[1].pause()
+    assert read_back(blobs, refs)
+    waits = blobs.take_waits()
+    assert max(waits, key=waits.__getitem__) == "store1"
+    assert not blobs.take_waits()
+
+
+def test_an_avoided_store_is_used_only_when_no_other_will_do(stores: Stores) -> None:
+    refs = put_some(stores.client())
+    blobs = stores.client(timing=Timing(FOREVER, FOREVER, FOREVER))
+    blobs.avoid(["store0"])
+    stores.nodes[0].pause()
+    assert read_back(blobs, refs)
+    assert read_back(blobs, put_some(blobs, "later"))
+    stores.nodes[0].resume()
+    stores.nodes[1].kill()
+    assert read_back(blobs, refs)
