@@ -71,12 +71,11 @@ def test_anchors_in_a_few_directions_fail_though_the_judges_land_perfectly():
     assert error_of(flat @ TURN, flat, everywhere=normal(2000, 1)) == 1
 
 
-@pytest.mark.parametrize(("bits", "tolerance"), [(8, 1e-2), (16, 1e-4)])
 @pytest.mark.parametrize("scale", [1e-10, 1, 1e10])
-def test_codes_move_a_vector_by_little(bits, tolerance, scale):
+def test_codes_move_a_vector_by_little(scale):
     vectors = normal(100) * np.float32(scale)
-    moved = np.linalg.norm(quantization.decode(quantization.encode(vectors, bits)) - vectors, axis=1)
-    assert (moved < tolerance * np.linalg.norm(vectors, axis=1)).all()
+    moved = np.linalg.norm(quantization.decode(quantization.encode(vectors)) - vectors, axis=1)
+    assert (moved < 1e-2 * np.linalg.norm(vectors, axis=1)).all()
 
 
 def test_a_zero_vector_stays_zero():

@@ -131,6 +131,15 @@ def test_a_string_is_hashed_byte_by_byte_whatever_its_neighbours(texts):
     assert keys.words.tolist() == list(map(plainly, texts))
 
 
+def test_keys_of_both_kinds_get_their_words_back_after_travelling_without_hashes():
+    types = np.zeros(3, np.int32)
+    keys = Keys.joined(
+        [Keys.of(types, pa.array([-5, 0, 7])), Keys.of(types, pa.array(["", "a", "bc"], "large_string"))]
+    )
+    assert keys.without_hashes().words.tolist() == [-5, 0, 7, 0, 0, 0]
+    assert keys.without_hashes().with_hashes().words.tolist() == keys.words.tolist()
+
+
 def test_a_slice_of_strings_has_the_keys_of_those_strings():
     ids, types = pa.array(["skipped", "", "b", "ça"], pa.large_string()), np.zeros(4, np.int32)
     assert Keys.of(types, ids).find(Keys.of(types[1:], ids[1:])).tolist() == [1, 2, 3]

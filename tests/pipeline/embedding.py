@@ -12,7 +12,8 @@ from graphquilt.pipeline.layout import layout
 def embed(folder: Path, *tables, shards=1, until=None, **settings) -> Run:
     spec, blobs = prepare(write_graph(folder / "graph", *tables), folder / "blobs", **settings)
     while layout(spec).shards < shards:
-        less = spec.settings.model_copy(update={"task_memory_gib": spec.settings.task_memory_gib / 2})
+        changes = {"task_memory_gib": spec.settings.task_memory_gib / 2}
+        less = spec.settings.model_copy(update=changes | {"partitions": settings.get("partitions") or shards})
         spec = spec.model_copy(update={"settings": less})
     return run(spec, blobs, until=until)
 

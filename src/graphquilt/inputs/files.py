@@ -45,6 +45,8 @@ class InputFile(Frozen):
 
     def within(self, spans: Sequence[tuple[int, int]]) -> "InputFile":
         """Keep only the extents that overlap these spans of bytes, so that a split's record is small."""
+        if len(self.extents) < 2:
+            return self
         needed = (e for e in self.extents if any(e.start < stop and start < e.stop for start, stop in spans))
         return self.model_copy(update={"extents": tuple(needed)})
 

@@ -3,9 +3,11 @@
 We find the files, check their columns, copy them if they are local, and divide their rows into splits.
 """
 
+import gc
 import hashlib
 import json
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from functools import partial
 
 from graphquilt.errors import BadInputError, UsageError
@@ -18,6 +20,19 @@ from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import Catalog
 
 
+@contextmanager
+def _without_garbage_collection() -> Iterator[None]:
+    """Many files make millions of objects and no garbage, and scanning those would double the time."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
+
+
+@_without_garbage_collection()
 def take_snapshot(
     source: str, blobs: Blobs, space: str, settings: InputSettings, catalog: Catalog | None = None
 ) -> Snapshot:
@@ -79,9 +94,9 @@ def _inspect(
     kept = _stored_files(source, blobs, catalog)
     assert blobs is not None
     found = [SourceFile(file.name, file.holds, file.size, file.reader(blobs)) for file, _ in kept]
-    all_metadata = sources.in_threads(
-        lambda at: kept[at][1] or _read_metadata(found[at], settings), range(len(kept))
-    )
+    unread = [file for file, (_, metadata) in zip(found, kept, strict=True) if metadata is None]
+    read = iter(sources.in_threads(partial(_read_metadata, settings=settings), unread))
+    all_metadata = [metadata or next(read) for _, metadata in kept]
     return found, all_metadata, [file for file, _ in kept]
 
 
@@ -120,9 +135,16 @@ def _bind(
     if not filled:
         raise BadInputError(f"{source}: no rows in any of its {len(files)} file(s), such as {files[0].name}")
     implied = schema.implied_labels([(files[at].holds, all_metadata[at]) for at in filled], settings)
-    return {
-        at: schema.bind(files[at].name, files[at].holds, all_metadata[at], settings, implied) for at in filled
-    }
+    bindings, by_shape = {}, dict[object, schema.Binding]()
+    for at in filled:
+        # A graph may have 100,000 files, but those in one folder with the same columns are bound alike.
+        file, metadata = files[at], all_metadata[at]
+        form = file.holds, metadata.delimiter, metadata.positional
+        shape = file.name.rpartition("/")[0], form, *metadata.columns.items()
+        if shape not in by_shape:
+            by_shape[shape] = schema.bind(file.name, file.holds, metadata, settings, implied)
+        bindings[at] = by_shape[shape]
+    return bindings
 
 
 def _splits(

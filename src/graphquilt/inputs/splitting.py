@@ -28,7 +28,7 @@ def split_rows(total_rows: int) -> int:
     A small graph gets small splits, so that it still keeps many cores busy. A huge graph gets large ones,
     because every shard reads a part of every split, and so pays for their number.
     """
-    return 500_000 if total_rows < 50_000_000 else min(max(total_rows // 4096, 1_000_000), 4_000_000)
+    return 500_000 if total_rows < 50_000_000 else min(max(total_rows // 2048, 1_000_000), 4_000_000)
 
 
 def divide(files: Sequence[Sequence[Block]], target: int) -> list[list[RowRange]]:

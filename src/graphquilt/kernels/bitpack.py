@@ -55,6 +55,7 @@ def _measure(column: Column, bounds: I64) -> I64:
             shapes[0, piece], span = least, np.uint64(most) - np.uint64(least)
             while span:
                 width, span = width + 1, span >> np.uint64(1)
+        width += column.itemsize == 1 and width == 7  # Text moves much faster as whole bytes.
         header, size = len(values) << 8 | width, _words(len(values) * width)
         smaller = _words(len(values)) + _words(runs * width)
         if 4 * smaller < 3 * size:  # Leaving out repeats takes time, so it must save at least a quarter.

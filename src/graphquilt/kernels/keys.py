@@ -61,6 +61,16 @@ class Keys(Columns):
     def __len__(self) -> int:
         return len(self.words)
 
+    def without_hashes(self) -> "Keys":
+        """With zero as the word of every string id. Hashing it again costs less than sending 8 bytes."""
+        words = np.where(self.lengths, 0, self.words) if len(self.text) else self.words
+        return Keys(self.types, words, self.lengths, self.text)
+
+    def with_hashes(self) -> "Keys":
+        """The reverse of `without_hashes`. The hash of no bytes is zero, so integer ids stay as they are."""
+        words = self.words + hash_texts(self.text, bounds_of(self.lengths)) if len(self.text) else self.words
+        return Keys(self.types, words, self.lengths, self.text)
+
     def ids(self, *, textual: bool) -> pa.Array:
         if not textual:
             return pa.array(self.words)

@@ -1,6 +1,7 @@
 """Scalar quantization, which stores a vector in fewer bits.
 
-An 8-bit or 16-bit *code* is a row of 128 signed integers, followed by the float32 that scales them.
+A *code* is a row of 128 signed bytes, followed by the float32 that scales them. Older runs published codes
+of 16-bit integers, so those can be decoded too.
 A 4-bit code, which is called *coarse*, has no scale and keeps only the direction.
 """
 
@@ -28,13 +29,13 @@ LEVELS_PER_UNIT = 34
 """Sixteen levels then span 2.7 standard deviations either way, which suits a normal distribution best."""
 
 
-@kernel("void(f4[:, ::1], i8, i1[:, ::1], f4[:])", "void(f4[:, ::1], i8, i2[:, ::1], f4[:])")
-def _encode(vectors: F32, top: int, integers: NDArray[Any], scales: F32) -> None:
+@kernel("void(f4[:, ::1], i1[:, ::1], f4[:])")
+def _encode(vectors: F32, integers: NDArray[Any], scales: F32) -> None:
     for i in range(len(vectors)):
         peak = splat(1e-30)
         for k in range(0, DIMENSION, WIDTH):
             peak = larger(peak, larger(load(vectors, i, k), splat(0) - load(vectors, i, k)))
-        scales[i] = largest(peak) / top
+        scales[i] = largest(peak) / 127
         factor = np.float32(1) / scales[i]
         for k in range(DIMENSION):
             integers[i, k] = np.int32(np.rint(vectors[i, k] * factor))
@@ -52,10 +53,10 @@ def parts(codes: U8) -> tuple[NDArray[Any], F32]:
     return codes.view(f"i{codes.shape[1] // DIMENSION}"), codes.view(np.float32)[:, -1]
 
 
-def encode(vectors: F32, bits: int = 8) -> U8:
-    """Quantize the vectors. Eight bits move one by under 1% of its length, and sixteen by under 0.01%."""
-    codes = np.empty((len(vectors), DIMENSION * bits // 8 + 4), np.uint8)
-    _encode(vectors, 2 ** (bits - 1) - 1, *parts(codes))
+def encode(vectors: F32) -> U8:
+    """Quantize the vectors to eight bits, which moves each by under 1% of its length."""
+    codes = np.empty((len(vectors), WIDTH_8), np.uint8)
+    _encode(vectors, *parts(codes))
     return codes
 
 

@@ -1,6 +1,6 @@
 """Finding last night's nodes again, and deciding which of them must be trained tonight."""
 
-from functools import lru_cache
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -12,9 +12,17 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.method import signatures
 from graphquilt.pipeline.common import Vectors
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.published import Manifest, Shard, published_vectors, read_degrees, read_shard
+from graphquilt.pipeline.published import (
+    Outline,
+    Shard,
+    published_vectors,
+    read_degrees,
+    read_outline,
+    read_shard,
+    read_shards,
+)
 from graphquilt.settings import Frozen
-from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.blobs import Blobs
 
 NEW = -1
 
@@ -62,15 +70,14 @@ class _Before(NamedTuple):
         )
 
 
-@lru_cache(1)
-def _read_manifest(blobs: Blobs, ref: BlobRef) -> Manifest:
-    """Each process reads it only once, because it grows to megabytes and lies on just two stores."""
-    return Manifest.read(blobs, ref)
-
-
-def last_run(task: Task) -> Manifest:
+def last_run(task: Task) -> Outline:
     assert task.spec.previous is not None
-    return _read_manifest(task.blobs, task.spec.previous)  # type: ignore[arg-type]  # hashed by identity
+    return read_outline(task.blobs, task.spec.previous)
+
+
+def _last_shards(task: Task, numbers: Sequence[int]) -> list[Shard]:
+    assert task.spec.previous is not None
+    return read_shards(task.blobs, task.spec.previous, numbers)
 
 
 def night_number(task: Task) -> int:
@@ -103,9 +110,9 @@ def _find(task: Task, keys: Keys, types: dict[str, bool]) -> _Before:
     manifest, shards = last_run(task), layout(task.spec).shards
     old_code_of = {(kind.name, kind.textual): code for code, kind in enumerate(manifest.types)}
     old_codes = np.array([old_code_of.get(kind, len(old_code_of)) for kind in types.items()], np.int32)
-    wanted, count = Keys(old_codes[keys.types], keys.words, keys.lengths, keys.text), len(manifest.shards)
-    for number in range(task.index * count // shards, -(-(task.index + 1) * count // shards)):
-        shard = manifest.shards[number]
+    wanted, count = Keys(old_codes[keys.types], keys.words, keys.lengths, keys.text), manifest.shard_count
+    numbers = range(task.index * count // shards, -(-(task.index + 1) * count // shards))
+    for number, shard in zip(numbers, _last_shards(task, numbers), strict=True):
         if not task.spec.can_use(shard.keys, shard.vectors):
             continue  # Its nodes count as new.
         entries = read_shard(task.blobs, shard)
@@ -136,7 +143,9 @@ def last_codes(task: Task, shards: I32, rows: I32) -> U8:
     """The codes that were published last night at these places of a `History`. New nodes get zeros."""
     codes = np.zeros((len(rows), quantization.WIDTH_8), np.uint8)
     if len(known := np.flatnonzero(rows != NEW)):
-        tables, places = [shard.vectors for shard in last_run(task).shards], (shards[known], rows[known])
+        used = np.bincount(shards[known]) > 0
+        tables = [shard.vectors for shard in _last_shards(task, np.flatnonzero(used).tolist())]
+        places = (np.cumsum(used, dtype=np.int32) - 1).take(shards[known]), rows[known]
         if tables[0].width == quantization.WIDTH_8:
             codes[known] = Table(task.blobs, tables, Vectors).gather(*places).codes
         else:

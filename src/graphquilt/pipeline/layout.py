@@ -10,16 +10,26 @@ from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.method.landmarks import quota
 from graphquilt.settings import RunSettings
 
-_BYTES_PER_ROW = 400
-"""The most memory that any task takes for each input row of its share, measured with slack."""
-_BYTES_PER_NODE = 4000
-"""The same for each node, which is the greater need in a sparse graph. Nodes that the input does not list
-are counted only once `census` has run."""
+
+class _Memory(NamedTuple):
+    """The most bytes that any task of a kind takes for its share of the graph, measured with slack."""
+
+    per_row: int
+    per_node: int
+    """This is the greater need in a sparse graph. Nodes that the input does not list are counted only once
+    `census` has run."""
+
+
+_OF_A_PARTITION = _Memory(per_row=400, per_node=4000)
+_OF_A_SHARD = _Memory(per_row=200, per_node=2000)
 _QUICK_ROWS = 680_000
 """A task with this many input rows takes a few seconds."""
 _ENOUGH_PARTITIONS = 512
 _ENOUGH_SHARDS = 256
 """There are fewer shards than partitions, because a shard's tasks compute little and mostly move data."""
+_SLOW_ROWS = 5_400_000
+_SHARDS_FOR_EVERY_CORE = 1024
+"""A shard grows beyond `_SLOW_ROWS` only once there are this many, so that hundreds of machines have work."""
 _MOST_PARTITIONS = 1 << 16
 """A bid names its partition in 16 bits."""
 MOST_SCORERS = 2048
@@ -70,18 +80,19 @@ def layout_for(edge_rows: int, node_rows: int, nodes: int, settings: RunSettings
     tasks would cost more than they gain.
     """
     rows = edge_rows + node_rows
-    memory = max(rows * _BYTES_PER_ROW, max(node_rows, nodes) * _BYTES_PER_NODE)
-    fewest = memory / (settings.task_memory_gib * 2**30)
 
-    def tasks(enough: int) -> int:
-        count = 1
-        while count < fewest or (rows / count > _QUICK_ROWS and count < enough):
+    def tasks(memory: _Memory, enough: int, quick_rows: int = _QUICK_ROWS) -> int:
+        needed, count = max(rows * memory.per_row, max(node_rows, nodes) * memory.per_node), 1
+        while needed / count > settings.task_memory_gib * 2**30 or (
+            rows / count > quick_rows and count < enough
+        ):
             count *= 2
         return count
 
-    partitions = settings.partitions or min(tasks(_ENOUGH_PARTITIONS), _MOST_PARTITIONS)
+    partitions = settings.partitions or min(tasks(_OF_A_PARTITION, _ENOUGH_PARTITIONS), _MOST_PARTITIONS)
+    shards = max(tasks(_OF_A_SHARD, _ENOUGH_SHARDS), tasks(_OF_A_SHARD, _SHARDS_FOR_EVERY_CORE, _SLOW_ROWS))
     pieces = _pieces(edge_rows, node_rows, nodes, settings)
-    return Layout(max(tasks(_ENOUGH_SHARDS), pieces), partitions, pieces)
+    return Layout(max(shards, pieces), partitions, pieces)
 
 
 def _pieces(edge_rows: int, node_rows: int, nodes: int, settings: RunSettings) -> int:

@@ -43,7 +43,7 @@ class SplitLabels(Frozen):
 
 
 class SplitKeys(Keys):
-    """The distinct keys of one split, with the columns of their `Degrees` among the split's edges."""
+    """The distinct keys of one split, `without_hashes`, and the columns of their `Degrees` in the split."""
 
     relation_counts: I64
     relations: Annotated[I32, RaggedBy("relation_counts")]
@@ -95,7 +95,7 @@ def parse(task: Task) -> Parsed:
     seeds = _relation_seeds(task.spec.settings, relation_names)
     # The degrees travel with the keys, so counting them needs no exchange of its own.
     sent = SplitKeys(
-        **vars(keys),
+        **vars(keys.without_hashes()),
         **vars(Degrees.count(pairs, relations, None, len(keys))),
         sampled_degrees=np.bincount(pairs[:, sample.edge_rows].ravel(), minlength=len(keys)),
         signatures=sign(pairs, hashes, seeds, relations, weights, len(keys)),

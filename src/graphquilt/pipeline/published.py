@@ -4,10 +4,10 @@ Nodes are spread over *shards* by a hash of (type, id), and within a shard over 
 So a lookup reads one bucket of keys and one row of vectors, and nobody needs a table of all the ids.
 """
 
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from dataclasses import dataclass
-from functools import cached_property
-from typing import NamedTuple, Self
+from functools import cached_property, lru_cache
+from typing import NamedTuple, Self, cast
 
 import numpy as np
 from pydantic import Field, JsonValue
@@ -23,6 +23,7 @@ from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 KEYS_PER_BUCKET = 256
+_FEW_SHARDS = 16
 
 _OLD_ENTRY = np.dtype(
     [("word", "i8"), ("type", "i4"), ("length", "i4"), ("partition", "i4"), ("unused", "i4"), ("row", "i4")]
@@ -73,6 +74,16 @@ class Contents(Frozen):
         return cls.model_validate_json(bytes(blobs.read_sections([(ref, 0)])[0]))
 
 
+class Outline(Frozen):
+    """What the next night needs of a `Manifest`, besides its shards."""
+
+    types: tuple[NodeType, ...]
+    shard_count: int
+    partition_count: int | None
+    night: int
+    unseen: BlobRef | None
+
+
 class Manifest(Contents):
     partition_count: int | None = None
     """It is None in the runs whose shards have no signatures."""
@@ -89,6 +100,16 @@ class Manifest(Contents):
     def type_names(self) -> list[str]:
         return [kind.name for kind in self.types]
 
+    @property
+    def outline(self) -> Outline:
+        shared = {name: getattr(self, name) for name in Outline.model_fields if name != "shard_count"}
+        return Outline(**shared, shard_count=len(self.shards))
+
+    def write(self, blobs: Blobs, space: str) -> BlobRef:
+        """After the whole document come its outline and each shard, for tasks that need only those."""
+        documents = [self, self.outline, *self.shards]
+        return blobs.put_sections(space, [each.model_dump_json().encode() for each in documents])
+
     @cached_property
     def _bucket_counts(self) -> I64:
         return np.array([shard.keys.count // 2 for shard in self.shards], np.int64)
@@ -99,6 +120,27 @@ class Manifest(Contents):
         shards = finest * len(self.shards) >> 31
         counts = self._bucket_counts[shards]
         return shards, (finest * len(self.shards) * counts >> 31) % counts
+
+
+@lru_cache(1)
+def _whole_manifest(blobs: Hashable, ref: BlobRef) -> Manifest:
+    return Manifest.read(cast(Blobs, blobs), ref)
+
+
+def read_outline(blobs: Blobs, manifest: BlobRef) -> Outline:
+    """The manifest grows to megabytes and lies on two stores, so a fleet must not read all of it."""
+    if manifest.count == 1:  # That of an older run has no other sections.
+        return _whole_manifest(blobs, manifest).outline
+    return Outline.model_validate_json(bytes(blobs.read_sections([(manifest, 1)])[0]))
+
+
+def read_shards(blobs: Blobs, manifest: BlobRef, numbers: Sequence[int]) -> list[Shard]:
+    """Some of a manifest's shards. A process that needs many reads the whole once, and keeps it."""
+    if manifest.count == 1 or len(numbers) > _FEW_SHARDS:
+        shards = _whole_manifest(blobs, manifest).shards
+        return [shards[number] for number in numbers]
+    sections = blobs.read_sections([(manifest, 2 + number) for number in numbers])
+    return [Shard.model_validate_json(bytes(section)) for section in sections]
 
 
 @dataclass(frozen=True)
