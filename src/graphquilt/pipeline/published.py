@@ -4,10 +4,10 @@ Nodes are spread over *shards* by a hash of (type, id), and within a shard over 
 So a lookup reads one bucket of keys and one row of vectors, and nobody needs a table of all the ids.
 """
 
-from collections.abc import Hashable, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
-from typing import NamedTuple, Self, cast
+from typing import NamedTuple, Self
 
 import numpy as np
 from pydantic import Field, JsonValue
@@ -122,9 +122,7 @@ class Manifest(Contents):
         return shards, (finest * len(self.shards) * counts >> 31) % counts
 
 
-@lru_cache(1)
-def _whole_manifest(blobs: Hashable, ref: BlobRef) -> Manifest:
-    return Manifest.read(cast(Blobs, blobs), ref)
+_whole_manifest: Callable[..., Manifest] = lru_cache(1)(Manifest.read)
 
 
 def read_outline(blobs: Blobs, manifest: BlobRef) -> Outline:
