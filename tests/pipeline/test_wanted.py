@@ -6,7 +6,7 @@ import pytest
 from graphquilt.dataflow import Shuffle
 from graphquilt.method import handles
 from graphquilt.pipeline.common import Nodes, locate
-from graphquilt.pipeline.wanted import Wanted, answer, ask, number_rows
+from graphquilt.pipeline.wanted import ShardNodes, Wanted, answer, ask, number_rows
 
 
 def handles_of(numbers):
@@ -24,6 +24,7 @@ def test_other_nodes_follow_the_own_in_order_of_shard_and_rank(shards, nodes, ow
     in_order = rest[np.lexsort(locate(handles.numbers(rest), shards)[::-1])]
     assert listed.tolist() == [*own, *in_order]
     assert listed[rows].tolist() == others.tolist()
+    assert ShardNodes.of(listed, owned, shards).handles.tolist() == listed.tolist()
 
 
 def test_a_shard_answers_each_task_with_the_rows_that_it_asked_for():

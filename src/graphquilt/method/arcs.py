@@ -94,6 +94,16 @@ def _split(bounds: I64, heads: I32, weights: F32, chosen: Mask) -> tuple[Any, An
     return first, (bounds - new_bounds, new_heads[count:], new_weights[count:])
 
 
+@kernel("i4[::1](i4[::1], i8)")
+def count_arcs_in(heads: I32, rows: int) -> I32:
+    """How many of the arcs lead to each row."""
+    counts = np.zeros(rows, np.int32)
+    for arc, head in enumerate(heads):
+        prefetch_head(counts, heads, arc)
+        counts[head] += 1
+    return counts
+
+
 @kernel("f4[::1](i8[::1], i4[::1], f4[::1], f4[::1])")
 def _normalise(bounds: I64, heads: I32, weights: F32, by_head: F32) -> F32:
     result = np.empty_like(weights)

@@ -23,7 +23,7 @@ from graphquilt.pipeline.common import Adjacency, Nodes, ShardSize, is_landmark,
 from graphquilt.pipeline.frame import Owners
 from graphquilt.pipeline.history import History
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.wanted import Wanted, answer
+from graphquilt.pipeline.wanted import ShardNodes, Wanted, answer
 
 ROUNDS = 3
 
@@ -60,7 +60,7 @@ class FirstVoted(Voted):
 
 @step("cut", per="shard")
 def first_vote(
-    task: Task, nodes: Nodes, adjacency: Adjacency, seeds: Table[Owners], sizes: Sequence[ShardSize]
+    task: Task, nodes: ShardNodes, adjacency: Adjacency, seeds: Table[Owners], sizes: Sequence[ShardSize]
 ) -> FirstVoted:
     """Bid for the partitions in which the frame stage has put the landmarks. No other node has one yet."""
     arcs, landmarks = adjacency.arcs, np.flatnonzero(is_landmark(nodes.handles, sizes))
@@ -157,7 +157,7 @@ class Assigned(Outputs):
 
 @step("cut", per="shard")
 def assign(
-    task: Task, nodes: Nodes, adjacency: Adjacency, bids: Bids, prices: Prices, history: History
+    task: Task, nodes: ShardNodes, adjacency: Adjacency, bids: Bids, prices: Prices, history: History
 ) -> Assigned:
     """Send each of the shard's nodes, with its arcs, to its best bid at the final prices."""
     owners = partitioning.choose(bids.bids, prices.by_partition)

@@ -24,7 +24,7 @@ from graphquilt.pipeline.history import Changes, History, compare_with_last_run,
 from graphquilt.pipeline.holdout import EdgeSample, KnownTargets, SampledEdges, hold_out, spared_edges
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.parse import LabelCodes, Labels, SplitEdges, SplitKeys, SplitLabels
-from graphquilt.pipeline.wanted import Wanted, ask, number_rows
+from graphquilt.pipeline.wanted import ShardNodes, Wanted, number_rows
 from graphquilt.settings import Frozen
 
 _CACHED_KEYS = 4096
@@ -243,11 +243,10 @@ class Cooccurrences(Columns):
 
 
 class Collected(Outputs):
-    nodes: Nodes
-    """The shard's nodes, and then their neighbours in other shards, in order of shard and rank."""
+    nodes: ShardNodes
     adjacency: Adjacency
     wanted: Shuffle[Wanted]
-    """Asks for those neighbours."""
+    """Asks the other shards about the neighbours."""
     cooccurrences: Shuffle[Cooccurrences]
 
 
@@ -266,9 +265,10 @@ def collect(task: Task, routed: Shuffle[RoutedArcs], own: Nodes, sizes: Sequence
     )
     ones, others = nodes.take(pairs)
     shards, ranks = locate(handles.numbers(ones), len(sizes))
+    listed = ShardNodes.of(nodes, arcs.nodes, len(sizes))
     return Collected(
-        nodes=Nodes(nodes),
+        nodes=listed,
         adjacency=Adjacency(arcs.counts(), arcs.heads, arcs.weights),
-        wanted=ask(nodes[arcs.nodes :], len(sizes)),
+        wanted=listed.wanted,
         cooccurrences=Shuffle.by(Cooccurrences(ranks, others), shards, len(sizes)),
     )

@@ -8,10 +8,11 @@ import numpy as np
 from graphquilt.dataflow import Facts, Outputs, Shuffle, Table, Task, step
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Ragged, Width
-from graphquilt.kernels.grouping import bounds_of, distinct, inverse, renumber
+from graphquilt.kernels.grouping import bounds_of, distinct, inverse, renumber, take
 from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import handles
+from graphquilt.method.arcs import count_arcs_in
 from graphquilt.method.landmarks import LINKS, others_of
 from graphquilt.method.negatives import Population
 from graphquilt.pipeline.common import (
@@ -130,10 +131,10 @@ def pack(
     returning = slice(len(own) if task.spec.continues else 0)
     last_night = last_codes(task, members.last_shards[returning], members.last_rows[returning])
     coarse = CoarseVectors(quantization.coarsen(quantization.decode(last_night)))
-    cut_arcs = int((heads >= len(own)).sum())
+    cut_arcs = int(np.count_nonzero(heads >= len(own)))
     enquiries, enquired = _enquire(in_order, sent.bounds)
     return Packed(
-        graph=Graph(in_order, members.lengths, new_rows.take(heads), members.weights),
+        graph=Graph(in_order, members.lengths, take(new_rows, heads), members.weights),
         anchors=_pack_anchors(task, subgraph, overlap, frame, links, sizes),
         sample=NodeSample(new_rows[len(nodes) :], represents),
         last_night=Vectors(last_night),
@@ -211,7 +212,7 @@ def _choose_overlap(
     links: Table[Links],
     sizes: Sequence[ShardSize],
 ) -> _Overlap:
-    arcs_in, landmark = np.bincount(heads, minlength=len(nodes)), is_landmark(nodes, sizes)
+    arcs_in, landmark = count_arcs_in(heads, len(nodes)), is_landmark(nodes, sizes)
     outside = np.arange(len(nodes)) >= owned
     boundary = nodes[_highest(arcs_in, outside & landmark, max(room, _FEWEST_BOUNDARY_ANCHORS))]
     halo = nodes[_highest(arcs_in, outside & ~landmark & (arcs_in > 1), room)]
@@ -232,7 +233,7 @@ def _choose_overlap(
     return _Overlap(global_anchors[~np.isin(global_anchors, held_out)], boundary, halo, held_out, context)
 
 
-def _highest(scores: I64, eligible: Mask, count: int) -> I64:
+def _highest(scores: I32 | I64, eligible: Mask, count: int) -> I64:
     """Up to `count` eligible rows, by falling score. NumPy sorts 16-bit integers in linear time."""
     rows = np.flatnonzero(eligible)
     return rows[np.argsort(-np.minimum(scores[rows], 32_000).astype(np.int16), kind="stable")[:count]]

@@ -5,6 +5,9 @@ such as a partition's number. Here a task sends each shard the ranks that it wan
 between them. The shard answers with the bare values in the same order, and can answer one list many times.
 """
 
+from functools import cached_property
+from typing import Self
+
 import numpy as np
 
 from graphquilt.dataflow import Shuffle
@@ -22,6 +25,31 @@ can follow by itself, so each visit prefetches the next line."""
 class Wanted(Columns):
     gaps: I32
     """Each wanted rank, less the one before it that the same task wants of the same shard."""
+
+
+class ShardNodes(Columns):
+    """A shard's nodes, and its neighbours in order of shard and rank. Gaps take half the bits of handles."""
+
+    own: I64
+    bounds: I64
+    """Which of the neighbours belong to each shard."""
+    gaps: I32
+    traits: I32
+    """The lowest bits of each neighbour's handle, which are its type and grade."""
+
+    @classmethod
+    def of(cls, nodes: I64, owned: int, shards: int) -> Self:
+        """From the list that `number_rows` returns."""
+        wanted, traits = ask(nodes[owned:], shards), nodes[owned:].astype(np.int32) & (1 << NUMBER_SHIFT) - 1
+        return cls(nodes[:owned], wanted.bounds, wanted.rows.gaps, traits)
+
+    @property
+    def wanted(self) -> Shuffle[Wanted]:
+        return Shuffle(Wanted(self.gaps), self.bounds)
+
+    @cached_property
+    def handles(self) -> I64:
+        return _handles(self.own, self.bounds, self.gaps, self.traits)
 
 
 def number_rows(own: I64, others: I64, shards: int) -> tuple[I64, I32]:
@@ -61,6 +89,18 @@ def _ranks(gaps: I32, bounds: I64) -> I32:
         for row in range(bounds[task], bounds[task + 1]):
             ranks[row] = rank = rank + gaps[row]
     return ranks
+
+
+@kernel("i8[::1](i8[::1], i8[::1], i4[::1], i4[::1])")
+def _handles(own: I64, bounds: I64, gaps: I32, traits: I32) -> I64:
+    nodes, shards = np.empty(len(own) + len(gaps), np.int64), len(bounds) - 1
+    nodes[: len(own)] = own
+    for shard in range(shards):
+        number = shard
+        for row in range(bounds[shard], bounds[shard + 1]):
+            number += gaps[row] * shards
+            nodes[len(own) + row] = number << NUMBER_SHIFT | traits[row]
+    return nodes
 
 
 @kernel("UniTuple(i8[::1], 2)(i8[::1], i8)")
