@@ -118,4 +118,4 @@ def _is_marked(place: Place, claim: staging.Claim) -> bool:
 
 def _require_ticket(place: Place, task: ExportTask) -> None:
     if not place.has(task.ticket):
-        raise OutOfReachError(f"its {place} is not the client's, since {task.ticket} is not there")
+        raise OutOfReachError(f"it does not see the file {task.ticket}, which the client made in {place}")

@@ -124,7 +124,10 @@ class ExportClient:
             "tasks": len(contents.shards),
             "done": len(contents.shards),
         }
-        fields |= {"seconds": time.monotonic() - began, "cpu_seconds": time.process_time() - cpu}
+        fields |= {
+            "seconds": round(time.monotonic() - began, 2),
+            "cpu_seconds": round(time.process_time() - cpu, 2),
+        }
         fields |= {"state": "complete", "reason": None}
         # Another client of the same run may have recorded a failure, when we took over from it.
         _patiently(lambda: self._exports.change(export, (*UNFINISHED, "failed"), **fields))

@@ -50,10 +50,13 @@ class _Attempt(NamedTuple):
 class Crew:
     """The workers as one export sees them."""
 
-    def __init__(self, workers: Workers, busy: Counter[str], stores: Sequence[str]) -> None:
-        """`busy` counts the attempts on each worker, and is shared by the exports that are under way."""
+    def __init__(self, workers: Workers, busy: Counter[str], homes: Sequence[str]) -> None:
+        """`busy` counts the attempts on each worker, and is shared by the exports that are under way.
+
+        `homes` lists the workers in the order in which shards are assigned to their machines.
+        """
         self._workers, self._busy = workers, busy
-        self._first_shards, self._stores = {name: at for at, name in enumerate(stores)}, len(stores)
+        self._first_shards, self._homes = {name: at for at, name in enumerate(homes)}, len(homes)
         self._out_of_reach: set[str] = set()
         self._failures: Counter[str] = Counter()
         self._rests: dict[str, float] = {}
@@ -110,7 +113,7 @@ class Crew:
     def _take(self, queue: dict[int, None], worker: str) -> int:
         """Take a task from the queue, preferring one whose shard is stored on the worker's own machine."""
         first = self._first_shards.get(worker)
-        local = () if first is None else range(first, next(reversed(queue)) + 1, self._stores)
+        local = () if first is None else range(first, next(reversed(queue)) + 1, self._homes)
         number = next((number for number in local if number in queue), next(iter(queue)))
         del queue[number]
         return number

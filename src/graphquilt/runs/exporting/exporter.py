@@ -30,6 +30,7 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 POLL_SECONDS: Final = 0.2
+RETRY_SECONDS: Final = 1.0
 BEGINNINGS: Final = 3
 """How often an export begins again after others have taken over its place."""
 RECEIPTS_PER_KEY: Final = 500
@@ -55,13 +56,15 @@ class Exporter:
                 jobs = {name: job for name, job in jobs.items() if not job.done()}
                 try:
                     wanted = await asyncio.to_thread(self._wanted)
-                except GraphquiltError:
-                    await asyncio.sleep(POLL_SECONDS)
+                except Exception as error:  # The next leader would meet it too, so it must not end our term.
+                    if not isinstance(error, UnavailableError):
+                        log.exception("cannot list the exports")
+                    await asyncio.sleep(RETRY_SECONDS)
                     continue
                 for name in jobs.keys() - wanted.keys():
                     jobs[name].cancel()
                 for name in wanted.keys() - jobs.keys():
-                    crew = Crew(self._workers, self._busy, self._blobs.nodes)
+                    crew = Crew(self._workers, self._busy, self._blobs.homes)
                     job = _Job(wanted[name], self._ledger, self._blobs, crew, self._fence)
                     jobs[name] = group.create_task(job.carry_out(drop_because=name[1]))
                 await asyncio.sleep(POLL_SECONDS)

@@ -12,6 +12,7 @@ from typing import Any, Final, Literal, TypeAlias
 
 from pydantic import ValidationError
 
+from graphquilt.errors import UnreadableRecordError
 from graphquilt.export.options import ExportOptions
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
@@ -83,12 +84,17 @@ class Exports:
 
     def open(self) -> list[tuple[ExportRecord, RunRecord]]:
         """The exports that the leader must see to, each with its run."""
-        pairs = ((e, self._ledger.stored(e.run_id)) for e in self.all() if e.state in OPEN)
-        return [(export, run.record) for export, run in pairs if run and run.record.space == export.space]
+        found = []
+        for export in self.all():
+            with suppress(UnreadableRecordError):
+                stored = self._ledger.stored(export.run_id) if export.state in OPEN else None
+                if stored and stored.record.space == export.space:
+                    found.append((export, stored.record))
+        return found
 
     def spaces_in_use(self) -> set[str]:
         """The runs that retention must spare, even if the clients that asked for their exports have gone."""
-        return {export.space for export in self.all() if export.state in OPEN}
+        return {export.space for export, _ in self.open()}
 
     def latest(self, export: ExportRecord) -> ExportRecord | None:
         """The record as it is now, or None if another request has replaced it."""
@@ -126,7 +132,7 @@ class Exports:
             return None
         if run.state != "published":
             later = {"held": ", and `promote` will export it", "failed": ", and resuming it will export it"}
-            return f"the run is {run.state}{later.get(run.state, '')}"
+            return f"the run's state is {run.state}{later.get(run.state, '')}"
         succession = self._ledger.succession()
         later_runs = succession[succession.index(run.id) + 1 :] if run.id in succession else succession
         for other in self.all():
