@@ -22,7 +22,7 @@ import uvloop
 from distributed.security import Security
 
 from benchmarks.common import make_parser
-from graphquilt.cluster.coordinator import collect_rarely
+from graphquilt.cluster.coordinator import avoid_pauses
 from graphquilt.cluster.dask_engine.engine import dask_engine
 from graphquilt.cluster.dask_engine.task_worker import working_for
 from graphquilt.cluster.election import campaign
@@ -116,7 +116,7 @@ async def measure(home: Home, options: SimpleNamespace) -> None:
             multiprocessing.get_context("spawn").Process(target=host_workers, args=share, daemon=True).start()
         while engine.workers < workers:
             await asyncio.sleep(0.1)
-        collect_rarely()
+        avoid_pauses()
         with engine.leading(term.fence):
             ticking = asyncio.create_task(note_ticks(ticks))
             wall, cpu = time.monotonic(), time.process_time()

@@ -16,7 +16,7 @@ from graphquilt.cluster.coordinator.handover import Handover, UnfitError
 from graphquilt.cluster.election import campaign
 from graphquilt.runs.execution import driver
 from graphquilt.runs.execution.catalog_writer import CatalogWriter, DeposedError, ProgressTracker
-from graphquilt.runs.execution.finished_steps import FinishedSteps
+from graphquilt.runs.execution.read_ahead import ReadAhead
 from graphquilt.runs.ledger import Ledger, queue_key, run_key
 from graphquilt.runs.records import HistoryEntry
 from graphquilt.runs.scheduling.blame import WorkerHealth
@@ -58,7 +58,7 @@ def queue(ledger, order):
 def leader_duties(ledger, blobs, term, engine=None, name="one", standbys=()):
     handover = Handover(name, ledger, Mock(nodes=()), lambda: standbys)
     upgrades = AsyncMock(wait_for_our_turn=AsyncMock(return_value=None))
-    parts = WorkerHealth(), upgrades, handover, FinishedSteps(ledger)
+    parts = WorkerHealth(), upgrades, handover, ReadAhead(ledger)
     return coordinator._LeaderDuties(ledger, blobs, engine, term, 1, *parts)
 
 
@@ -155,15 +155,14 @@ def test_a_standby_reads_ahead_only_the_steps_that_are_complete(ledger, elect, m
     run, simulation = queue(ledger, 1), Simulation(0, faults=0)
     simulation.run()
     receipts, tracker = [*simulation.catalog.values()], ProgressTracker([*simulation.plan.values()])
-    writer, standby = CatalogWriter(ledger, run, elect().fence), FinishedSteps(ledger)
+    writer, standby = CatalogWriter(ledger, run, elect().fence), ReadAhead(ledger)
     tracker.add(receipts[:15])
     writer.write(receipts[:15], [], tracker.progress(None))
-    standby.read_ahead()
-    writer.write(receipts[15:], [], None)
-    assert len(standby.take(run, "gather")) == 10
-    assert standby.take(run.model_copy(update={"restarts": 1}), "scatter") == []
+    standby.refresh()
+    assert standby.take(run.model_copy(update={"restarts": 1})) == {}
     monkeypatch.delattr(Ledger, "receipts")
-    assert len(standby.take(run, "scatter")) == 10
+    [(progress, finished)] = standby.take(run).values()
+    assert (progress.name, len(finished.segments)) == ("scatter", 10)
 
 
 def test_a_restart_that_is_interrupted_leaves_receipts_that_nobody_resumes_from(ledger, elect, monkeypatch):

@@ -12,7 +12,7 @@ from graphquilt.runs.scheduling.events import (
 from graphquilt.runs.scheduling.schedule import Schedule
 from graphquilt.runs.task_requests import TaskFailure, TaskSuccess
 from graphquilt.storage.blobs import BlobRef
-from tests.runs.simulation import COST, MemoryBlobs, toy_run
+from tests.runs.simulation import COST, MemoryBlobs, resumed_from, toy_run
 
 PATIENCE = 60
 
@@ -29,8 +29,16 @@ class Bench:
     def __init__(self, *plan, workers=(("a", 1), ("b", 1)), health=None, receipts=(), homes=()):
         self.now, self.out = 0.0, []
         self.health = health or WorkerHealth(len(workers))
+        receipts, finished = resumed_from(plan, receipts)
         self.schedule = Schedule(
-            toy_run(MemoryBlobs(), 1), plan, receipts, self.now, PATIENCE, homes, self.health
+            toy_run(MemoryBlobs(), 1),
+            plan,
+            receipts,
+            self.now,
+            PATIENCE,
+            homes,
+            self.health,
+            finished=finished,
         )
         self.tell(*(Joined(*worker, "toy") for worker in workers))
 

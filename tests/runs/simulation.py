@@ -9,15 +9,16 @@ import heapq
 import itertools
 import random
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 
-from graphquilt.dataflow.tasks import RunSpec, Task
+from graphquilt.dataflow.tasks import RunSpec, Step, Task
 from graphquilt.errors import BlobLostError
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.runs.records import Cost, Receipt, RunRecord, TaskId
 from graphquilt.runs.scheduling import events
 from graphquilt.runs.scheduling.blame import WorkerHealth
+from graphquilt.runs.scheduling.finished_step import FinishedStep
 from graphquilt.runs.scheduling.schedule import Schedule
 from graphquilt.runs.step_indexes import read_step_index, write_step_index
 from graphquilt.runs.task_requests import (
@@ -68,6 +69,17 @@ def toy_run(blobs: MemoryBlobs, partitions: int) -> RunRecord:
         partitions=partitions,
         snapshot_cost=COST,
     )
+
+
+def resumed_from(
+    plan: Iterable[Step], receipts: Iterable[Receipt]
+) -> tuple[list[Receipt], dict[str, FinishedStep]]:
+    """The receipts as a new leader gives them to its schedule: the steps that are complete go in whole."""
+    receipts = sorted(receipts, key=lambda receipt: receipt.task)
+    steps = {s.name: FinishedStep.of(s.tasks, [r for r in receipts if r.task.step == s.name]) for s in plan}
+    return [r for r in receipts if not steps[r.task.step]], {
+        name: step for name, step in steps.items() if step
+    }
 
 
 class Simulation:
@@ -215,14 +227,16 @@ class Simulation:
     def _elect(self) -> None:
         self._term += 1
         self._unwritten: list[Receipt | events.Free] = []
+        receipts, finished = resumed_from(self.plan.values(), self.catalog.values())
         self.schedule = Schedule(
             self.record,
             [*self.plan.values()],
-            self.catalog.values(),
+            receipts,
             self.now,
             PATIENCE,
             (),
             WorkerHealth(len(self._slots)),
+            finished=finished,
         )
         late = [name for name in self._running if not self._is_calm and self.random.random() < 0.3]
         self._absent = set(late)

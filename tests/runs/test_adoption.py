@@ -1,5 +1,7 @@
 """A new leader counts on the attempts that its workers were running, or had finished, for the old one."""
 
+import pytest
+
 from graphquilt.dataflow.tasks import Output, Result
 from graphquilt.runs.records import Receipt, TaskId
 from graphquilt.runs.scheduling.backlog import FREED_WITHIN_SECONDS
@@ -91,14 +93,19 @@ def test_another_start_spec_or_code_version_is_other_work():
     assert len({run.model_copy(update=change).work for change in changes}) == len(changes)
 
 
-def test_old_scratch_is_not_freed_a_second_time_but_is_still_remade_when_needed():
-    plan = *CHAIN, step("z", 2, reads_all=(Output("y", "out"),))
+@pytest.mark.parametrize(("seconds", "freed"), [(0, ["x", "y"]), (2 * FREED_WITHIN_SECONDS, ["y"])])
+def test_only_recent_scratch_is_freed_a_second_time_and_any_is_remade_when_needed(seconds, freed):
+    plan = (
+        *CHAIN,
+        step("z", 1, reads_all=(Output("y", "out"),)),
+        step("w", 1, reads_own=(Output("z", "out"),)),
+    )
     first = Bench(*plan)
     first.finish(first.latest("x"))
     first.finish(first.latest("y"))
-    first.wait(2 * FREED_WITHIN_SECONDS)
+    first.wait(seconds)
     first.finish(first.latest("z"))
     second = Bench(*plan, receipts=first.all(Receipt))
-    assert (second.started(), second.all(Free)) == (["z/1/0"], [])
-    second.tell(Audited([ref("y")], [ref("y")]))
-    assert second.started() == ["z/1/0", "x/0/0"]
+    assert second.all(Free) == [Free([ref(name) for name in freed])]
+    second.tell(Audited([ref("z")], [ref("z")]))
+    assert second.started()[-1] == "x/0/0"

@@ -157,7 +157,7 @@ def test_only_a_deep_audit_sees_rot(subject: Subject) -> None:
     flip_byte(subject.files(bad)[0], 0)
     assert blobs.audit([good, bad], deep=False) == [blobs.copies, blobs.copies]
     assert blobs.audit([good, bad], deep=True) == [blobs.copies, blobs.copies - 1]
-    assert blobs.rotten([good, bad]) == [bad]
+    assert blobs.examine([good, bad]) == [(blobs.copies, 0), (blobs.copies - 1, 1)]
 
 
 def test_deleting_and_sweeping_take_only_what_they_name(subject: Subject) -> None:

@@ -132,8 +132,9 @@ def test_a_rotten_copy_is_read_around_and_replaced_even_if_it_is_a_spare(stores:
         flip_byte(node.file(ref), 3000)
         for _ in range(10):
             assert np.array_equal(blobs.gather_rows([(ref, np.arange(500, dtype=np.uint32))]), content)
-        assert blobs.rotten([ref]) == [ref]
-        assert blobs.repair([ref], deep=True) == blobs.rotten([ref]) == []
+        assert blobs.examine([ref])[0].corrupt
+        assert blobs.repair([ref], deep=True) == []
+        assert not blobs.examine([ref])[0].corrupt
 
 
 def test_repair_never_spreads_rot(stores: Stores) -> None:
@@ -169,7 +170,7 @@ def test_a_node_that_crashes_during_a_put_is_not_counted(stores: Stores, tmp_pat
     assert marker.exists() and set(blobs.audit(refs, deep=True)) == {2}
     victim.restart(GRAPHQUILT_CRASH_AT=point, GRAPHQUILT_CRASH_ONCE=str(marker))
     assert read_back(stores.client(), put_some(stores.client()))
-    assert not list(victim.folder.glob(".incoming/*")) and not blobs.rotten(refs)
+    assert not list(victim.folder.glob(".incoming/*")) and not any(c.corrupt for c in blobs.examine(refs))
 
 
 @pytest.mark.parametrize("point", ["put-after-first-copy", "put-before-return"])

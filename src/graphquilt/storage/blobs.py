@@ -45,6 +45,13 @@ class BlobRef(NamedTuple):
     """The number of the task that wrote it, which decides the machine that holds its first copy."""
 
 
+class Copies(NamedTuple):
+    """How many copies of a blob were found."""
+
+    sound: int
+    corrupt: int
+
+
 class Blobs(Protocol):
     """Safe to share between threads.
 
@@ -87,15 +94,14 @@ class Blobs(Protocol):
     def take_waits(self) -> dict[str, float]:
         """The seconds for which each node has held up reads and puts since the last call."""
 
-    def audit(self, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = ()) -> list[int]:
-        """Count each blob's sound copies, ignoring the nodes in `without`. Only a `deep` audit reads the
-        bytes.
+    def audit(self, refs: Sequence[BlobRef], *, deep: bool, quick: bool = False) -> list[int]:
+        """Count each blob's sound copies. Only a `deep` audit reads the bytes.
+
+        A `quick` one asks only the few nodes that are likely to hold a blob, so it may count too few.
         """
 
-    def rotten(self, refs: Sequence[BlobRef], *, without: Collection[str] = ()) -> list[BlobRef]:
-        """Read every copy, and return the blobs that have a corrupt one, even if they also have sound
-        ones.
-        """
+    def examine(self, refs: Sequence[BlobRef], *, without: Collection[str] = ()) -> list[Copies]:
+        """Read every copy of each blob once, on all the nodes at the same time, except those in `without`."""
 
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
         """Bring each blob back to `copies` sound copies if possible, and return those that have none."""

@@ -25,6 +25,8 @@ from graphquilt.storage import wire
 from graphquilt.storage.links import Link, Request, StatusError, Steps
 
 _IN_FLIGHT = 64
+_DEEP_IN_FLIGHT = 2048
+"""Such a request keeps a node busy for long and has a tiny answer, so all the nodes are asked at once."""
 _IDLE_LINKS = 4
 _TICK_SECONDS = 0.1
 _STRIDE_BYTES = 2 << 20
@@ -134,6 +136,7 @@ class StoreConnections:
         """
         with RequestGroup(self, self.timing.disk_patience if deep else self.timing.patience) as group:
             group.stride = 0
+            group.in_flight = _DEEP_IN_FLIGHT if deep else _IN_FLIGHT
             group.late_after = self.timing.patience if deep else self.timing.late
             calls = [group.start(node, request) for node, request in requests]
             for _ in group if patient else group.until_late():
@@ -247,6 +250,7 @@ class RequestGroup:
 
     def __init__(self, stores: StoreConnections, patience: float) -> None:
         self.late_after = stores.timing.late
+        self.in_flight = _IN_FLIGHT
         self.stride = _STRIDE_BYTES
         """How many bytes the requests must move in all to count as progress, so that a trickle is late
         too.
@@ -275,7 +279,7 @@ class RequestGroup:
         while self._waiting or self._active or self._to_yield:
             if self._to_yield:
                 yield self._to_yield.popleft()
-            elif self._waiting and len(self._active) < _IN_FLIGHT:
+            elif self._waiting and len(self._active) < self.in_flight:
                 self._begin(self._waiting.popleft())
             else:
                 # Timeouts are judged by the time before the poll, so no node is blamed for our own slowness.

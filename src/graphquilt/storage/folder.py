@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage import formats
-from graphquilt.storage.blobs import BlobRef, Bytes
+from graphquilt.storage.blobs import BlobRef, Bytes, Copies
 from graphquilt.storage.disk import Copy, Disk
 from graphquilt.storage.gather import Gather
 from graphquilt.storage.ownership import Stamp, check_same_catalog
@@ -84,11 +84,12 @@ class FolderBlobs:
     def take_waits(self) -> dict[str, float]:
         return {}
 
-    def audit(self, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = ()) -> list[int]:
+    def audit(self, refs: Sequence[BlobRef], *, deep: bool, quick: bool = False) -> list[int]:
         return [int(self._inspect(ref, deep=deep) is Copy.SOUND) for ref in refs]
 
-    def rotten(self, refs: Sequence[BlobRef], *, without: Collection[str] = ()) -> list[BlobRef]:
-        return [ref for ref in refs if self._inspect(ref, deep=True) is Copy.ROTTEN]
+    def examine(self, refs: Sequence[BlobRef], *, without: Collection[str] = ()) -> list[Copies]:
+        found = (self._inspect(ref, deep=True) for ref in refs)
+        return [Copies(sound=copy is Copy.SOUND, corrupt=copy is Copy.ROTTEN) for copy in found]
 
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
         return [ref for ref in refs if self._inspect(ref, deep=deep) is not Copy.SOUND]

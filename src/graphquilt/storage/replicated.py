@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage import formats, wire
-from graphquilt.storage.blobs import BlobRef, Bytes, is_scratch
+from graphquilt.storage.blobs import BlobRef, Bytes, Copies, is_scratch
 from graphquilt.storage.connections import Call, RequestGroup, StoreConnections, Timing
 from graphquilt.storage.disk import Disk, check_space
 from graphquilt.storage.fetch import Fetch
@@ -139,13 +139,13 @@ class ReplicatedBlobs:
     def take_waits(self) -> dict[str, float]:
         return self._stores.take_waits()
 
-    def audit(self, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = ()) -> list[int]:
-        surveyed = survey(self._stores, self._ring, refs, deep=deep, without=without)
+    def audit(self, refs: Sequence[BlobRef], *, deep: bool, quick: bool = False) -> list[int]:
+        surveyed = survey(self._stores, self._ring, refs, deep=deep, quick=quick)
         return [len(findings.sound) for findings in surveyed]
 
-    def rotten(self, refs: Sequence[BlobRef], *, without: Collection[str] = ()) -> list[BlobRef]:
+    def examine(self, refs: Sequence[BlobRef], *, without: Collection[str] = ()) -> list[Copies]:
         surveyed = survey(self._stores, self._ring, refs, deep=True, without=without)
-        return [findings.ref for findings in surveyed if findings.rotten]
+        return [Copies(len(findings.sound), len(findings.rotten)) for findings in surveyed]
 
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
         surveyed = survey(self._stores, self._ring, list(dict.fromkeys(refs)), deep=deep)

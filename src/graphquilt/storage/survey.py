@@ -13,6 +13,9 @@ from graphquilt.storage.disk import Copy
 from graphquilt.storage.links import Request
 from graphquilt.storage.placement import COPIES, LIKELY_HOLDERS, Ring
 
+_DEEP_REQUESTS_PER_NODE = 2
+"""A node serves each request in one thread. With two, it can hash one blob while it reads another."""
+
 
 class Findings(NamedTuple):
     ref: BlobRef
@@ -26,12 +29,14 @@ def survey(
     refs: Sequence[BlobRef],
     *,
     deep: bool,
+    quick: bool = False,
     without: Collection[str] = (),
 ) -> list[Findings]:
     """Ask each blob's preferred nodes, and then more and more nodes about those that are short of copies.
 
     We wait for silent nodes only if a blob would otherwise be declared lost, since that may make the
-    coordinator recompute it. The nodes in `without` are never asked.
+    coordinator recompute it. The nodes in `without` are never asked. A `quick` survey asks only each
+    blob's likely holders.
     """
     blobs = [Findings(ref, set(), set()) for ref in refs]
     everyone = set(ring.names)
@@ -44,6 +49,8 @@ def survey(
         plan = ((blob, set(ring.likely_holders(blob.ref)[asked:reach]) - silent) for blob in short)
         silent |= stores.broadcast(_requests(plan, deep), deep=deep)
         short = [blob for blob in short if len(blob.sound) < COPIES]
+    if quick:
+        return blobs
 
     plan = ((blob, everyone.difference(ring.likely_holders(blob.ref), silent)) for blob in short)
     silent |= stores.broadcast(_requests(plan, deep), deep=deep)
@@ -63,8 +70,9 @@ def _requests(plan: Iterable[tuple[Findings, set[str]]], deep: bool) -> Iterator
         for node in nodes:
             shares[node].append(blob)
     for node, share in shares.items():
-        for at in range(0, len(share), wire.NAMES_PER_REQUEST):
-            yield node, _request(node, share[at : at + wire.NAMES_PER_REQUEST], deep)
+        names = min(-(-len(share) // (_DEEP_REQUESTS_PER_NODE if deep else 1)), wire.NAMES_PER_REQUEST)
+        for at in range(0, len(share), names):
+            yield node, _request(node, share[at : at + names], deep)
 
 
 def _request(node: str, blobs: list[Findings], deep: bool) -> Request:

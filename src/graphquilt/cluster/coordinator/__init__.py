@@ -4,6 +4,7 @@ import asyncio
 import gc
 import logging
 import random
+import sys
 import time
 from collections.abc import Callable
 from contextlib import closing, suppress
@@ -25,12 +26,13 @@ from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Home, Port
 from graphquilt.runs.execution.catalog_writer import DeposedError
 from graphquilt.runs.execution.driver import Driver
-from graphquilt.runs.execution.finished_steps import FinishedSteps
+from graphquilt.runs.execution.read_ahead import ReadAhead
 from graphquilt.runs.execution.watchdog import Watchdog
 from graphquilt.runs.exporting.exporter import Exporter
 from graphquilt.runs.ledger import FAILING, LEADER, REASONS, SCRUB, Ledger
 from graphquilt.runs.maintenance import retention
 from graphquilt.runs.maintenance.copies import Inventory, short_of_copies
+from graphquilt.runs.maintenance.repair import Repairer
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord, State
 from graphquilt.runs.scheduling.blame import WorkerHealth
@@ -70,7 +72,7 @@ BLOBS_LOST = Gauge("graphquilt_blobs_lost", "Blobs of which the last repair foun
 
 def serve(home: Home, name: str) -> None:
     metrics.announce(_code_version())
-    collect_rarely()
+    avoid_pauses()
     with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
         uvloop.run(_serve(home, name, Ledger(catalog), blobs))
 
@@ -90,13 +92,13 @@ def _standby_versions(home: Home, name: str) -> set[str]:
     return {report.code_version for report in _standbys(home, name) if report.code_version}
 
 
-def collect_rarely() -> None:
-    """Look for cycles only among young objects. The rest are searched between runs, in `_drive_runs`.
-
-    A run's results are millions of objects, and a pass over them would stop dispatch for seconds.
-    """
+def avoid_pauses() -> None:
+    """Keep the garbage collector and our own threads from holding up the event loop."""
+    # Each object is searched for cycles once. A pass over all those of a run would take seconds.
     gc.freeze()
-    gc.set_threshold(20_000, 1, 2**30)
+    gc.set_threshold(5_000, 2**30, 2**30)
+    # After each system call the loop waits this long for a busy thread to give it back the GIL.
+    sys.setswitchinterval(0.0002)
 
 
 async def _serve(home: Home, name: str, ledger: Ledger, blobs: Blobs) -> None:
@@ -118,8 +120,8 @@ async def _lead_when_elected(home: Home, name: str, ledger: Ledger, blobs: Blobs
         # A leader that had only some of its workers would start tasks again that the others are running.
         await asyncio.sleep(joining_seconds(workers) + POLL_SECONDS)
         while True:
-            finished = FinishedSteps(ledger)
-            reading = asyncio.create_task(_repeat(finished.read_ahead, READ_AHEAD_SECONDS, share=1))
+            read_ahead = ReadAhead(ledger)
+            reading = asyncio.create_task(_repeat(read_ahead.refresh, READ_AHEAD_SECONDS, share=1))
             term = await _win_election(ledger, name, node.url(Port.SCHEDULER, "tls"))
             reading.cancel()
             log.info("elected", extra={"fence": term.fence})
@@ -137,7 +139,7 @@ async def _lead_when_elected(home: Home, name: str, ledger: Ledger, blobs: Blobs
                         health,
                         upgrades,
                         handover,
-                        finished,
+                        read_ahead,
                     ).perform()
             except* UnfitError:
                 rest = STAND_ASIDE_SECONDS
@@ -183,11 +185,11 @@ class _LeaderDuties:
         health: WorkerHealth,
         upgrades: Upgrades,
         handover: Handover,
-        finished: FinishedSteps,
+        read_ahead: ReadAhead,
     ) -> None:
         self._ledger, self._blobs, self._engine, self._term = ledger, blobs, engine, term
         self._keep_runs, self._health, self._upgrades = keep_runs, health, upgrades
-        self._handover, self._finished = handover, finished
+        self._handover, self._read_ahead = handover, read_ahead
         self._set_aside: dict[str, float] = {}
         """When each run that was set aside may be tried again, by its space."""
         self._failing: dict[str, str] | None = None
@@ -196,6 +198,8 @@ class _LeaderDuties:
         self._kept_blobs: list[BlobRef] = []
         self._full_check_due = 0.0
         self._scrub_counted_until = time.monotonic()
+        self._quiet_at = 0.0
+        """After a run, the disks are left to its readers, such as `verify`, for as long as the run took."""
         self._run_ended = asyncio.Event()
         self._runs_ended = 0
         self._cleaned_up_after: int | None = None
@@ -208,7 +212,7 @@ class _LeaderDuties:
             group.create_task(Exporter(self._ledger, self._blobs, self._engine, self._term.fence).serve())
             group.create_task(self._handover.watch_stores())
             group.create_task(self._measure_runs())
-            group.create_task(_repeat(self._repair, REPAIR_SECONDS, share=0.2))
+            group.create_task(self._keep_repairing())
             group.create_task(_repeat(self._scrub, SCRUB_SECONDS, share=0.02))
             group.create_task(_repeat(self._clean_up, CLEAN_UP_SECONDS, share=0.02, sooner=self._run_ended))
             group.create_task(_repeat(self._name_failing_workers, FAILING_SECONDS, share=1))
@@ -220,6 +224,7 @@ class _LeaderDuties:
     async def _drive_runs(self) -> None:
         while True:
             run = await self._next_run()
+            began = time.monotonic()
             try:
                 state = await Watchdog(self._ledger, self._term.fence).guard(run, self._drive(run))
                 RUNS_ENDED.labels(state).inc()
@@ -229,13 +234,14 @@ class _LeaderDuties:
                 log.exception("setting a run aside", extra={"run": run.id})
                 self._set_aside[run.space] = time.monotonic() + SET_ASIDE_SECONDS
             self._engine.dismiss()
+            self._quiet_at = 2 * time.monotonic() - began
             self._driver, self._runs_ended = None, self._runs_ended + 1
             self._run_ended.set()
             gc.collect()
 
     async def _drive(self, run: RunRecord) -> State:
         driver = self._driver = Driver(
-            run, self._ledger, self._blobs, self._engine, self._term, self._health, self._finished
+            run, self._ledger, self._blobs, self._engine, self._term, self._health, self._read_ahead
         )
         if gave_up := await self._upgrades.wait_for_our_turn(run):
             return await driver.fail(gave_up)
@@ -268,6 +274,14 @@ class _LeaderDuties:
                 self._engine.dismiss()  # The last leader's run may have been cancelled since.
             await asyncio.sleep(POLL_SECONDS / 2)
 
+    async def _keep_repairing(self) -> None:
+        repairer = Repairer(self._blobs, self._engine)
+
+        def repair() -> None:
+            self._repair(repairer)
+
+        await _repeat(repair, REPAIR_SECONDS, share=0.5)
+
     async def _measure_runs(self) -> None:
         runs = RunMetrics(self._ledger)
         with runs.registered():
@@ -295,7 +309,7 @@ class _LeaderDuties:
 
     def _last_known(self) -> list[BlobRef]:
         driver = self._driver
-        return list(dict.fromkeys(self._kept_blobs + (driver.stored() if driver else [])))
+        return self._kept_blobs + (driver.stored() if driver else [])
 
     def _spot_check(self) -> bool:
         """Whether a sample of the blobs have all their copies. A lost storage node shows even in a small
@@ -303,18 +317,23 @@ class _LeaderDuties:
         """
         refs = self._last_known()
         sample = random.sample(refs, min(len(refs), SPOT_CHECK_BLOBS))
-        return set(short_of_copies(self._blobs, sample)).isdisjoint(self._last_known())
+        return not self._still_wanted(short_of_copies(self._blobs, sample))
 
-    def _repair(self) -> None:
+    def _still_wanted(self, refs: list[BlobRef]) -> list[BlobRef]:
+        """Most blobs that seem to lack copies were simply freed while we looked."""
+        return list(set(refs).intersection(self._last_known())) if refs else []
+
+    def _repair(self, repairer: Repairer) -> None:
         """Copy again the blobs that are short of copies. This asks what the stores have, without reading
         it.
         """
         if time.monotonic() < self._full_check_due and self._spot_check():
             return
         began = time.thread_time()
-        lost = set(self._blobs.repair(self._wanted(), deep=False))
+        # A thorough audit would ask every store about each of the thousands that are freed meanwhile.
+        short = short_of_copies(self._blobs, list(set(self._wanted())), quick=True)
+        lost = set(repairer.repair(self._still_wanted(short)))
         self._full_check_due = time.monotonic() + (time.thread_time() - began) / FULL_CHECK_SHARE
-        # Most blobs that seem lost were simply freed while we looked.
         BLOBS_LOST.set(len(lost.intersection(self._wanted())) if lost else 0)
 
     def _scrub(self) -> None:
@@ -325,12 +344,15 @@ class _LeaderDuties:
         entry = self._ledger.catalog.get(SCRUB)
         unscrubbed = (float(entry.value) if entry else 0) + time.monotonic() - self._scrub_counted_until
         self._note_unscrubbed(unscrubbed)
-        if self._ledger.queue() and unscrubbed < SCRUB_OVERDUE_SECONDS:
+        if self._is_busy() and unscrubbed < SCRUB_OVERDUE_SECONDS:
             return
         lost = set(self._blobs.repair(self._wanted(), deep=True))
         self._note_unscrubbed(0)
         if lost and (lost := lost.intersection(self._wanted())):
             log.error("the scrub found blobs with no sound copy", extra={"blobs": len(lost)})
+
+    def _is_busy(self) -> bool:
+        return bool(self._ledger.queue()) or time.monotonic() < self._quiet_at
 
     def _note_unscrubbed(self, seconds: float) -> None:
         """Keep the count in the catalog, or leaders that each lasted an hour would never find a scrub
@@ -342,7 +364,8 @@ class _LeaderDuties:
     def _clean_up(self) -> None:
         """Apply retention. During a run, this happens only once, to delete what the previous run left."""
         if (ended := self._runs_ended) != self._cleaned_up_after or not self._driver:
-            retention.clean_up(self._ledger, self._blobs, self._term.fence, self._keep_runs)
+            busy = self._is_busy()
+            retention.clean_up(self._ledger, self._blobs, self._term.fence, self._keep_runs, busy=busy)
             self._cleaned_up_after = ended
 
 

@@ -16,6 +16,7 @@ from graphquilt import logs
 from graphquilt.home import Home
 from graphquilt.runs.execution.executor import Executor
 from graphquilt.runs.exporting.records import EXPORT_REQUEST
+from graphquilt.runs.maintenance import repair
 from graphquilt.runs.pipeline_loader import Pipeline, load_pipeline
 
 KEEP_HEAP_SECONDS: Final = 10.0
@@ -71,6 +72,8 @@ def _serve(line: socket.socket, home: Home, name: str, pipeline: Pipeline) -> No
                 from graphquilt.export import tasks  # Most processes never need it.
 
                 line.sendall(tasks.answer(blobs, request.removeprefix(EXPORT_REQUEST)) + b"\n")
+            elif request.startswith(repair.REPAIR_REQUEST):
+                line.sendall(repair.answer(blobs, request.removeprefix(repair.REPAIR_REQUEST)) + b"\n")
             else:
                 line.sendall(executor.answer(request, float(expires)) + b"\n")
             release_heap_if_idle(line)

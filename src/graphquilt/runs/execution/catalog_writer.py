@@ -39,8 +39,9 @@ class DeposedError(GraphquiltError):
 class ProgressTracker:
     """Sums up receipts, step by step, into the `Progress` that `status` shows."""
 
-    def __init__(self, plan: Sequence[Step]) -> None:
+    def __init__(self, plan: Sequence[Step], finished: Iterable[StepProgress] = ()) -> None:
         self._steps = {s.name: StepProgress(name=s.name, stage=s.stage, tasks=s.tasks) for s in plan}
+        self._steps |= {step.name: step for step in finished}
         self._seconds: dict[str, list[float]] = {step.name: [] for step in plan}
 
     def add(self, receipts: Iterable[Receipt]) -> None:

@@ -16,12 +16,14 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Replan, Stage, Step
 from graphquilt.errors import GraphquiltError, UnavailableError, describe
 from graphquilt.runs.execution.catalog_writer import CatalogWriter, DeposedError, ProgressTracker
-from graphquilt.runs.execution.finished_steps import FinishedSteps
 from graphquilt.runs.execution.previous_run import plan_without_lost_blobs
+from graphquilt.runs.execution.read_ahead import ReadAhead
+from graphquilt.runs.exporting.crew import Workers
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.maintenance.copies import short_of_copies
+from graphquilt.runs.maintenance.repair import Repairer
 from graphquilt.runs.pipeline_loader import Pipeline
-from graphquilt.runs.records import HistoryEntry, Progress, Receipt, RunRecord, State
+from graphquilt.runs.records import HistoryEntry, Progress, Receipt, RunRecord, State, StepProgress
 from graphquilt.runs.scheduling import events
 from graphquilt.runs.scheduling.blame import WorkerHealth
 from graphquilt.runs.scheduling.events import End, Event, Instruction
@@ -48,7 +50,7 @@ PATIENCE_SECONDS: Final = 900.0
 """How long both machines that hold a saved partition may be down before it is trained again."""
 
 
-class Engine(Protocol):
+class Engine(Workers, Protocol):
     """What a driver needs in order to reach the workers."""
 
     def listening(self, work: str, listener: Callable[[Event], None]) -> AbstractAsyncContextManager[None]:
@@ -90,12 +92,12 @@ class Driver:
         engine: Engine,
         term: Term,
         health: WorkerHealth,
-        finished: FinishedSteps | None = None,
+        read_ahead: ReadAhead | None = None,
     ) -> None:
         self.run = run
         self.progress = Progress()
         self._ledger, self._blobs, self._engine, self._term = ledger, blobs, engine, term
-        self._health, self._finished = health, finished or FinishedSteps(ledger)
+        self._health, self._read_ahead = health, read_ahead or ReadAhead(ledger)
         self._writer = CatalogWriter(ledger, run, term.fence)
         self._schedule: Schedule | None = None
         self._stages: dict[str, Stage] = {}
@@ -167,22 +169,24 @@ class Driver:
             if self.run.restarts >= MAX_RESTARTS:
                 return End("failed", f"after {MAX_RESTARTS} restarts, a step asked for another {why}", 1)
 
-    def _timeline_so_far(self, receipts: Sequence[Receipt]) -> float:
+    def _timeline_so_far(self, steps: Sequence[StepProgress]) -> float:
         """The latest time that any earlier coordinator recorded for this run."""
-        costs = [self.run.snapshot_cost, *(receipt.cost for receipt in receipts)]
-        return max(self._ledger.latest_in_history(self.run), *(cost.started + cost.seconds for cost in costs))
+        snapshot, ends = self.run.snapshot_cost, (step.ended or 0 for step in steps)
+        return max(self._ledger.latest_in_history(self.run), snapshot.started + snapshot.seconds, *ends)
 
     def _resume(self, plan: list[Step]) -> tuple[Schedule, ProgressTracker]:
         """Build the run's state from its receipts. This can take seconds, so it must not block the loop."""
-        receipts = [receipt for step in plan for receipt in self._finished.take(self.run, step.name)]
+        finished = self._read_ahead.take(self.run)
+        unfinished = (step.name for step in plan if step.name not in finished)
+        receipts = [receipt for name in unfinished for receipt in self._ledger.receipts(self.run, name)]
         catalog = catalog_identity(self._ledger.catalog)
-        self._timeline_offset = self._timeline_so_far(receipts) - time.monotonic()
-        tracker = ProgressTracker(plan)
+        tracker = ProgressTracker(plan, [progress for progress, _ in finished.values()])
         tracker.add(receipts)
+        self._timeline_offset = self._timeline_so_far(tracker.progress(None).steps) - time.monotonic()
         patience = PATIENCE_SECONDS if self._blobs.copies > 1 else 0
-        schedule = Schedule(
-            self.run, plan, receipts, time.monotonic(), patience, self._blobs.homes, self._health, catalog
-        )
+        steps = {name: step for name, (_, step) in finished.items()}
+        now, homes = time.monotonic(), self._blobs.homes
+        schedule = Schedule(self.run, plan, receipts, now, patience, homes, self._health, catalog, steps)
         return schedule, tracker
 
     async def _follow(self, plan: list[Step]) -> End | Replan:
@@ -255,7 +259,7 @@ class Driver:
                 audit = partial(plan_without_lost_blobs, self.run, self._ledger, self._blobs, digests)
                 self._ask(lambda: events.PreviousAudited(instruction, audit(overdue=overdue)))
             case events.EnsureCopies(refs):
-                self._ask(lambda: self._ensure_copies(refs))
+                self._ask(partial(self._ensure_copies, Repairer(self._blobs, self._engine), refs))
 
     def _ask(self, job: Callable[[], Event]) -> None:
         """Run a blocking job in the background, and give its result to the schedule as an event."""
@@ -265,10 +269,10 @@ class Driver:
 
         self._spawn(ask())
 
-    def _ensure_copies(self, refs: list[BlobRef]) -> events.CopiesEnsured:
+    def _ensure_copies(self, repairer: Repairer, refs: list[BlobRef]) -> events.CopiesEnsured:
         lost: list[BlobRef] = []
-        if short := short_of_copies(self._blobs, refs):
-            lost = self._blobs.repair(short, deep=False)
+        if short := short_of_copies(self._blobs, refs, quick=True):
+            lost = repairer.repair(short)
             short = short_of_copies(self._blobs, short)
         return events.CopiesEnsured(lost, len(short))
 

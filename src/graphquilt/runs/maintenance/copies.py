@@ -31,18 +31,20 @@ def absent_stores(blobs: Blobs, say: Callable[[str], None]) -> list[str]:
 def verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str] = ()) -> Verdict:
     """Read every copy of every blob that the run keeps. Copies on the `absent` nodes do not count."""
     refs = ledger.kept(run)
-    problems = [
-        f"{ref.space}/{ref.digest} has {found} sound copies, and should have {blobs.copies}"
-        for ref, found in zip(refs, blobs.audit(refs, deep=True, without=absent), strict=True)
-        if found < blobs.copies
-    ]
-    problems += [f"{ref.space}/{ref.digest} has a corrupt copy" for ref in blobs.rotten(refs, without=absent)]
+    problems = []
+    for ref, (sound, corrupt) in zip(refs, blobs.examine(refs, without=absent), strict=True):
+        if sound < blobs.copies:
+            problems.append(
+                f"{ref.space}/{ref.digest} has {sound:d} sound copies, and should have {blobs.copies}"
+            )
+        if corrupt:
+            problems.append(f"{ref.space}/{ref.digest} has a corrupt copy")
     return Verdict(refs, problems)
 
 
-def short_of_copies(blobs: Blobs, refs: list[BlobRef]) -> list[BlobRef]:
+def short_of_copies(blobs: Blobs, refs: list[BlobRef], *, quick: bool = False) -> list[BlobRef]:
     """The blobs that have too few copies. This asks the stores what they have, and reads no data."""
-    copies = blobs.audit(refs, deep=False)
+    copies = blobs.audit(refs, deep=False, quick=quick)
     return [ref for ref, found in zip(refs, copies, strict=True) if found < blobs.copies]
 
 
@@ -52,6 +54,8 @@ class Inventory:
     def __init__(self, ledger: Ledger, blobs: Blobs) -> None:
         self._ledger, self._blobs = ledger, blobs
         self._known: dict[tuple[str, State, float | None], list[BlobRef]] = {}
+        self._graph_spaces: set[str] | None = None
+        self._graph_blobs: list[BlobRef] = []
 
     def refs(self) -> list[BlobRef]:
         """All such blobs, except the new ones of the run that is being driven, which its driver knows."""
@@ -62,12 +66,20 @@ class Inventory:
                 with suppress(BlobLostError):
                     known[key] = self._known.get(key) or self._of_run(run)
         self._known = known
-        refs = [ref for listed in known.values() for ref in listed]
+        return [ref for listed in known.values() for ref in listed] + self._of_graphs()
+
+    def _of_graphs(self) -> list[BlobRef]:
+        """A graph may have 40,000 files, so they are listed again only when a part has come or gone."""
         graphs = StoredGraphs(self._ledger.catalog, self._blobs)
-        for url in graphs.urls():
-            with suppress(BlobLostError):
-                refs += graphs.blobs(url)
-        return refs
+        if (spaces := graphs.spaces()) != self._graph_spaces:
+            refs, is_complete = [], True
+            for url in graphs.urls():
+                try:
+                    refs += graphs.blobs(url)
+                except BlobLostError:
+                    is_complete = False
+            self._graph_blobs, self._graph_spaces = refs, spaces if is_complete else None
+        return self._graph_blobs
 
     def _of_run(self, run: RunRecord) -> list[BlobRef]:
         resumable = run.state in ("running", "failed")

@@ -21,7 +21,7 @@ from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored
 from graphquilt.runs.receipt_batches import scratch_prefix
 from graphquilt.runs.records import SPACE_PREFIX, RunRecord
-from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
 from graphquilt.storage.holds import FREED, space_key
 from graphquilt.storage.ownership import IDENTITY_KEY
 
@@ -41,8 +41,12 @@ def sweeper(ledger: Ledger, blobs: Blobs) -> Sweep:
     return partial(blobs.sweep, decided_by=identity.value.decode() if identity else "")
 
 
-def clean_up(ledger: Ledger, blobs: Blobs, fence: int, keep_runs: int) -> None:
-    """Make one pass over all runs and spaces, and delete whatever is no longer needed."""
+def clean_up(ledger: Ledger, blobs: Blobs, fence: int, keep_runs: int, *, busy: bool = False) -> None:
+    """Make one pass over all runs and spaces, and delete whatever is no longer needed.
+
+    Sweeping a run sends the list of its kept blobs to every store, which comes to a gigabyte on a large
+    cluster. So while the cluster is `busy`, the runs that have no scratch left are not swept again.
+    """
     sweep = sweeper(ledger, blobs)
     _retire(ledger, fence, keep_runs)
     # A client holds a space before it writes there, and records the run before it releases the hold. So if we
@@ -57,7 +61,7 @@ def clean_up(ledger: Ledger, blobs: Blobs, fence: int, keep_runs: int) -> None:
         if record.retired:
             if not _is_wanted(record, held | ledger.holds.spaces(), runs):
                 _purge(ledger, sweep, stored, own, fence)
-        elif record.state not in ("running", "failed"):
+        elif record.state not in ("running", "failed") and (not busy or any(map(is_scratch, own))):
             _drop_scratch(ledger, sweep, record, own)
     _sweep_orphans(ledger, sweep, spaces - held)
 
@@ -127,7 +131,7 @@ def _is_wanted(record: RunRecord, held: set[str], runs: Sequence[Stored]) -> boo
 def _drop_scratch(ledger: Ledger, sweep: Sweep, record: RunRecord, spaces: set[str]) -> None:
     ledger.delete_earlier_receipts(record)
     kept = ledger.kept(record)
-    for space in sorted(spaces):
+    for space in sorted(spaces, key=lambda name: (is_scratch(name), name)):
         sweep(space, [ref for ref in kept if ref.space == space])
         crash_point("while-sweeping")
     ledger.catalog.delete_prefix(scratch_prefix(record))

@@ -12,8 +12,9 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Final, TypeVar
 
 from graphquilt.dataflow.tasks import Output, Result, Step
-from graphquilt.runs.records import PARTITION_STEP, Receipt, RunRecord, TaskId
+from graphquilt.runs.records import PARTITION_STEP, RunRecord, TaskId
 from graphquilt.runs.scheduling.blob_claims import BlobClaims
+from graphquilt.runs.scheduling.finished_step import FinishedStep
 from graphquilt.storage.blobs import BlobRef
 
 Key = TypeVar("Key")
@@ -131,35 +132,30 @@ class Backlog:
             if ref in asked and number not in state.due
         }
 
-    def restore(self, receipts: Mapping[str, Sequence[Receipt]]) -> None:
-        """Take in the steps that ended a while ago, given each step's receipts in order of task.
+    def restore(self, finished: Mapping[str, FinishedStep]) -> list[BlobRef]:
+        """Take in whole steps, and return the blobs that are not needed and may not have been freed yet.
 
-        This is much faster than calling `finish` for each task, and frees nothing a second time. The other
-        steps are left as they are.
+        This costs little for a step whose blobs are long gone, whereas `finish` looks at every blob.
         """
-        ends = {
-            name: max(r.cost.started + r.cost.seconds for r in some)
-            for name, some in receipts.items()
-            if some
-        }
-        long_ago = max(ends.values(), default=0) - FREED_WITHIN_SECONDS
-        for name, ended in ends.items():
-            state, results = self.steps[name], [receipt.result for receipt in receipts[name]]
-            is_complete = sum(not r.unfinished and r.refusal is None for r in results) == state.step.tasks
-            if is_complete and ended < long_ago:
-                for receipt, result in zip(receipts[name], results, strict=True):
-                    state.segments[receipt.task.number].append(result)
-                state.due, state.queue = {}, {}
-        for state in self.steps.values():
-            if not state.due:
-                self._hold_what_is_needed(state)
-
-    def _hold_what_is_needed(self, state: StepState) -> None:
-        for blob in dict.fromkeys(blob for result in state.results() for blob in result.blobs):
-            stored = state.stored[blob]
-            for number in state.needed(blob):
-                if ref := state.segments[number][-1].blobs.get(blob):
-                    self._hold(stored, number, ref)
+        for name, step in finished.items():
+            state = self.steps[name]
+            state.segments, state.due, state.queue = step.segments, {}, {}
+        long_ago = max((step.ended for step in finished.values()), default=0) - FREED_WITHIN_SECONDS
+        recent = {name for name in self.steps if name not in finished or finished[name].ended >= long_ago}
+        unneeded: list[BlobRef] = []
+        for name, step in finished.items():
+            state = self.steps[name]
+            for blob in step.outputs:
+                users = [state, *state.all_readers.get(blob, ()), *state.own_readers[blob]]
+                stored, is_needed = state.stored[blob], bool(state.needed(blob))
+                if is_needed or any(user.step.name in recent for user in users):
+                    refs = {
+                        n: ref for n, each in enumerate(step.segments) if (ref := each[-1].blobs.get(blob))
+                    }
+                    for number, ref in refs.items() if is_needed else ():
+                        self._hold(stored, number, ref)
+                    unneeded += () if is_needed else refs.values()
+        return [ref for ref in unneeded if self._is_ours(ref) and ref not in self._claims]
 
     def finish(self, task: TaskId, result: Result) -> list[BlobRef]:
         """Record the result of a task's segment, and return the blobs that nothing needs any more."""

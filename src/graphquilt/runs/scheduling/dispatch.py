@@ -83,6 +83,9 @@ class Dispatcher:
     def measured(self, step: str, seconds: float) -> None:
         bisect.insort(self._seconds[step], seconds)
 
+    def restore(self, step: str, sorted_seconds: list[float]) -> None:
+        self._seconds[step] = sorted_seconds
+
     def step_index_written(self, step: str, step_index: BlobRef) -> None:
         self._step_indexes[step] = step_index
 

@@ -5,8 +5,7 @@ give the same bytes. So the tasks that read them start at once, and the receipt 
 """
 
 import math
-from collections.abc import Collection, Iterable, Sequence
-from operator import attrgetter
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Final, NamedTuple
 
 from graphquilt.dataflow.tasks import Replan, Step
@@ -18,6 +17,7 @@ from graphquilt.runs.scheduling.backlog import Backlog
 from graphquilt.runs.scheduling.blame import Blame, WorkerHealth
 from graphquilt.runs.scheduling.dispatch import Dispatcher
 from graphquilt.runs.scheduling.events import End, Event, Instruction
+from graphquilt.runs.scheduling.finished_step import FinishedStep
 from graphquilt.runs.scheduling.missing_blobs import MissingBlobs
 from graphquilt.runs.scheduling.receipt_delay import ReceiptDelay
 from graphquilt.runs.scheduling.worker_pool import Attempt, WorkerPool
@@ -57,8 +57,9 @@ class Schedule:
         homes: Sequence[str] = (),
         health: WorkerHealth | None = None,
         catalog: str = "",
+        finished: Mapping[str, FinishedStep] | None = None,
     ) -> None:
-        """Resume the run from the `receipts` that earlier coordinators recorded.
+        """Resume the run from the `receipts` that earlier coordinators recorded, and the `finished` steps.
 
         `patience` is how many seconds to wait for a missing blob that we do not want to recompute, or cannot.
         `homes` lists the workers in the order in which blobs are assigned to them.
@@ -78,7 +79,7 @@ class Schedule:
             run, self.backlog, self.workers, self._blame, homes, catalog, self._instruct
         )
         self._delay = ReceiptDelay(now)
-        if receipts and health.machines > 1:
+        if (receipts or finished) and health.machines > 1:
             self._delay.inherit()
         self._other_versions: dict[str, str] = {}
         """The workers that cannot take part, each with the code version that it has."""
@@ -92,17 +93,17 @@ class Schedule:
         self._short_of_copies: str | None = None
         self._held_up: str | None = None
         self._waiting_since = now
-        self._resume(receipts)
+        self._resume(finished or {}, receipts)
 
-    def _resume(self, receipts: Iterable[Receipt]) -> None:
-        by_step: dict[str, list[Receipt]] = {name: [] for name in self.backlog.steps}
-        for receipt in sorted(receipts, key=attrgetter("task")):
-            by_step[receipt.task.step].append(receipt)
-        self.backlog.restore(by_step)
-        for name, state in self.backlog.steps.items():
-            take = self._accept if state.due else self._note
-            for receipt in by_step[name]:
-                take(receipt)
+    def _resume(self, finished: Mapping[str, FinishedStep], receipts: Iterable[Receipt]) -> None:
+        if unfreed := self.backlog.restore(finished):
+            self._delay.add(events.Free(unfreed))
+        for name, step in finished.items():
+            self._finished_on |= step.workers
+            self._dispatcher.restore(name, step.seconds)
+        position = {name: at for at, name in enumerate(self.backlog.steps)}
+        for receipt in sorted(receipts, key=lambda receipt: (position[receipt.task.step], receipt.task)):
+            self._accept(receipt)
 
     @property
     def waiting_for(self) -> str | None:
@@ -246,12 +247,9 @@ class Schedule:
             loser.abort_at = self._now + UNWANTED_SECONDS
         self._accept(receipt)
 
-    def _note(self, receipt: Receipt) -> None:
+    def _accept(self, receipt: Receipt) -> None:
         self._finished_on.setdefault(receipt.task, receipt.worker)
         self._dispatcher.measured(receipt.task.step, receipt.cost.seconds)
-
-    def _accept(self, receipt: Receipt) -> None:
-        self._note(receipt)
         if receipt.result.refusal is not None:
             self._end(End("refused", receipt.result.refusal, RefusedError.exit_code))
         elif freed := self.backlog.finish(receipt.task, receipt.result):
