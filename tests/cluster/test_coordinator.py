@@ -196,7 +196,7 @@ def test_dask_listens_on_its_own_ports_alone_and_admits_only_nodes(cli, cluster)
         roles = psutil.Process(cluster.pgid(name)).children(recursive=True)
         return [c.laddr for role in roles for c in role.net_connections() if c.status == "LISTEN"]
 
-    assert listening("worker-0") == []
+    assert listening("worker-0") == [("127.0.0.1", cluster.description.node("worker-0").port_of(Port.STORE))]
     for name in cluster.names("coordinator"):
         node = cluster.description.node(name)
         assert listening(name) == [("127.0.0.1", node.port_of(Port.SCHEDULER))]
