@@ -37,7 +37,8 @@ def spread(tmp_path_factory):
 
 
 def test_pieces_make_the_frame_and_the_cut_that_one_task_would(spread, monkeypatch):
-    monkeypatch.setattr(layouts, "_pieces", lambda *_: 1)
+    in_one_piece = layout(spread.spec)._replace(pieces=1)
+    monkeypatch.setattr(layouts, "layout_for", lambda *_: in_one_piece)
     whole = run(spread.spec, spread.blobs, until="pack")
     assert (frame_of(spread, "diffuse-8") * frame_of(whole, "distribute_frame")).sum(axis=1).mean() > 0.95
     assert arcs_cut(spread) < arcs_cut(whole) + 0.02
