@@ -11,7 +11,7 @@ from graphquilt.storage.connections import Call, RequestGroup, StoreConnections
 from graphquilt.storage.disk import Disk
 from graphquilt.storage.links import Request
 from graphquilt.storage.own_disk import OwnDisk
-from graphquilt.storage.placement import Ring, copies_of
+from graphquilt.storage.placement import Ring
 
 _ITEMS_PER_REQUEST = 4096
 _ROWS_PER_REQUEST = 2 << 20
@@ -117,7 +117,7 @@ def _choose(ring: Ring, suspects: set[str], swap: bool, ref: BlobRef, attempt: i
     if attempt >= len(likely):
         # Ask all the remaining nodes at once, since a miss costs almost nothing.
         return list(ring.order(ref))[attempt:] if attempt == len(likely) else ()
-    if swap and copies_of(ref) > 1:
+    if swap:
         likely = (*likely[1::-1], *likely[2:])
     if suspects:
         likely = sorted(likely, key=suspects.__contains__)

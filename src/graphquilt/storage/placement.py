@@ -2,27 +2,19 @@
 
 import hashlib
 import itertools
-import os
 import zlib
 from bisect import bisect
 from collections.abc import Iterable, Iterator
 
 import numpy as np
 
-from graphquilt.storage.blobs import SCRATCH, BlobRef, is_scratch
+from graphquilt.storage.blobs import BlobRef, is_scratch
 
 COPIES = 2
 LIKELY_HOLDERS = 4
 """Both copies are among this many of a blob's preferred nodes, unless three of those were down at once."""
 _POINTS_PER_NODE = 256
 _REMEMBERED = 100_000
-_ONE_COPY = os.environ.get("GRAPHQUILT_ONE_COPY")
-"""For measuring: "all" keeps one copy of all tasks' scratch, and a step's name does so for that step."""
-
-
-def copies_of(ref: BlobRef) -> int:
-    is_single = _ONE_COPY == "all" or ref.space.endswith(f"-{_ONE_COPY}{SCRATCH}")
-    return 1 if is_single and is_scratch(ref.space) and ref.place is not None else COPIES
 
 
 class Ring:

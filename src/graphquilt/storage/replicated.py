@@ -25,7 +25,7 @@ from graphquilt.storage.gather import Gather
 from graphquilt.storage.links import Request
 from graphquilt.storage.own_disk import OwnDisk
 from graphquilt.storage.ownership import check_same_catalog
-from graphquilt.storage.placement import COPIES, Ring, copies_of
+from graphquilt.storage.placement import COPIES, Ring
 from graphquilt.storage.survey import Findings, survey
 
 log = logging.getLogger(__name__)
@@ -149,7 +149,7 @@ class ReplicatedBlobs:
 
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
         surveyed = survey(self._stores, self._ring, list(dict.fromkeys(refs)), deep=deep)
-        damaged = [each for each in surveyed if len(each.sound) < copies_of(each.ref) or each.rotten]
+        damaged = [findings for findings in surveyed if len(findings.sound) < self.copies or findings.rotten]
         with ThreadPoolExecutor(_PARALLEL_REPAIRS) as pool:
             alive = list(pool.map(self._repair_one, damaged))
         return [findings.ref for findings, is_alive in zip(damaged, alive, strict=True) if not is_alive]
@@ -162,7 +162,7 @@ class ReplicatedBlobs:
 
     def _put(self, blob: formats.Sealed) -> BlobRef:
         check_space(blob.ref.space)
-        nodes, copies, began = self._writable(blob.ref), copies_of(blob.ref), time.monotonic()
+        nodes, copies, began = self._writable(blob.ref), self.copies, time.monotonic()
         if here := self._here:
             chosen = list(itertools.islice(nodes, copies))
             if here.name in chosen:

@@ -11,7 +11,7 @@ from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.connections import StoreConnections
 from graphquilt.storage.disk import Copy
 from graphquilt.storage.links import Request
-from graphquilt.storage.placement import COPIES, LIKELY_HOLDERS, Ring, copies_of
+from graphquilt.storage.placement import COPIES, LIKELY_HOLDERS, Ring
 
 _DEEP_REQUESTS_PER_NODE = 2
 """A node serves each request in one thread. With two, it can hash one blob while it reads another."""
@@ -48,7 +48,7 @@ def survey(
     for asked, reach in pairwise([0, *reaches]):
         plan = ((blob, set(ring.likely_holders(blob.ref)[asked:reach]) - silent) for blob in short)
         silent |= stores.broadcast(_requests(plan, deep), deep=deep)
-        short = [blob for blob in short if len(blob.sound) < copies_of(blob.ref)]
+        short = [blob for blob in short if len(blob.sound) < COPIES]
     if quick:
         return blobs
 

@@ -10,7 +10,6 @@ from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord, State
 from graphquilt.storage.blobs import BlobRef, Blobs
-from graphquilt.storage.placement import copies_of
 
 SHORT_PING_SECONDS: Final = 1.0
 LONG_PING_SECONDS: Final = 10.0
@@ -46,7 +45,7 @@ def verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str]
 def short_of_copies(blobs: Blobs, refs: list[BlobRef], *, quick: bool = False) -> list[BlobRef]:
     """The blobs that have too few copies. This asks the stores what they have, and reads no data."""
     copies = blobs.audit(refs, deep=False, quick=quick)
-    return [ref for ref, found in zip(refs, copies, strict=True) if found < min(blobs.copies, copies_of(ref))]
+    return [ref for ref, found in zip(refs, copies, strict=True) if found < blobs.copies]
 
 
 class Inventory:
