@@ -6,13 +6,16 @@ from contextlib import closing
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
 
 from graphquilt.errors import BlobLostError, UnavailableError
+from graphquilt.runs.maintenance.copies import find_lost
 from graphquilt.storage.blobs import SCRATCH
+from graphquilt.storage.connections import Timing
 from graphquilt.storage.folder import FolderBlobs
 from graphquilt.storage.ownership import Stamp
-from tests.storage.services import Authority, Stores
+from tests.storage.services import Authority, Stores, eventually
 
 SPACE = "run" + SCRATCH
 TABLE = np.arange(4000, dtype=np.uint8).reshape(500, 8)
@@ -82,6 +85,16 @@ def test_the_scratch_of_a_lost_worker_is_read_and_repaired_from_the_stores(fleet
     assert blobs.unreachable(5) == []
 
 
+def test_scratch_on_silent_nodes_is_given_up_all_at_once(fleet: Stores) -> None:
+    blobs = fleet.client(timing=Timing(late=1, patience=5, disk_patience=1e6))
+    refs = [fleet.client().put_sections(SPACE, [b"a"], place) for place in range(12)]
+    holders = fleet.holders(refs[1])
+    gone = {ref for ref in refs if fleet.holders(ref) == holders}
+    for node in holders:
+        node.pause()
+    assert len(gone) > 1 and set(find_lost(blobs, [refs[1]], lambda: refs)) == gone
+
+
 @pytest.mark.parametrize("fault", ["another catalog's", "broken"])
 def test_a_workers_unfit_disk_is_passed_over(fleet: Stores, fault: str) -> None:
     here = fleet.nodes[3]
@@ -101,3 +114,18 @@ def test_only_precious_blobs_are_synced(tmp_path: Path, monkeypatch: pytest.Monk
     assert not synced
     ref = blobs.put_sections("run", [b"a"])
     assert (tmp_path / ref.space / ref.digest).stat().st_ino in synced
+
+
+def test_a_store_lets_go_of_a_deleted_table_that_it_had_mapped(fleet: Stores) -> None:
+    def is_mapped() -> bool:
+        parents = [psutil.Process(node.process.pid) for node in fleet.nodes]
+        processes = [process for parent in parents for process in (parent, *parent.children())]
+        return any(ref.digest in Path(f"/proc/{process.pid}/maps").read_text() for process in processes)
+
+    blobs = fleet.client()
+    ref = blobs.put_table(SPACE, TABLE, 1)
+    blobs.gather_rows([(ref, ALL_ROWS)])
+    blobs.delete([ref])
+    with pytest.raises(BlobLostError):
+        blobs.gather_rows([(ref, ALL_ROWS)])
+    eventually(lambda: not is_mapped())

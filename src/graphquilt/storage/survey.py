@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from graphquilt.errors import UnavailableError
 from graphquilt.storage import wire
-from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.blobs import BlobRef, is_scratch
 from graphquilt.storage.connections import StoreConnections
 from graphquilt.storage.disk import Copy
 from graphquilt.storage.links import Request
@@ -55,10 +55,11 @@ def survey(
     plan = ((blob, everyone.difference(ring.likely_holders(blob.ref), silent)) for blob in short)
     silent |= stores.broadcast(_requests(plan, deep), deep=deep)
 
-    unheard = silent.difference(without)
-    lost = [
-        (blob, unheard & everyone.union(ring.likely_holders(blob.ref))) for blob in blobs if not blob.sound
-    ]
+    unheard, unfound = silent.difference(without), [blob for blob in blobs if not blob.sound]
+    if deep and not unheard >= everyone:
+        # A deep survey has already waited as long as a reader does, and scratch is not worth more.
+        unfound = [blob for blob in unfound if not is_scratch(blob.ref.space)]
+    lost = [(blob, unheard & everyone.union(ring.likely_holders(blob.ref))) for blob in unfound]
     if lost and stores.broadcast(_requests(lost, deep), patient=True, deep=deep) >= everyone:
         raise UnavailableError(f"waiting for any of {len(everyone)} storage node(s)")
     return blobs

@@ -20,7 +20,7 @@ from graphquilt.runs.execution.previous_run import plan_without_lost_blobs
 from graphquilt.runs.execution.read_ahead import ReadAhead
 from graphquilt.runs.exporting.crew import Workers
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.maintenance.copies import short_of_copies
+from graphquilt.runs.maintenance.copies import find_lost, short_of_copies
 from graphquilt.runs.maintenance.repair import Repairer
 from graphquilt.runs.pipeline_loader import Pipeline
 from graphquilt.runs.records import HistoryEntry, Progress, Receipt, RunRecord, State, StepProgress
@@ -254,7 +254,7 @@ class Driver:
                 write = partial(write_step_index, self._blobs, space, results, outputs)
                 self._ask(lambda: events.StepIndexWritten(step, write()))
             case events.Audit(refs):
-                self._ask(lambda: events.Audited(refs, self._blobs.repair(refs, deep=True)))
+                self._ask(lambda: events.Audited(refs, find_lost(self._blobs, refs, self.stored)))
             case events.AuditPrevious(digests, overdue):
                 audit = partial(plan_without_lost_blobs, self.run, self._ledger, self._blobs, digests)
                 self._ask(lambda: events.PreviousAudited(instruction, audit(overdue=overdue)))

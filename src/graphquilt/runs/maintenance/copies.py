@@ -9,7 +9,7 @@ from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord, State
-from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
 
 SHORT_PING_SECONDS: Final = 1.0
 LONG_PING_SECONDS: Final = 10.0
@@ -46,6 +46,19 @@ def short_of_copies(blobs: Blobs, refs: list[BlobRef], *, quick: bool = False) -
     """The blobs that have too few copies. This asks the stores what they have, and reads no data."""
     copies = blobs.audit(refs, deep=False, quick=quick)
     return [ref for ref, found in zip(refs, copies, strict=True) if found < blobs.copies]
+
+
+def find_lost(blobs: Blobs, suspects: list[BlobRef], stored: Callable[[], list[BlobRef]]) -> list[BlobRef]:
+    """Repair the blobs that a task could not read, and return those that have no sound copy.
+
+    Whatever destroyed one blob of scratch has probably destroyed others, so all that the run has `stored` is
+    then looked for. Otherwise each loss would be found only after the one before it had been made good.
+    """
+    lost = blobs.repair(suspects, deep=True)
+    if any(is_scratch(ref.space) for ref in lost):
+        others = [ref for ref in set(stored()).difference(suspects) if is_scratch(ref.space)]
+        lost += [ref for ref, found in zip(others, blobs.audit(others, deep=False), strict=True) if not found]
+    return lost
 
 
 class Inventory:
