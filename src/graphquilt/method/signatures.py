@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from graphquilt.kernels.columns import F32, I32, I64, U8, Mask, Width
 from graphquilt.kernels.compiling import inline, kernel
+from graphquilt.kernels.grouping import take
 from graphquilt.kernels.randomness import mix
 from graphquilt.kernels.simd import prefetch_item
 
@@ -40,13 +41,13 @@ def _signature(bits: int) -> int:
     return signature
 
 
-@kernel("u4[:, ::1](i8[::1], i8[::1], i8[::1], i4[::1], i4[::1])")
-def _sign_ends(sources: I64, targets: I64, seeds: I64, relations: I32, weights: I32) -> NDArray[np.uint32]:
-    signatures = np.empty((2, len(relations)), np.uint32)
-    for edge in range(len(relations)):
-        octave = weights[edge] >> 23
-        bits = mix(mix(seeds[np.uint32(relations[edge])] + octave, sources[edge]), targets[edge])
-        signatures[0, edge], signatures[1, edge] = _signature(bits), _signature(mix(bits, 1))
+@kernel("u4[:, ::1](i8[::1], i8[::1], i8[::1])")
+def _sign_ends(seeds: I64, sources: I64, targets: I64) -> NDArray[np.uint32]:
+    signatures = np.empty((2, len(seeds)), np.uint32)
+    of_sources, of_targets = signatures[0], signatures[1]
+    for edge in range(len(seeds)):
+        bits = mix(mix(seeds[edge], sources[edge]), targets[edge])
+        of_sources[edge], of_targets[edge] = _signature(bits), _signature(mix(bits, 1))
     return signatures
 
 
@@ -55,7 +56,9 @@ def sign(ends: I32, hashes: I64, seeds: I64, relations: I32, weights: F32, nodes
 
     `seeds` are of the relations' names. An edge whose weight has doubled or halved counts as another edge.
     """
-    parts = _sign_ends(hashes[0], hashes[1], seeds, relations, weights.view(np.int32))
+    seeds = take(seeds, relations)  # A lookup inside the kernel would stop it from using SIMD.
+    seeds += weights.view(np.int32) >> 23
+    parts = _sign_ends(seeds, hashes[0], hashes[1])
     return merge(parts.view(np.uint8).reshape(-1, LANES), ends.ravel(), nodes)
 
 
