@@ -37,6 +37,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Moving data between tasks](exchanges.md) | Shuffles and gathers |
 | [How bytes move between workers and storage nodes](storage-transport.md) | The storage protocol |
 | [From 36 machines to 1,000](scaling.md) | What stops scaling |
+| [Indexing within the cache](indexing-within-the-cache.md) | The speed and the bytes of the steps that every night runs, and the number of shards |
 | [Production's size](production-size.md) | The projection, and the pieces that were measured at full size |
 | [The frame in pieces](the-frame-in-pieces.md) | How the frame and the cut's seeds are spread over the fleet |
 | [Starting a run again under another plan](replanning.md) | What happens when the layout does not suit the graph |

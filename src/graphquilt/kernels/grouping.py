@@ -21,8 +21,9 @@ Values = TypeVar("Values", bound=NDArray[Any])
 _SIZES = ("u1", "u4", "u8")
 _AHEAD = 64
 """Memory is prefetched this many rows before it is needed."""
+_CACHED_BYTES = 1 << 19
 _CACHED_SLOTS = 1 << 14
-"""A hash table of this size stays in the cache, and needs no prefetching."""
+"""An array or a hash table of this size stays in the cache, and needs no prefetching."""
 
 
 @kernel("Tuple((i4[::1], i8[::1]))(i4[::1], i8)")
@@ -60,11 +61,14 @@ def spread(labels: I32, groups: int) -> tuple[I32, I64]:
 
 @kernel(*(f"void({size}[::1], i4[::1], {size}[::1])" for size in _SIZES))
 def _take(values: NDArray[Any], rows: I32, taken: NDArray[Any]) -> None:
-    for at in range(len(rows)):
-        prefetch_item(values, np.uint32(rows[min(at + _AHEAD, len(rows) - 1)]))
-        if np.uint32(rows[at]) >= len(values):
+    unsigned, ahead = rows.view(np.uint32), rows[_AHEAD:].view(np.uint32)
+    prefetched = len(ahead) if values.nbytes > _CACHED_BYTES else 0
+    for at, row in enumerate(unsigned):
+        if at < prefetched:
+            prefetch_item(values, ahead[at])
+        if row >= len(values):
             raise IndexError("a row is out of range")
-        taken[at] = values[np.uint32(rows[at])]
+        taken[at] = values[row]
 
 
 @kernel(*(f"void({size}[::1], i4[::1], {size}[::1])" for size in _SIZES))

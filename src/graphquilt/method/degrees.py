@@ -26,7 +26,9 @@ class Degrees(Columns):
         """
         kinds = int(relations.max(initial=0)) + 1
         # Sorting by blocks of nodes, and by relation within each, keeps the counting within the cache.
-        labels = (ends >> _BLOCK_BITS) * np.int32(kinds) + relations
+        labels = ends >> _BLOCK_BITS
+        labels *= kinds
+        labels += relations
         places, bounds = spread(labels.ravel(), ((node_count >> _BLOCK_BITS) + 1) * kinds)
         counts = np.empty(0, np.int64) if edge_counts is None else scatter(edge_counts, places)
         return cls(*_add_up(scatter(ends.ravel(), places), counts, bounds, kinds, node_count))

@@ -9,21 +9,21 @@ from collections.abc import Sequence
 import numpy as np
 
 from graphquilt.dataflow import Outputs, Replan, Shuffle, Task, step
-from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Weights
+from graphquilt.kernels.columns import I32, I64, Columns
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import bounds_of, inverse, take
 from graphquilt.kernels.keys import Keys, place
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import handles, landmarks, signatures
-from graphquilt.method.arcs import neighbourhoods, sample_hubs
+from graphquilt.method.arcs import neighbourhoods
 from graphquilt.method.degrees import Degrees
-from graphquilt.method.weights import Tempering
 from graphquilt.pipeline.common import Adjacency, Nodes, ShardSize, Signed, is_landmark, locate
 from graphquilt.pipeline.facts import Census
 from graphquilt.pipeline.history import Changes, History, compare_with_last_run, last_run
-from graphquilt.pipeline.holdout import EdgeSample, KnownTargets, SampledEdges, hold_out, spared_edges
+from graphquilt.pipeline.holdout import spared_edges
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.parse import LabelCodes, Labels, SplitEdges, SplitKeys, SplitLabels
+from graphquilt.pipeline.parse import LabelCodes, Labels, SplitKeys
+from graphquilt.pipeline.route import Replies, RoutedArcs
 from graphquilt.pipeline.wanted import ShardNodes, Wanted, number_rows
 from graphquilt.settings import Frozen
 
@@ -37,15 +37,6 @@ _LEAST_LIKENESS = 0.5
 class NodeCounts(Frozen):
     by_type_code: list[int]
     changes: Changes
-
-
-class Replies(Columns):
-    local_handles: I64
-    """Handles that have the rank in place of the number, since the split knows which shard replied."""
-    can_spare: Mask
-    """Whether the node has sampled edges that may be held out."""
-    stale: Mask
-    """Whether the node is trained tonight, and so needs its arcs."""
 
 
 class Numbered(Outputs):
@@ -150,88 +141,6 @@ def _reason_for_a_full_night(task: Task, changes: Changes) -> str | None:
     if changes.agreeing_lanes < _LEAST_LIKENESS * signatures.LANES * changes.nodes:
         return "most of its edges have changed"
     return None
-
-
-class RoutedArcs(Columns):
-    tail_ranks: I32
-    head_handles: I64
-    relations: I32
-    """Twice the relation's code, plus 1 if the arc runs from the edge's target to its source."""
-    weights: Weights
-
-
-class Routed(Outputs):
-    arcs: Shuffle[RoutedArcs]
-    sampled: SampledEdges
-    known: Shuffle[KnownTargets]
-
-
-@step("index", per="split")
-def route(
-    task: Task,
-    edges: SplitEdges,
-    sample: EdgeSample,
-    replies: Shuffle[Replies],
-    own: SplitLabels,
-    labels: Labels,
-) -> Routed:
-    """Set the held-out edges aside, and send the others on to be trained."""
-    shape, stale = layout(task.spec), replies.rows.stale
-    shard_of_key = np.arange(shape.shards).repeat(np.diff(replies.bounds))
-    nodes = handles.in_shard(replies.rows.local_handles, shard_of_key, shape.shards)
-    code_of = {name: code for code, name in enumerate(labels.relations_with_edges)}
-    relations = take(np.array([code_of.get(name, -1) for name in own.relations], np.int32), edges.relations)
-    sources, targets, can_spare = edges.sources, edges.targets, replies.rows.can_spare
-    holdout = hold_out(sample, sources, relations, targets, nodes, can_spare, shape.scorers)
-
-    wanted = np.flatnonzero(holdout.trained & (take(stale, sources) | take(stale, targets)))
-    relations = relations.take(wanted)
-    weights = _final_weights(task, labels, relations, edges.weights.take(wanted))
-    tails = np.concatenate([sources.take(wanted), targets.take(wanted)])
-    arcs = _send_arcs(task, tails, relations, weights, nodes, stale)
-    return Routed(arcs, holdout.sampled, holdout.known)
-
-
-def _final_weights(task: Task, labels: Labels, relations: I32, weights: F32) -> F32:
-    """The weights tempered, unless the settings say otherwise, and then times their relations' factors."""
-    settings, names = task.spec.settings, labels.relations_with_edges
-    if settings.weights == "tempered" and names:
-        weights = Tempering.of([labels.relations[name] for name in names]).apply(relations, weights)
-    if not settings.relation_weights:
-        return weights
-    factors, limits = (
-        np.array([settings.relation_weights.get(name, 1.0) for name in names]),
-        np.finfo(np.float32),
-    )
-    return np.asarray((weights * factors.take(relations)).clip(limits.tiny, limits.max), np.float32)
-
-
-def _send_arcs(
-    task: Task, tails: I32, relations: I32, weights: F32, nodes: I64, stale: Mask
-) -> Shuffle[RoutedArcs]:
-    """Send each edge, as an arc, to the shard of each end that is stale. A hub gets only a sample.
-
-    `tails` has every edge's source, and then every edge's target.
-    """
-    count, seed = layout(task.spec).shards, derive(task.spec.settings.seed, "route", task.index)
-    relations, weights = np.concatenate([2 * relations, 2 * relations + 1]), np.tile(weights, 2)
-    weights *= take(stale, tails)
-    weights = sample_hubs(tails, relations, weights, handles.degrees(nodes), seed)
-    sent = np.flatnonzero(weights > 0)
-    shards, ranks, heads = _address(take(nodes, tails), sent, count.bit_length() - 1)
-    return Shuffle.by(RoutedArcs(ranks, heads, relations.take(sent), weights.take(sent)), shards, count)
-
-
-@kernel("Tuple((i4[::1], i4[::1], i8[::1]))(i8[::1], i8[::1], i8)")
-def _address(tails: I64, arcs: I64, shard_bits: int) -> tuple[I32, I32, I64]:
-    """For some arcs: the tail's shard, its rank there, and the head, which is the reverse arc's tail."""
-    shards, ranks, heads = np.empty(len(arcs), np.int32), np.empty(len(arcs), np.int32), np.empty_like(arcs)
-    edges = len(tails) // 2
-    for at, arc in enumerate(arcs):
-        number = tails[arc] >> handles.NUMBER_SHIFT
-        shards[at], ranks[at] = number & (1 << shard_bits) - 1, number >> shard_bits
-        heads[at] = tails[arc + edges if arc < edges else arc - edges]
-    return shards, ranks, heads
 
 
 class Cooccurrences(Columns):

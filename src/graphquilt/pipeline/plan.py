@@ -12,13 +12,14 @@ from graphquilt.pipeline import refresh
 from graphquilt.pipeline.cut import ROUNDS, announce, assign, first_vote, price, vote
 from graphquilt.pipeline.frame import link
 from graphquilt.pipeline.frame_plan import embed_landmarks
-from graphquilt.pipeline.index import Numbered, Routed, census, collect, number, route
+from graphquilt.pipeline.index import Numbered, census, collect, number
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.neighbours import address, find_neighbours
 from graphquilt.pipeline.pack import pack
 from graphquilt.pipeline.parse import Labels, list_labels, parse
 from graphquilt.pipeline.publish import Published, list_contents, publish, write_manifest
 from graphquilt.pipeline.questions import Chosen, choose_questions
+from graphquilt.pipeline.route import Routed, route
 from graphquilt.pipeline.scoring import rank_targets, score
 from graphquilt.pipeline.stale_cut import assign_stale, bid_for_stale, recall, review_new_nodes
 from graphquilt.pipeline.stitch import last_stitch, stitch

@@ -21,8 +21,8 @@ from graphquilt.pipeline.common import Adjacency, CoarseVectors, Nodes, ShardSiz
 from graphquilt.pipeline.cut import Bids, Prices, is_hub, sample_bids
 from graphquilt.pipeline.frame import Owners
 from graphquilt.pipeline.history import NEW, History, last_codes
-from graphquilt.pipeline.index import RoutedArcs
 from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.route import RoutedArcs
 from graphquilt.pipeline.wanted import number_rows
 
 _SAMPLED_NODES = 65_536

@@ -1,0 +1,123 @@
+"""Sending a split's edges, as arcs, to the shards of their ends, once those ends have numbers."""
+
+import numpy as np
+
+from graphquilt.dataflow import Outputs, Shuffle, Task, step
+from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Weights
+from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.grouping import take
+from graphquilt.kernels.randomness import derive
+from graphquilt.method import handles
+from graphquilt.method.arcs import sample_hubs
+from graphquilt.method.weights import Tempering
+from graphquilt.pipeline.holdout import EdgeSample, KnownTargets, SampledEdges, hold_out
+from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.parse import Labels, SplitEdges, SplitLabels
+
+
+class Replies(Columns):
+    local_handles: I64
+    """Handles that have the rank in place of the number, since the split knows which shard replied."""
+    can_spare: Mask
+    """Whether the node has sampled edges that may be held out."""
+    stale: Mask
+    """Whether the node is trained tonight, and so needs its arcs."""
+
+
+class RoutedArcs(Columns):
+    tail_ranks: I32
+    head_handles: I64
+    relations: I32
+    """Twice the relation's code, plus 1 if the arc runs from the edge's target to its source."""
+    weights: Weights
+
+
+class Routed(Outputs):
+    arcs: Shuffle[RoutedArcs]
+    sampled: SampledEdges
+    known: Shuffle[KnownTargets]
+
+
+@step("index", per="split")
+def route(
+    task: Task,
+    edges: SplitEdges,
+    sample: EdgeSample,
+    replies: Shuffle[Replies],
+    own: SplitLabels,
+    labels: Labels,
+) -> Routed:
+    """Set the held-out edges aside, and send each other edge to the shard of each end that is stale.
+
+    A hub gets only a sample of its arcs.
+    """
+    shape, sources, targets = layout(task.spec), edges.sources, edges.targets
+    shard_of_key = np.arange(shape.shards).repeat(np.diff(replies.bounds))
+    nodes = handles.in_shard(replies.rows.local_handles, shard_of_key, shape.shards)
+    code_of = {name: code for code, name in enumerate(labels.relations_with_edges)}
+    relations = take(np.array([code_of.get(name, -1) for name in own.relations], np.int32), edges.relations)
+    holdout = hold_out(sample, sources, relations, targets, nodes, replies.rows.can_spare, shape.scorers)
+
+    weights = _final_weights(task, labels, relations, edges.weights)
+    tails, relations, weights = _arcs(
+        sources, targets, relations, weights, holdout.trained, replies.rows.stale
+    )
+    seed = derive(task.spec.settings.seed, "route", task.index)
+    weights = sample_hubs(tails, relations, weights, handles.degrees(nodes), seed)
+    shards, arcs = _address(take(nodes, tails), relations, weights, shape.shards.bit_length() - 1)
+    return Routed(Shuffle.by(RoutedArcs(*arcs), shards, shape.shards), holdout.sampled, holdout.known)
+
+
+def _final_weights(task: Task, labels: Labels, relations: I32, weights: F32) -> F32:
+    """The weights tempered, unless the settings say otherwise, and then times their relations' factors."""
+    settings, names = task.spec.settings, labels.relations_with_edges
+    if settings.weights == "tempered" and names:
+        weights = Tempering.of([labels.relations[name] for name in names]).apply(relations, weights)
+    if not settings.relation_weights:
+        return weights
+    factors, limits = (
+        np.array([settings.relation_weights.get(name, 1.0) for name in names]),
+        np.finfo(np.float32),
+    )
+    return np.asarray((weights * factors.take(relations)).clip(limits.tiny, limits.max), np.float32)
+
+
+@kernel("Tuple((i4[::1], i4[::1], f4[::1]))(i4[::1], i4[::1], i4[::1], f4[::1], b1[::1], b1[::1])")
+def _arcs(
+    sources: I32, targets: I32, relations: I32, weights: F32, trained: Mask, stale: Mask
+) -> tuple[I32, I32, F32]:
+    """The tails, relations and weights of the arcs of the trained edges that have a stale end.
+
+    First come the arcs from their sources, and then those from their targets. If a tail is not stale, its arc
+    weighs nothing.
+    """
+    wanted, count = np.empty(len(sources), np.uint32), 0
+    for edge in range(len(sources)):
+        wanted[count] = edge  # A branch here would often be mispredicted.
+        count += trained[edge] & (stale[np.uint32(sources[edge])] | stale[np.uint32(targets[edge])])
+    tails, kinds = np.empty((2, count), np.int32), np.empty((2, count), np.int32)
+    masses = np.empty((2, count), np.float32)
+    for way, ends in enumerate((sources, targets)):
+        for at, row in enumerate(wanted[:count]):
+            tails[way, at], kinds[way, at] = ends[row], 2 * relations[row] + way
+            masses[way, at] = weights[row] * stale[np.uint32(ends[row])]
+    return tails.ravel(), kinds.ravel(), masses.ravel()
+
+
+@kernel("Tuple((i4[::1], Tuple((i4[::1], i8[::1], i4[::1], f4[::1]))))(i8[::1], i4[::1], f4[::1], i8)")
+def _address(
+    tails: I64, relations: I32, weights: F32, shard_bits: int
+) -> tuple[I32, tuple[I32, I64, I32, F32]]:
+    """The shard of each arc that has a weight, and the columns of its `RoutedArcs`.
+
+    The tails are handles, in the order of `_arcs`, so an arc's head is the tail in the other half. The
+    relations and the weights are overwritten.
+    """
+    shards, ranks, heads = np.empty_like(relations), np.empty_like(relations), np.empty_like(tails)
+    edges, sent = len(tails) // 2, 0
+    for arc in range(len(tails)):
+        number, weight, at = tails[arc] >> handles.NUMBER_SHIFT, weights[arc], np.uint64(sent)
+        shards[at], ranks[at] = number & (1 << shard_bits) - 1, number >> shard_bits
+        heads[at] = tails[np.uint64(arc + edges if arc < edges else arc - edges)]
+        relations[at], weights[at], sent = relations[arc], weight, sent + (weight > 0)
+    return shards[:sent], (ranks[:sent], heads[:sent], relations[:sent], weights[:sent])
