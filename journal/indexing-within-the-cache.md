@@ -3,7 +3,7 @@
 ## The problem
 
 Every night reads the whole snapshot. Once a continued night trained only its stale nodes, `parse`, `number`, `route`,
-`publish` and the scoring were most of what was left. Decoding Parquet took about 35 ns an edge, and `parse` took over 400.
+`publish` and the scoring were most of what was left. Decoding Parquet took about 35 ns an edge, and `parse` took 350 to 700.
 
 Small graphs hide the cause. At production's size a split has 4 M rows and nearly every target in it is distinct, so
 every array is tens of megabytes. A profile of such a split, made of the first four files of a market of 40 B edges,
@@ -32,7 +32,17 @@ CPU seconds of one warm task, in one process with a folder for storage. The mach
 old and new ran at the same time, and a figure can move by a fifth. Both had huge pages and kept their heaps. The
 old code is ba1269f, which does not yet sign edges.
 
-TABLE
+| Task, the median of three | Old | New |
+|---|---|---|
+| `parse`, 4 M rows of the market of 40 B edges, for 4,096 shards | 1.38 | 0.83 |
+| ... with string ids | 3.54 | 1.57 |
+| `number`, a shard of 10 M edges, from 400 splits | 1.08 | 0.82 |
+| `route`, 4 M rows | 0.84 | 0.35 |
+| `collect`, a shard of 10 M edges | 3.32 | 1.43 |
+| `publish`, 740,000 nodes | 1.21 | 0.66 |
+| `rank_targets`, the same | 0.52 | 0.45 |
+
+`number` and the scoring gained little. At that rate the scoring of 2.1 B nodes is under 2 s on 1,000 cores.
 
 | Bytes for each edge | Old | New |
 |---|---|---|
