@@ -18,7 +18,7 @@ def embed(folder, last=None, *, night=0, graph_seed=0, edges=300_000, **settings
     graph = folder / f"graph-{graph_seed}-{night}-{edges}"
     if not graph.exists():
         write_graph(graph, Recipe(edges=edges, night=night, seed=graph_seed), threads=1)
-    settings = {"partitions": PARTITIONS, "task_memory_gib": 0.08} | settings
+    settings = {"partitions": PARTITIONS, "task_memory_gib": 0.04} | settings
     done = run(*prepare(graph, folder / "blobs", last and last.manifest, **settings))
     return done, pq.read_table(graph / "truth/labels.parquet")
 
@@ -92,7 +92,7 @@ def test_most_nodes_stay_in_their_partition(folder, first):
 
 
 @pytest.mark.parametrize(
-    "change", [{"partitions": 1}, {"partitions": 7}, {"task_memory_gib": 0.02}, {"task_memory_gib": 2}]
+    "change", [{"partitions": 1}, {"partitions": 7}, {"task_memory_gib": 0.01}, {"task_memory_gib": 2}]
 )
 def test_a_run_continues_one_that_was_divided_otherwise(folder, first, change):
     tonight, labels = embed(folder, first, night=1, **change)
