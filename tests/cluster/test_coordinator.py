@@ -1,15 +1,21 @@
 """Runs of the toy pipeline on a real cluster, while its nodes fail."""
 
+import asyncio
 import signal
 import socket
 import ssl
 from contextlib import closing, suppress
+from unittest.mock import Mock
 
 import psutil
 import pytest
 
+from graphquilt.cluster.dask_engine.engine import dask_engine
+from graphquilt.cluster.dask_engine.task_worker import working_for
+from graphquilt.cluster.task_processes.process_pool import ProcessPool
 from graphquilt.home import Port
 from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.maintenance import repair
 from graphquilt.runs.maintenance.copies import verify
 from tests.local_cluster import eventually
 from tests.runs import toy
@@ -152,6 +158,23 @@ def test_lost_copies_are_repaired_and_too_few_stores_are_waited_for(cli, cluster
     assert cli.status()["digest"] == DIGEST
     assert train_starts(cli) == starts
     cli.call("verify")
+
+
+def test_workers_make_the_copies_of_a_large_repair(cli, cluster, monkeypatch):
+    async def repair_without_the_leader(refs, pool):
+        async with dask_engine() as engine, working_for(engine.address, pool, "toy", name="w", slots=1):
+            await pool.warm()
+            await asyncio.to_thread(repair.Repairer(Mock(), engine).repair, refs)
+        pool.close_idle()
+
+    monkeypatch.setattr(repair, "BYTES_PER_WORKER", 1)
+    monkeypatch.setattr(repair, "SETUP_SECONDS", 120)
+    with closing(cli.home.blobs()) as blobs, closing(ProcessPool(cli.home.path, "worker-0")) as pool:
+        refs = [blobs.put_sections("mine", [b"precious"], place) for place in range(6)]
+        cluster.kill("store-0")
+        assert min(blobs.audit(refs, deep=False)) == 1
+        asyncio.run(repair_without_the_leader(refs, pool))
+        assert set(blobs.audit(refs, deep=True)) == {2}
 
 
 def test_the_scrub_repairs_corrupt_copies(cli, cluster, gate):

@@ -9,7 +9,7 @@ from graphquilt.cluster.dask_engine import task_worker
 from graphquilt.cluster.dask_engine.engine import dask_engine
 from graphquilt.cluster.dask_engine.task_worker import TaskWorker
 from graphquilt.errors import UnavailableError
-from graphquilt.runs.scheduling.events import Joined, Orphan
+from graphquilt.runs.scheduling.events import Joined, Orphan, Reported
 from graphquilt.runs.task_requests import LATE
 from tests.runs.bench import Bench, step
 
@@ -80,6 +80,24 @@ def test_attempts_at_other_work_are_killed_and_never_offered():
         async with after_a_change_of_leader() as (_, new, pool):
             assert await roll_call(new, "replanned work") == Joined("w", 2, "toy", [], [])
             await until(pool.answers[1].cancelled)
+
+    asyncio.run(scenario())
+
+
+def test_a_queued_task_waits_for_a_slot_and_every_outcome_arrives():
+    async def scenario():
+        async with after_a_change_of_leader() as (_, new, pool):
+            heard = []
+            async with new.listening("work", heard.append):
+                await until(lambda: heard)
+                new.submit([FIRST._replace(attempt=number) for number in (1, 2, 3)])
+                for started in (3, 4, 5):
+                    await until(lambda started=started: len(pool.answers) >= started)
+                    assert len(pool.answers) == started
+                    pool.answers[-1].set_result(OUTCOME)
+                await until(
+                    lambda: [event.attempt for event in heard if isinstance(event, Reported)] == [1, 2, 3]
+                )
 
     asyncio.run(scenario())
 

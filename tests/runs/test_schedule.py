@@ -1,5 +1,7 @@
 """The schedule's behaviour, with each race written out as an ordered list of events."""
 
+import pytest
+
 from graphquilt.dataflow.tasks import Output, Result
 from graphquilt.runs.records import Receipt, TaskId
 from graphquilt.runs.scheduling import schedule as limits
@@ -54,6 +56,18 @@ def test_a_wide_step_is_read_through_its_step_index():
     bench.tell(StepIndexWritten("x", ref("step_indexes")))
     request = bench.latest("y").request
     assert (request.every, request.step_indexes) == ({}, {"x": ref("step_indexes")})
+
+
+@pytest.mark.parametrize(
+    ("name", "seconds", "under_way"), [("x", 0.1, 8), ("x", 0.4, 4), ("x", 1, 2), ("train", 0.1, 2)]
+)
+def test_only_short_tasks_are_queued_on_a_worker_and_never_partitions(name, seconds, under_way):
+    bench, cost = Bench(step(name, 200), workers=[("a", 2)]), COST.model_copy(update={"seconds": seconds})
+    for finished in range(100):
+        bench.tell(Reported(bench.all(Start)[finished].attempt, TaskSuccess(result=Result(), cost=cost)))
+    assert len(bench.all(Start)) == 100 + under_way
+    bench.tell(Left("a"), Joined("b", 200, "toy"))
+    assert len([start for start in bench.all(Start) if start.worker == "b"]) == 100
 
 
 def test_threaded_tasks_share_only_the_cores_that_would_be_idle():

@@ -5,7 +5,6 @@ chunk holds whole parts. So a node streams any amount in little memory, and a cl
 it landed.
 """
 
-import json
 import resource
 import socket
 import ssl
@@ -13,6 +12,8 @@ import struct
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from typing import Any
+
+from pydantic_core import to_json
 
 WRITER = "graphquilt-node"
 READER = "graphquilt-reader"
@@ -34,7 +35,7 @@ CHUNK_LINE = b"%016x\r\n"
 
 
 def request_body(items: Sequence[object], tail: Sequence[memoryview] = ()) -> memoryview:
-    listing = json.dumps(items, separators=(",", ":")).encode()
+    listing = to_json(items)
     padding = b" " * (-len(listing) % 8)
     return memoryview(b"".join([LENGTH.pack(len(listing) + len(padding)), listing, padding, *tail]))
 

@@ -31,13 +31,9 @@ class Connection:
         self._clock_offsets: deque[float] = deque(maxlen=_CLOCK_READINGS)
 
     def send(self, message: Message, *, urgent: bool = True) -> None:
-        """A message that is not urgent waits for the next one that is, or for `flush`."""
+        """A message that is not urgent waits for the next one that is."""
         self._outbox.append(messages.encode(message))
         if urgent:
-            self._flush.set()
-
-    def flush(self) -> None:
-        if self._outbox:
             self._flush.set()
 
     def peer_time(self) -> float:

@@ -166,7 +166,9 @@ class TaskWorker:
         if self._attempts.pop(start.attempt, None):
             self._finished.append(_Finished(time.monotonic(), start.task, outcome))
             if self._leader:
-                self._leader.connection.send(messages.Done(start.attempt, outcome))
+                # While tasks are waiting for a slot, outcomes are saved up, so that they share a packet.
+                has_waiting = len(self._attempts) > self._about.slots
+                self._leader.connection.send(messages.Done(start.attempt, outcome), urgent=not has_waiting)
 
 
 def _answer_call(caller: _Coordinator, number: int, answer: asyncio.Task[bytes]) -> None:

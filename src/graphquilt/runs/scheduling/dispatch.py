@@ -5,6 +5,7 @@ This is often called speculative execution.
 """
 
 import bisect
+import math
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import Final, Literal
@@ -31,6 +32,13 @@ RACE_BLIND_AT_LEAST: Final = 4
 THIRD_ATTEMPT_SECONDS: Final = 60.0
 """How long a second attempt must run before it is raced too. There is never a fourth attempt."""
 
+SHORT_TASK_SECONDS: Final = 0.5
+"""Tasks that take less than this are queued on the workers, so that slots do not wait for the leader."""
+QUEUED_SECONDS: Final = 0.25
+"""How much work is queued for each slot: at least one task, and at most `MOST_QUEUED`."""
+MOST_QUEUED: Final = 3
+SHORT_TASK_SAMPLES: Final = 64
+
 
 class Dispatcher:
     def __init__(
@@ -53,6 +61,8 @@ class Dispatcher:
         self._postponed: dict[TaskId, float] = {}
         self._retries: dict[TaskId, None] = {}
         """Tasks that failed. They start before all others, on a worker that `Blame` chooses."""
+        self._finishers: dict[str, None] = {}
+        """The workers that have finished a task since the last `dispatch`."""
         self.slow = SlowMachines()
 
     def enqueue(self, task: TaskId) -> None:
@@ -80,7 +90,8 @@ class Dispatcher:
                 if attempt.worker == machine:
                     self.retry(attempt.task)
 
-    def measured(self, step: str, seconds: float) -> None:
+    def measured(self, step: str, worker: str, seconds: float) -> None:
+        self._finishers[worker] = None
         bisect.insort(self._seconds[step], seconds)
 
     def restore(self, step: str, sorted_seconds: list[float]) -> None:
@@ -106,12 +117,39 @@ class Dispatcher:
         open_steps = self._open_steps()
         for state in open_steps:
             for worker, number in self._pairings(state):
-                del state.queue[number]
-                if not state.is_ready(number):
-                    continue
-                task = TaskId(state.step.name, number, state.due[number])
-                if not (self._awaits_retry(task) or self._workers.counted_on(task)):
-                    self._start("started", task, worker, self._threads(state, worker, open_steps), now)
+                self._start_queued(state, number, worker, open_steps, now)
+        if open_steps and not self._retries:
+            self._queue_ahead(open_steps[0], now)
+        self._finishers.clear()
+
+    def _start_queued(
+        self, state: StepState, number: int, worker: str, open_steps: Sequence[StepState], now: float
+    ) -> None:
+        del state.queue[number]
+        if state.is_ready(number):
+            task = TaskId(state.step.name, number, state.due[number])
+            if not (self._awaits_retry(task) or self._workers.counted_on(task)):
+                self._start("started", task, worker, self._threads(state, worker, open_steps), now)
+
+    def _queue_ahead(self, state: StepState, now: float) -> None:
+        """Give more short tasks than they have slots to the workers that have just finished some.
+
+        The last tasks of a step are left for the slots that fall idle first. A partition is never queued,
+        since its request would expire.
+        """
+        seconds = self._seconds[state.step.name]
+        if len(seconds) < SHORT_TASK_SAMPLES or state.step.name == PARTITION_STEP or state.step.threaded:
+            return
+        if (median := seconds[len(seconds) // 2]) >= SHORT_TASK_SECONDS:
+            return
+        depth = math.ceil(QUEUED_SECONDS / max(median, QUEUED_SECONDS / MOST_QUEUED))
+        last_tasks = len(self._workers.attempts) / (1 + depth)
+        for worker in self._finishers:
+            while len(state.queue) > last_tasks and self._workers.may_queue(worker, depth):
+                number = self._local_task(state, worker) if self._first_places else next(iter(state.queue))
+                if number is None:
+                    break
+                self._start_queued(state, number, worker, (), now)
 
     def race(self, now: float) -> None:
         """Use the slots that are still free for duplicate attempts at stragglers, oldest first."""

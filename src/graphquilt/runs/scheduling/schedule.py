@@ -249,7 +249,7 @@ class Schedule:
 
     def _accept(self, receipt: Receipt) -> None:
         self._finished_on.setdefault(receipt.task, receipt.worker)
-        self._dispatcher.measured(receipt.task.step, receipt.cost.seconds)
+        self._dispatcher.measured(receipt.task.step, receipt.worker, receipt.cost.seconds)
         if receipt.result.refusal is not None:
             self._end(End("refused", receipt.result.refusal, RefusedError.exit_code))
         elif freed := self.backlog.finish(receipt.task, receipt.result):

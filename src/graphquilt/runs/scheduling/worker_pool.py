@@ -98,6 +98,12 @@ class WorkerPool:
     def slots(self) -> int:
         return sum(worker.slots for worker in self._workers.values())
 
+    def may_queue(self, name: str, depth: int) -> bool:
+        """Whether this worker can be given tasks, and has fewer than `depth` waiting for each slot."""
+        worker = self._workers.get(name)
+        is_fit = name not in self._resting and name not in self.avoided
+        return bool(worker and is_fit and -worker.free < depth * worker.slots)
+
     def idle_workers(self) -> int:
         return sum(map(len, self._idle.values()))
 
