@@ -40,8 +40,8 @@ def no_training_alone() -> AbstractContextManager[Any]:
 
 
 def steps_a_round(count: int) -> AbstractContextManager[Any]:
-    effort = count / len(schedules.with_neighbours().steps)
-    return patch.object(schedules, "with_neighbours", return_value=schedules.with_neighbours(effort))
+    schedule = schedules.brief_night(count / len(schedules.brief_night(effort=1).steps))
+    return patch.multiple(schedules, early_stitch=lambda: schedule, last_stitch=lambda: schedule)
 
 
 def no_rotation() -> AbstractContextManager[Any]:

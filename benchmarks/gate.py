@@ -26,13 +26,13 @@ from graphquilt.dataflow import Table
 from graphquilt.dataflow.tasks import Result
 from graphquilt.dataflow.transport import read_shuffle
 from graphquilt.kernels import fixed_point, quantization
-from graphquilt.kernels.columns import F32, I8, I32, U8
+from graphquilt.kernels.columns import F32, I8, I32
 from graphquilt.kernels.linalg import multiply, row_dots, svd, unit
 from graphquilt.method import gate, starts, training
 from graphquilt.method.model import Model
 from graphquilt.method.subgraph import Anchors, Subgraph
 from graphquilt.pipeline import attempts
-from graphquilt.pipeline.common import Embedding, Vectors
+from graphquilt.pipeline.common import CoarseVectors, Embedding
 from graphquilt.settings import DIMENSION
 
 Damage = Callable[[], AbstractContextManager[Any]]
@@ -42,10 +42,9 @@ def after_training(spoil: Callable[[Subgraph, F32], None]) -> Damage:
     align = gate.align
 
     def spoiled(piece: Subgraph, model: Model, *rest: Any) -> gate.Alignment:
-        spoil(piece, model.vectors)
-        fixed_point.set_rows(
-            model.table, np.arange(piece.size, dtype=np.int32), unit(np.nan_to_num(model.vectors))
-        )
+        rows = np.arange(piece.size, dtype=np.int32)
+        spoil(piece, vectors := model.vectors(rows))
+        model.set(rows, vectors)
         return align(piece, model, *rest)
 
     return lambda: mock.patch.object(gate, "align", spoiled)
@@ -132,18 +131,19 @@ def first_error(packed: Run, partition: int) -> float:
     return _first_attempt(packed, partition).facts["errors"][0]
 
 
-def _saved_codes(done: Run, result: Result) -> U8:
+def _saved_vectors(done: Run, result: Result) -> F32:
     saved = result.blobs["vectors"]
-    if not done.spec.is_brief:
-        return Table(done.blobs, [saved], Vectors).read().codes
-    parts = (read_shuffle(done.blobs, Embedding, [saved], shard) for shard in range(saved.count))
-    return np.concatenate([part.rows.codes for part in parts])
+    if done.spec.is_brief:
+        parts = (read_shuffle(done.blobs, Embedding, [saved], shard) for shard in range(saved.count))
+        return quantization.decode(np.concatenate([part.rows.codes for part in parts]))
+    table, rows = fixed_point.empty_table(saved.count), np.arange(saved.count, dtype=np.int32)
+    fixed_point.set_from_coarse(table, rows, Table(done.blobs, [saved], CoarseVectors).read().codes)
+    return fixed_point.as_floats(table)
 
 
 def mean_cosine(done: Run, one: Result, other: Result) -> float:
     """Between two saved versions of a partition."""
-    codes = (_saved_codes(done, each) for each in (one, other))
-    return float(row_dots(*(unit(quantization.decode(each)) for each in codes)).mean())
+    return float(row_dots(*(unit(_saved_vectors(done, each)) for each in (one, other))).mean())
 
 
 def _trial(graph: Path, settings: dict[str, Any], night: int, broken: int) -> dict[str, list[Any]]:

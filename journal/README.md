@@ -16,6 +16,7 @@ written, so the older ones describe code that has since changed, in words that h
 | Entry | What it decides |
 |---|---|
 | [The contrastive trainer](the-contrastive-trainer.md) | Today's loss, negatives, stitch and weights |
+| [A cheaper trainer](a-cheaper-trainer.md) | Its 8-bit state, its schedules, and two bits in the early stitches |
 | [Measuring the contrastive trainer](measuring-the-contrastive-trainer.md) | Its scores from outside, with weights, and without each of its parts |
 | [Publishing a bias and a degree](bias-and-degrees.md) | How popularity is put back, also inside a search |
 | [A run scores itself](a-run-scores-itself.md) | Holding out edges without a leak, night after night |

@@ -11,8 +11,9 @@ from graphquilt.kernels.softmax import push_away
 from graphquilt.method import handles, training
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.bias import TEMPERATURE
+from graphquilt.method.clusters import similar_rows
 from graphquilt.method.model import Model, Objective
-from graphquilt.method.negatives import Pool, Population, Sampler, Target
+from graphquilt.method.negatives import Population, Sampler, without_repeats
 from graphquilt.method.schedules import Schedule, Step
 
 
@@ -55,18 +56,42 @@ def test_a_table_keeps_directions_and_knows_a_missing_vector():
     assert not coarse[-1].any()
 
 
+def test_rough_codes_keep_a_vector_s_dot_product_with_itself_and_a_table_coarsens_without_bias():
+    vectors, rows = unit(random_vectors(0, np.arange(2000))), np.arange(2000, dtype=np.int32)
+    vectors = unit(vectors @ np.linalg.qr(random_vectors(1, np.arange(128)))[0])
+    table, coarse, rough = fixed_point.table_of(vectors), *(fixed_point.empty_table(2000) for _ in range(2))
+    fixed_point.set_from_coarse(coarse, rows, fixed_point.as_coarse(table))
+    fixed_point.set_from_rough(rough, rows, quantization.roughen(fixed_point.as_coarse(table)))
+    for copy, error in (coarse, 0.12), (rough, 0.38):
+        assert np.linalg.norm(fixed_point.as_floats(copy) - vectors, axis=1).mean() < error
+        assert (fixed_point.as_floats(copy) * vectors).sum(axis=1).mean() == pytest.approx(1, abs=0.02)
+        assert abs((copy - table.astype(float)).mean()) < 0.1
+
+
 def test_drawn_negatives_give_an_unbiased_estimate_of_a_sum_over_all_nodes():
-    random = np.random.default_rng(0)
-    masses, values = random.pareto(2, 3000).astype(np.float32) + 0.1, random.random(3000)
-    masses /= masses.sum()
+    random, everyone = np.random.default_rng(0), np.arange(3000, dtype=np.int32)
+    nodes = handles.make(np.arange(3000), everyone * 0, (5 * random.pareto(2, 3000)).astype(np.int64))
+    masses, values = handles.mass(nodes) / handles.mass(nodes).sum(), random.random(3000)
     values[:200] *= 30  # The cluster's neighbours are the nodes that matter most.
-    local = Pool.of(np.arange(200, dtype="i4"), random.random(200))
-    sampler = Sampler([Pool.of(np.arange(3000, dtype="i4"), masses)], masses, 3000, negatives=128)
-    draws = [sampler.draw(Target(0, np.ones(1, np.float32), 1.0, local), 1e6, seed) for seed in range(300)]
+    arcs = Arcs(np.array([0, 200]), everyone[:200], random.dirichlet(np.ones(200)).astype(np.float32))
+    population = Population.of(nodes, everyone, np.ones(3000, np.float32))
+    drawn = Sampler(nodes, population, Schedule([Step(1)] * 300, negatives=128)).draw(arcs, seed=0)
+    draws = list(map(without_repeats, drawn.rows, drawn.weights))
     assert all((np.diff(rows) > 0).all() for rows, _ in draws)
     assert np.mean([weights @ values[rows] for rows, weights in draws]) == pytest.approx(
         masses @ values, rel=0.02
     )
+
+
+@pytest.mark.parametrize("is_varied", [True, False])
+def test_clusters_hold_each_row_once_with_others_of_its_type_and_clump(is_varied):
+    table, rows = fixed_point.table_of(clumped(45_000)) * is_varied, np.arange(0, 45_000, 2, dtype=np.int32)
+    types = (np.arange(45_000) % 3 == 0).astype(np.uint8)
+    clusters = list(similar_rows(table, rows, types, seed=0))
+    assert np.array_equal(np.sort(np.concatenate(clusters)), rows)
+    assert all(900 < len(each) <= 1024 and (np.diff(each) > 0).all() for each in clusters)
+    assert all(len(set(types[each])) == 1 for each in clusters)
+    assert not is_varied or np.mean([np.bincount(each % 5).max() / len(each) for each in clusters]) > 0.7
 
 
 def objective_of(count, types=1):
@@ -81,6 +106,7 @@ def objective_of(count, types=1):
 def test_a_step_follows_the_formula():
     objective, start, everyone = objective_of(300), clumped(300), np.arange(300)
     model, arcs = Model.of(start), objective.arcs
+    start = fixed_point.as_floats(model.table)
     training.train(model, objective, Schedule([Step(0.5)], negatives=16_384), seed=0, threads=1)
     pull = np.zeros((300, 128))
     np.add.at(pull, arcs.tails(), arcs.weights[:, None] * start[arcs.heads])
@@ -90,18 +116,21 @@ def test_a_step_follows_the_formula():
     confidence = degrees / (degrees + 4)
     gradient = pull - confidence[:, None] * push
     across = gradient - (gradient * start).sum(axis=1, keepdims=True) * start
-    assert np.linalg.norm(model.vectors - unit((start + 0.5 * across).astype("f4")), axis=1).max() < 0.015
+    assert (
+        np.linalg.norm(model.vectors(everyone) - unit((start + 0.5 * across).astype("f4")), axis=1).max()
+        < 0.02
+    )
     assert model.log_z == pytest.approx(confidence * logs, abs=0.05)
 
 
 def test_training_finds_communities_and_leaves_slow_rows_alone():
     model, speeds = Model.of(random_vectors(0, np.arange(10_000))), np.ones(10_000, np.float32)
-    speeds[5], before = 0, model.vectors[5].copy()
+    speeds[5], before = 0, model.table[5].copy()
     training.train(model, objective_of(10_000, types=3), Schedule([Step(1)] * 20, 256), 1, 1, speeds)
-    asking = np.arange(0, 10_000, 37)
-    nearest = np.argsort(model.vectors[asking] @ model.vectors.T)[:, -2]
+    asking, vectors = np.arange(0, 10_000, 37), fixed_point.as_floats(model.table)
+    nearest = np.argsort(vectors[asking] @ vectors.T)[:, -2]
     assert np.mean(nearest // 100 == asking // 100) > 0.9
-    assert (model.vectors[5] == before).all()
+    assert (model.table[5] == before).all()
 
 
 @pytest.fixture
@@ -126,7 +155,7 @@ def test_an_error_in_one_thread_ends_them_all(in_waves, monkeypatch):
         if 0 in rows:
             raise MemoryError
 
-    monkeypatch.setattr(training, "push_away", fail_for_one_cluster)
+    monkeypatch.setattr(training, "_descend", fail_for_one_cluster)
     with pytest.raises(MemoryError):
         training.train(
             Model.of(clumped(9000)), objective_of(9000), Schedule([Step(1)], 64), seed=1, threads=3

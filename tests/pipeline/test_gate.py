@@ -10,7 +10,7 @@ from benchmarks.gate import DAMAGES, MISHAPS, after_training, first_error, mean_
 from benchmarks.inprocess import run
 from benchmarks.shapes import SHAPES, communities, dense_noise, edge_table, noise, star
 from graphquilt.dataflow.tasks import Result
-from graphquilt.method import gate
+from graphquilt.method import gate, schedules
 from graphquilt.pipeline import attempts
 from graphquilt.settings import RunSettings
 from tests.pipeline.embedding import by_id, embed, nearest
@@ -156,6 +156,15 @@ def test_a_partition_resumed_from_any_checkpoint_ends_in_the_same_bytes(sound, t
     assert bool(segments[-1].refusal) == (threshold == 0)
     for crash in range(len(segments) - 1):
         assert packed.perform("train", 0, segments[crash]) == segments[crash + 1]
+
+
+def test_a_continued_night_that_resumes_from_a_checkpoint_does_not_train_its_new_nodes_again(sound):
+    settings = sound.spec.settings.model_copy(update={"checkpoint_pairs": 1})
+    spec = sound.spec.model_copy(update={"previous": sound.manifest, "settings": settings})
+    tonight = run(spec, sound.blobs, until="assign_stale")
+    with mock.patch.object(schedules, "for_new_nodes", wraps=schedules.for_new_nodes) as for_new_nodes:
+        assert len(segments_of(tonight, 0)) == 4
+    assert for_new_nodes.call_count == 1
 
 
 def test_no_training_is_lost_at_a_checkpoint(sound):

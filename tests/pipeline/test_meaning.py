@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from benchmarks.shapes import communities, edge_table
-from graphquilt.pipeline import train
+from graphquilt.method import stitching
 from tests.pipeline.embedding import by_id, cosines, embed
 
 
@@ -28,7 +28,7 @@ def seam_score(done):
 def test_from_a_random_start_the_seams_collapse_without_the_rotation(tmp_path):
     edges = edge_table(*communities(6000, size=1000, mixing=0.02))
     rotated = embed(tmp_path, edges, partitions=8, start="random", stitches=0)
-    with mock.patch.object(train, "multiply", lambda vectors, _rotation: vectors):
+    with mock.patch.object(stitching, "multiply", lambda vectors, _rotation: vectors):
         unrotated = rotated.again("train")
     assert seam_score(rotated) > 0.7
     assert seam_score(unrotated) == pytest.approx(0.5, abs=0.06)

@@ -1,6 +1,6 @@
 """Tables of unit vectors at one byte a number, all with the same scale.
 
-Training reads every neighbour and every negative from such a table. A row fills exactly two cache lines,
+A model is trained in such a table. A row fills exactly two cache lines,
 and rounding turns it by about a hundredth, which a sum over neighbours averages away.
 """
 
@@ -8,48 +8,89 @@ import numpy as np
 
 from graphquilt.kernels.columns import F32, I8, I32, I64, U8, Mask
 from graphquilt.kernels.compiling import inline, kernel
-from graphquilt.kernels.linalg import empty_rows
+from graphquilt.kernels.linalg import CACHE_LINE, empty_rows, from_cache_line
 from graphquilt.kernels.quantization import LEVELS_PER_UNIT, WIDTH_8, parts
 from graphquilt.kernels.simd import (
     WIDTH,
+    floor,
     fma,
     larger,
     load,
     load_integers,
     prefetch,
+    smaller,
     splat,
     store,
     store_bytes,
+    total,
 )
 from graphquilt.settings import DIMENSION
 
 SCALE = 8 * LEVELS_PER_UNIT
 """What 1 is stored as. It makes the levels of a four-bit code whole numbers, and clips at 5.3 deviations."""
 
-_HALF = DIMENSION // 2
+_HALF, _QUARTER = DIMENSION // 2, DIMENSION // 4
 _ROWS_AHEAD = 128
 """On a busy server a row takes some 400 ns to come from memory, which is time enough to add up 128 others."""
 
 
 @inline
-def _prefetch_row(table: I8, row: int) -> None:
+def prefetch_row(table: I8, row: int) -> None:
     prefetch(table, row, 0)
     prefetch(table, row, _HALF)
 
 
+@inline
+def prefetch_ahead(table: I8, rows: I32, at: int) -> None:
+    """For a loop that has come to rows[at]: start to fetch a row that it will need later."""
+    prefetch_row(table, rows[np.uint64(min(at + _ROWS_AHEAD, len(rows) - 1))])
+
+
 def empty_table(rows: int) -> I8:
     """Rows that are never set are zero, and add nothing to a sum."""
-    table = empty_rows(rows, np.int8)
-    table[:] = 0
+    room = np.zeros(rows * DIMENSION + CACHE_LINE, np.uint8)
+    return from_cache_line(room).view(np.int8).reshape(rows, DIMENSION)
+
+
+def table_of(vectors: F32) -> I8:
+    """The vectors must be no longer than 1."""
+    table = empty_rows(len(vectors), np.int8)
+    set_rows(table, np.arange(len(vectors), dtype=np.int32), vectors)
     return table
 
 
+@kernel("f4[::1](i1[:, ::1])")
+def lengths(table: I8) -> F32:
+    result = np.empty(len(table), np.float32)
+    for row in range(len(table)):
+        squares = splat(0)
+        for k in range(0, DIMENSION, WIDTH):
+            squares = fma(load_integers(table, row, k), load_integers(table, row, k), squares)
+        result[row] = np.sqrt(total(squares)) * np.float32(1 / SCALE)
+    return result
+
+
 def has_vector(table: I8) -> Mask:
-    return np.asarray(table.view(np.int64).any(axis=1))
+    return lengths(table) > 0
+
+
+@inline
+def load_row(vectors: F32, i: int, table: I8, row: int) -> None:
+    """vectors[i] = the vector that table[row] stands for."""
+    for k in range(0, DIMENSION, WIDTH):
+        store(vectors, i, k, splat(1 / SCALE) * load_integers(table, row, k))
+
+
+@kernel("void(i1[:, ::1], f4[:, ::1])")
+def _load_rows(table: I8, vectors: F32) -> None:
+    for row in range(len(table)):
+        load_row(vectors, row, table, row)
 
 
 def as_floats(table: I8) -> F32:
-    return np.multiply(table, np.float32(1 / SCALE), dtype=np.float32)
+    vectors = empty_rows(len(table), np.float32)
+    _load_rows(np.ascontiguousarray(table), vectors)
+    return vectors
 
 
 def as_codes(table: I8) -> U8:
@@ -65,23 +106,38 @@ def from_codes(codes: U8) -> I8:
     return np.ascontiguousarray(parts(codes)[0][:, :DIMENSION])
 
 
+def as_coarse(table: I8) -> U8:
+    """The four-bit codes from which `set_from_coarse` comes nearest to these rows."""
+    coarse = np.empty((len(table), _HALF), np.uint8)
+    _coarsen(table, coarse)
+    return coarse
+
+
+@kernel("void(i1[:, ::1], u1[:, ::1])")
+def _coarsen(table: I8, coarse: U8) -> None:
+    for row in range(len(table)):
+        # A number that lies halfway between two levels goes up in one row, and down in the next.
+        middle = 64 - (row & 1)
+        for k in range(_HALF):
+            low, high = (table[row, k] + middle) >> 3, (table[row, _HALF + k] + middle) >> 3
+            coarse[row, k] = min(max(low, 0), 15) | min(max(high, 0), 15) << 4
+
+
 @kernel("void(i1[:, ::1], i4[::1], f4[:, ::1])")
 def set_rows(table: I8, rows: I32, vectors: F32) -> None:
     """Set rows[i] of the table from vectors[i], which has length 1 or 0."""
     for i, row in enumerate(rows):
-        _prefetch_row(table, rows[min(i + _ROWS_AHEAD, len(rows) - 1)])
+        prefetch_ahead(table, rows, i)
         for k in range(0, DIMENSION, WIDTH):
             raised = larger(fma(load(vectors, i, k), splat(SCALE), splat(128.5)), splat(1))
-            store_bytes(table, row, k, splat(0) - larger(splat(0) - raised, splat(-255)))
-        for k in range(DIMENSION):
-            table[row, k] ^= -128  # Rounding down needed positive numbers, so they were raised by 128.
+            store_bytes(table, row, k, floor(smaller(raised, splat(255))) - splat(128))
 
 
 @kernel("void(i1[:, ::1], i4[::1], u1[:, ::1])")
 def set_from_coarse(table: I8, rows: I32, coarse: U8) -> None:
     """Set rows[i] of the table from the four-bit code coarse[i]. A code of zeros stands for no vector."""
     for i, row in enumerate(rows):
-        _prefetch_row(table, rows[min(i + _ROWS_AHEAD, len(rows) - 1)])
+        prefetch_ahead(table, rows, i)
         bits = np.uint8(0)
         for k in range(_HALF):
             bits |= coarse[i, k]
@@ -92,12 +148,40 @@ def set_from_coarse(table: I8, rows: I32, coarse: U8) -> None:
                 table[row, _HALF + k] = 8 * (coarse[i, k] >> 4) - 60
 
 
+@kernel("void(i1[:, ::1], i4[::1], u1[:, ::1])")
+def set_from_rough(table: I8, rows: I32, rough: U8) -> None:
+    """Set rows[i] of the table from the two-bit code rough[i].
+
+    The levels are -41, -12, 12 and 41. Those are the means of the numbers that they stand for, stretched so
+    that the row's dot product with the true vector is 1.
+    """
+    for i, row in enumerate(rows):
+        prefetch_ahead(table, rows, i)
+        for quarter in range(4):
+            for k in range(_QUARTER):
+                level = rough[i, k] >> 2 * quarter & 3
+                table[row, quarter * _QUARTER + k] = 29 * level - 5 * (level >> 1) - 41
+
+
+@kernel("f4[::1](i1[:, ::1], i4[::1], f4[::1])")
+def projections(table: I8, rows: I32, axis: F32) -> F32:
+    """The dot product of each of these rows with the axis."""
+    result, line = np.empty(len(rows), np.float32), axis.reshape(1, DIMENSION)
+    for i, row in enumerate(rows):
+        prefetch_ahead(table, rows, i)
+        sums = splat(0)
+        for k in range(0, DIMENSION, WIDTH):
+            sums = fma(load_integers(table, row, k), load(line, 0, k), sums)
+        result[i] = total(sums) * np.float32(1 / SCALE)
+    return result
+
+
 @kernel("void(i1[:, ::1], i8[::1], i4[::1], f4[::1], f4[:, ::1])")
-def _sum(table: I8, bounds: I64, heads: I32, weights: F32, sums: F32) -> None:
+def sum_into(table: I8, bounds: I64, heads: I32, weights: F32, sums: F32) -> None:
     for i in range(len(sums)):
         s0 = s1 = s2 = s3 = s4 = s5 = s6 = s7 = splat(0)  # These hold a whole vector in registers.
         for arc in range(bounds[i], bounds[i + 1]):
-            _prefetch_row(table, heads[min(arc + _ROWS_AHEAD, len(heads) - 1)])
+            prefetch_ahead(table, heads, arc)
             head, weight = heads[arc], splat(weights[arc] * np.float32(1 / SCALE))
             s0 = fma(weight, load_integers(table, head, 0 * WIDTH), s0)
             s1 = fma(weight, load_integers(table, head, 1 * WIDTH), s1)
@@ -114,5 +198,5 @@ def _sum(table: I8, bounds: I64, heads: I32, weights: F32, sums: F32) -> None:
 def weighted_sums(table: I8, bounds: I64, heads: I32, weights: F32) -> F32:
     """For each i, the sum over the arcs bounds[i]:bounds[i + 1] of the weight times the head's vector."""
     sums = empty_rows(len(bounds) - 1, np.float32)
-    _sum(table, bounds, heads, weights, sums)
+    sum_into(table, bounds, heads, weights, sums)
     return sums

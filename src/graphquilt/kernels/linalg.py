@@ -5,14 +5,14 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from graphquilt.kernels.columns import F32
+from graphquilt.kernels.columns import F32, U8
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.simd import TILE, WIDTH, fma, load, multiply_tile, splat, store, total
 from graphquilt.settings import DIMENSION
 
 Scalar = TypeVar("Scalar", bound=np.generic)
 
-_CACHE_LINE = 64
+CACHE_LINE = 64
 
 
 @inline
@@ -59,12 +59,24 @@ def _multiply(out: F32, a: F32, b: F32) -> None:
     multiply_into(out, a, b, len(a), len(b), DIMENSION)
 
 
+@kernel("u1[::1](u1[::1])")
+def from_cache_line(room: U8) -> U8:
+    """All but 64 of these bytes, from the start of a cache line. A load that straddles two is slower."""
+    skip = -np.int64(room.ctypes.data) % CACHE_LINE
+    return room[skip : skip + len(room) - CACHE_LINE]
+
+
+@kernel("f4[:, ::1](i8, i8)")
+def scratch(rows: int, columns: int) -> F32:
+    """An aligned matrix for a kernel's own use. It is not cleared."""
+    room = np.empty(4 * rows * columns + CACHE_LINE, np.uint8)
+    return from_cache_line(room).view(np.float32).reshape(rows, columns)
+
+
 def empty_rows(count: int, dtype: type[Scalar]) -> NDArray[Scalar]:
-    """(count, 128), aligned to cache lines, since a load that straddles two runs at half the speed."""
-    size = np.dtype(dtype).itemsize
-    room = np.empty(count * DIMENSION + _CACHE_LINE, dtype)
-    skip = -room.ctypes.data % _CACHE_LINE // size
-    return room[skip : skip + count * DIMENSION].reshape(count, DIMENSION)
+    """(count, 128), aligned to cache lines."""
+    room = np.empty(count * DIMENSION * np.dtype(dtype).itemsize + CACHE_LINE, np.uint8)
+    return from_cache_line(room).view(dtype).reshape(count, DIMENSION)
 
 
 def empty_vectors(count: int) -> F32:
@@ -106,12 +118,16 @@ def lengths(vectors: F32) -> F32:
     return np.sqrt(row_dots(vectors, vectors))
 
 
-@kernel("f4[:, ::1](f4[:, ::1])")
-def unit(vectors: F32) -> F32:
-    """The vectors scaled to length 1. A zero vector stays zero."""
-    result = np.empty(vectors.shape, np.float32)
+@kernel("void(f4[:, ::1], f4[:, ::1])")
+def _unit(vectors: F32, out: F32) -> None:
     for i in range(len(vectors)):
-        set_scaled(result, i, inverse_length(vectors, i), vectors, i)
+        set_scaled(out, i, inverse_length(vectors, i), vectors, i)
+
+
+def unit(vectors: F32, *, in_place: bool = False) -> F32:
+    """The vectors scaled to length 1. A zero vector stays zero."""
+    result = vectors if in_place else empty_vectors(len(vectors))
+    _unit(vectors, result)
     return result
 
 

@@ -2,7 +2,8 @@
 
 A *code* is a row of 128 signed bytes, followed by the float32 that scales them. Older runs published codes
 of 16-bit integers, so those can be decoded too.
-A 4-bit code, which is called *coarse*, has no scale and keeps only the direction.
+A 4-bit code, which is called *coarse*, has no scale and keeps only the direction. Nor has a 2-bit code, which
+is called *rough*.
 """
 
 from typing import Annotated, Any, TypeAlias
@@ -19,10 +20,11 @@ from graphquilt.settings import DIMENSION
 WIDTH_8 = DIMENSION + 4
 """The number of bytes in an 8-bit code."""
 
-_HALF = DIMENSION // 2
+_HALF, _QUARTER = DIMENSION // 2, DIMENSION // 4
 
 Codes8: TypeAlias = Annotated[U8, Width(WIDTH_8)]
 Codes4: TypeAlias = Annotated[U8, Width(_HALF)]
+Codes2: TypeAlias = Annotated[U8, Width(_QUARTER)]
 Codes16: TypeAlias = Annotated[U8, Width(2 * DIMENSION + 4)]
 
 LEVELS_PER_UNIT = 34
@@ -100,3 +102,15 @@ def coarsen(vectors: F32) -> U8:
         for k in range(_HALF):
             coarse[i, k] = levels[k] | levels[_HALF + k] << 4
     return coarse
+
+
+@kernel("u1[:, ::1](u1[:, ::1])")
+def roughen(coarse: U8) -> U8:
+    """Two bits a number: its sign, and whether it is over one standard deviation."""
+    rough = np.zeros((len(coarse), _QUARTER), np.uint8)
+    for i in range(len(coarse)):
+        for quarter in range(4):
+            for k in range(_QUARTER):
+                level = coarse[i, quarter % 2 * _QUARTER + k] >> quarter // 2 * 4 & 15
+                rough[i, k] |= (level >= 5) + (level >= 8) + (level >= 11) << 2 * quarter
+    return rough

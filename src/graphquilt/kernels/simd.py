@@ -83,9 +83,9 @@ def _constant(value: float) -> Any:
     return ir.Constant(_FLOATS, [value] * WIDTH)
 
 
-def _fma(builder: Any, *args: Any) -> Any:
-    kind = ir.FunctionType(_FLOATS, [_FLOATS] * 3)
-    return builder.call(cgutils.get_or_insert_function(builder.module, kind, "llvm.fma.v16f32"), args)
+def _call(builder: Any, name: str, *args: Any) -> Any:
+    kind = ir.FunctionType(_FLOATS, [_FLOATS] * len(args))
+    return builder.call(cgutils.get_or_insert_function(builder.module, kind, f"llvm.{name}.v16f32"), args)
 
 
 def _larger(builder: Any, a: Any, b: Any) -> Any:
@@ -172,13 +172,25 @@ def splat(_: Any, value: Any) -> Any:
 @intrinsic
 def fma(_: Any, a: Any, b: Any, c: Any) -> Any:
     """The fused multiply-add a * b + c, which rounds only once."""
-    return _vector(a, b, c), lambda _, builder, __, args: _fma(builder, *args)
+    return _vector(a, b, c), lambda _, builder, __, args: _call(builder, "fma", *args)
 
 
 @intrinsic
 def larger(_: Any, a: Any, b: Any) -> Any:
     """The elementwise maximum of two vectors."""
     return _vector(a, b), lambda _, builder, __, args: _larger(builder, *args)
+
+
+@intrinsic
+def smaller(_: Any, a: Any, b: Any) -> Any:
+    """The elementwise minimum of two vectors."""
+    return _vector(a, b), lambda _, builder, __, args: builder.select(builder.fcmp_ordered("<", *args), *args)
+
+
+@intrinsic
+def floor(_: Any, value: Any) -> Any:
+    """Each float rounded down to a whole number."""
+    return _vector(value), lambda _, builder, __, args: _call(builder, "floor", *args)
 
 
 @intrinsic
@@ -207,7 +219,7 @@ def from_bits(_: Any, value: Any) -> Any:
 
 @intrinsic
 def store_bytes(_: Any, matrix: Any, row: Any, column: Any, value: Any) -> Any:
-    """Store values from 0 to 255 as sixteen bytes, rounded down."""
+    """Store values that fit in a byte, signed or not, as sixteen bytes. They are rounded towards zero."""
 
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
         kind = ir.VectorType(ir.IntType(8), WIDTH)
@@ -246,7 +258,7 @@ def multiply_tile(_: Any, out: Any, a: Any, b: Any, row: Any, column: Any, inner
     """The 8 x 32 tile at [row, column] of out = a[:, :inner] @ b[:inner]. `a` may have any strides."""
 
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
-        _emit_tile(context, builder, signature, args, partial(_fma, builder), lambda sums: sums)
+        _emit_tile(context, builder, signature, args, partial(_call, builder, "fma"), lambda sums: sums)
 
     return types.void(out, a, b, types.intp, types.intp, types.intp), emit
 

@@ -12,8 +12,8 @@ from graphquilt.kernels import simd
 from graphquilt.kernels.columns import F32, I8, I32, U8
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.elementary import log_of
-from graphquilt.kernels.fixed_point import SCALE
-from graphquilt.kernels.linalg import add_scaled
+from graphquilt.kernels.fixed_point import SCALE, prefetch_ahead, prefetch_row
+from graphquilt.kernels.linalg import add_scaled, scratch
 from graphquilt.kernels.randomness import fraction, mix
 from graphquilt.kernels.simd import TILE, WIDTH, fma, load, splat, store
 from graphquilt.settings import DIMENSION
@@ -30,10 +30,10 @@ _BITS_PER_E = 2**23 / 0.6931471805599453
 
 
 @kernel("f4[:, ::1](i8, i8)")
-def _aligned(rows: int, columns: int) -> F32:
-    room = np.zeros(rows * columns + WIDTH, np.float32)
-    skip = (-np.int64(room.ctypes.data) // 4) % WIDTH
-    return room[skip : skip + rows * columns].reshape(rows, columns)
+def _zeros(rows: int, columns: int) -> F32:
+    matrix = scratch(rows, columns)
+    matrix[:] = 0
+    return matrix
 
 
 @kernel("UniTuple(f4[:, ::1], 2)(i1[:, ::1], i4[::1], i8)")
@@ -42,11 +42,13 @@ def _lay_out(table: I8, negatives: I32, columns: int) -> tuple[F32, F32]:
 
     In the first a word has four dimensions of one negative, and in the second one dimension of four.
     """
-    words, source = _aligned(columns, _WORDS), table.view(np.float32)
+    for row in negatives:
+        prefetch_row(table, row)
+    words, source = _zeros(columns, _WORDS), table.view(np.float32)
     for j, row in enumerate(negatives):
         for k in range(0, _WORDS, WIDTH):
             store(words, j, k, load(source, row, k))
-    by_dimension, by_negative = _aligned(_WORDS, columns + WIDTH), _aligned(columns // 4, DIMENSION)
+    by_dimension, by_negative = scratch(_WORDS, columns + WIDTH), scratch(columns // 4, DIMENSION)
     for j in range(0, columns, WIDTH):
         for k in range(0, _WORDS, WIDTH):
             simd.transpose_tile(words, j, k, by_dimension)
@@ -99,7 +101,7 @@ def push_away(
     by_dimension, by_negative = _lay_out(table, negatives, columns)
     # A node's numbers are halved and raised by 64 to fit in seven bits, which adds to every score.
     # Halving rounds down by a quarter on average, so 63.75 times the negative's sum is taken off again.
-    slope, terms = _BITS_PER_E / temperature / (SCALE * SCALE / 2), _aligned(2, columns)
+    slope, terms = _BITS_PER_E / temperature / (SCALE * SCALE / 2), _zeros(2, columns)
     terms[0] = _BITS_OF_ONE / 4  # These are the bits of 2^-95, so the padding counts for nothing.
     for j, row in enumerate(negatives):
         raised = np.int32(0)
@@ -109,17 +111,19 @@ def push_away(
         terms[1, j] = fraction(mix(row, nodes[0]))  # Rounding at random keeps small terms from vanishing.
 
     xs, scores, means = (
-        _aligned(_BLOCK, _WORDS),
-        _aligned(_BLOCK, columns + WIDTH),
-        _aligned(_BLOCK, DIMENSION),
+        _zeros(_BLOCK, _WORDS),
+        _zeros(_BLOCK, columns + WIDTH),
+        _zeros(_BLOCK, DIMENSION),
     )
-    softmax, factors = _aligned(_BLOCK, columns // 4), np.zeros(_BLOCK, np.float32)
+    softmax, factors = _zeros(_BLOCK, columns // 4), np.zeros(_BLOCK, np.float32)
     x_bytes, softmax_bytes = xs.view(np.uint8), softmax.view(np.uint8)
     active, itself = np.flatnonzero(shares), 0
+    rows = nodes[active]
     for first in range(0, len(active), _BLOCK):
         count = min(_BLOCK, len(active) - first)
         for b in range(count):
-            node = nodes[active[first + b]]
+            prefetch_ahead(table, rows, first + b)
+            node = rows[first + b]
             for k in range(DIMENSION):
                 x_bytes[b, k] = (table[node, k] >> 1) + 64
         for j in range(0, columns, _PANEL):

@@ -7,23 +7,26 @@ from numpy.typing import NDArray
 
 from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.compiling import inline, kernel
-from graphquilt.kernels.grouping import bounds_of, group, ranges, scatter, spread, take
+from graphquilt.kernels.grouping import bounds_of, group, scatter, spread, take
 from graphquilt.kernels.randomness import fraction, mix
 from graphquilt.kernels.simd import prefetch_item
 
 MOST_ARCS = 1024
 """About how many arcs a hub keeps. Its edges all survive as arcs of their other ends."""
+ARCS = "i8[::1], i4[::1], f4[::1]"
+"""The three arrays of `Arcs`, in a kernel's signature."""
 _BLOCK_BITS = 8
 _NEXT_BLOCK = 16_384
 """About how far the next block's arcs are. A processor cannot foresee reads that jump about in a block."""
 _SMALLEST_TABLE = 2048
 _ARCS_AHEAD = 128
+_NODES_AHEAD = 24
 
 
 @inline
 def prefetch_head(by_row: NDArray[Any], heads: I32, arc: int) -> None:
     """For a kernel that reads by_row[heads[arc]] for every arc, and would otherwise wait for each."""
-    prefetch_item(by_row, heads[min(arc + _ARCS_AHEAD, len(heads) - 1)])
+    prefetch_item(by_row, heads[np.uint64(min(arc + _ARCS_AHEAD, len(heads) - 1))])
 
 
 class Arcs(NamedTuple):
@@ -49,49 +52,83 @@ class Arcs(NamedTuple):
         return np.repeat(np.arange(self.nodes, dtype=np.int32), self.counts())
 
     def of_nodes(self, nodes: I32) -> "Arcs":
-        counts = self.counts()[nodes]
-        arcs = ranges(self.bounds[nodes], counts)
-        return Arcs(bounds_of(counts), self.heads.take(arcs), self.weights.take(arcs))
+        starts = self.bounds[nodes]
+        counts = self.bounds[nodes + 1] - starts
+        chosen = _unfilled(bounds_of(counts))
+        _copy_runs(starts, self.heads, self.weights, counts, *chosen)
+        return chosen
 
     def where(self, kept: Mask) -> "Arcs":
-        arcs = np.flatnonzero(kept)
-        return Arcs(np.searchsorted(arcs, self.bounds), self.heads.take(arcs), self.weights.take(arcs))
+        count = np.count_nonzero(kept)
+        bounds, heads, weights = (
+            np.zeros_like(self.bounds),
+            np.empty(count + 1, np.int32),
+            np.empty(count + 1, np.float32),
+        )
+        _copy_kept(*self, kept, bounds, heads, weights)
+        return Arcs(bounds, heads[:count], weights[:count])
 
     def joined(self, other: "Arcs") -> "Arcs":
-        """The arcs of both, which are of the same nodes."""
-        tails, heads = (
-            np.concatenate([self.tails(), other.tails()]),
-            np.concatenate([self.heads, other.heads]),
-        )
-        return Arcs.of(tails, heads, np.concatenate([self.weights, other.weights]), self.nodes)
+        """Each node's arcs in this, and then those in the other, which may have more nodes."""
+        mine = np.pad(self.bounds, (0, other.nodes - self.nodes), "edge")
+        both = _unfilled(mine + other.bounds)
+        _copy_runs(mine, self.heads, self.weights, np.diff(mine), *both)
+        _copy_runs(*other, other.counts(), mine[1:] + other.bounds[:-1], both.heads, both.weights)
+        return both
 
     def split(self, heads: Mask) -> tuple["Arcs", "Arcs"]:
-        """The arcs that lead to these heads, and the other arcs."""
-        first, second = _split(*self, heads)
-        return Arcs(*first), Arcs(*second)
+        """The arcs that lead to these heads, and the other arcs. The mask may end before the rows do."""
+        is_chosen = _are_among(self.heads, heads)
+        return self.where(is_chosen), self.where(~is_chosen)
 
     def scaled(self, by_head: F32) -> "Arcs":
         return self._replace(weights=self.weights * by_head.take(self.heads))
 
     def normalised(self, by_head: F32) -> "Arcs":
         """With each weight scaled by a factor for its head, and then so that a node's weights sum to 1."""
-        return self._replace(weights=_normalise(*self, by_head))
+        weights = np.empty_like(self.weights)
+        _normalise(*self, by_head, weights)
+        return self._replace(weights=weights)
 
 
-@kernel("UniTuple(Tuple((i8[::1], i4[::1], f4[::1])), 2)(i8[::1], i4[::1], f4[::1], b1[::1])")
-def _split(bounds: I64, heads: I32, weights: F32, chosen: Mask) -> tuple[Any, Any]:
-    # The chosen arcs fill one array from the front and the others from where those will end.
-    count = chosen[heads].sum()
-    new_bounds, new_heads, new_weights = np.zeros_like(bounds), np.empty_like(heads), np.empty_like(weights)
-    done = 0
+@kernel("b1[::1](i4[::1], b1[::1])")
+def _are_among(rows: I32, chosen: Mask) -> Mask:
+    found, last = np.zeros(len(rows), np.bool_), len(chosen) - 1
+    for i in range(len(rows) if len(chosen) else 0):
+        found[i] = chosen[np.uint32(min(rows[i], last))] & (rows[i] <= last)
+    return found
+
+
+def _unfilled(bounds: I64) -> Arcs:
+    return Arcs(bounds, np.empty(bounds[-1], np.int32), np.empty(bounds[-1], np.float32))
+
+
+@kernel(f"void({ARCS}, i8[::1], {ARCS})")
+def _copy_runs(
+    starts: I64, heads: I32, weights: F32, counts: I64, new_starts: I64, new_heads: I32, new_weights: F32
+) -> None:
+    """For each i, copy counts[i] arcs from starts[i] to new_starts[i]."""
+    for i, count in enumerate(counts):
+        later = starts[min(i + _NODES_AHEAD, len(counts) - 1)]
+        for arc in range(later, later + 48, 16):
+            prefetch_item(heads, arc)
+            prefetch_item(weights, arc)
+        for step in range(count):
+            old, new = np.uint64(starts[i] + step), np.uint64(new_starts[i] + step)
+            new_heads[new], new_weights[new] = heads[old], weights[old]
+
+
+@kernel(f"void({ARCS}, b1[::1], {ARCS})")
+def _copy_kept(
+    bounds: I64, heads: I32, weights: F32, kept: Mask, new_bounds: I64, new_heads: I32, new_weights: F32
+) -> None:
+    """Every arc is written, and one that is not kept is overwritten by the next. That saves a branch."""
+    done = np.uint64(0)
     for node in range(len(bounds) - 1):
-        for arc in range(bounds[node], bounds[node + 1]):
-            is_chosen = chosen[heads[arc]]
-            at = done if is_chosen else count + arc - done
-            new_heads[at], new_weights[at], done = heads[arc], weights[arc], done + is_chosen
+        for arc in range(np.uint64(bounds[node]), np.uint64(bounds[node + 1])):
+            new_heads[done], new_weights[done] = heads[arc], weights[arc]
+            done += np.uint64(kept[arc])
         new_bounds[node + 1] = done
-    first = new_bounds, new_heads[:count], new_weights[:count]
-    return first, (bounds - new_bounds, new_heads[count:], new_weights[count:])
 
 
 @kernel("i4[::1](i4[::1], i8)")
@@ -104,17 +141,16 @@ def count_arcs_in(heads: I32, rows: int) -> I32:
     return counts
 
 
-@kernel("f4[::1](i8[::1], i4[::1], f4[::1], f4[::1])")
-def _normalise(bounds: I64, heads: I32, weights: F32, by_head: F32) -> F32:
-    result = np.empty_like(weights)
+@kernel(f"void({ARCS}, f4[::1], f4[::1])")
+def _normalise(bounds: I64, heads: I32, weights: F32, by_head: F32, result: F32) -> None:
+    for arc in range(len(heads)):
+        prefetch_head(by_head, heads, arc)
+        result[arc] = weights[arc] * by_head[np.uint32(heads[arc])]
     for node in range(len(bounds) - 1):
-        whole = 1e-30
-        for arc in range(bounds[node], bounds[node + 1]):
-            result[arc] = weights[arc] * by_head[heads[arc]]
-            whole += result[arc]
-        for arc in range(bounds[node], bounds[node + 1]):
-            result[arc] *= 1 / whole
-    return result
+        around, whole = result[bounds[node] : bounds[node + 1]], 1e-30
+        for weight in around:
+            whole += weight
+        around *= 1 / whole
 
 
 def sample_hubs(tails: I32, relations: I32, weights: F32, degrees: F32, seed: int) -> F32:

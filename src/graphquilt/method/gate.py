@@ -11,10 +11,10 @@ import numpy as np
 
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import F32, I32
-from graphquilt.kernels.linalg import row_dots, unit
+from graphquilt.kernels.linalg import row_dots
 from graphquilt.kernels.randomness import random_vectors
 from graphquilt.method import handles, procrustes, training
-from graphquilt.method.arcs import MOST_ARCS
+from graphquilt.method.arcs import MOST_ARCS, count_arcs_in
 from graphquilt.method.model import Model, Objective
 from graphquilt.method.schedules import Schedule
 from graphquilt.method.subgraph import Subgraph
@@ -34,16 +34,22 @@ class Alignment(NamedTuple):
 
 def align(subgraph: Subgraph, model: Model, schedule: Schedule, seed: int) -> Alignment:
     """Fit the rotation to the anchors that are not held out, and test it. `schedule` is for the test."""
-    anchors, vectors = subgraph.anchors, model.vectors
+    anchors = subgraph.anchors
     rows, frame = anchors.rows[~anchors.held_out], anchors.frame[~anchors.held_out]
-    arcs_in = np.bincount(subgraph.arcs.heads, minlength=subgraph.size).astype(np.float32)
-    fitted = procrustes.fit(vectors[rows], frame, np.sqrt(1 + arcs_in[rows]))
-    if not np.isfinite(vectors).all() or _has_untrained_nodes(subgraph, model):
+    arcs_in = count_arcs_in(subgraph.arcs.heads, len(subgraph.handles)).astype(np.float32)
+    fitted = procrustes.fit(model.vectors(rows), frame, np.sqrt(1 + arcs_in[rows]))
+    if _has_broken_vectors(model) or _has_untrained_nodes(subgraph, model):
         return Alignment(fitted.rotation, 1.0)
     landed = _relearn_held_out(subgraph, model, arcs_in, schedule, seed)
     everywhere = anchors.frame[anchors.is_global]
     error = procrustes.alignment_error(fitted, landed, anchors.frame[anchors.held_out], everywhere)
     return Alignment(fitted.rotation, max(error, _ranking_error(subgraph, model)))
+
+
+def _has_broken_vectors(model: Model) -> bool:
+    """A number that was not finite leaves a row whose length is far from 1."""
+    lengths = fixed_point.lengths(model.table[: len(model.trained)])[model.trained]
+    return bool((np.abs(lengths - 1) > 0.5).any())
 
 
 def _has_untrained_nodes(subgraph: Subgraph, model: Model) -> bool:
@@ -66,11 +72,11 @@ def _relearn_held_out(subgraph: Subgraph, model: Model, arcs_in: F32, schedule: 
     arcs = subgraph.arcs_both_ways(is_held_out).joined(links._replace(weights=links.weights * emphasis))
     objective = Objective.of(subgraph.handles, arcs, subgraph.population)
 
-    vectors, table, estimates = model.vectors[rows], model.table[rows], model.log_z[rows]
+    table, estimates = model.table[rows], model.log_z[rows]
     model.set(rows, random_vectors(seed, subgraph.handles[rows]))
     training.train(model, objective, schedule, seed, 1, is_held_out[: arcs.nodes].astype(np.float32))
-    landed = model.vectors[rows]
-    model.vectors[rows], model.table[rows], model.log_z[rows] = vectors, table, estimates
+    landed = model.vectors(rows)
+    model.table[rows], model.log_z[rows] = table, estimates
     return landed
 
 
@@ -81,8 +87,8 @@ def _ranking_error(subgraph: Subgraph, model: Model) -> float:
     those that leave the partition, are also scored on their own, and the worst score counts.
     """
     anchors, (tails, heads) = subgraph.anchors, _probes(subgraph, model)
-    nodes, neighbours = unit(model.vectors[tails]), fixed_point.as_floats(model.table[heads])
-    negatives = unit(model.vectors[np.resize(anchors.rows[anchors.is_global], len(nodes))])
+    nodes, neighbours = model.vectors(tails), fixed_point.as_floats(model.table[heads])
+    negatives = model.vectors(np.resize(anchors.rows[anchors.is_global], len(nodes)))
     # A partition's nodes lie close together. Without a margin, a wrong rotation would often favour the
     # neighbours of nearly all of them, by luck. A node with many arcs cannot be so near to each.
     margins = _MARGIN * np.minimum(_DEGREE_OF_FULL_MARGIN / handles.degrees(subgraph.handles[tails]), 1)

@@ -10,7 +10,7 @@ Carrying these along every edge saves an exchange each time that a neighbour has
 import numpy as np
 
 from graphquilt.kernels import elementary
-from graphquilt.kernels.columns import F32, I32, I64
+from graphquilt.kernels.columns import F32, I32, I64, U8
 
 TYPES = 16
 NUMBER_SHIFT = 10
@@ -20,7 +20,7 @@ DEGREES = np.sqrt((1 << np.arange(64, dtype=np.uint64)).astype(np.float32))
 """The least degree of each grade."""
 
 _DAMPING: F32 = elementary.power(DEGREES, -0.22).astype(np.float32)
-_MASSES = elementary.power(DEGREES, 0.78).astype(np.float32)
+MASSES = elementary.power(DEGREES, 0.78).astype(np.float32)
 
 
 def make(numbers: I64, types: I32, degrees: I64) -> I64:
@@ -49,6 +49,12 @@ def grades(handles: I64) -> I64:
     return handles & GRADE_BITS
 
 
+def types_and_grades(handles: I64) -> tuple[U8, U8]:
+    """In a byte each, for loops that look them up at random and are faster if they fit in the cache."""
+    low = handles.astype(np.uint16)
+    return (low >> 6 & TYPES - 1).astype(np.uint8), (low & 63).astype(np.uint8)
+
+
 def degrees(handles: I64) -> F32:
     return DEGREES.take(grades(handles))
 
@@ -60,4 +66,4 @@ def damping(handles: I64) -> F32:
 
 def mass(handles: I64) -> F32:
     """degree^0.78, by which the node counts as a negative."""
-    return _MASSES.take(grades(handles))
+    return MASSES.take(grades(handles))

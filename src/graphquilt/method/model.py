@@ -11,40 +11,52 @@ from graphquilt.method import handles
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.negatives import Population
 
-_ROWS_AT_ONCE = 4096
+_ROWS_AT_ONCE = 512
 
 
 def in_blocks(rows: I32) -> list[I32]:
-    """A few rows at a time. Temporaries for a whole partition would be larger than its model."""
-    return np.array_split(rows, len(rows) // _ROWS_AT_ONCE + 1)
+    """A few rows at a time, so that temporaries stay in the cache."""
+    return [rows[first : first + _ROWS_AT_ONCE] for first in range(0, len(rows), _ROWS_AT_ONCE)]
 
 
 class Model(NamedTuple):
     table: I8
-    """Every row, in fixed point. Training reads neighbours and negatives from here."""
-    vectors: F32
-    """The first rows, which are those that can move, in full precision and at unit length."""
+    """Every row's vector, in fixed point. There is no copy in floats: memory traffic is training's main cost,
+    and rounding disturbs a step far less than the choice of the negatives does."""
     log_z: F32
-    """For each of those, a running estimate of ln Z, where Z is the denominator of its softmax.
+    """For each of the first rows, which are those that can move, a running estimate of ln Z.
 
-    Like the push, it is averaged over the types of the node's neighbours, and scaled by its confidence.
+    Z is the denominator of the node's softmax. Like the push, ln Z is averaged over the types of the node's
+    neighbours, and scaled by its confidence.
     """
     trained: Mask
     """Which of those rows the trainer has moved."""
 
     @classmethod
-    def of(cls, vectors: F32, table: I8 | None = None) -> Self:
-        """If a table is given, its first rows are overwritten, and its others are kept."""
-        table = fixed_point.empty_table(len(vectors)) if table is None else table
-        model = cls(
-            table, unit(vectors), np.zeros(len(vectors), np.float32), np.zeros(len(vectors), np.bool_)
-        )
-        fixed_point.set_rows(table, np.arange(len(vectors), dtype=np.int32), model.vectors)
-        return model
+    def on(cls, table: I8, movable: int) -> Self:
+        """An untrained model that takes over the table."""
+        return cls(table, np.zeros(movable, np.float32), np.zeros(movable, np.bool_))
+
+    @classmethod
+    def of(cls, vectors: F32) -> Self:
+        return cls.on(fixed_point.table_of(unit(vectors)), len(vectors))
+
+    def vectors(self, rows: I32) -> F32:
+        return unit(fixed_point.as_floats(self.table.take(rows, axis=0)), in_place=True)
 
     def set(self, rows: I32, vectors: F32) -> None:
-        self.vectors[rows] = vectors = unit(vectors)
-        fixed_point.set_rows(self.table, rows, vectors)
+        fixed_point.set_rows(self.table, rows, unit(vectors))
+
+    def move_towards_neighbours(self, arcs: Arcs, rows: I32, own_weight: float) -> None:
+        """Mix each of these rows' vectors with the mean direction of its neighbours, which has weight 1."""
+        blocks, moved = in_blocks(rows), []
+        for block in blocks:
+            mixed = unit(self.neighbour_sums(arcs.of_nodes(block)), in_place=True)
+            if own_weight:
+                mixed += np.float32(own_weight) * self.vectors(block)
+            moved.append(fixed_point.table_of(unit(mixed, in_place=True)))
+        for block, new in zip(blocks, moved, strict=True):  # Only now, so that all saw the same neighbours.
+            self.table[block] = new
 
     def neighbour_sums(self, arcs: Arcs) -> F32:
         """For each node that `arcs` lists, the sum over its arcs of the weight times the head's vector."""

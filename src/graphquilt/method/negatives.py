@@ -7,17 +7,17 @@ drawn from a sample of the whole graph, and keep the cluster away from everythin
 weighted by its mass over how often it is expected to be drawn, which is importance sampling.
 """
 
-import itertools
 from typing import NamedTuple, Self
 
 import numpy as np
 
-from graphquilt.kernels.columns import F32, F64, I32, I64, Mask
+from graphquilt.kernels.columns import F32, F64, I32, I64, U8, Mask
 from graphquilt.kernels.compiling import kernel
-from graphquilt.kernels.grouping import group
-from graphquilt.kernels.randomness import fraction, mix
+from graphquilt.kernels.grouping import bounds_of, group
+from graphquilt.kernels.randomness import derive, fraction, mix
 from graphquilt.method import handles
-from graphquilt.method.arcs import Arcs
+from graphquilt.method.arcs import ARCS, Arcs, prefetch_head
+from graphquilt.method.schedules import Schedule
 
 _NEGATIVES_AT_ONCE = 32
 """The softmax takes them in panels of so many, so each type gets a whole number of panels."""
@@ -46,118 +46,143 @@ class Population(NamedTuple):
         return self._replace(rows=self.rows[kept], represents=self.represents[kept])
 
 
-class Pool(NamedTuple):
-    """Rows to draw from, in rising order, and the running sum of their probabilities."""
+class Negatives(NamedTuple):
+    """One cluster's negatives. It has a softmax for each type of node to which its arcs lead."""
 
+    shares: F32
+    """For each softmax and each node, the share of its arcs' weight that leads to that type."""
+    bounds: I64
+    """Softmax s has the columns bounds[s]:bounds[s + 1] of the next two."""
+    rows: I32
+    """A line for each step. It is sorted within each softmax, and may have repeats."""
+    weights: F32
+
+
+class _Pools(NamedTuple):
+    """Rows to draw from. Those of type t are rows[bounds[t]:bounds[t + 1]]."""
+
+    bounds: I64
     rows: I32
     running: F64
+    """The running sum of their weights, within each type."""
 
-    @classmethod
-    def of(cls, rows: I32, weights: F32) -> Self:
-        running = np.cumsum(weights, dtype=np.float64)
-        return cls(rows, running / running[-1] if len(rows) else running)
-
-
-class Target(NamedTuple):
-    """One type of node to which a cluster has arcs."""
-
-    type: int
-    shares: F32
-    """For each node of the cluster, the share of its arcs' weight that leads there, times its confidence."""
-    mean_share: float
-    local: Pool
+    def of_type(self, kind: int) -> tuple[I32, F64]:
+        span = slice(self.bounds[kind], self.bounds[kind + 1])
+        return self.rows[span], self.running[span]
 
 
-def targets(arcs: Arcs, types: I32, confidence: F32, scratch: F32) -> list[Target]:
-    """For the arcs of one cluster. `scratch` must have a zero for each row, and is left so."""
-    shares, heads, weights = _sum_by_head(*arcs, types, scratch)
-    return [
-        Target(kind, shares[kind] * confidence, shares[kind].sum(dtype=np.float64) / arcs.nodes, pool)
-        for kind, pool in enumerate(_pools_by_type(heads, weights, types))
-        if len(pool.rows)
-    ]
+class Sampler:
+    """Draws the negatives of one cluster after another, for all the steps of a schedule at once."""
+
+    def __init__(self, nodes: I64, population: Population, schedule: Schedule) -> None:
+        self.types, self._grades = handles.types_and_grades(nodes)
+        self._count, rows = schedule.negatives, population.rows
+        self._weights = np.zeros(len(nodes), np.float32)
+        """Each row's weight in the pools that are being made. It is all zero between clusters."""
+        self._weights[rows] = handles.mass(nodes[rows]) * population.represents
+        self._global = _Pools(*_group_by_type(rows, self._weights, self.types))
+        self._weights[rows] = 0
+        # In a graph of more than `most_nodes`, local negatives weigh as if it had only so many. Otherwise
+        # a node's own surroundings would be a vanishing part of its softmax, and nothing would part it from
+        # the nodes that are most like it.
+        scales = np.array([max(population.nodes / step.most_nodes, 1) for step in schedule.steps])
+        masses = np.outer(scales, handles.MASSES)
+        self._masses = masses / np.maximum(masses, population.masses[:, None, None])
+        """By type, step and grade: a node's share of its type's mass."""
+
+    def draw(self, arcs: Arcs, seed: int) -> Negatives:
+        """For the arcs of one cluster. Each type gets negatives in proportion to its share of the weight."""
+        shares, heads = _sum_by_head(*arcs, self.types, self._weights)
+        local = _Pools(*_group_by_type(heads, self._weights, self.types))
+        kinds = np.flatnonzero(np.diff(local.bounds))
+        panels = self._count * local.running[local.bounds[kinds + 1] - 1] / arcs.nodes / _NEGATIVES_AT_ONCE
+        bounds = bounds_of(np.rint(panels).clip(min=1).astype(np.int64) * _NEGATIVES_AT_ONCE)
+        shape = self._masses.shape[1], bounds[-1]
+        drawn, weights = np.empty(shape, np.int32), np.empty(shape, np.float32)
+        for kind, first, last in zip(kinds.tolist(), bounds.tolist(), bounds[1:].tolist(), strict=False):
+            self._draw_type(kind, local, derive(seed, kind), drawn[:, first:last], weights[:, first:last])
+        _clear(self._weights, heads)
+        return Negatives(shares[kinds], bounds, drawn, weights)
+
+    def _draw_type(self, kind: int, local: _Pools, seed: int, drawn: I32, weights: F32) -> None:
+        (rows, running), everywhere = local.of_type(kind), self._global.of_type(kind)
+        global_count = drawn.shape[1] // 2 if len(everywhere[0]) else 0
+        _evenly(*everywhere, seed, drawn[:, :global_count])
+        _evenly(rows, running, seed ^ 1, drawn[:, global_count:])
+        drawn.sort()
+        per_weight = (drawn.shape[1] - global_count) / running[-1]
+        _weigh(drawn, self._weights, per_weight, global_count, self._grades, self._masses[kind], weights)
 
 
-class Sampler(NamedTuple):
-    global_pools: list[Pool]
-    """One for each type."""
-    masses: F32
-    """Each row's share of its type's mass."""
-    nodes: float
-    negatives: int
-
-    @classmethod
-    def of(cls, nodes: I64, population: Population, negatives: int) -> Self:
-        types, masses = handles.types(nodes), handles.mass(nodes)
-        pools = _pools_by_type(population.rows, masses[population.rows] * population.represents, types)
-        masses /= np.maximum(population.masses.astype(np.float32).take(types), masses)
-        return cls(pools, masses, population.nodes, negatives)
-
-    def draw(self, target: Target, most_nodes: float, seed: int) -> tuple[I32, F32]:
-        """The sorted, distinct rows of one step's negatives of one type, and their weights.
-
-        In a graph of more than `most_nodes`, local negatives weigh as if it had only so many. Otherwise
-        a node's own surroundings would be a vanishing part of its softmax, and nothing would part it from
-        the nodes that are most like it.
-        """
-        count = max(round(self.negatives * target.mean_share / _NEGATIVES_AT_ONCE), 1) * _NEGATIVES_AT_ONCE
-        pool = self.global_pools[target.type]
-        global_count = count // 2 if len(pool.rows) else 0
-        local = _evenly(*target.local, count - global_count, seed)
-        drawn = np.sort(np.concatenate([local, _evenly(*pool, global_count, seed + 1)]))
-        return _weigh(
-            drawn, *target.local, len(local), global_count, self.masses, max(self.nodes / most_nodes, 1)
-        )
-
-
-def _pools_by_type(rows: I32, weights: F32, types: I32) -> list[Pool]:
-    """The rows must be distinct."""
-    by_row = np.argsort(rows)
-    by_type, bounds = group(types.take(rows.take(by_row)), handles.TYPES)
-    rows, weights, cuts = rows.take(by_row.take(by_type)), weights.take(by_row.take(by_type)), bounds.tolist()
-    return [Pool.of(rows[first:last], weights[first:last]) for first, last in itertools.pairwise(cuts)]
-
-
-@kernel("Tuple((f4[:, ::1], i4[::1], f4[::1]))(i8[::1], i4[::1], f4[::1], i4[::1], f4[::1])")
-def _sum_by_head(bounds: I64, heads: I32, weights: F32, types: I32, scratch: F32) -> tuple[F32, I32, F32]:
-    """Each node's share of each type, and the distinct heads of all the arcs with their summed weights."""
+@kernel(f"Tuple((f4[:, ::1], i4[::1]))({ARCS}, u1[::1], f4[::1])")
+def _sum_by_head(bounds: I64, heads: I32, weights: F32, types: U8, sums: F32) -> tuple[F32, I32]:
+    """Add each arc's weight to sums[head]. Returns each node's share of each type, and the distinct heads."""
     shares = np.zeros((handles.TYPES, len(bounds) - 1), np.float32)
-    distinct, count = np.empty(len(heads) + 1, np.int32), 0
+    distinct, count = np.empty(len(heads) + 1, np.int32), np.uint64(0)
     for node in range(len(bounds) - 1):
         for arc in range(bounds[node], bounds[node + 1]):
-            head, weight = heads[arc], weights[arc]
+            prefetch_head(sums, heads, arc)
+            prefetch_head(types, heads, arc)
+            head, weight = np.uint32(heads[np.uint64(arc)]), weights[np.uint64(arc)]
             distinct[count] = head
-            count += (scratch[head] == 0) & (weight > 0)
-            scratch[head] += weight
+            count += np.uint64((sums[head] == 0) & (weight > 0))
+            sums[head] += weight
             shares[types[head], node] += weight
-    summed = scratch[distinct[:count]]
-    scratch[distinct[:count]] = 0
-    return shares, distinct[:count], summed
+    return shares, distinct[:count]
 
 
-@kernel("i4[::1](i4[::1], f8[::1], i8, i8)")
-def _evenly(rows: I32, running: F64, count: int, seed: int) -> I32:
+@kernel("Tuple((i8[::1], i4[::1], f8[::1]))(i4[::1], f4[::1], u1[::1])")
+def _group_by_type(rows: I32, weights: F32, types: U8) -> tuple[I64, I32, F64]:
+    """The arrays of `_Pools`. `weights` and `types` are of all rows."""
+    order, bounds = group(types[rows].astype(np.int32), handles.TYPES)
+    grouped, running = rows[order], np.empty(len(rows))
+    for kind in range(handles.TYPES):
+        whole = 0.0
+        for at in range(bounds[kind], bounds[kind + 1]):
+            running[at] = whole = whole + weights[grouped[at]]
+    return bounds, grouped, running
+
+
+@kernel("void(f4[::1], i4[::1])")
+def _clear(values: F32, rows: I32) -> None:
+    for row in rows:
+        values[row] = 0
+
+
+@kernel("void(i4[::1], f8[::1], i8, i4[:, :])")
+def _evenly(rows: I32, running: F64, seed: int, drawn: I32) -> None:
     """Systematic sampling: evenly spaced marks from a random start, which vary less than separate draws."""
-    start, drawn, at = fraction(mix(seed, 0)), np.empty(count, np.int32), 0
-    for i in range(count):
-        while running[at] < (i + start) / count:
-            at += 1
-        drawn[i] = rows[at]
-    return drawn
+    steps, count = drawn.shape
+    for step in range(steps if count else 0):
+        marks = (np.arange(count) + fraction(mix(seed, step))) * (running[-1] / count)
+        # All the marks take each step of their binary searches together, which needs no branches.
+        places, size = np.zeros(count, np.uint32), len(rows)
+        while size > 1:
+            half = np.uint32(size // 2)
+            for i in range(count):
+                places[i] += half * (running[np.uint32(places[i] + half - 1)] < marks[i])
+            size -= size // 2
+        for i in range(count):
+            drawn[step, i] = rows[places[i]]
 
 
-@kernel("Tuple((i4[::1], f4[::1]))(i4[::1], i4[::1], f8[::1], i8, i8, f4[::1], f8)")
+@kernel("void(i4[:, :], f4[::1], f8, i8, u1[::1], f8[:, ::1], f4[:, :])")
 def _weigh(
-    drawn: I32, local: I32, running: F64, local_count: int, global_count: int, masses: F32, scale: float
-) -> tuple[I32, F32]:
-    """Merge repeats among the sorted `drawn`. A row could have come from either pool, so both count."""
-    rows, weights, count, at = np.empty(len(drawn), np.int32), np.zeros(len(drawn), np.float32), 0, 0
-    for i, row in enumerate(drawn):
-        if not i or row != drawn[i - 1]:
-            rows[count], count = row, count + 1
-        while at < len(local) - 1 and local[at] < row:
-            at += 1
-        probability = running[at] - (running[at - 1] if at else 0) if local[at] == row else 0.0
-        mass = min(masses[row] * scale, 1)
-        weights[count - 1] += mass / (local_count * probability + global_count * mass + 1e-30)
-    return rows[:count], weights[:count]
+    drawn: I32, local: F32, per_weight: float, global_count: int, grades: U8, masses: F64, weights: F32
+) -> None:
+    """A row could have come from either pool, so both count towards how often it is expected."""
+    for step, i in np.ndindex(drawn.shape):
+        row = drawn[step, i]
+        mass = masses[step, grades[row]]
+        weights[step, i] = mass / (per_weight * local[row] + global_count * mass)
+
+
+@kernel("Tuple((i4[::1], f4[::1]))(i4[::1], f4[::1])")
+def without_repeats(rows: I32, weights: F32) -> tuple[I32, F32]:
+    """Each of the sorted rows once, with the sum of its weights."""
+    distinct, sums, count = np.empty_like(rows), np.zeros_like(weights), 0
+    for i, row in enumerate(rows):
+        count += (i == 0) | (row != rows[i - 1])
+        distinct[count - 1] = row
+        sums[count - 1] += weights[i]
+    return distinct[:count], sums[:count]

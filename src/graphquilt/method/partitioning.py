@@ -52,7 +52,7 @@ _MOST_GAIN = 8.0
 
 
 @kernel("UniTuple(f4[::1], 2)(f4[:, ::1], i4[::1], i8)")
-def _main_axis(vectors: F32, members: I32, seed: int) -> tuple[F32, F32]:
+def main_axis(vectors: F32, members: I32, seed: int) -> tuple[F32, F32]:
     """An axis that separates the members well, found by 2-means on a sample, and their positions along it."""
     axis, stride = np.zeros((3, DIMENSION), np.float32), len(members) // 2048 + 1
     for i in range(0, len(members), stride):
@@ -75,7 +75,7 @@ def _main_axis(vectors: F32, members: I32, seed: int) -> tuple[F32, F32]:
 
 def _halve(vectors: F32, members: I32, work: I64, partitions: int, seed: int) -> tuple[F32, float, I32, I32]:
     """An axis, the position on it that halves the work, and the members below and above that position."""
-    axis, places = _main_axis(vectors, members, seed)
+    axis, places = main_axis(vectors, members, seed)
     order = np.argsort(places, kind="stable")
     members = members[order]
     running = np.cumsum(work[members])

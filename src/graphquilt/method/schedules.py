@@ -1,4 +1,7 @@
-"""How each phase is trained. journal/the-contrastive-trainer.md has the measurements behind the numbers."""
+"""How each phase is trained.
+
+The measurements behind the numbers are in journal/the-contrastive-trainer.md and a-cheaper-trainer.md.
+"""
 
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -14,7 +17,7 @@ EFFORT_FROM_RANDOM = 3
 class Step(NamedTuple):
     learning_rate: float
     most_nodes: float = 1e6
-    """A larger graph is treated as if it had so many nodes: see `negatives.Sampler.draw`."""
+    """A larger graph is treated as if it had so many nodes: see `negatives.Sampler`."""
 
 
 class Schedule(NamedTuple):
@@ -24,14 +27,24 @@ class Schedule(NamedTuple):
 
 def alone(effort: float) -> Schedule:
     """For a partition on a fresh night. It does not slow down, since the stitch moves everything again."""
-    return Schedule([Step(learning_rate=1)] * round(14 * effort), negatives=256)
+    return Schedule([Step(learning_rate=1.4)] * round(11 * effort), negatives=192)
 
 
-def with_neighbours(effort: float = 1) -> Schedule:
-    """For a round of the stitch, or a continued night. It is short, since the neighbours are moving too.
+def early_stitch() -> Schedule:
+    """For each round of the stitch but the last. It is short, since the neighbours are moving too."""
+    return Schedule(list(map(Step, _geometric(1.3, 0.6, 3), _geometric(7e5, 1e6, 3))), negatives=384)
 
-    In a large graph, the first steps sharpen the fine structure and the last ones restore the coarse.
+
+def last_stitch() -> Schedule:
+    """Small steps against many negatives remove the noise of the earlier rounds.
+
+    In a large graph those have sharpened the fine structure, and this one restores the coarse.
     """
+    return Schedule(list(map(Step, _geometric(1, 0.3, 4), _geometric(2e6, 8e6, 4))), negatives=768)
+
+
+def brief_night(effort: float) -> Schedule:
+    """It has only one round, so its first steps are for the fine structure, and its last for the coarse."""
     count = round(4 * effort)
     return Schedule(list(map(Step, _geometric(1, 0.3, count), _geometric(1e6, 8e6, count))), negatives=512)
 

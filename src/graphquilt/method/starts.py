@@ -1,24 +1,27 @@
 """The three ways in which a partition's training can start."""
 
+from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import F32, I8
-from graphquilt.kernels.linalg import lengths, unit
+from graphquilt.kernels.linalg import lengths
 from graphquilt.kernels.randomness import derive, random_vectors
 from graphquilt.method import schedules, training
 from graphquilt.method.model import Model, Objective, in_blocks
 from graphquilt.method.subgraph import Subgraph
-from graphquilt.settings import DIMENSION
 
 _HOPS = 3
 """How far from a placed node the start reaches. A node farther off starts at random."""
 _NOISE = np.float32(0.05)
 """Nodes with the same neighbours must not start at the same point, or nothing could part them."""
 _SPEED_OF_FOREIGN_ANCHORS = 0.2
-_RELAXATION = np.float32(0.3)
+_RELAXATION = 0.3
+"""How far a continued night first moves each node towards its neighbours. Without that, the nights would add
+up to one endless training, which overfits a small, dense graph."""
 
 
 class Trainee(NamedTuple):
@@ -27,6 +30,12 @@ class Trainee(NamedTuple):
     model: Model
     objective: Objective
     speeds: F32
+    warm_up: Callable[[], None] = lambda: None
+    """Gives the model's nodes their first places. That is not needed if a checkpoint has later ones."""
+
+    def warmed_up(self) -> Model:
+        self.warm_up()
+        return self.model
 
 
 def at_random(subgraph: Subgraph, seed: int) -> Trainee:
@@ -44,13 +53,13 @@ def from_frame(subgraph: Subgraph, seed: int, *, anchors_fixed: bool) -> Trainee
     Fixing the anchors is the last resort. If the edges are mostly noise, training would else scatter them.
     """
     objective = Objective.of(subgraph.handles, subgraph.arcs_both_ways(), subgraph.population)
-    model, speeds = Model.of(_frame_vectors(subgraph)), np.ones(subgraph.size, np.float32)
-    _place_among_neighbours(model, objective, seed)
+    model = _with_anchors(fixed_point.empty_table(subgraph.size), subgraph)
+    speeds = np.ones(subgraph.size, np.float32)
     informed = subgraph.anchors.rows[~subgraph.anchors.held_out]
     # Another partition's landmark shows only a slice of its neighbourhood here, so it should move little.
     speeds[informed[~subgraph.mask(subgraph.owned)[informed]]] = _SPEED_OF_FOREIGN_ANCHORS
     speeds[informed] *= not anchors_fixed
-    return Trainee(model, objective, speeds)
+    return Trainee(model, objective, speeds, partial(_place_among_neighbours, model, objective, seed))
 
 
 def from_last_night(subgraph: Subgraph, known: tuple[F32, I8], seed: int, *, anchors_fixed: bool) -> Trainee:
@@ -61,49 +70,40 @@ def from_last_night(subgraph: Subgraph, known: tuple[F32, I8], seed: int, *, anc
     The own new nodes get some steps by themselves, since the others have had many nights of training.
     The table becomes the model's.
     """
-    (own, table), vectors = known, _frame_vectors(subgraph)
-    returning = np.flatnonzero(lengths(own))
-    vectors[returning] = own[returning]
-    halo = len(own) + np.flatnonzero(lengths(vectors[len(own) :]) == 0)
-    vectors[halo] = table[halo]
-    model = Model.of(vectors, table)
+    own, table = known
+    table[: len(own)] = 0
+    model = _with_anchors(table, subgraph)
+    for rows in in_blocks(np.flatnonzero(lengths(own)).astype(np.int32)):
+        model.set(rows, own[rows])
     has_vector = fixed_point.has_vector(model.table)
     has_vector[: len(own)] = True
     objective = Objective.of(subgraph.handles, subgraph.arcs, subgraph.population, has_vector)
-    _place_among_neighbours(model, objective, seed)
     speeds = np.ones(subgraph.size, np.float32)
     speeds[subgraph.anchors.rows[~subgraph.anchors.held_out]] = not anchors_fixed
     speeds = speeds[: len(own)]
-    _relax(model, objective, speeds)
     new_only = speeds * (lengths(own) == 0)
-    training.train(model, objective, schedules.for_new_nodes(), derive(seed, "new nodes"), 1, new_only)
-    return Trainee(model, objective, speeds)
+
+    def warm_up() -> None:
+        _place_among_neighbours(model, objective, seed)
+        model.move_towards_neighbours(
+            objective.arcs, np.flatnonzero(speeds).astype(np.int32), 1 / _RELAXATION
+        )
+        training.train(model, objective, schedules.for_new_nodes(), derive(seed, "new nodes"), 1, new_only)
+
+    return Trainee(model, objective, speeds, warm_up)
 
 
-def _relax(model: Model, objective: Objective, speeds: F32) -> None:
-    """Move each node a little towards the mean of its neighbours.
-
-    Without this, the nights add up to one endless training, which overfits a small, dense graph.
-    """
-    blocks = in_blocks(np.flatnonzero(speeds).astype(np.int32))
-    for rows in blocks:
-        model.vectors[rows] += _RELAXATION * unit(model.neighbour_sums(objective.arcs.of_nodes(rows)))
-    for rows in blocks:  # The table changes only now, so that every node saw the same neighbours.
-        model.set(rows, model.vectors[rows])
-
-
-def _frame_vectors(subgraph: Subgraph) -> F32:
-    """Zeros, but for the anchors that are not held out."""
-    anchors, vectors = subgraph.anchors, np.zeros((subgraph.size, DIMENSION), np.float32)
-    vectors[anchors.rows[~anchors.held_out]] = anchors.frame[~anchors.held_out]
-    return vectors
+def _with_anchors(table: I8, subgraph: Subgraph) -> Model:
+    """A model on this table, in which the anchors that are not held out have their frame vectors."""
+    model, anchors = Model.on(table, subgraph.size), subgraph.anchors
+    model.set(anchors.rows[~anchors.held_out], anchors.frame[~anchors.held_out])
+    return model
 
 
 def _place_among_neighbours(model: Model, objective: Objective, seed: int) -> None:
     """Give each node that has no vector yet the mean of its neighbours', with a little noise."""
-    unplaced = np.flatnonzero(lengths(model.vectors[: objective.arcs.nodes]) == 0).astype(np.int32)
-    arcs = objective.arcs.of_nodes(unplaced)
+    unplaced = np.flatnonzero(~fixed_point.has_vector(model.table[: objective.arcs.nodes])).astype(np.int32)
     for _ in range(_HOPS):
-        model.set(unplaced, model.neighbour_sums(arcs))
+        model.move_towards_neighbours(objective.arcs, unplaced, own_weight=0)
     for rows in in_blocks(unplaced):
-        model.set(rows, model.vectors[rows] + _NOISE * random_vectors(seed, objective.handles[rows]))
+        model.set(rows, model.vectors(rows) + _NOISE * random_vectors(seed, objective.handles[rows]))

@@ -6,8 +6,10 @@ from typing import NamedTuple
 import numpy as np
 
 from graphquilt.kernels.columns import F32, I32, I64, Mask
+from graphquilt.kernels.grouping import take
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.landmarks import linked
+from graphquilt.method.model import Model
 from graphquilt.method.negatives import Population
 from graphquilt.method.partitioning import bisect
 
@@ -55,14 +57,14 @@ class Subgraph:
 
     def alone(self) -> "Subgraph":
         """Without the other neighbours. Of the sample of the whole graph, only the anchors have vectors."""
-        arcs, _ = self.arcs.split(np.arange(len(self.handles)) < self.size)
+        arcs = self.arcs.where(self.arcs.heads < self.size)
         population = self.population.only(self.mask(self.anchors.rows))
         return replace(self, handles=self.handles[: self.size], arcs=arcs, population=population)
 
-    def halves(self, vectors: F32, seed: int) -> list["Subgraph"]:
+    def halves(self, model: Model, seed: int) -> list["Subgraph"]:
         """Divided by their vectors. Each half has every anchor, and has the other half as its halo."""
-        sides = bisect(vectors[: self.arcs.nodes], self.arcs.counts() + 1, 2, seed)
-        of_tails = sides[self.arcs.tails()]
+        sides = bisect(model.vectors(self.owned), self.arcs.counts() + 1, 2, seed)
+        of_tails = sides.astype(np.int8).repeat(self.arcs.counts())
         return [
             replace(self, arcs=self.arcs.where(of_tails == side), owned=self.owned[sides == side])
             for side in (0, 1)
@@ -73,16 +75,10 @@ class Subgraph:
 
         If `rows` is given, only those rows get any.
         """
-        own, tails = self.arcs, self.arcs.tails()
-        lacks_arcs = ~self.mask(np.flatnonzero(own.counts()).astype(np.int32))
-        out = slice(None) if rows is None else np.flatnonzero(rows.take(tails))
-        back = np.flatnonzero((lacks_arcs if rows is None else lacks_arcs & rows).take(own.heads))
-        return Arcs.of(
-            np.concatenate([tails[out], own.heads[back]]),
-            np.concatenate([own.heads[out], tails[back]]),
-            np.concatenate([own.weights[out], own.weights[back]]),
-            self.size,
-        )
+        own, lacks_arcs = self.arcs, ~self.mask(np.flatnonzero(self.arcs.counts()).astype(np.int32))
+        out = own if rows is None else own.where(rows[: own.nodes].repeat(own.counts()))
+        back = own.where(take(lacks_arcs if rows is None else lacks_arcs & rows, own.heads))
+        return out.joined(Arcs.of(back.heads, back.tails(), back.weights, self.size))
 
     def links(self) -> Arcs:
         """The links of the anchors that have brought theirs, as arcs both ways."""

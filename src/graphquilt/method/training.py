@@ -14,7 +14,6 @@ their negatives, and later clusters see where earlier ones went. A partition alo
 a continued night are all trained by `train`, and differ in their arcs and their `Schedule`.
 """
 
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import NamedTuple
@@ -22,20 +21,21 @@ from typing import NamedTuple
 import numpy as np
 
 from graphquilt.kernels import fixed_point
-from graphquilt.kernels.columns import F32, I32, Mask
+from graphquilt.kernels.columns import F32, I8, I32, I64, Mask
 from graphquilt.kernels.compiling import kernel
-from graphquilt.kernels.grouping import group
-from graphquilt.kernels.linalg import add_scaled, dot, inverse_length, set_scaled
+from graphquilt.kernels.fixed_point import load_row, sum_into
+from graphquilt.kernels.linalg import add_scaled, dot, scratch, set_scaled, unit
 from graphquilt.kernels.randomness import derive
 from graphquilt.kernels.softmax import push_away
-from graphquilt.method import handles, negatives, partitioning
-from graphquilt.method.arcs import Arcs
+from graphquilt.method import handles
+from graphquilt.method.arcs import ARCS, Arcs
 from graphquilt.method.bias import TEMPERATURE
+from graphquilt.method.clusters import similar_rows
 from graphquilt.method.model import Model, Objective
-from graphquilt.method.negatives import Sampler, Target
-from graphquilt.method.schedules import Schedule, Step
+from graphquilt.method.negatives import Negatives, Sampler, without_repeats
+from graphquilt.method.schedules import Schedule
+from graphquilt.settings import DIMENSION
 
-_CLUSTER_SIZE = 1024
 _DEGREE_OF_HALF_CONFIDENCE = np.float32(4)
 _CLUSTERS_FOR_WAVES = 512
 """With so many clusters, a *wave* of them moves at once, so that threads can share the work."""
@@ -46,13 +46,12 @@ class _Cluster(NamedTuple):
     """All that a step needs to know of one cluster, copied so that it lies together in memory."""
 
     rows: I32
-    vectors: F32
-    log_z: F32
     speeds: F32
+    log_z: F32
     moving_arcs: Arcs
-    fixed_pull: F32
+    fixed_pull: I8
     """The sum over the other arcs. Their heads stand still, so it is worked out only once."""
-    targets: list[Target]
+    negatives: Negatives
 
 
 def train(
@@ -60,73 +59,82 @@ def train(
 ) -> None:
     """Train in place. `speeds` scales each row's learning rate. The result does not depend on `threads`."""
     speeds = np.ones(objective.arcs.nodes, np.float32) if speeds is None else speeds
-    clusters = list(_clusters(model, objective, speeds, seed))
-    sampler = Sampler.of(objective.handles, objective.population, schedule.negatives)
+    moves = objective.arcs.counts() * speeds * len(schedule.steps) > 0
+    moving = np.flatnonzero(moves).astype(np.int32)
+    sampler = Sampler(objective.handles, objective.population, schedule)
+    clusters = [
+        _prepare(model, objective, sampler, moves, rows, speeds[rows], derive(seed, number))
+        for number, rows in enumerate(similar_rows(model.table, moving, sampler.types, seed))
+    ]
 
-    def publish(cluster: _Cluster) -> None:
-        fixed_point.set_rows(model.table, cluster.rows, cluster.vectors)
+    def publish(cluster: _Cluster, moved: F32) -> None:
+        fixed_point.set_rows(model.table, cluster.rows, moved)
 
     size = _WAVE if len(clusters) >= _CLUSTERS_FOR_WAVES else 1
     with ThreadPoolExecutor(threads) as pool:
         for_each = pool.map if min(size, threads) > 1 else map
         for number, step in enumerate(schedule.steps):
-            move = partial(_move, model, sampler, step, derive(seed, number))
+            move = partial(_move, model.table, number, step.learning_rate)
             for first in range(0, len(clusters), size):
-                list(for_each(move, clusters[first : first + size]))
+                wave = clusters[first : first + size]
+                moved = list(for_each(move, wave))
                 # The table changes only between waves, so what a cluster reads never depends on timing.
-                list(for_each(publish, clusters[first : first + size]))
+                list(for_each(publish, wave, moved))
     for cluster in clusters:
-        model.vectors[cluster.rows] = cluster.vectors
-        model.log_z[cluster.rows] = cluster.log_z
-        model.trained[cluster.rows] |= bool(schedule.steps)
+        model.log_z[cluster.rows], model.trained[cluster.rows] = cluster.log_z, True
 
 
-def _move(model: Model, sampler: Sampler, step: Step, seed: int, cluster: _Cluster) -> None:
-    """One step for one cluster. There is a softmax for each type of node to which its arcs lead."""
-    gradients, log_sums = model.neighbour_sums(cluster.moving_arcs), np.zeros(len(cluster.rows), np.float32)
-    for target in cluster.targets:
-        rows, weights = sampler.draw(
-            target, step.most_nodes, derive(seed, cluster.rows[0].item(), target.type)
-        )
-        push_away(model.table, cluster.rows, target.shares, rows, weights, TEMPERATURE, gradients, log_sums)
-    _descend(cluster.vectors, gradients, cluster.fixed_pull, np.float32(step.learning_rate) * cluster.speeds)
-    estimates = cluster.log_z
-    estimates[:] = np.where(estimates == 0, log_sums, (estimates + log_sums) / 2)
+def _prepare(
+    model: Model, objective: Objective, sampler: Sampler, moves: Mask, rows: I32, speeds: F32, seed: int
+) -> _Cluster:
+    arcs, degrees = objective.arcs.of_nodes(rows), handles.degrees(objective.handles[rows])
+    moving_arcs, fixed_arcs = arcs.split(moves)
+    fixed_pull = fixed_point.table_of(model.neighbour_sums(fixed_arcs))
+    negatives = sampler.draw(arcs, seed)
+    negatives.shares[:] *= degrees / (degrees + _DEGREE_OF_HALF_CONFIDENCE)
+    return _Cluster(rows, speeds, model.log_z[rows], moving_arcs, fixed_pull, negatives)
 
 
-@kernel("void(f4[:, ::1], f4[:, ::1], f4[:, ::1], f4[::1])")
-def _descend(vectors: F32, gradients: F32, fixed_pull: F32, rates: F32) -> None:
-    for i in range(len(vectors)):
-        add_scaled(gradients, i, 1, fixed_pull, i)
-        add_scaled(gradients, i, -float(dot(gradients, i, vectors, i)), vectors, i)
-        add_scaled(vectors, i, rates[i], gradients, i)
-        set_scaled(vectors, i, inverse_length(vectors, i), vectors, i)
+def _move(table: I8, step: int, learning_rate: float, cluster: _Cluster) -> F32:
+    """A cluster's vectors after one step."""
+    rows, speeds, log_z, moving_arcs, fixed_pull, (shares, bounds, negatives, weights) = cluster
+    gradients = _gradients(table, rows, *moving_arcs, shares, bounds, negatives[step], weights[step], log_z)
+    _descend(table, rows, gradients, fixed_pull, learning_rate, speeds)
+    return unit(gradients, in_place=True)
 
 
-def _clusters(model: Model, objective: Objective, speeds: F32, seed: int) -> Iterator[_Cluster]:
-    types, moves = handles.types(objective.handles), np.zeros(len(objective.handles), np.bool_)
-    moves[: len(speeds)] = objective.arcs.counts() * speeds
-    scratch = np.zeros(len(types), np.float32)
-    for rows in _similar_rows(model.vectors, types, moves, seed):
-        arcs, degrees = objective.arcs.of_nodes(rows), handles.degrees(objective.handles[rows])
-        moving_arcs, fixed_arcs = arcs.split(moves)
-        yield _Cluster(
-            rows=rows,
-            vectors=model.vectors[rows],
-            log_z=model.log_z[rows],
-            speeds=speeds[rows],
-            moving_arcs=moving_arcs,
-            fixed_pull=model.neighbour_sums(fixed_arcs),
-            targets=negatives.targets(arcs, types, degrees / (degrees + _DEGREE_OF_HALF_CONFIDENCE), scratch),
-        )
+@kernel(f"f4[:, ::1](i1[:, ::1], i4[::1], {ARCS}, f4[:, ::1], i8[::1], i4[::1], f4[::1], f4[::1])")
+def _gradients(
+    table: I8,
+    rows: I32,
+    bounds: I64,
+    heads: I32,
+    arc_weights: F32,
+    shares: F32,
+    cuts: I64,
+    negatives: I32,
+    weights: F32,
+    log_z: F32,
+) -> F32:
+    """The pull of the moving neighbours, minus the push. The estimates of ln Z are updated on the way."""
+    gradients, log_sums = scratch(len(rows), DIMENSION), np.zeros(len(rows), np.float32)
+    sum_into(table, bounds, heads, arc_weights, gradients)
+    for softmax in range(len(shares)):
+        span = slice(cuts[softmax], cuts[softmax + 1])
+        distinct, summed = without_repeats(negatives[span], weights[span])
+        push_away(table, rows, shares[softmax], distinct, summed, TEMPERATURE, gradients, log_sums)
+    log_z[:] = np.where(log_z == 0, log_sums, (log_z + log_sums) / 2)
+    return gradients
 
 
-def _similar_rows(vectors: F32, types: I32, wanted: Mask, seed: int) -> Iterator[I32]:
-    """Divide the wanted rows into sorted groups, each of one type and of vectors that lie close together."""
-    for kind in np.unique(types[wanted]):
-        rows = np.flatnonzero(wanted & (types == kind)).astype(np.int32)
-        count = -(-len(rows) // _CLUSTER_SIZE)
-        order, bounds = group(
-            partitioning.bisect(vectors[rows], np.ones(len(rows), np.int64), count, seed), count
-        )
-        yield from np.split(rows[order], bounds[1:-1])
+@kernel("void(i1[:, ::1], i4[::1], f4[:, ::1], i1[:, ::1], f4, f4[::1])")
+def _descend(table: I8, rows: I32, gradients: F32, fixed_pull: I8, learning_rate: float, speeds: F32) -> None:
+    """Overwrite each gradient with where it takes its node, before that is scaled to length 1."""
+    x, pull = scratch(1, DIMENSION), scratch(1, DIMENSION)
+    for i, row in enumerate(rows):
+        load_row(x, 0, table, row)
+        load_row(pull, 0, fixed_pull, i)
+        add_scaled(pull, 0, 1, gradients, i)
+        rate = learning_rate * speeds[i]
+        set_scaled(gradients, i, np.float32(1) - rate * dot(pull, 0, x, 0), x, 0)
+        add_scaled(gradients, i, rate, pull, 0)

@@ -10,15 +10,17 @@ import numpy as np
 
 from graphquilt.dataflow import Refused, Task, Unfinished, resumed
 from graphquilt.kernels import quantization
-from graphquilt.kernels.columns import F32, I32, Columns, Width
+from graphquilt.kernels.columns import F32, I32, U8, Columns, Width
 from graphquilt.kernels.linalg import multiply
 from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.randomness import derive
-from graphquilt.method import gate, schedules, training
+from graphquilt.method import gate, schedules, stitching, training
+from graphquilt.method.bias import base_bias
 from graphquilt.method.model import Model
 from graphquilt.method.schedules import Schedule
 from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Subgraph
+from graphquilt.pipeline.common import Embedding
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.history import night_number
 from graphquilt.settings import DIMENSION
@@ -43,7 +45,8 @@ class Checkpoint(Columns):
     """The models of an attempt's one or two subgraphs, end to end."""
 
     steps_done: I32
-    vectors: Annotated[F32, Width(DIMENSION)]
+    vectors: Annotated[U8, Width(DIMENSION)]
+    """The rows of their tables that can move."""
     log_z: F32
 
 
@@ -66,9 +69,18 @@ class Passed(NamedTuple):
     pieces: list[Piece]
     facts: PartitionFacts
 
+    def finished(self) -> Embedding:
+        """The partition's own nodes, smoothed and rotated, for a run that publishes them without a stitch."""
+        nodes = self.pieces[0].subgraph.arcs.nodes
+        codes, log_z = np.empty((nodes, quantization.WIDTH_8), np.uint8), np.empty(nodes, np.float32)
+        for piece, model, rotation in self.pieces:
+            codes[piece.owned] = stitching.smoothed(model, piece.handles, piece.arcs, rotation)[piece.owned]
+            log_z[piece.owned] = model.log_z[piece.owned]
+        return Embedding(codes, base_bias(log_z))
+
     def preview(self) -> Preview:
         subgraph, model, rotation = self.pieces[0]
-        shown = model.vectors[subgraph.owned[-_PREVIEWED_NODES:]]
+        shown = model.vectors(subgraph.owned[-_PREVIEWED_NODES:])
         return Preview(quantization.encode(shown), quantization.encode(multiply(shown, rotation)))
 
 
@@ -89,17 +101,18 @@ def train_until_passed(
     # The seed changes from night to night, or every night would draw the same negatives.
     seed = derive(settings.seed, attempt.name, task.index, night_number(task) or None)
     effort = settings.effort * attempt.effort
-    pieces = whole.halves(start(whole, seed, attempt).model.vectors, seed) if attempt.recut else [whole]
+    pieces = whole.halves(start(whole, seed, attempt).warmed_up(), seed) if attempt.recut else [whole]
     trainees = [start(piece, seed, attempt) for piece in pieces]
 
-    schedule, first = schedule_for(effort), _restore(task, trainees)
+    saved = resumed(task, Checkpoint)
+    models = _restored(trainees, saved) if saved else [each.warmed_up() for each in trainees]
+    schedule, first = schedule_for(effort), int(saved.steps_done[0]) if saved else 0
     last = first + max(settings.checkpoint_pairs // max(arcs, 1), 1)
     segment = schedule._replace(steps=schedule.steps[first:last])
-    for model, objective, speeds in trainees:
-        training.train(model, objective, segment, derive(seed, first), task.threads, speeds)
-    models = [each.model for each in trainees]
+    for model, each in zip(models, trainees, strict=True):
+        training.train(model, each.objective, segment, derive(seed, first), task.threads, each.speeds)
     if last < len(schedule.steps):
-        vectors = np.concatenate([model.vectors for model in models])
+        vectors = np.concatenate([model.table[: len(model.log_z)] for model in models]).view(np.uint8)
         estimates = np.concatenate([model.log_z for model in models])
         return Unfinished(facts, Checkpoint(np.array([last], np.int32), vectors, estimates))
 
@@ -111,15 +124,13 @@ def train_until_passed(
     return Unfinished(facts) if len(facts.errors) < len(ATTEMPTS) else Refused(facts, _refusal(task, facts))
 
 
-def _restore(task: Task, trainees: list[Trainee]) -> int:
-    """Put the models back as the last checkpoint has them, if there is one. Returns the steps done."""
-    if (saved := resumed(task, Checkpoint)) is None:
-        return 0
-    halves = np.split(saved.vectors, len(trainees)), np.split(saved.log_z, len(trainees))
-    for (model, _, _), vectors, estimates in zip(trainees, *halves, strict=True):
-        model.set(np.arange(len(vectors), dtype=np.int32), vectors)
-        model.log_z[:] = estimates
-    return int(saved.steps_done[0])
+def _restored(trainees: list[Trainee], saved: Checkpoint) -> list[Model]:
+    """The trainees' models, as the checkpoint has them."""
+    models = [each.model for each in trainees]
+    halves = np.split(saved.vectors, len(models)), np.split(saved.log_z, len(models))
+    for model, vectors, estimates in zip(models, *halves, strict=True):
+        model.table[: len(vectors)], model.log_z[:] = vectors.view(np.int8), estimates
+    return models
 
 
 def _refusal(task: Task, facts: PartitionFacts) -> str:

@@ -6,7 +6,7 @@ have its first ranks. So a number says where the node's row is in any table that
 
 from collections.abc import Sequence
 from functools import cached_property
-from typing import Annotated, Self, TypeVar
+from typing import Annotated, TypeVar
 
 import numpy as np
 
@@ -14,10 +14,9 @@ from graphquilt.dataflow import Facts, Table
 from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Weights, Width
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import bounds_of
-from graphquilt.kernels.quantization import Codes4, Codes8, encode
+from graphquilt.kernels.quantization import Codes2, Codes4, Codes8
 from graphquilt.method import handles
 from graphquilt.method.arcs import Arcs
-from graphquilt.method.bias import base_bias
 from graphquilt.method.landmarks import LINKS
 from graphquilt.method.signatures import Signatures
 
@@ -40,15 +39,15 @@ class CoarseVectors(Columns):
     codes: Codes4
 
 
+class RoughVectors(Columns):
+    codes: Codes2
+
+
 class Embedding(Columns):
     """What is published of a node."""
 
     codes: Codes8
     base_bias: F32
-
-    @classmethod
-    def of(cls, vectors: F32, log_z: F32) -> Self:
-        return cls(encode(vectors), base_bias(log_z))
 
 
 class Links(Columns):

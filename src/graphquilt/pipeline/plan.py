@@ -95,13 +95,11 @@ def _train_every_node(
     trained = train(*partition, packed.anchors, packed.size, packed.last_night, *last_night)
 
     # Stitch: go on training, now against the neighbours in other partitions too.
-    vectors, coarse, finished = trained.vectors, trained.coarse, trained.finished
-    rounds = spec.settings.stitches
+    vectors, rough, rounds = trained.vectors, trained.rough, spec.settings.stitches
     for turn in range(1, rounds):
-        stitched = stitch(turn, *partition, neighbours, own(vectors), coarse)
-        vectors, coarse = stitched.vectors, stitched.coarse
-    if rounds:
-        finished = last_stitch(rounds, *partition, neighbours, own(vectors), coarse)
+        stitched = stitch(turn, *partition, neighbours, own(vectors), rough)
+        vectors, rough = stitched.vectors, stitched.rough
+    finished = last_stitch(*partition, neighbours, vectors) if rounds else trained.finished
 
     nodes = numbered.keys, numbered.degrees, numbered.signed, history
     published = publish(*nodes, labels, chosen.wanted, own(addresses.own), finished)

@@ -14,8 +14,8 @@ from graphquilt.kernels import fixed_point, quantization
 from graphquilt.kernels.columns import F32, I8, I32, I64
 from graphquilt.kernels.grouping import bounds_of, renumber
 from graphquilt.kernels.keys import Keys
-from graphquilt.kernels.linalg import multiply, unit
-from graphquilt.method import handles, schedules, signatures, starts, stitching
+from graphquilt.kernels.linalg import unit
+from graphquilt.method import handles, schedules, signatures, starts
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.landmarks import LINKS
@@ -83,19 +83,13 @@ def train(
         halo=0,
         anchors=len(whole.anchors.rows),
         held_out_anchors=whole.anchors.held_out.sum(),
-        work=len(members.weights) * len(schedules.with_neighbours(task.spec.settings.effort).steps),
+        work=len(members.weights) * len(schedules.brief_night(task.spec.settings.effort).steps),
         errors=(),
     )
-    outcome = train_until_passed(task, whole, len(members.weights), facts, start, schedules.with_neighbours)
+    outcome = train_until_passed(task, whole, len(members.weights), facts, start, schedules.brief_night)
     if not isinstance(outcome, Passed):
         return outcome
-    vectors, log_z = np.empty_like(own), np.empty(len(own), np.float32)
-    for piece, model, rotation in outcome.pieces:
-        vectors[piece.owned] = multiply(
-            stitching.smoothed(model, piece.handles, piece.arcs)[piece.owned], rotation
-        )
-        log_z[piece.owned] = model.log_z[piece.owned]
-    saved = Shuffle(Embedding.of(vectors, log_z), sent.bounds)
+    saved = Shuffle(outcome.finished(), sent.bounds)
     return Refreshed(saved, Table.write(task, outcome.preview()), outcome.facts)
 
 

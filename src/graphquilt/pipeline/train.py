@@ -12,26 +12,26 @@ from graphquilt.dataflow import Kept, Outputs, Refused, Table, Task, Unfinished,
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.kernels import quantization
 from graphquilt.kernels.linalg import multiply
-from graphquilt.method import schedules, starts, stitching
-from graphquilt.method.bias import base_bias
+from graphquilt.method import schedules, starts
 from graphquilt.method.model import in_blocks
 from graphquilt.method.schedules import Schedule
 from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Anchors, Subgraph
 from graphquilt.pipeline.attempts import Attempt, Passed, Preview, train_until_passed
-from graphquilt.pipeline.common import CoarseVectors, Embedding, Graph, Vectors
+from graphquilt.pipeline.common import CoarseVectors, Embedding, Graph, RoughVectors, Vectors
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.neighbours import Neighbours, gather_table
 from graphquilt.pipeline.pack import NodeSample, PackedAnchors, PartitionSize
+from graphquilt.pipeline.stitch import rough_for_round
 from graphquilt.settings import DIMENSION
 
 
 class Trained(Outputs):
-    vectors: Kept[Table[Vectors]]
-    """The saved partition."""
-    coarse: Table[CoarseVectors]
-    """For the first stitch to gather. It is empty if there is no stitch, and otherwise `finished` is."""
+    vectors: Kept[Table[CoarseVectors]]
+    """The saved partition. Four bits a number are enough, since the stitch moves every vector again."""
+    rough: Table[RoughVectors]
     finished: Table[Embedding]
+    """It is empty unless there is no stitch."""
     preview: Table[Preview]
     facts: PartitionFacts
 
@@ -94,26 +94,15 @@ def _first_facts(task: Task, whole: Subgraph, size: PartitionSize) -> PartitionF
 
 def _save(task: Task, passed: Passed) -> Trained:
     """Rotate each piece's own nodes onto the frame, and write them."""
-    nodes, is_finished = passed.facts.nodes, task.spec.settings.stitches == 0
-    codes = np.empty((nodes, quantization.WIDTH_8), np.uint8)
-    coarse = np.empty((0 if is_finished else nodes, DIMENSION // 2), np.uint8)
-    finished = np.empty((nodes if is_finished else 0, quantization.WIDTH_8), np.uint8)
-    estimates = np.empty(len(finished), np.float32)
+    coarse = np.empty((passed.facts.nodes, DIMENSION // 2), np.uint8)
     for piece, model, rotation in passed.pieces:
-        smoothed = stitching.smoothed(model, piece.handles, piece.arcs) if is_finished else None
         for rows in in_blocks(piece.owned):
-            rotated = multiply(model.vectors[rows], rotation)
-            codes[rows] = quantization.encode(rotated)
-            if smoothed is None:
-                coarse[rows] = quantization.coarsen(rotated)
-            else:
-                finished[rows] = quantization.encode(multiply(smoothed[rows], rotation))
-                estimates[rows] = model.log_z[rows]
-        del smoothed
+            coarse[rows] = quantization.coarsen(multiply(model.vectors(rows), rotation))
+    nothing = Embedding(np.empty((0, quantization.WIDTH_8), np.uint8), np.empty(0, np.float32))
     return Trained(
-        vectors=Table.write(task, Vectors(codes)),
-        coarse=Table.write(task, CoarseVectors(coarse)),
-        finished=Table.write(task, Embedding(finished, base_bias(estimates))),
+        vectors=Table.write(task, CoarseVectors(coarse)),
+        rough=rough_for_round(task, 1, coarse),
+        finished=Table.write(task, nothing if task.spec.settings.stitches else passed.finished()),
         preview=Table.write(task, passed.preview()),
         facts=passed.facts,
     )

@@ -1,0 +1,39 @@
+"""Dividing the nodes that are to be trained into *clusters*: batches of similar nodes of one type.
+
+This is a recursive bisection, like the one that seeds the cut. It is redone whenever training starts, so it
+is made cheap: each axis comes from a small sample, and the nodes are read from the model's 8-bit table.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from graphquilt.kernels import fixed_point
+from graphquilt.kernels.columns import I8, I32, U8
+from graphquilt.method.partitioning import main_axis
+
+_CLUSTER_SIZE = 1024
+_SAMPLE_SIZE = 512
+
+
+def similar_rows(table: I8, rows: I32, types: U8, seed: int) -> Iterator[I32]:
+    """The clusters of these sorted rows. Each is sorted too, and is usually much like the one before it."""
+    kinds = types.take(rows)
+    for kind in np.flatnonzero(np.bincount(kinds)):
+        members = rows[kinds == kind]
+        yield from _bisect(table, members, -(-len(members) // _CLUSTER_SIZE), seed)
+
+
+def _bisect(table: I8, rows: I32, clusters: int, seed: int) -> Iterator[I32]:
+    if clusters == 1:
+        yield rows
+        return
+    sample = fixed_point.as_floats(table[rows[:: len(rows) // _SAMPLE_SIZE + 1]])
+    axis, _ = main_axis(sample, np.arange(len(sample), dtype=np.int32), seed)
+    # The row breaks ties, so that even identical vectors are divided evenly.
+    ranks = (fixed_point.projections(table, rows, axis) * 2**20).astype(np.int64) << 32 | rows
+    half = clusters // 2
+    middle = len(rows) * half // clusters
+    is_lower = ranks < np.partition(ranks, middle)[middle]
+    yield from _bisect(table, rows.compress(is_lower), half, seed)
+    yield from _bisect(table, rows.compress(~is_lower), clusters - half, seed)
