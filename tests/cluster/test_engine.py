@@ -113,7 +113,9 @@ def test_a_worker_that_has_long_had_no_leader_stops_its_tasks(monkeypatch):
     asyncio.run(scenario())
 
 
-def test_a_call_is_answered_or_killed_or_ends_with_its_worker():
+def test_a_call_is_answered_or_killed_or_ends_with_its_worker(monkeypatch):
+    monkeypatch.setattr("graphquilt.cluster.dask_engine.task_worker.CALL_GRACE_SECONDS", 0)
+
     async def scenario():
         async with after_a_change_of_leader() as (_, new, pool):
             answered, unwanted, cut_off = (asyncio.create_task(new.call("w", b"")) for _ in range(3))
@@ -126,5 +128,22 @@ def test_a_call_is_answered_or_killed_or_ends_with_its_worker():
             with pytest.raises(UnavailableError):
                 await cut_off
             await until(pool.answers[4].cancelled)
+
+    asyncio.run(scenario())
+
+
+def test_a_call_whose_caller_has_gone_is_given_time_to_clean_up(monkeypatch):
+    monkeypatch.setattr("graphquilt.cluster.dask_engine.task_worker.CALL_GRACE_SECONDS", 3600)
+
+    async def scenario():
+        async with after_a_change_of_leader() as (_, new, pool):
+            unwanted = asyncio.create_task(new.call("w", b""))
+            await until(lambda: len(pool.answers) == 3)
+            unwanted.cancel()
+            later = asyncio.create_task(new.call("w", b""))
+            await until(lambda: len(pool.answers) == 4)
+            pool.answers[3].set_result(b"")
+            await later
+            assert not pool.answers[2].cancelled()
 
     asyncio.run(scenario())

@@ -230,10 +230,11 @@ def test_an_export_to_s3_replaces_the_older_and_spares_its_neighbours(opened, ou
 
 
 def test_a_prefix_with_other_objects_is_refused(opened, s3_url):
-    open_place(s3_url).touch("notes")
+    (other := open_place(s3_url)).touch("notes")
+    other._request("create_multipart_upload", "more notes")
     with pytest.raises(UsageError, match="holds notes, which no export wrote"):
         opened(NODES).export(s3_url)
-    assert len(s3.list_under(s3_url)) == 1
+    assert len(s3.list_under(s3_url)) == len(uploads_under(s3_url)) == 1
 
 
 @pytest.mark.parametrize(

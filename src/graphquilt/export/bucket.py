@@ -21,7 +21,7 @@ from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError, ConnectionError, HTTPClientError
 
 from graphquilt.errors import GraphquiltError, UnavailableError
-from graphquilt.export.places import SUCCESS, Draft, OutOfReachError, TakenOverError
+from graphquilt.export.places import MARKER_PREFIX, SUCCESS, Draft, OutOfReachError, TakenOverError
 
 T = TypeVar("T")
 
@@ -84,13 +84,16 @@ class Bucket:
         _in_parallel(self._abort, uploads)
 
     def withdraw(self) -> None:
-        uploads = self._uploads()
-        if self.has(self.marker):
-            self.unlink(self.marker)
+        """If another writer has a marker, the uploads may be its own, and it aborts ours when it begins."""
+        if not self.has(self.marker):
+            return  # The prefix may never have been ours.
+        self.unlink(self.marker)
+        if (uploads := self._uploads()) and not self._list("list_objects_v2", "Contents", MARKER_PREFIX):
             _in_parallel(self._abort, uploads)
 
     @contextmanager
     def drafting(self, name: str) -> Iterator[pa.NativeFile]:
+        self._require_marker()
         upload = self._request("create_multipart_upload", name)["UploadId"]
 
         def send(number: int, part: bytearray) -> str:
@@ -99,7 +102,7 @@ class Bucket:
             )
 
         try:
-            self._require_marker()  # So whoever removes the marker from now on will also find this upload.
+            self._require_marker()  # Whoever removes the marker after this second look finds the upload.
             with pa.PythonFile(parts := _Parts(send), "w") as file:
                 yield file
                 parts.finish()
@@ -158,9 +161,11 @@ class Bucket:
     def _name(self, item: dict[str, Any]) -> str:
         return str(item["Key"]).removeprefix(self._prefix)
 
-    def _list(self, operation: str, field: str) -> list[dict[str, Any]]:
+    def _list(self, operation: str, field: str, prefix: str = "") -> list[dict[str, Any]]:
         with self._our_errors():
-            pages = self._client.get_paginator(operation).paginate(Bucket=self._bucket, Prefix=self._prefix)
+            pages = self._client.get_paginator(operation).paginate(
+                Bucket=self._bucket, Prefix=self._prefix + prefix
+            )
             return [item for page in pages for item in page.get(field, ())]
 
     def _request(self, operation: str, name: str, **arguments: object) -> Any:

@@ -75,7 +75,7 @@ class Place(Protocol):
         """Remove other writers' markers and drafts. This is called before we have drafts of our own."""
 
     def withdraw(self) -> None:
-        """Remove our marker and our drafts, if the marker is still there."""
+        """Remove our marker and our drafts."""
 
     def drafting(self, name: str) -> AbstractContextManager[pa.NativeFile]:
         """Yield a file to fill. If the block succeeds, the file is durable and is added to `drafts`."""

@@ -102,7 +102,7 @@ class DaskEngine:
         self._workers[worker].connection.close()
 
     async def call(self, name: str, request: bytes) -> bytes:
-        """Have a task process on this worker answer the request. It is killed if this is cancelled.
+        """Have a task process on this worker answer the request. It is soon killed if this is cancelled.
 
         Raises `UnavailableError` if the worker or its process ends before it has answered.
         """

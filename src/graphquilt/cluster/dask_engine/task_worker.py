@@ -30,6 +30,8 @@ REPORT_SECONDS: Final = 0.6
 JOIN_SECONDS: Final = 20.0
 REMEMBER_SECONDS: Final = 10.0
 """How long an outcome is kept after a leader was told of it. By then its receipt should be in the catalog."""
+CALL_GRACE_SECONDS: Final = 3.0
+"""How long an unwanted call may go on, so that it can clean up outside the cluster before it is killed."""
 LEADERLESS_SECONDS: Final = 120.0
 """Tasks are stopped after this long without a leader, since their run may have been cancelled meanwhile."""
 
@@ -80,7 +82,7 @@ class TaskWorker:
         finally:
             self._coordinators.remove(coordinator)
             for call in coordinator.calls.values():
-                call.cancel()
+                _hang_up(call)
             self._choose_leader()
 
     async def keep_reporting(self) -> None:
@@ -119,7 +121,7 @@ class TaskWorker:
                 sender.calls[number] = asyncio.create_task(self._pool.ask(request, math.inf))
                 sender.calls[number].add_done_callback(partial(_answer_call, sender, number))
             case messages.HangUp(number) if number in sender.calls:
-                sender.calls[number].cancel()
+                _hang_up(sender.calls[number])
 
     def _choose_leader(self) -> None:
         """Obey the highest fencing token, since a paused leader may not know that it was replaced."""
@@ -169,6 +171,10 @@ class TaskWorker:
                 # While tasks are waiting for a slot, outcomes are saved up, so that they share a packet.
                 has_waiting = len(self._attempts) > self._about.slots
                 self._leader.connection.send(messages.Done(start.attempt, outcome), urgent=not has_waiting)
+
+
+def _hang_up(call: asyncio.Task[bytes]) -> None:
+    asyncio.get_running_loop().call_later(CALL_GRACE_SECONDS, call.cancel)
 
 
 def _answer_call(caller: _Coordinator, number: int, answer: asyncio.Task[bytes]) -> None:
