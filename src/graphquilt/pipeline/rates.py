@@ -45,7 +45,7 @@ THREADS_EFFICIENCY: Final = 0.15
 """The speed that each further thread adds to the frame. Eight were twice as fast as one."""
 
 EXPORT_BYTES_A_NODE: Final = {"float32": 541, "float16": 285}
-EXPORT_CPU_SECONDS_A_NODE: Final = {"float32": 2.5e-6, "float16": 2.8e-6}
+EXPORT_CPU_SECONDS_A_NODE: Final = {"float32": 2.1e-6, "float16": 2.5e-6}
 """These come from `benchmarks/export.py`, writing integer ids to S3 on a busy machine, and are not scaled."""
 EXPORT_BARRIERS: Final = 5
 """An export's tasks begin it, write it, clear the older one, reveal its files and mark it."""
