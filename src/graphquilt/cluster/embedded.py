@@ -88,7 +88,8 @@ class Embedded:
 
 
 async def _watch(term: election.Term, engine: DaskEngine) -> None:
-    await asyncio.sleep(1)  # By then the worker has connected.
+    while not engine.workers:
+        await asyncio.sleep(POLL_SECONDS)
     while term.alive and engine.workers:
         await asyncio.sleep(1)
     raise DeposedError

@@ -7,6 +7,7 @@ import random
 import sys
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from functools import partial
 from typing import Final
@@ -42,6 +43,8 @@ log = logging.getLogger(__name__)
 
 LEASE_SECONDS: Final = 5
 POLL_SECONDS: Final = 0.2
+THREADS: Final = 64
+"""With the default of five on one core, jobs that wait for a dead store would keep receipts waiting too."""
 READ_AHEAD_SECONDS: Final = 2.0
 REPAIR_SECONDS: Final = 3.0
 SPOT_CHECK_BLOBS: Final = 100
@@ -106,6 +109,7 @@ async def _serve(home: Home, name: str, ledger: Ledger, blobs: Blobs) -> None:
         # A coordinator of another version would hand the run straight back.
         return [report for report in _standbys(home, name) if report.code_version == _code_version()]
 
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREADS))
     handover = Handover(name, ledger, blobs, standbys_like_us)
     await asyncio.gather(
         _repeat(handover.ping_stores, PING_SECONDS, share=1),

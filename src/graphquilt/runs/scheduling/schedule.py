@@ -341,9 +341,7 @@ class Schedule:
     def _on_lost(self, missing: list[BlobRef]) -> None:
         """Recompute scratch at once, and anything else when it has been waited for long enough."""
         retained = self.backlog.retained(missing)
-        lost = [
-            ref for ref in missing if ref not in retained or self._missing.is_overdue(ref.digest, self._now)
-        ]
+        lost = [r for r in missing if r not in retained or self._missing.is_overdue(r.digest, self._now)]
         if lost:
             self._missing.found(ref.digest for ref in lost)  # Their new copies get new clocks.
             self._short_of_copies = None
