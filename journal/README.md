@@ -48,6 +48,7 @@ written, so the older ones describe code that has since changed, in words that h
 | Entry | What it decides |
 |---|---|
 | [Coordination](coordination.md) | Leases, fences and receipts |
+| [The coordinator at full size](the-coordinator-at-full-size.md) | Adopting tasks, and the cost of each task. It replaces the Dask tasks and the takeover of the entry above |
 | [The supervisor and the local cluster](supervisor.md) | A node's processes |
 | [Bringing an etcd member back](etcd-membership.md) | Old and empty catalog disks |
 | [Whose store, whose catalog, whose disk](identity.md) | Blank, foreign and restored state |
