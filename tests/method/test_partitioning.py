@@ -33,3 +33,11 @@ def test_two_neighbours_swap_places_unless_one_is_pinned():
     above = partitioning.above_their_neighbours(*pair, handles.make(np.arange(2), labels, np.array([9, 1])))
     for pinned, expected in ((np.zeros(2, bool), [1, 0]), (above, [0, 0])):
         assert partitioning.choose(partitioning.bid(pair, labels, pinned, 2, 0), free).tolist() == expected
+
+
+def test_slack_leaves_a_small_imbalance_alone_but_not_a_large_one():
+    def price_of_the_crowded(nodes):
+        labels = np.repeat(np.arange(8, dtype=np.int32), [nodes, *[100] * 7])
+        return partitioning.find_prices(partitioning.firm_bids(labels), np.zeros(8, np.int32), slack=0.3)[0]
+
+    assert price_of_the_crowded(125) == 0 < price_of_the_crowded(200)

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from benchmarks.cut import owners_of, whole_graph
 from benchmarks.shapes import communities, edge_table, star
 from graphquilt.method.partitioning import WORK_OF_A_NODE
 from tests.pipeline.embedding import embed
@@ -11,9 +12,9 @@ from tests.pipeline.embedding import embed
 def cut_of(folder, *tables, **settings):
     """Each partition's work as a share of the mean, and the share of arcs that are cut."""
     done = embed(folder, *tables, until="assign", **settings)
-    graph, owners = done.output("collect", 0, "adjacency"), done.output("assign", 0, "owners").partitions
-    work = np.bincount(owners, graph.lengths + WORK_OF_A_NODE, settings["partitions"])
-    return work / work.mean(), (owners[graph.arcs.tails()] != owners[graph.heads]).mean()
+    (_, arcs), owners = whole_graph(done), owners_of(done)
+    work = np.bincount(owners, arcs.counts() + WORK_OF_A_NODE, settings["partitions"])
+    return work / work.mean(), (owners[arcs.tails()] != owners[arcs.heads]).mean()
 
 
 @pytest.mark.parametrize("nodes_per_landmark", [None, 200])
@@ -28,3 +29,11 @@ def test_shoppers_stay_with_their_products(tmp_path):
     edges = edge_table(*communities(16_000, size=1000), src_type="shopper", dst_type="product")
     _, arcs_cut = cut_of(tmp_path, edges, partitions=32)
     assert arcs_cut < 0.55
+
+
+def test_shards_with_few_nodes_for_each_partition_still_cut_evenly_and_well(tmp_path):
+    edges = edge_table(*communities(30_000))
+    _, arcs_cut = cut_of(tmp_path / "one", edges, partitions=64)
+    sharded_work, sharded_cut = cut_of(tmp_path / "many", edges, partitions=64, task_memory_gib=0.008)
+    assert 0.8 < sharded_work.min() < sharded_work.max() < 1.2
+    assert sharded_cut < arcs_cut + 0.03

@@ -218,6 +218,12 @@ def _count_wins(prices: I32, bids: I32) -> I64:
     return wins
 
 
+def _wins(bids: I32, prices: I32, threads: int) -> I64:
+    """How many of the bids each partition wins."""
+    with ThreadPoolExecutor(threads) as pool:
+        return np.asarray(sum(pool.map(partial(_count_wins, prices), np.array_split(bids, threads))))
+
+
 def sample_by_work(work: I64, count: int) -> I64:
     """Choose `count` rows, with repeats, so that each stands for an equal share of the work."""
     running = np.cumsum(work)
@@ -225,19 +231,20 @@ def sample_by_work(work: I64, count: int) -> I64:
     return np.asarray(np.searchsorted(running, marks, side="right"))
 
 
-def find_prices(sample: I32, prices: I32, threads: int = 1) -> I32:
+def find_prices(sample: I32, prices: I32, threads: int = 1, slack: float = 0) -> I32:
     """Adjust the prices until each partition wins about an even share of the sampled bids.
 
     A price stays at zero unless it is needed, since any other price moves nodes away from their neighbours.
+    `slack` widens the range of loads that counts as even, at both ends.
     """
-    partitions = len(prices)
+    if not len(sample):
+        return prices
+    partitions, least, most = len(prices), _LEAST_LOAD - slack, _MOST_LOAD + slack
     steps, trend = np.full(partitions, 16.0), np.zeros(partitions)
     for _ in range(40):
-        with ThreadPoolExecutor(threads) as pool:
-            wins = sum(pool.map(partial(_count_wins, prices), np.array_split(sample, threads)))
-        load = np.asarray(wins) * partitions / len(sample)
-        rising = (load > _MOST_LOAD) | ((prices < 0) & (load > _LEAST_LOAD + _TOLERANCE))
-        falling = (load < _LEAST_LOAD) | ((prices > 0) & (load < _MOST_LOAD - _TOLERANCE))
+        load = _wins(sample, prices, threads) * partitions / len(sample)
+        rising = (load > most) | ((prices < 0) & (load > least + _TOLERANCE))
+        falling = (load < least) | ((prices > 0) & (load < most - _TOLERANCE))
         direction = rising.astype(np.float64) - falling
         # A step grows while the price keeps going one way, and shrinks once the price has overshot.
         steps = np.clip(steps * np.where(direction * trend > 0, 1.3, 0.5), 1, 128)

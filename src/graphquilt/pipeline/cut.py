@@ -2,9 +2,13 @@
 
 This is label propagation, balanced by an auction. In each round a node bids for the partitions that its
 neighbours are in, and each partition's price rises or falls until it wins about an even share.
-A round has three steps: `vote`, `price`, and then `announce`, in whose place the last round has `assign`.
+
+There are three rounds. A shard is a fair sample of the graph, so in the first two each shard finds prices of
+its own, and tells the others at once where its nodes went. Only the last round, which decides the balance,
+waits for prices that are found from all the shards.
 """
 
+import math
 from collections.abc import Sequence
 from typing import Annotated
 
@@ -19,13 +23,16 @@ from graphquilt.kernels.simd import prefetch_item
 from graphquilt.method import handles, partitioning
 from graphquilt.method.arcs import MOST_ARCS, Arcs, prefetch_head
 from graphquilt.method.partitioning import BIDS, NOWHERE, WORK_OF_A_NODE
-from graphquilt.pipeline.common import Adjacency, Nodes, ShardSize, is_landmark, look_up_landmarks
+from graphquilt.pipeline.common import Adjacency, ShardSize, is_landmark, look_up_landmarks
 from graphquilt.pipeline.frame import Owners
 from graphquilt.pipeline.history import History
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.wanted import ShardNodes, Wanted, answer
 
-ROUNDS = 3
+_EARLY_SAMPLE = 250
+"""How many bids for each partition a shard needs at most to find its own prices."""
+_SHARDS_THAT_SUGGEST_PRICES = 32
+"""The final prices start from the mean of so many shards' own."""
 
 
 class Bids(Columns):
@@ -36,73 +43,80 @@ class Prices(Columns):
     by_partition: I32
 
 
-class Pinned(Columns):
-    """The nodes that keep their partition in a round.
-
-    If all nodes moved at once, shoppers would go where their products were, just as the products left for
-    where the shoppers were. So in the first round the landmarks stay put, and in the last round the side with
-    the higher degrees does.
-    """
-
-    nodes: Mask
-
-
-class Voted(Outputs):
-    bids: Bids
-    sample: Bids
-    """A sample of the bids, in which each stands for an equal amount of work."""
-
-
-class FirstVoted(Voted):
-    pinned: Pinned
-    """For the last round. It depends on the neighbours' handles, which the later rounds do not read."""
-
-
-@step("cut", per="shard")
-def first_vote(
-    task: Task, nodes: ShardNodes, adjacency: Adjacency, seeds: Table[Owners], sizes: Sequence[ShardSize]
-) -> FirstVoted:
-    """Bid for the partitions in which the frame stage has put the landmarks. No other node has one yet."""
-    arcs, landmarks = adjacency.arcs, np.flatnonzero(is_landmark(nodes.handles, sizes))
-    voters = landmarks[~is_hub(task, nodes.handles.take(landmarks))]
-    labels = np.full(len(nodes.handles), NOWHERE, np.int32)
-    labels[voters] = look_up_landmarks(seeds, nodes.handles.take(voters), sizes).partitions
-    voted = _bid(task, 1, arcs, labels, np.ones(arcs.nodes, np.bool_))
-    above = partitioning.above_their_neighbours(*arcs, nodes.handles)
-    return FirstVoted(voted.bids, voted.sample, Pinned(above))
-
-
 class VotedFor(Columns):
     partitions: I32
     """The partition for which each node votes, or NOWHERE."""
 
 
-class Announced(Outputs):
-    own: VotedFor
+class Standing(Columns):
+    """What a shard carries from one round to the next, so that it need not read any handles again."""
+
+    partitions: I32
+    """Where each of its nodes is."""
+    hubs: Mask
+    above_their_neighbours: Mask
+    prices: I32
+
+    @property
+    def votes(self) -> VotedFor:
+        return VotedFor(np.where(self.hubs, np.int32(NOWHERE), self.partitions))
+
+
+class Voted(Outputs):
+    standing: Standing
     answers: Shuffle[VotedFor]
 
 
 @step("cut", per="shard")
-def announce(task: Task, bids: Bids, prices: Prices, own: Nodes, wanted: Shuffle[Wanted]) -> Announced:
-    """Move each of the shard's nodes to its best bid, and tell the shards of its neighbours where that is."""
-    labels = partitioning.choose(bids.bids, prices.by_partition)
-    labels[is_hub(task, own.handles)] = NOWHERE
-    return Announced(VotedFor(labels), answer(wanted, VotedFor(labels)))
+def first_vote(
+    task: Task,
+    nodes: ShardNodes,
+    adjacency: Adjacency,
+    wanted: Shuffle[Wanted],
+    seeds: Table[Owners],
+    sizes: Sequence[ShardSize],
+) -> Voted:
+    """Follow the landmarks, which stay where the frame stage put them. No other node has a partition yet."""
+    arcs, landmarks = adjacency.arcs, np.flatnonzero(is_landmark(nodes.handles, sizes))
+    voters = landmarks[~is_hub(task, nodes.handles.take(landmarks))]
+    labels = np.full(len(nodes.handles), NOWHERE, np.int32)
+    labels[voters] = look_up_landmarks(seeds, nodes.handles.take(voters), sizes).partitions
+    bids = _bid(task, 1, arcs, labels, pinned=np.ones(arcs.nodes, np.bool_))
+    prices = _own_prices(task, bids, arcs, np.zeros(layout(task.spec).partitions, np.int32))
+    above = partitioning.above_their_neighbours(*arcs, nodes.handles)
+    standing = Standing(partitioning.choose(bids, prices), is_hub(task, nodes.own), above, prices)
+    return Voted(standing, answer(wanted, standing.votes))
 
 
 @step("cut", per="shard")
-def vote(
-    task: Task,
-    turn: int,
-    adjacency: Adjacency,
-    own: VotedFor,
-    others: Shuffle[VotedFor],
-    pinned: Pinned | None,
+def second_vote(
+    task: Task, adjacency: Adjacency, wanted: Shuffle[Wanted], last: Standing, others: Shuffle[VotedFor]
 ) -> Voted:
-    """Bid anew, for the partitions to which the neighbours went in the last round."""
-    labels = np.concatenate([own.partitions, others.rows.partitions])
-    stay = pinned.nodes if pinned else np.zeros(len(own.partitions), np.bool_)
-    return _bid(task, turn, adjacency.arcs, labels, stay)
+    """Let every node follow its neighbours."""
+    arcs, labels = adjacency.arcs, np.concatenate([last.votes.partitions, others.rows.partitions])
+    bids = _bid(task, 2, arcs, labels, pinned=np.zeros(arcs.nodes, np.bool_))
+    prices = _own_prices(task, bids, arcs, last.prices)
+    standing = Standing(partitioning.choose(bids, prices), last.hubs, last.above_their_neighbours, prices)
+    return Voted(standing, answer(wanted, standing.votes))
+
+
+class FinalBids(Outputs):
+    bids: Bids
+    sample: Bids
+    suggested: Prices
+
+
+@step("cut", per="shard")
+def last_vote(task: Task, adjacency: Adjacency, last: Standing, others: Shuffle[VotedFor]) -> FinalBids:
+    """Bid once more. The nodes with higher degrees than their neighbours stay put.
+
+    If all nodes moved at once, shoppers would go where their products were, just as the products left for
+    where the shoppers were.
+    """
+    labels = np.concatenate([last.votes.partitions, others.rows.partitions])
+    bids = _bid(task, 3, adjacency.arcs, labels, pinned=last.above_their_neighbours)
+    suggested = last.prices if task.index < _SHARDS_THAT_SUGGEST_PRICES else last.prices[:0]
+    return FinalBids(Bids(bids), sample_bids(task, bids, adjacency.lengths), Prices(suggested))
 
 
 def is_hub(task: Task, nodes: I64) -> Mask:
@@ -111,31 +125,36 @@ def is_hub(task: Task, nodes: I64) -> Mask:
     return handles.degrees(nodes) >= max(MOST_ARCS, edges_of_a_partition / 4)
 
 
-def _bid(task: Task, turn: int, arcs: Arcs, labels: I32, pinned: Mask) -> Voted:
+def _bid(task: Task, turn: int, arcs: Arcs, labels: I32, pinned: Mask) -> I32:
     seed = derive(task.spec.settings.seed, "vote", turn, task.index)
-    bids = partitioning.bid(arcs, labels, pinned, layout(task.spec).partitions, seed)
-    return Voted(Bids(bids), sample_bids(task, bids, arcs.counts(), is_final=turn == ROUNDS))
+    return partitioning.bid(arcs, labels, pinned, layout(task.spec).partitions, seed)
 
 
-def sample_bids(task: Task, bids: I32, arc_counts: I64, *, is_final: bool) -> Bids:
-    """One shard's share of the sample from which prices are found."""
+def _own_prices(task: Task, bids: I32, arcs: Arcs, last_prices: I32) -> I32:
+    """Prices from the shard's bids alone. They ignore any imbalance that may be the chance of the sample."""
+    shards, partitions = layout(task.spec).shards, len(last_prices)
+    count = min(_EARLY_SAMPLE * partitions, len(bids))
+    sample = bids[partitioning.sample_by_work(arcs.counts() + WORK_OF_A_NODE, count)]
+    standard_error = math.sqrt((1 - 1 / shards) * partitions / max(len(bids), 1))
+    return partitioning.find_prices(sample, last_prices, slack=2 * standard_error)
+
+
+def sample_bids(task: Task, bids: I32, arc_counts: I64) -> Bids:
+    """One shard's share of the sample for the final prices, in which each bid stands for equal work."""
     shards, partitions = layout(task.spec).shards, layout(task.spec).partitions
-    # Only the last round's prices decide the balance, so only they need a large sample. A thousand bids
-    # measure a partition's load to 3%. One task reads them all, so it gets more only if partitions are few.
-    per_partition = min(max(1000, 2**20 // partitions), 4000) if is_final else 250
-    count = -(-per_partition * partitions // shards)
+    # A thousand bids measure a partition's load to 3%. One task reads them all, so it gets more only if the
+    # partitions are few.
+    count = -(-min(max(1000, 2**20 // partitions), 4000) * partitions // shards)
     return Bids(bids[partitioning.sample_by_work(arc_counts + WORK_OF_A_NODE, count)])
 
 
 @step("cut", per="run", threaded=True)
-def price(task: Task, sample: Bids, last_prices: Prices | None) -> Prices:
-    """Find prices at which this round's bids would fill the partitions evenly."""
-    prices = _or_free(task, last_prices)
-    return Prices(partitioning.find_prices(sample.bids, prices, task.threads) if len(sample.bids) else prices)
-
-
-def _or_free(task: Task, prices: Prices | None) -> I32:
-    return np.zeros(layout(task.spec).partitions, np.int32) if prices is None else prices.by_partition
+def price(task: Task, sample: Bids, suggested: Prices | None) -> Prices:
+    """Find prices at which the bids fill the partitions evenly, starting from any that the shards suggest."""
+    start = np.zeros(layout(task.spec).partitions, np.int32)
+    if suggested is not None:
+        start[:] = np.rint(suggested.by_partition.reshape(-1, len(start)).mean(axis=0))
+    return Prices(partitioning.find_prices(sample.bids, start, task.threads))
 
 
 class Members(Columns):

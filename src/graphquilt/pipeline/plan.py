@@ -9,7 +9,7 @@ from typing import NamedTuple
 from graphquilt.dataflow import build, every, joined, own, total
 from graphquilt.dataflow.tasks import RunSpec, Step
 from graphquilt.pipeline import refresh
-from graphquilt.pipeline.cut import ROUNDS, announce, assign, first_vote, price, vote
+from graphquilt.pipeline.cut import assign, first_vote, last_vote, price, second_vote
 from graphquilt.pipeline.frame import link
 from graphquilt.pipeline.frame_plan import embed_landmarks
 from graphquilt.pipeline.index import Numbered, census, collect, number
@@ -77,14 +77,11 @@ def _train_every_node(
 
     # Cut: give every node to one partition.
     graph = collected.nodes, collected.adjacency
-    first = first_vote(*graph, frame.seeds, sizes)
-    bids, prices = first.bids, price(joined(first.sample), None)
-    for turn in range(2, ROUNDS + 1):
-        labelled = announce(bids, prices, numbered.nodes, collected.wanted)
-        pinned = first.pinned if turn == ROUNDS else None
-        voted = vote(turn, collected.adjacency, labelled.own, labelled.answers, pinned)
-        bids, prices = voted.bids, price(joined(voted.sample), prices)
-    assigned = assign(*graph, bids, prices, history)
+    first = first_vote(*graph, collected.wanted, frame.seeds, sizes)
+    second = second_vote(collected.adjacency, collected.wanted, first.standing, first.answers)
+    last = last_vote(collected.adjacency, second.standing, second.answers)
+    prices = price(joined(last.sample), joined(last.suggested))
+    assigned = assign(*graph, last.bids, prices, history)
 
     # Pack, train and align: each partition is trained alone, rotated onto the frame, and checked.
     packed = pack(assigned.members, frame.vectors, linked.nodes, linked.links, sizes)

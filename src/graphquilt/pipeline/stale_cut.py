@@ -110,7 +110,7 @@ def bid_for_stale(
         adjacency=Adjacency(arcs.counts(), arcs.heads, arcs.weights),
         offers=Offers(bids, is_new),
         draws=Table.write(task, Draws(_highest_nearby(among, draws))),
-        sample=sample_bids(task, bids, _arc_counts(degrees), is_final=True),
+        sample=sample_bids(task, bids, _arc_counts(degrees)),
         size=StaleArcs(arcs=len(arcs.heads), cut_arcs=cut_arcs, among_new_nodes=len(among.heads)),
     )
 
