@@ -36,6 +36,7 @@ written, so the older ones describe code that has since changed, in words that h
 |---|---|
 | [Against the baseline and the peers](against-baseline-and-peers.md) | Time and quality beside PyTorch-BigGraph and Cleora |
 | [Moving data between tasks](exchanges.md) | Shuffles and gathers |
+| [A cheaper cut](a-cheaper-cut.md) | Exchanging bare labels, prices without a barrier, and the gate at 8,192 partitions |
 | [How bytes move between workers and storage nodes](storage-transport.md) | The storage protocol |
 | [From 36 machines to 1,000](scaling.md) | What stops scaling |
 | [Indexing within the cache](indexing-within-the-cache.md) | The speed and the bytes of the steps that every night runs, and the number of shards |
