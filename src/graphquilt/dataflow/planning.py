@@ -178,7 +178,7 @@ def build(last: object, tasks: Mapping[Per, int]) -> list[Step]:
     """The steps that `last` depends on, in the order in which the plan called them.
 
     `tasks` says how many tasks there are of each kind, such as shards. A step that is used more than
-    once is numbered, as in "vote-1" and "vote-2".
+    once is numbered, as in "stitch-1" and "stitch-2".
     """
     found: set[Call] = set()
     pending = [cast(Placeholder, next(iter(vars(last).values())) if isinstance(last, Outputs) else last).call]
