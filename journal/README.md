@@ -38,6 +38,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Moving data between tasks](exchanges.md) | Shuffles and gathers |
 | [A cheaper cut](a-cheaper-cut.md) | Exchanging bare labels, prices without a barrier, and the gate at 8,192 partitions |
 | [How bytes move between workers and storage nodes](storage-transport.md) | The storage protocol |
+| [Scratch on the workers](scratch-on-the-workers.md) | One copy against two, local reads, and the cost of a part |
 | [From 36 machines to 1,000](scaling.md) | What stops scaling |
 | [Indexing within the cache](indexing-within-the-cache.md) | The speed and the bytes of the steps that every night runs, and the number of shards |
 | [Production's size](production-size.md) | The projection, and the pieces that were measured at full size |
