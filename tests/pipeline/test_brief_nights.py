@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from benchmarks.inprocess import prepare, run
-from benchmarks.shapes import SHAPES, communities, edge_table, write_graph
+from benchmarks.shapes import SHAPES, communities, edge_table, node_table, write_graph
 from graphquilt.settings import RunSettings
 from tests.pipeline.embedding import by_id
 
@@ -16,9 +16,9 @@ class Nights:
     def __init__(self, folder):
         self.folder, self.count = folder, 0
 
-    def embed(self, edges, last=None, **settings):
+    def embed(self, edges, last=None, listed=(), **settings):
         self.count += 1
-        graph = write_graph(self.folder / f"graph-{self.count}", edges)
+        graph = write_graph(self.folder / f"graph-{self.count}", edges, *listed)
         settings = {"partitions": 3} | settings
         return run(*prepare(graph, self.folder / "blobs", last and last.manifest, **settings))
 
@@ -77,6 +77,13 @@ def test_partitions_report_all_the_nodes_that_they_own(nights, first):
 def test_another_weighting_of_the_edges_makes_the_night_a_full_one(nights, first):
     tonight = nights.embed(edge_table(SOURCES, TARGETS), first, weights="literal")
     assert tonight.spec.continuation == "full"
+
+
+def test_nodes_without_edges_do_not_make_another_graph_pass_for_last_nights(nights):
+    listed, names = [node_table(np.arange(3 * NODES))], np.random.default_rng(0).permutation(NODES)
+    last = nights.embed(edge_table(SOURCES, TARGETS), listed=listed)
+    assert nights.embed(edge_table(SOURCES, TARGETS), last, listed).spec.is_brief
+    assert not nights.embed(edge_table(names[SOURCES], names[TARGETS]), last, listed).spec.continues
 
 
 def test_a_new_node_is_trained_on_its_second_night_too(nights, first):

@@ -46,7 +46,10 @@ class Changes(Frozen):
     nodes: int
     new: int
     stale: int
+    with_edges: int
+    """The nodes that have edges tonight, or had some last night. The others say nothing of the graph."""
     agreeing_lanes: int
+    """In the signatures of those."""
 
 
 class _OldVectors(Columns):
@@ -98,7 +101,14 @@ def compare_with_last_run(
         period = task.spec.settings.refresh_nights
         has_turn = keys.hashes(list(types)) % period == night_number(task) % period
         stale = new | (changed | has_turn) & (degrees > 0)
-    counts = Changes(nodes=len(keys), new=new.sum(), stale=stale.sum(), agreeing_lanes=agreeing.sum())
+    with_edges = (degrees > 0) | (before.degrees > 0)
+    counts = Changes(
+        nodes=len(keys),
+        new=new.sum(),
+        stale=stale.sum(),
+        with_edges=with_edges.sum(),
+        agreeing_lanes=agreeing[with_edges].sum(),
+    )
     return History(before.shards, before.rows, before.partitions, before.base_bias, changed, stale), counts
 
 
@@ -119,11 +129,8 @@ def _find(task: Task, keys: Keys, types: dict[str, bool]) -> _Before:
         rows = entries.keys.find(wanted)
         known = np.flatnonzero(rows >= 0)
         rows = rows[known]
-        found.shards[known], found.rows[known], found.partitions[known] = (
-            number,
-            rows,
-            entries.partitions[rows],
-        )
+        found.shards[known], found.rows[known] = number, rows
+        found.partitions[known] = entries.partitions[rows]
         if task.spec.is_brief and task.spec.can_use(shard.degrees, shard.signatures):
             found.base_bias[known], found.degrees[known], found.signatures[known] = (
                 column[rows] for column in _read_state(task.blobs, shard)

@@ -138,7 +138,7 @@ def _reason_for_a_full_night(task: Task, changes: Changes) -> str | None:
         return f"last night's run had {last.partition_count:,} partition(s)"
     if changes.new > _MOST_NEW_NODES * changes.nodes:
         return f"over {_MOST_NEW_NODES:.0%} of its nodes are new"
-    if changes.agreeing_lanes < _LEAST_LIKENESS * signatures.LANES * changes.nodes:
+    if changes.agreeing_lanes < _LEAST_LIKENESS * signatures.LANES * changes.with_edges:
         return "most of its edges have changed"
     return None
 
