@@ -26,17 +26,24 @@ _CACHED_SLOTS = 1 << 14
 """An array or a hash table of this size stays in the cache, and needs no prefetching."""
 
 
+@kernel("i8[::1](i4[::1], i8)")
+def _cursors(labels: I32, groups: int) -> I64:
+    """At g + 1, where group g starts. Once each has been moved past its group's rows, they are the bounds."""
+    cursors = np.zeros(groups + 2, np.int64)
+    for label in labels:
+        cursors[label + 2] += 1
+    for g in range(groups):
+        cursors[g + 2] += cursors[g + 1]
+    return cursors
+
+
 @kernel("Tuple((i4[::1], i8[::1]))(i4[::1], i8)")
 def group(labels: I32, groups: int) -> tuple[I32, I64]:
     """Sort the rows by label, and return (order, bounds).
 
     The rows with the label g are order[bounds[g]:bounds[g + 1]], in their original order.
     """
-    bounds = np.zeros(groups + 2, np.int64)
-    for label in labels:
-        bounds[label + 2] += 1
-    for g in range(groups):
-        bounds[g + 2] += bounds[g + 1]
+    bounds = _cursors(labels, groups)
     order = np.empty(len(labels), np.int32)
     for row, label in enumerate(labels):
         order[bounds[label + 1]] = row
@@ -47,11 +54,7 @@ def group(labels: I32, groups: int) -> tuple[I32, I64]:
 @kernel("Tuple((i4[::1], i8[::1]))(i4[::1], i8)")
 def spread(labels: I32, groups: int) -> tuple[I32, I64]:
     """Like `group`, but return (places, bounds), where places[row] is the position that the row goes to."""
-    bounds = np.zeros(groups + 2, np.int64)
-    for label in labels:
-        bounds[label + 2] += 1
-    for g in range(groups):
-        bounds[g + 2] += bounds[g + 1]
+    bounds = _cursors(labels, groups)
     places = np.empty(len(labels), np.int32)
     for row, label in enumerate(labels):
         places[row] = bounds[label + 1]

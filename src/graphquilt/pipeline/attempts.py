@@ -50,7 +50,7 @@ class Checkpoint(Columns):
     log_z: F32
 
 
-class Piece(NamedTuple):
+class Aligned(NamedTuple):
     """A trained partition, or half of one, with the rotation that brings it onto the frame."""
 
     subgraph: Subgraph
@@ -66,20 +66,23 @@ class Preview(Columns):
 
 
 class Passed(NamedTuple):
-    pieces: list[Piece]
+    aligned: list[Aligned]
     facts: PartitionFacts
 
     def finished(self) -> Embedding:
         """The partition's own nodes, smoothed and rotated, for a run that publishes them without a stitch."""
-        nodes = self.pieces[0].subgraph.arcs.nodes
+        nodes = self.aligned[0].subgraph.arcs.nodes
         codes, log_z = np.empty((nodes, quantization.WIDTH_8), np.uint8), np.empty(nodes, np.float32)
-        for piece, model, rotation in self.pieces:
-            codes[piece.owned] = stitching.smoothed(model, piece.handles, piece.arcs, rotation)[piece.owned]
-            log_z[piece.owned] = model.log_z[piece.owned]
+        for subgraph, model, rotation in self.aligned:
+            smoothed = stitching.smoothed(model, subgraph.handles, subgraph.arcs, rotation)
+            codes[subgraph.owned], log_z[subgraph.owned] = (
+                smoothed[subgraph.owned],
+                model.log_z[subgraph.owned],
+            )
         return Embedding(codes, base_bias(log_z))
 
     def preview(self) -> Preview:
-        subgraph, model, rotation = self.pieces[0]
+        subgraph, model, rotation = self.aligned[0]
         shown = model.vectors(subgraph.owned[-_PREVIEWED_NODES:])
         return Preview(quantization.encode(shown), quantization.encode(multiply(shown, rotation)))
 
@@ -101,8 +104,8 @@ def train_until_passed(
     # The seed changes from night to night, or every night would draw the same negatives.
     seed = derive(settings.seed, attempt.name, task.index, night_number(task) or None)
     effort = settings.effort * attempt.effort
-    pieces = whole.halves(start(whole, seed, attempt).warmed_up(), seed) if attempt.recut else [whole]
-    trainees = [start(piece, seed, attempt) for piece in pieces]
+    parts = whole.halves(start(whole, seed, attempt).warmed_up(), seed) if attempt.recut else [whole]
+    trainees = [start(part, seed, attempt) for part in parts]
 
     saved = resumed(task, Checkpoint)
     models = _restored(trainees, saved) if saved else [each.warmed_up() for each in trainees]
@@ -117,10 +120,10 @@ def train_until_passed(
         return Unfinished(facts, Checkpoint(np.array([last], np.int32), vectors, estimates))
 
     test = schedules.for_held_out(effort)
-    fits = [gate.align(piece, model, test, seed) for piece, model in zip(pieces, models, strict=True)]
+    fits = [gate.align(part, model, test, seed) for part, model in zip(parts, models, strict=True)]
     facts = facts.model_copy(update={"errors": (*facts.errors, round(max(fit.error for fit in fits), 4))})
     if facts.errors[-1] <= settings.max_alignment_error:
-        return Passed(list(map(Piece, pieces, models, [fit.rotation for fit in fits])), facts)
+        return Passed(list(map(Aligned, parts, models, [fit.rotation for fit in fits])), facts)
     return Unfinished(facts) if len(facts.errors) < len(ATTEMPTS) else Refused(facts, _refusal(task, facts))
 
 

@@ -27,6 +27,12 @@ class Nodes(Columns):
     handles: I64
 
 
+class Owners(Columns):
+    """The partition of each node."""
+
+    partitions: I32
+
+
 class Signed(Columns):
     signatures: Signatures
 

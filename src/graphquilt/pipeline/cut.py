@@ -23,8 +23,7 @@ from graphquilt.kernels.simd import prefetch_item
 from graphquilt.method import handles, partitioning
 from graphquilt.method.arcs import MOST_ARCS, Arcs, prefetch_head
 from graphquilt.method.partitioning import BIDS, NOWHERE, WORK_OF_A_NODE
-from graphquilt.pipeline.common import Adjacency, ShardSize, is_landmark, look_up_landmarks
-from graphquilt.pipeline.frame import Owners
+from graphquilt.pipeline.common import Adjacency, Owners, ShardSize, is_landmark, look_up_landmarks
 from graphquilt.pipeline.history import History
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.wanted import ShardNodes, Wanted, answer

@@ -8,19 +8,18 @@ import numpy as np
 
 from graphquilt.dataflow import Outputs, Replan, Shuffle, Table, Task, step
 from graphquilt.kernels import fixed_point
-from graphquilt.kernels.columns import I8, I32, I64, Columns
+from graphquilt.kernels.columns import I8, I32, I64
 from graphquilt.kernels.grouping import bounds_of, ranges
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import diffusion, handles, landmarks, partitioning
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.landmarks import LinkList
-from graphquilt.pipeline.common import Links, Nodes, ShardSize, Vectors, locate
+from graphquilt.pipeline.common import Links, Nodes, Owners, ShardSize, Vectors, locate
+from graphquilt.pipeline.graph_sample import offer
 from graphquilt.pipeline.history import History, last_codes
 from graphquilt.pipeline.index import Cooccurrences
 from graphquilt.pipeline.layout import layout
 
-_SAMPLED_NODES = 65_536
-"""Of all the nodes that are not landmarks, so many are offered to partitions as global negatives."""
 _LEAST_AGREEMENT = 0.2
 """If last night's vectors agree less than this with tonight's links, the run starts afresh."""
 
@@ -37,12 +36,11 @@ class Linked(Outputs):
 def link(task: Task, pairs: Shuffle[Cooccurrences], own: Nodes, history: History, size: ShardSize) -> Linked:
     """Link each of the shard's landmarks to the landmarks that it occurs with most often."""
     links = landmarks.strongest_links(pairs.rows.ranks, pairs.rows.other_handles, size.landmarks)
-    offered = own.handles[: size.landmarks + -(-_SAMPLED_NODES // layout(task.spec).shards)]
     returning = slice(size.landmarks if task.spec.continues else 0)
     last_night = last_codes(task, history.shards[returning], history.rows[returning])
     return Linked(
         links=Table.write(task, Links(links)),
-        nodes=Table.write(task, Nodes(offered)),
+        nodes=offer(task, own, size),
         last_night=Table.write(task, Vectors(last_night)),
     )
 
@@ -69,10 +67,6 @@ def replan_unless_suited(task: Task, agreement: float) -> Replan | None:
         return None
     afresh = task.spec.model_copy(update={"continuation": "none"})
     return Replan(afresh, "last night's vectors do not suit this graph")
-
-
-class Owners(Columns):
-    partitions: I32
 
 
 class Framed(Outputs):

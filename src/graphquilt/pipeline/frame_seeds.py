@@ -15,9 +15,9 @@ from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.randomness import derive, random_vectors
 from graphquilt.method import handles, partitioning
 from graphquilt.method.partitioning import Regions
-from graphquilt.pipeline.common import Nodes, Vectors
+from graphquilt.pipeline.common import Nodes, Owners, Vectors
 from graphquilt.pipeline.cut import Bids, Prices
-from graphquilt.pipeline.frame import Owners, replan_unless_suited
+from graphquilt.pipeline.frame import replan_unless_suited
 from graphquilt.pipeline.frame_pieces import Agreement, Piece
 from graphquilt.pipeline.layout import layout
 

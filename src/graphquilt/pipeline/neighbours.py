@@ -10,8 +10,7 @@ from graphquilt.dataflow import Outputs, Shuffle, Table, Task, step
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import I8, I32, I64, Columns
 from graphquilt.kernels.grouping import bounds_of, group, inverse
-from graphquilt.pipeline.common import CoarseVectors, Graph, RoughVectors
-from graphquilt.pipeline.frame import Owners
+from graphquilt.pipeline.common import CoarseVectors, Graph, Owners, RoughVectors
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.pack import Enquiries, Rows
 from graphquilt.pipeline.wanted import Wanted, answer

@@ -8,9 +8,8 @@ import numpy as np
 from graphquilt.dataflow import Facts, Outputs, Shuffle, Table, Task, step
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Ragged, Width
-from graphquilt.kernels.grouping import bounds_of, distinct, inverse, renumber, take
+from graphquilt.kernels.grouping import distinct, inverse, renumber, take
 from graphquilt.kernels.quantization import Codes8
-from graphquilt.kernels.randomness import derive
 from graphquilt.method import handles
 from graphquilt.method.arcs import count_arcs_in
 from graphquilt.method.landmarks import LINKS, others_of
@@ -23,20 +22,14 @@ from graphquilt.pipeline.common import (
     ShardSize,
     Vectors,
     is_landmark,
-    landmark_counts,
     look_up,
     look_up_landmarks,
 )
 from graphquilt.pipeline.cut import Members
+from graphquilt.pipeline.graph_sample import GraphSample
 from graphquilt.pipeline.history import last_codes
 from graphquilt.pipeline.wanted import ask, number_rows
 
-_SAMPLED = 2048
-"""A partition samples so many landmarks from the whole graph, and as many other nodes, as global negatives.
-
-The landmarks are also its *global anchors*. Sixteen for each dimension determine the rotation even if the
-partition touches no landmark.
-"""
 _FEWEST_BOUNDARY_ANCHORS = 2048
 _HALO_PER_NODE = 0.25
 """For each node that it owns, a partition takes so many nodes of the halo, and as many boundary anchors."""
@@ -116,27 +109,24 @@ def pack(
     """Put together the partition's nodes and arcs, its halo, and its anchors with their frame vectors."""
     members, own = sent.rows, sent.rows.handles
     nodes, heads = renumber(own, members.head_handles)
-    landmarks = _draw(task, offered, np.zeros(len(sizes), np.int64), landmark_counts(sizes))
+    sample = GraphSample.draw(task, offered, sizes)
     # A continued night sees every neighbour, and so needs no halo.
     room = 0 if task.spec.continues else int(len(own) * _HALO_PER_NODE)
-    overlap = _choose_overlap(nodes, heads, len(own), room, landmarks, links, sizes)
+    overlap = _choose_overlap(nodes, heads, len(own), room, sample.landmarks, links, sizes)
     subgraph, _ = renumber(own, np.concatenate(overlap))
 
-    others = _draw(task, offered, landmark_counts(sizes), offered.lengths)
-    in_order, new_rows = renumber(subgraph, np.concatenate([nodes, overlap.global_anchors, others]))
-    strata = landmark_counts(sizes).sum(), sum(size.nodes - size.landmarks for size in sizes)
-    drawn = np.array([len(overlap.global_anchors), len(others)])
-    represents = np.repeat(strata / np.maximum(drawn, 1), drawn).astype(np.float32)
+    sample = sample._replace(landmarks=overlap.global_anchors)
+    in_order, new_rows = renumber(subgraph, np.concatenate([nodes, *sample]))
 
     returning = slice(len(own) if task.spec.continues else 0)
     last_night = last_codes(task, members.last_shards[returning], members.last_rows[returning])
-    coarse = CoarseVectors(quantization.coarsen(quantization.decode(last_night)))
+    coarse = CoarseVectors(quantization.coarsen_codes(last_night))
     cut_arcs = int(np.count_nonzero(heads >= len(own)))
     enquiries, enquired = _enquire(in_order, sent.bounds)
     return Packed(
         graph=Graph(in_order, members.lengths, take(new_rows, heads), members.weights),
         anchors=_pack_anchors(task, subgraph, overlap, frame, links, sizes),
-        sample=NodeSample(new_rows[len(nodes) :], represents),
+        sample=NodeSample(new_rows[len(nodes) :], sample.represents(sizes)),
         last_night=Vectors(last_night),
         last_night_coarse=Table.write(task, coarse),
         enquiries=enquiries,
@@ -167,18 +157,6 @@ class _Overlap(NamedTuple):
     """Held-out anchors. Some of these are the partition's own nodes."""
     context: I64
     """The landmarks that the held-out anchors are linked to."""
-
-
-def _draw(task: Task, offered: Table[Nodes], firsts: I64, lasts: I64) -> I64:
-    """A random sample of the nodes in the rows firsts[s]:lasts[s] of each shard s.
-
-    Nodes are ranked by a hash, so consecutive ones are a fair sample, and they lie in only a few shards.
-    """
-    bounds, seed = bounds_of(lasts - firsts), derive(task.spec.settings.seed, "sample", task.index)
-    picks = (seed % max(bounds[-1], 1) + np.arange(min(_SAMPLED, bounds[-1]))) % bounds[-1]
-    shards = np.searchsorted(bounds, picks, side="right") - 1
-    rows = picks - bounds[shards] + firsts[shards]
-    return offered.gather(shards.astype(np.int32), rows.astype(np.int32)).handles
 
 
 def _pack_anchors(

@@ -4,6 +4,7 @@ The plan depends on the `RunSpec` alone, so resuming a run is just running it ag
 Importing this module compiles every kernel, or loads it from the cache.
 """
 
+from functools import partial
 from typing import NamedTuple
 
 from graphquilt.dataflow import build, every, joined, own, total
@@ -43,8 +44,8 @@ def plan(spec: RunSpec) -> list[Step]:
     chosen = choose_questions(joined(routed.sampled), labels)
 
     # Embed, and publish: write each node's vector and degrees under its key.
-    embed = _train_stale_nodes if spec.is_brief else _train_every_node
-    published, trained, statistics = embed(spec, numbered, routed, labels, chosen)
+    embed = _train_stale_nodes if spec.is_brief else partial(_train_every_node, spec)
+    published, trained, statistics = embed(numbered, routed, labels, chosen)
 
     # Score the vectors, and name everything in a manifest.
     shards = every(published.keys), every(published.vectors), every(published.degrees)
@@ -103,9 +104,7 @@ def _train_every_node(
     return _Embedded(published, trained, [total(packed.size)])
 
 
-def _train_stale_nodes(
-    spec: RunSpec, numbered: Numbered, routed: Routed, labels: Labels, chosen: Chosen
-) -> _Embedded:
+def _train_stale_nodes(numbered: Numbered, routed: Routed, labels: Labels, chosen: Chosen) -> _Embedded:
     """The usual night. Last night's vectors are the frame, and only the stale nodes' arcs were routed."""
     degrees, history = numbered.degrees, numbered.history
     last_night = recall(numbered.nodes, history, numbered.size)

@@ -23,20 +23,11 @@ from graphquilt.method.negatives import Population
 from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Anchors, Subgraph
 from graphquilt.pipeline.attempts import Attempt, Passed, Preview, train_until_passed
-from graphquilt.pipeline.common import (
-    CoarseVectors,
-    Embedding,
-    Nodes,
-    ShardSize,
-    Signed,
-    landmark_counts,
-    look_up,
-)
+from graphquilt.pipeline.common import CoarseVectors, Embedding, Nodes, Owners, ShardSize, Signed, look_up
 from graphquilt.pipeline.facts import PartitionFacts
-from graphquilt.pipeline.frame import Owners
+from graphquilt.pipeline.graph_sample import GraphSample
 from graphquilt.pipeline.history import NEW, History, last_codes
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.pack import _draw
 from graphquilt.pipeline.parse import Labels
 from graphquilt.pipeline.publish import Published, publish_shard
 from graphquilt.pipeline.published import NodeRows
@@ -73,9 +64,9 @@ def train(
     own = quantization.decode(members.last_night)
     whole, table = _subgraph(task, members, own, last_night, offered, sizes)
 
-    def start(piece: Subgraph, seed: int, attempt: Attempt) -> Trainee:
+    def start(subgraph: Subgraph, seed: int, attempt: Attempt) -> Trainee:
         known = own, table.copy() if attempt.recut else table
-        return starts.from_last_night(piece, known, seed=seed, anchors_fixed=attempt.recut)
+        return starts.from_last_night(subgraph, known, seed=seed, anchors_fixed=attempt.recut)
 
     facts = PartitionFacts(
         nodes=loads.rows.nodes.sum(),
@@ -102,21 +93,18 @@ def _subgraph(
     sizes: Sequence[ShardSize],
 ) -> tuple[Subgraph, I8]:
     """The stale nodes, the global anchors and then the other neighbours, with a table of their vectors."""
-    landmarks = _draw(task, offered, np.zeros(len(sizes), np.int64), landmark_counts(sizes))
-    others = _draw(task, offered, landmark_counts(sizes), offered.lengths)
-    first, _ = renumber(members.handles, landmarks)
-    nodes, rows = renumber(first, np.concatenate([landmarks, others, members.head_handles]))
-    sampled, heads = np.split(rows, [len(landmarks) + len(others)])
-    strata = landmark_counts(sizes).sum(), sum(size.nodes - size.landmarks for size in sizes)
-    drawn = np.array([len(landmarks), len(others)])
-    represents = np.repeat(strata / np.maximum(drawn, 1), drawn).astype(np.float32)
+    sample = GraphSample.draw(task, offered, sizes)
+    first, _ = renumber(members.handles, sample.landmarks)
+    nodes, rows = renumber(first, np.concatenate([*sample, members.head_handles]))
+    sampled, heads = np.split(rows, [len(sample.landmarks) + len(sample.others)])
 
     table, everyone = fixed_point.empty_table(len(nodes)), np.arange(len(nodes), dtype=np.int32)
     fixed_point.set_from_coarse(table, everyone[len(own) :], look_up(last_night, nodes[len(own) :]).codes)
     fixed_point.set_rows(table, everyone[: len(own)], unit(own))
     arcs = Arcs(bounds_of(members.lengths), heads, members.weights)
-    anchors = _anchors(members, nodes, arcs, table, sampled[: len(landmarks)], sum(strata))
-    population = Population.of(nodes, sampled, represents)
+    graph_nodes = sum(size.nodes for size in sizes)
+    anchors = _anchors(members, nodes, arcs, table, sampled[: len(sample.landmarks)], graph_nodes)
+    population = Population.of(nodes, sampled, sample.represents(sizes))
     return Subgraph(nodes, arcs, everyone[: len(own)], len(first), anchors, population), table
 
 

@@ -17,15 +17,14 @@ from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import handles, partitioning
 from graphquilt.method.arcs import MOST_ARCS, Arcs, neighbourhoods
 from graphquilt.method.degrees import Degrees
-from graphquilt.pipeline.common import Adjacency, CoarseVectors, Nodes, ShardSize, look_up
+from graphquilt.pipeline.common import Adjacency, CoarseVectors, Nodes, Owners, ShardSize, look_up
 from graphquilt.pipeline.cut import Bids, Prices, is_hub, sample_bids
-from graphquilt.pipeline.frame import Owners
+from graphquilt.pipeline.graph_sample import offer
 from graphquilt.pipeline.history import NEW, History, last_codes
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.route import RoutedArcs
 from graphquilt.pipeline.wanted import number_rows
 
-_SAMPLED_NODES = 65_536
 _MOST_EDGES_AMONG_NEW_NODES = 0.02
 _SHARE_OF_A_GROUP = 0.25
 """A new node with more than this share of new neighbours goes where they go, whatever it bid."""
@@ -44,11 +43,10 @@ class Recalled(Outputs):
 def recall(task: Task, own: Nodes, history: History, size: ShardSize) -> Recalled:
     """Lay out last night's vectors, which are tonight's frame, by tonight's node numbers."""
     coarse = quantization.coarsen_codes(last_codes(task, history.shards, history.rows))
-    offered = own.handles[: size.landmarks + -(-_SAMPLED_NODES // layout(task.spec).shards)]
     return Recalled(
         vectors=Table.write(task, CoarseVectors(coarse)),
         owners=Table.write(task, Owners(history.partitions)),
-        offered=Table.write(task, Nodes(offered)),
+        offered=offer(task, own, size),
     )
 
 

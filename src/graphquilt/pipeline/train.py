@@ -50,14 +50,14 @@ def train(
     """Train the partition, rotate it onto the frame, and save it if it passes the gate."""
     whole = unpack(graph, sample, anchors, size, alone=last_night is None)
 
-    def start(piece: Subgraph, seed: int, attempt: Attempt) -> Trainee:
+    def start(subgraph: Subgraph, seed: int, attempt: Attempt) -> Trainee:
         if neighbours is not None and last_night is not None:
             # A re-cut gathers again for each half, since a spare copy of the table would take much memory.
             known = quantization.decode(own_last_night.codes), gather_table(graph, neighbours, last_night)
-            return starts.from_last_night(piece, known, seed=seed, anchors_fixed=attempt.recut)
+            return starts.from_last_night(subgraph, known, seed=seed, anchors_fixed=attempt.recut)
         if task.spec.settings.start == "random" and not attempt.recut:
-            return starts.at_random(piece, seed)
-        return starts.from_frame(piece, seed, anchors_fixed=attempt.recut)
+            return starts.at_random(subgraph, seed)
+        return starts.from_frame(subgraph, seed, anchors_fixed=attempt.recut)
 
     facts = _first_facts(task, whole, size)
     outcome = train_until_passed(task, whole, size.arcs, facts, start, partial(_schedule, task.spec))
@@ -93,10 +93,10 @@ def _first_facts(task: Task, whole: Subgraph, size: PartitionSize) -> PartitionF
 
 
 def _save(task: Task, passed: Passed) -> Trained:
-    """Rotate each piece's own nodes onto the frame, and write them."""
+    """Rotate the partition's own nodes onto the frame, and write them."""
     coarse = np.empty((passed.facts.nodes, DIMENSION // 2), np.uint8)
-    for piece, model, rotation in passed.pieces:
-        for rows in in_blocks(piece.owned):
+    for subgraph, model, rotation in passed.aligned:
+        for rows in in_blocks(subgraph.owned):
             coarse[rows] = quantization.coarsen(multiply(model.vectors(rows), rotation))
     nothing = Embedding(np.empty((0, quantization.WIDTH_8), np.uint8), np.empty(0, np.float32))
     return Trained(

@@ -1,0 +1,60 @@
+"""The sample of the whole graph from which a partition takes its global anchors and global negatives.
+
+Each shard offers its landmarks and a few of its other nodes, and each partition draws from those offers.
+Nodes are ranked by a hash, so consecutive ones are a fair sample, and they lie in only a few shards.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple, Self
+
+import numpy as np
+
+from graphquilt.dataflow import Table, Task
+from graphquilt.kernels.columns import F32, I64
+from graphquilt.kernels.grouping import bounds_of
+from graphquilt.kernels.randomness import derive
+from graphquilt.pipeline.common import Nodes, ShardSize, landmark_counts
+from graphquilt.pipeline.layout import layout
+
+_OFFERED = 65_536
+"""Of all the nodes that are not landmarks, so many are offered."""
+_DRAWN = 2048
+"""A partition draws so many landmarks, and as many other nodes.
+
+The landmarks are also its *global anchors*. Sixteen for each dimension determine the rotation even if the
+partition touches no landmark.
+"""
+
+
+def offer(task: Task, own: Nodes, size: ShardSize) -> Table[Nodes]:
+    """The shard's landmarks, and after them a random sample of its other nodes."""
+    others = -(-_OFFERED // layout(task.spec).shards)
+    return Table.write(task, Nodes(own.handles[: size.landmarks + others]))
+
+
+class GraphSample(NamedTuple):
+    """The handles that one partition has drawn."""
+
+    landmarks: I64
+    others: I64
+
+    @classmethod
+    def draw(cls, task: Task, offered: Table[Nodes], sizes: Sequence[ShardSize]) -> Self:
+        counts = landmark_counts(sizes)
+        landmarks = _draw(task, offered, np.zeros_like(counts), counts)
+        return cls(landmarks, _draw(task, offered, counts, offered.lengths))
+
+    def represents(self, sizes: Sequence[ShardSize]) -> F32:
+        """How many nodes of the graph each of the landmarks, and then each of the others, stands for."""
+        strata = sum(size.landmarks for size in sizes), sum(size.nodes - size.landmarks for size in sizes)
+        drawn = np.array([len(self.landmarks), len(self.others)])
+        return np.repeat(strata / np.maximum(drawn, 1), drawn).astype(np.float32)
+
+
+def _draw(task: Task, offered: Table[Nodes], firsts: I64, lasts: I64) -> I64:
+    """A random sample of the nodes in the rows firsts[s]:lasts[s] of each shard s."""
+    bounds, seed = bounds_of(lasts - firsts), derive(task.spec.settings.seed, "sample", task.index)
+    picks = (seed % max(bounds[-1], 1) + np.arange(min(_DRAWN, bounds[-1]))) % bounds[-1]
+    shards = np.searchsorted(bounds, picks, side="right") - 1
+    rows = picks - bounds[shards] + firsts[shards]
+    return offered.gather(shards.astype(np.int32), rows.astype(np.int32)).handles
