@@ -85,7 +85,10 @@ had shown a loss with three seeds, but together they cost yelp .003 of `communit
 
 The rows differ in their steps and negatives too. Learning the fine structure first and restoring the coarse in the last round was
 [known to be better](the-contrastive-trainer.md#an-unbiased-softmax-fails-on-a-large-graph), but then one schedule had to serve continued nights as
-well. They now have their own, which is unchanged. These constants were chosen with the floors in view.
+well. They now have their own. These constants were chosen with the floors in view.
+
+**A brief night gets 1,024 negatives instead of 512.** Its task on the same graph had fallen from 1.31 to 0.88 CPU seconds, and we spent a little of that.
+After ten nights gowalla's recall was .1866 and .1855 with seeds 0 and 1, and the floor is .186. It is now .1875, .1865 and .1869 with seeds 0, 1 and 2.
 
 ## Memory
 
