@@ -12,7 +12,7 @@ import pytest
 
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage.blobs import BlobRef, Blobs
-from graphquilt.storage.connections import Timing
+from graphquilt.storage.connections import RequestGroup, Timing
 from tests.storage.services import Authority, Stores, eventually, flip_byte
 
 FOREVER = 1e6
@@ -245,3 +245,17 @@ def test_readers_and_writers_see_no_error_while_nodes_fail_in_turn(stores: Store
         finally:
             done.set()
     assert all(worker.result() for worker in workers)
+
+
+def test_readers_of_the_same_blobs_do_not_all_begin_at_the_same_node(
+    stores: Stores, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    blobs, asked, start = stores.client(), [], RequestGroup.start
+    refs = [blobs.put_sections("run", [b"a"], place) for place in range(30)]
+    monkeypatch.setattr(RequestGroup, "start", lambda *call: asked.append(call[1]) or start(*call))
+    first_asked = set()
+    for _ in range(60):
+        asked.clear()
+        blobs.read_sections([(ref, 0) for ref in refs])
+        first_asked.add(asked[0])
+    assert first_asked == set(stores.urls)

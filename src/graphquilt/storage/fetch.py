@@ -86,7 +86,9 @@ class Fetch:
                 for node in choose(self._refs[item], self._asked[item]):
                     by_node[node].append(item)
                 self._asked[item] += 1
-        for node, share in by_node.items():
+        # Only so many requests are in flight. In a fixed order, all the readers that start together would
+        # crowd the first nodes of a large cluster while the others stood idle.
+        for node, share in random.sample(list(by_node.items()), len(by_node)):
             for batch in self._batches(share):
                 request = Request("POST", self._route, self._encode(batch), self._receiver(batch))
                 self._unsettled[group.start(node, request)] = batch
