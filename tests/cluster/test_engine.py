@@ -147,3 +147,25 @@ def test_a_call_whose_caller_has_gone_is_given_time_to_clean_up(monkeypatch):
             assert not pool.answers[2].cancelled()
 
     asyncio.run(scenario())
+
+
+def test_a_leader_that_was_replaced_has_its_calls_refused():
+    async def scenario():
+        async with after_a_change_of_leader() as (old, new, pool):
+            await roll_call(new, "work")
+            with pytest.raises(UnavailableError, match="obeys another"):
+                await old.call("w", b"")
+            assert len(pool.answers) == 2
+
+    asyncio.run(scenario())
+
+
+def test_a_worker_may_leave_between_the_decision_to_abort_or_evict_and_the_deed():
+    async def scenario():
+        async with after_a_change_of_leader() as (_, new, _):
+            new.close()
+            await until(lambda: not new.workers)
+            new.abort(SECOND.attempt, "w")
+            new.evict("w")
+
+    asyncio.run(scenario())

@@ -95,11 +95,13 @@ class DaskEngine:
             connection.send(messages.Start(attempt, request.task, request.threads, encoded, expires))
 
     def abort(self, attempt: int, worker: str) -> None:
-        self._workers[worker].connection.send(messages.Abort(attempt))
+        if worker in self._workers:
+            self._workers[worker].connection.send(messages.Abort(attempt))
 
     def evict(self, worker: str) -> None:
-        log.warning("evicting a silent worker", extra={"machine": worker})
-        self._workers[worker].connection.close()
+        if worker in self._workers:
+            log.warning("evicting a silent worker", extra={"machine": worker})
+            self._workers[worker].connection.close()
 
     async def call(self, name: str, request: bytes) -> bytes:
         """Have a task process on this worker answer the request. It is soon killed if this is cancelled.
