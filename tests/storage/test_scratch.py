@@ -129,3 +129,14 @@ def test_a_store_lets_go_of_a_deleted_table_that_it_had_mapped(fleet: Stores) ->
     with pytest.raises(BlobLostError):
         blobs.gather_rows([(ref, ALL_ROWS)])
     eventually(lambda: not is_mapped())
+
+
+def test_a_deletion_says_which_blobs_a_node_that_was_down_may_have_kept(fleet: Stores) -> None:
+    blobs, worker = fleet.client(), fleet.nodes[3]
+    elsewhere, on_worker = (blobs.put_sections(SPACE, [b"a"], place) for place in (0, 1))
+    worker.kill()
+    assert blobs.delete([elsewhere, on_worker]) == {on_worker}
+    assert blobs.delete([on_worker]) == {on_worker}, "it is known to be silent by now, and is not even asked"
+    worker.restart()
+    eventually(lambda: not blobs.delete([on_worker]))
+    assert not fleet.holders(on_worker)

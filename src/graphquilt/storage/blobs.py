@@ -70,8 +70,8 @@ class Blobs(Protocol):
     def gather_rows(self, wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]]) -> NDArray[np.uint8]:
         """The given rows of one or more tables of one width, in the order asked, as (rows, width)."""
 
-    def delete(self, refs: Sequence[BlobRef]) -> None:
-        """Delete what can be reached. A node that is down keeps its copy until a later sweep."""
+    def delete(self, refs: Sequence[BlobRef]) -> set[BlobRef]:
+        """Delete what can be reached, and return the blobs of which a silent node may still have a copy."""
 
     def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: str | None = None) -> None:
         """Delete every blob in the space except `keep`. It is safe to repeat, and skips nodes that are down.

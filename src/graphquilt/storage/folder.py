@@ -56,10 +56,11 @@ class FolderBlobs:
             raise BlobLostError(sorted(lost))
         return gather.rows
 
-    def delete(self, refs: Sequence[BlobRef]) -> None:
+    def delete(self, refs: Sequence[BlobRef]) -> set[BlobRef]:
         self._stamp.check(self._catalog_identity())
         for ref in refs:
             self._disk.delete(ref.space, ref.digest)
+        return set()
 
     def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: str | None = None) -> None:
         # A sweep deletes blobs without naming them, so it checks afresh which catalog it is acting for.

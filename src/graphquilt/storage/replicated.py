@@ -9,7 +9,6 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import numpy as np
 from numpy.typing import NDArray
@@ -98,17 +97,23 @@ class ReplicatedBlobs:
         fetch.run(self._stores, self._ring, self._here)
         return gather.rows
 
-    def delete(self, refs: Sequence[BlobRef]) -> None:
+    def delete(self, refs: Sequence[BlobRef]) -> set[BlobRef]:
+        def request(some: Sequence[BlobRef]) -> Request:
+            return self._change("/delete", [(ref.space, ref.digest) for ref in some])
+
         shares = defaultdict(list)
         for ref in refs:
             for node in self._ring.likely_holders(ref):
-                shares[node].append((ref.space, ref.digest))
-        with suppress(UnavailableError):
-            self._tell(
-                (node, self._change("/delete", share[at : at + wire.NAMES_PER_REQUEST]))
+                shares[node].append(ref)
+        try:
+            unheard = self._tell(
+                (node, request(share[at : at + wire.NAMES_PER_REQUEST]))
                 for node, share in shares.items()
                 for at in range(0, len(share), wire.NAMES_PER_REQUEST)
             )
+        except UnavailableError:
+            return set(refs)
+        return {ref for node in unheard for ref in shares[node]}
 
     def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: str | None = None) -> None:
         check_space(space)
@@ -216,14 +221,16 @@ class ReplicatedBlobs:
         late = self._stores.timing.late
         return late * _FIRST_COPY_GRACE if first_took is None else late + 2 * first_took
 
-    def _tell(self, requests: Iterable[tuple[str, Request]]) -> None:
-        """Send the requests without insisting on answers. Silent nodes are left out, unless all the
-        storage nodes are silent.
+    def _tell(self, requests: Iterable[tuple[str, Request]]) -> set[str]:
+        """Send the requests without insisting on answers, and return the nodes that may not have heard.
+
+        Silent nodes are left out, unless all the storage nodes are silent.
         """
         silent = self._stores.silent()
         if silent.issuperset(self.nodes):
             silent.clear()
-        self._stores.broadcast((node, request) for node, request in requests if node not in silent)
+        wanted = ((node, request) for node, request in requests if node not in silent)
+        return silent | self._stores.broadcast(wanted)
 
     def _repair_one(self, findings: Findings) -> bool:
         """Replace a blob's missing and corrupt copies. Returns False if it has no sound copy to start

@@ -18,6 +18,7 @@ from graphquilt.errors import GraphquiltError, UnavailableError, describe
 from graphquilt.runs.execution.catalog_writer import CatalogWriter, DeposedError, ProgressTracker
 from graphquilt.runs.execution.previous_run import plan_without_lost_blobs
 from graphquilt.runs.execution.read_ahead import ReadAhead
+from graphquilt.runs.execution.unfreed import Unfreed
 from graphquilt.runs.exporting.crew import Workers
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.maintenance.copies import find_lost, short_of_copies
@@ -62,9 +63,11 @@ class Engine(Workers, Protocol):
 
     def submit(self, starts: Sequence[events.Start]) -> None: ...
 
-    def abort(self, attempt: int, worker: str) -> None: ...
+    def abort(self, attempt: int, worker: str) -> None:
+        """The worker may have left, since a schedule can decide this just before it hears of that."""
 
-    def evict(self, worker: str) -> None: ...
+    def evict(self, worker: str) -> None:
+        """Close the worker's connection, unless it has left already."""
 
 
 class Term(Protocol):
@@ -104,7 +107,7 @@ class Driver:
         self._inbox: list[Event] = []
         self._has_events = asyncio.Event()
         self._unwritten: list[Receipt | HistoryEntry | events.Free] = []
-        self._unfreed: set[BlobRef] = set()
+        self._unfreed = Unfreed()
         self._held_up: dict[object, str] = {}
         self._group = asyncio.TaskGroup()
         self._background_jobs: set[asyncio.Task[None]] = set()
@@ -162,7 +165,7 @@ class Driver:
                     return End("cancelled")
                 log.warning("restarted", extra={"reason": run.restarted})
                 self.run, self._writer = run, CatalogWriter(self._ledger, run, self._term.fence)
-                self._unfreed.update(self.stored())
+                self._unfreed.add(self.stored())
             if isinstance(ending := await self._follow(plan), End):
                 return ending
             spec, why = ending.spec, f"because {ending.reason}"
@@ -304,17 +307,15 @@ class Driver:
         if receipts or history or progress:
             await self._with_retries(lambda: self._writer.write(receipts, history, progress))
         self.progress = progress or self.progress
-        self._unfreed.update(ref for item in items if isinstance(item, events.Free) for ref in item.refs)
+        self._unfreed.add(ref for item in items if isinstance(item, events.Free) for ref in item.refs)
 
     async def _keep_freeing(self, schedule: Schedule) -> None:
         """Delete scratch in batches. Whatever is left when the run ends is deleted by retention."""
         while True:
             cpu_seconds = 0.0
-            if self._unfreed:
-                # While they waited here, some may have been written again in order to restore lost blobs.
-                refs = [ref for ref in self._unfreed if not schedule.backlog.is_stored(ref)]
-                self._unfreed = set()
-                cpu_seconds = await self._with_retries(partial(self._free, refs))
+            if refs := self._unfreed.take(schedule.backlog, time.monotonic()):
+                missed, cpu_seconds = await self._with_retries(partial(self._free, refs))
+                self._unfreed.add_missed(missed)
             await asyncio.sleep(min(TICK_SECONDS + cpu_seconds / FREEING_SHARE, FREEING_AT_MOST_SECONDS))
 
     def _log(self, entry: HistoryEntry) -> None:
@@ -323,13 +324,13 @@ class Driver:
             about = {"stage": self._stages[entry.task.step], "task": str(entry.task)} if entry.task else {}
             log.log(level, entry.kind, extra={"machine": entry.machine, **about})
 
-    def _free(self, refs: list[BlobRef]) -> float:
-        """Delete the blobs, and return the CPU time that this took."""
+    def _free(self, refs: list[BlobRef]) -> tuple[set[BlobRef], float]:
+        """Delete the blobs. Returns those that a node may still have, and the CPU time that this took."""
         crash_point("before-freeing")
         began = time.thread_time()
-        self._blobs.delete(refs)
+        missed = self._blobs.delete(refs)
         crash_point("after-freeing")
-        return time.thread_time() - began
+        return missed, time.thread_time() - began
 
     async def _with_retries(self, job: Callable[[], T]) -> T:
         """Run a blocking job in a thread, and repeat it until the machines that it needs answer."""

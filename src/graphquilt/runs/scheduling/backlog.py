@@ -15,7 +15,7 @@ from graphquilt.dataflow.tasks import Output, Result, Step
 from graphquilt.runs.records import PARTITION_STEP, RunRecord, TaskId
 from graphquilt.runs.scheduling.blob_claims import BlobClaims
 from graphquilt.runs.scheduling.finished_step import FinishedStep
-from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.blobs import SCRATCH, BlobRef
 
 Key = TypeVar("Key")
 
@@ -112,6 +112,11 @@ class Backlog:
 
     def is_stored(self, ref: BlobRef) -> bool:
         return ref in self._claims
+
+    def may_be_writing(self, ref: BlobRef) -> bool:
+        """Whether the task that wrote this blob is due, and so may write it again at any moment."""
+        state = self.steps.get(ref.space.removeprefix(self._own_spaces).removesuffix(SCRATCH))
+        return state is not None and ref.place in state.due
 
     def kept(self) -> list[BlobRef]:
         """The blobs that stay with the run once it is complete."""
