@@ -10,9 +10,11 @@ from graphquilt.cli import app
 from graphquilt.home import Home
 from graphquilt.pipeline.published import Manifest
 from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.synth.recipe import Recipe
 from graphquilt.synth.writing import write_graph
 from tests.local_cluster import LocalCluster
+from tests.runs.commands import Commands
 
 
 @pytest.fixture(scope="module")
@@ -65,6 +67,20 @@ def test_the_nodes_of_a_lost_shard_are_trained_again(tmp_path, graph, part, how)
     assert status["nodes"] == sum(kind.nodes for kind in manifest.types)
     assert status["drift"] < 0.1
     assert command(tmp_path, "verify").exit_code == 0
+
+
+@pytest.mark.parametrize("partitions", [2, 3], ids=["brief", "full"])
+def test_damage_that_is_noticed_only_in_publish_is_made_good_too(tmp_path, graph, partitions):
+    cli = Commands(tmp_path)
+    manifest, _ = first_night(cli.home.path, graph)
+    ref = manifest.shards[1].vectors
+    [file] = cli.home.path.rglob(f"{ref.space}/{ref.digest}")
+    environment = {PIPELINE_VARIABLE: "tests.runs.late_damage", "DAMAGE_BEFORE_PUBLISH": file}
+    cli.call("run", graph, "--run-id=two", "--workers=2", f"--partitions={partitions}", **environment)
+    with closing(cli.home.catalog()) as catalog:
+        assert Ledger(catalog).run("two").spec.lost == (ref.digest,)
+    assert cli.status("two")["drift"] < 0.1
+    assert "is sound" in cli.call("verify")
 
 
 def test_without_the_manifest_the_run_starts_from_nothing_and_is_held(tmp_path, graph):

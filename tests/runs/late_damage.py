@@ -1,0 +1,24 @@
+"""The real pipeline, except that the file named in DAMAGE_BEFORE_PUBLISH is zeroed once training is over."""
+
+import os
+from dataclasses import replace
+from functools import partial
+from pathlib import Path
+
+from graphquilt.pipeline import plan as real
+
+CODE_VERSION, layout = real.CODE_VERSION, real.layout
+
+
+def _damage_first(work, task):
+    file = Path(os.environ["DAMAGE_BEFORE_PUBLISH"])
+    with file.open("r+b") as blob:
+        blob.write(bytes(file.stat().st_size))
+    return work(task)
+
+
+def plan(spec):
+    return [
+        replace(step, work=partial(_damage_first, step.work)) if step.name == "publish" else step
+        for step in real.plan(spec)
+    ]
