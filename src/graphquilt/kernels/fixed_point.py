@@ -1,7 +1,7 @@
 """Tables of unit vectors at one byte a number, all with the same scale.
 
-A model is trained in such a table. A row fills exactly two cache lines,
-and rounding turns it by about a hundredth, which a sum over neighbours averages away.
+A model is trained in such a table. A row fills exactly two cache lines, and rounding turns it by about a
+hundredth, which a sum over neighbours averages away.
 """
 
 import numpy as np

@@ -1,7 +1,7 @@
 """The train and align stages: train one partition alone, until it passes the gate or the run is refused.
 
 A partition sees only its own subgraph, unless the run continues another. It then also sees its neighbours
-where last night left them.
+where last night left them. A brief night has a step of its own in place of this one: see `refresh`.
 """
 
 from functools import partial
