@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from benchmarks.gate import DAMAGES, first_error
 from benchmarks.inprocess import prepare, run
 from benchmarks.shapes import SHAPES, communities, edge_table, node_table, write_graph
 from graphquilt.settings import RunSettings
@@ -97,6 +98,15 @@ def test_a_whole_new_region_makes_the_night_a_full_one(nights, first):
     sources, targets = communities(200, degree=10)
     edges = edge_table(np.append(SOURCES, sources + NODES), np.append(TARGETS, targets + NODES))
     assert nights.embed(edges, first).spec.continuation == "full"
+
+
+def test_a_partition_of_a_few_hundred_nodes_still_holds_out_anchors_for_the_gate(nights):
+    edges = edge_table(*communities(1000))
+    tonight = nights.embed(edges, nights.embed(edges, partitions=4), partitions=4)
+    assert min(tonight.facts("train", "held_out_anchors")) >= 8
+    with DAMAGES["scrambled anchors"]():
+        errors = [first_error(tonight, partition) for partition in range(4)]
+    assert min(errors) > RunSettings().max_alignment_error
 
 
 @pytest.mark.parametrize("shape", SHAPES)

@@ -124,8 +124,10 @@ def _anchors(
         handles.degrees(nodes.take(theirs.heads)) < graph_nodes / 4
     )
     merit = theirs.where(informative).counts().clip(max=_ENOUGH_ARCS)
-    count = min(_HELD_OUT, int(np.count_nonzero(merit)) // 2)
-    held_out = unchanged[np.argsort(-merit, kind="stable")[: count if count >= _FEWEST_HELD_OUT else 0]]
+    # Half of them are left for the fit, unless they are few. The landmarks alone can determine the rotation.
+    candidates = int(np.count_nonzero(merit))
+    count = min(max(candidates // 2, _FEWEST_HELD_OUT), _HELD_OUT) if candidates >= _FEWEST_HELD_OUT else 0
+    held_out = unchanged[np.argsort(-merit, kind="stable")[:count]]
 
     is_settled = has_vector.take(landmarks)
     is_settled[landmarks < arcs.nodes] &= ~members.changed[landmarks[landmarks < arcs.nodes]]
