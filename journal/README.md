@@ -40,6 +40,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [How bytes move between workers and storage nodes](storage-transport.md) | The storage protocol |
 | [Scratch on the workers](scratch-on-the-workers.md) | One copy against two, local reads, and the cost of a part |
 | [From 36 machines to 1,000](scaling.md) | What stops scaling |
+| [Where the cores go](where-the-cores-go.md) | A trace of a run on real machines, the allocator, and the number of slots |
 | [Indexing within the cache](indexing-within-the-cache.md) | The speed and the bytes of the steps that every night runs, and the number of shards |
 | [Production's size](production-size.md) | The projection, and the pieces that were measured at full size |
 | [The frame in pieces](the-frame-in-pieces.md) | How the frame and the cut's seeds are spread over the fleet |
@@ -56,6 +57,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Whose store, whose catalog, whose disk](identity.md) | Blank, foreign and restored state |
 | [The catalog without a leader](catalog-without-a-leader.md) | An outage on real machines, and its likely cause |
 | [Telling a paused storage node from a busy one](storage-failover.md) | When a reader turns to the other copy |
+| [Slow machines and dead links](slow-machines-and-dead-links.md) | When the whole cluster avoids a machine, and when a task uses a relay |
 | [Sick machines, hung tasks and wrong clocks](blame-hangs-and-clocks.md) | Who is blamed for a failure |
 | [One faulty machine among hundreds](one-faulty-machine.md) | Keeping one worker or leader from failing a run |
 | [Upgrading one machine at a time](upgrades.md) | Mixed versions. Its restart has since become a [replan](replanning.md) |

@@ -98,3 +98,13 @@ is in providing and zeroing the pages. Keeping the heap is what pays, so we chos
 processes at rest, a machine had 8 GB in use. So a process gives its heap back after 10 s without a task. A receipt's
 `peak_rss` now includes what earlier tasks left in the heap. The first row was also the first run on these machines, which
 may account for some of its time.
+
+## More slots than cores
+
+We tried that again at commit 845833e, on 16 other machines of the same kind. Four slots took 129 s, six took 129 s, and four again
+took 123 s. With six, the cores were still 28% idle, against 30%: the barriers grew, and tasks used 5% more CPU time. The comparison is
+not clean, because a healthy machine was [wrongly avoided](slow-machines-and-dead-links.md) in the first two runs. We saw no
+gain that would pay for the memory, so a worker still has one slot for each core.
+
+In the run of 123 s, slots spent 31% of their time computing, 20% awaiting puts, 8% awaiting reads and 15% at barriers. So the
+largest loss that is left is that a task waits for the remote copy of each output before it goes on.

@@ -7,8 +7,8 @@ from graphquilt.runs.scheduling.slow_machines import FIRST_AVOIDED_SECONDS
 from tests.runs.bench import Bench, step
 
 
-def fleet(workers=12):
-    return Bench(step("parse", 1000), workers=[(f"m{number}", 1) for number in range(workers)])
+def fleet(workers=12, slots=1):
+    return Bench(step("parse", 1000), workers=[(f"m{number}", slots) for number in range(workers)])
 
 
 def latest_on(bench, worker):
@@ -45,13 +45,19 @@ def test_a_slow_machine_loses_its_task_is_named_to_all_and_gets_another_chance()
     [
         [("m2", {"m0": 5.0})] * 10,
         [(f"m{n}", {f"m{(n + k) % 12}": 3.0 for k in (1, 2, 3)}) for n in range(12)],
-        [(f"m{n}", {"m0": 0.6}) for n in range(1, 5)],
+        [(f"m{n}", {"m0": 1.0}) for n in range(1, 12)],
     ],
-    ids=["one worker's word", "everyone is overloaded", "it gives more than it costs"],
+    ids=["one worker's word", "everyone is overloaded", "it is only busy"],
 )
 def test_nobody_is_avoided_without_good_reason(waits):
     bench = fleet()
     report(bench, waits)
+    assert avoided(bench) == ()
+
+
+def test_a_machine_that_gives_more_slots_than_it_costs_is_kept():
+    bench = fleet(slots=8)
+    report(bench, [(f"m{number}", {"m0": 2.0}) for number in range(1, 5)])
     assert avoided(bench) == ()
 
 

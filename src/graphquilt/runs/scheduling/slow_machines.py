@@ -16,7 +16,8 @@ MEMORY_SECONDS: Final = 4.0
 """Reports of waiting fade with this time constant."""
 WITNESSES: Final = 3
 """This many workers must each have waited long for a machine. One worker's own link may be the slow one."""
-LONG_WAIT_SECONDS: Final = 0.5
+LONG_WAIT_SECONDS: Final = 1.5
+"""A busy store keeps tasks waiting for up to a second or so. A faulty one makes their requests late."""
 OUTLIER_FACTOR: Final = 3.0
 """When a whole cluster is overloaded, every machine is waited for, and avoiding one would only do harm."""
 SMALLEST_FLEET: Final = 8
