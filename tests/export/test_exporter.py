@@ -233,3 +233,13 @@ def test_retention_spares_a_run_until_its_export_has_ended(fleet, tmp_path):
     fleet.exports.change(export, ["waiting"], state="complete")
     retention.clean_up(fleet.ledger, fleet.blobs, fence, keep_runs=1)
     assert [run.id for run in fleet.ledger.runs()] == ["new"] and not fleet.exports.all()
+
+
+@pytest.mark.parametrize("names", [{"ticket": "theirs/file"}, {"marker": "theirs"}])
+def test_a_worker_takes_no_other_file_for_a_ticket_or_a_marker(fleet, tmp_path, names):
+    (theirs := tmp_path / "theirs").mkdir()
+    (theirs / "file").touch()
+    (tmp_path / "_REQUEST-0").touch()
+    task = {"options": {"place": str(tmp_path)}, "ticket": "_REQUEST-0", "marker": None, "action": "discard"}
+    assert "message" in json.loads(tasks.answer(fleet.blobs, json.dumps(task | names).encode()))
+    assert (theirs / "file").exists()

@@ -6,13 +6,15 @@ any of them may be repeated, or may run late, without harm.
 
 import logging
 import time
-from typing import Literal
+from typing import Annotated, Literal
+
+from pydantic import Field
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import GraphquiltError, UsageError, describe
 from graphquilt.export import parquet, staging
 from graphquilt.export.options import ExportOptions
-from graphquilt.export.places import Draft, OutOfReachError, Place, TakenOverError, open_place
+from graphquilt.export.places import MARKER_PREFIX, Draft, OutOfReachError, Place, TakenOverError, open_place
 from graphquilt.pipeline.published import Shard
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import Blobs
@@ -38,9 +40,11 @@ class Commit(Frozen):
 
 
 class ExportTask(Frozen):
+    """A worker deletes the ticket and the marker, so it accepts no name that could be anything else."""
+
     options: ExportOptions
-    ticket: str
-    marker: str | None
+    ticket: Annotated[str, Field(pattern=rf"^{staging.TICKET_PREFIX}\w+$")]
+    marker: Annotated[str, Field(pattern=rf"^{MARKER_PREFIX}\w+$")] | None
     action: Literal["begin", "discard"] | Write | Commit
 
 
