@@ -98,9 +98,8 @@ def _describe_holdout(holdout: Holdout) -> str:
 
 
 def _describe_export(export: ExportStatus) -> str:
-    line = f"export to {export.options.place}: {export.state}" + (
-        f" ({export.reason})" if export.reason else ""
-    )
+    reason = f" ({export.reason})" if export.reason else ""
+    line = f"export to {export.options.place}: {export.state}{reason}"
     if not export.done:
         return line
     shards = f"{export.done:,} of {export.tasks:,} shards"

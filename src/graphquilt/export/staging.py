@@ -107,10 +107,8 @@ def discard(place: Place, ticket: str) -> None:
 
 def _earlier_claim(place: Place) -> Claim | None:
     """The claim of any export that is there, even an unfinished one. Any other file raises an error."""
-    names, claim = (
-        {name for name in place.sizes() if not name.startswith((MARKER_PREFIX, TICKET_PREFIX))},
-        None,
-    )
+    names = {name for name in place.sizes() if not name.startswith((MARKER_PREFIX, TICKET_PREFIX))}
+    claim = None
     if CLAIM in names:
         with suppress(ValidationError):
             claim = Claim.model_validate_json(place.read(CLAIM))

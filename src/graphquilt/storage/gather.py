@@ -20,9 +20,8 @@ class Gather:
     """
 
     def __init__(self, wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]]) -> None:
-        from graphquilt.storage import (
-            row_checksums,
-        )  # Numba is slow to load, and most commands never need it.
+        # Numba is slow to load, and most commands never need it.
+        from graphquilt.storage import row_checksums
 
         self._unseal = row_checksums.unseal
         width = wanted[0][0].width if wanted else 0

@@ -19,7 +19,6 @@ from graphquilt.runs.execution.catalog_writer import CatalogWriter, DeposedError
 from graphquilt.runs.execution.previous_run import plan_without_lost_blobs
 from graphquilt.runs.execution.read_ahead import ReadAhead
 from graphquilt.runs.execution.unfreed import Unfreed
-from graphquilt.runs.exporting.crew import Workers
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.maintenance.copies import find_lost, short_of_copies
 from graphquilt.runs.maintenance.repair import Repairer
@@ -30,6 +29,7 @@ from graphquilt.runs.scheduling.blame import WorkerHealth
 from graphquilt.runs.scheduling.events import End, Event, Instruction
 from graphquilt.runs.scheduling.schedule import Schedule
 from graphquilt.runs.step_indexes import write_step_index
+from graphquilt.runs.workers import Workers
 from graphquilt.storage.blobs import SCRATCH, BlobRef, Blobs
 from graphquilt.storage.ownership import catalog_identity
 

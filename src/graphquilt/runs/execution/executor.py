@@ -43,7 +43,7 @@ class Executor:
         self._spec: RunSpec | None = None
         self._steps: dict[str, Step] = {}
         self.catalog = ""
-        """The catalog's identity, as the latest request gave it. An older leader gives none."""
+        """The catalog's identity, as the latest task request gave it. It is empty until there is one."""
 
     def answer(self, request: bytes, expires: float) -> bytes:
         """Take a request as JSON and return an outcome as JSON, whatever goes wrong.

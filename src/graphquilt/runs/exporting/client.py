@@ -121,14 +121,13 @@ class ExportClient:
             self._end(export, "failed", describe(error))
             return self._latest(export)
         fields: dict[str, Any] = written._asdict() | {
+            "state": "complete",
+            "reason": None,
             "tasks": len(contents.shards),
             "done": len(contents.shards),
-        }
-        fields |= {
             "seconds": round(time.monotonic() - began, 2),
             "cpu_seconds": round(time.process_time() - cpu, 2),
         }
-        fields |= {"state": "complete", "reason": None}
         # Another client of the same run may have recorded a failure, when we took over from it.
         _patiently(lambda: self._exports.change(export, (*UNFINISHED, "failed"), **fields))
         return self._latest(export)

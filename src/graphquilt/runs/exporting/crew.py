@@ -12,7 +12,7 @@ import statistics
 import time
 from collections import Counter
 from collections.abc import Callable, Container, Mapping, Sequence
-from typing import Final, NamedTuple, Protocol
+from typing import Final, NamedTuple
 
 from pydantic import TypeAdapter
 
@@ -20,6 +20,7 @@ from graphquilt.errors import GraphquiltError, UsageError, describe
 from graphquilt.export.places import OutOfReachError, TakenOverError
 from graphquilt.export.tasks import Done, ExportTask, Failed, Write
 from graphquilt.runs.exporting.records import EXPORT_REQUEST, NO_WORKER
+from graphquilt.runs.workers import Workers
 
 PATIENCE_SECONDS: Final = 600.0
 """An export fails once its tasks have gone on failing for this long, with no success in between."""
@@ -31,14 +32,6 @@ LONGEST_REST_SECONDS: Final = 15.0
 RACE_MEDIANS: Final = 2.0
 RACE_AT_LEAST_SECONDS: Final = 2.0
 _REPLY: Final = TypeAdapter[Done | Failed](Done | Failed)
-
-
-class Workers(Protocol):
-    def slots(self) -> Mapping[str, int]:
-        """How many tasks each worker can run at once."""
-
-    async def call(self, worker: str, request: bytes) -> bytes:
-        """Have a task process answer. It is killed if this is cancelled, and any failure is raised."""
 
 
 class _Attempt(NamedTuple):
@@ -157,10 +150,8 @@ class Crew:
                 rest = FIRST_REST_SECONDS * 2 ** min(self._failures[worker], 10)
                 self._rests[worker] = now + min(rest, LONGEST_REST_SECONDS)
                 self._failures[worker] += 1
-                self._failing_since, self.waiting_for = (
-                    self._failing_since or now,
-                    f"retrying after {problem}",
-                )
+                self._failing_since = self._failing_since or now
+                self.waiting_for = f"retrying after {problem}"
                 if now - self._failing_since >= PATIENCE_SECONDS:
                     kind = GraphquiltError if self._has_reached else OutOfReachError
                     raise kind(f"gave up after {PATIENCE_SECONDS / 60:.0f} minutes; {problem}")

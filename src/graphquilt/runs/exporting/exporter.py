@@ -20,10 +20,11 @@ from graphquilt.export.parquet import Selection
 from graphquilt.export.places import OutOfReachError, TakenOverError, new_marker
 from graphquilt.export.tasks import Commit, Done, ExportTask, Write
 from graphquilt.pipeline.published import Contents
-from graphquilt.runs.exporting.crew import PATIENCE_SECONDS, Crew, Workers
+from graphquilt.runs.exporting.crew import PATIENCE_SECONDS, Crew
 from graphquilt.runs.exporting.records import OPEN, ExportRecord, Exports
 from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.records import CONTENTS_STEP, RunRecord
+from graphquilt.runs.workers import Workers
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 T = TypeVar("T")

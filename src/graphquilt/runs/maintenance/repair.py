@@ -10,7 +10,7 @@ from contextlib import suppress
 from typing import Final
 
 from graphquilt.errors import GraphquiltError, UnavailableError
-from graphquilt.runs.exporting.crew import Workers
+from graphquilt.runs.workers import Workers
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 
