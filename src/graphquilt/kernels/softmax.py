@@ -60,6 +60,24 @@ def _lay_out(table: I8, negatives: I32, columns: int) -> tuple[F32, F32]:
     return by_dimension, by_negative
 
 
+@kernel("f4[:, ::1](i1[:, ::1], i4[::1], f4[::1], i8, f8, i8)")
+def _terms(table: I8, negatives: I32, weights: F32, columns: int, slope: float, seed: int) -> F32:
+    """Two numbers for each negative: what is added to its exponent, and a random fraction for its rounding.
+
+    A node's numbers are halved and raised by 64 to fit in seven bits, which adds to every score. Halving
+    rounds down by a quarter on average, so 63.75 times the negative's sum is taken off again.
+    """
+    terms = _zeros(2, columns)
+    terms[0] = _BITS_OF_ONE / 4  # These are the bits of 2^-95, so the padding counts for nothing.
+    for j, row in enumerate(negatives):
+        raised = np.int32(0)
+        for k in range(DIMENSION):
+            raised += table[row, k]
+        terms[0, j] = _BITS_OF_ONE + _BITS_PER_E * log_of(weights[j]) - slope * 63.75 * raised
+        terms[1, j] = fraction(mix(row, seed))  # Rounding at random keeps small terms from vanishing.
+    return terms
+
+
 @inline
 def _softmax(scores: F32, row: int, slope: float, terms: F32, rounded: U8) -> tuple[np.float32, np.float32]:
     """Turn one node's scores into bytes that are in proportion to its softmax.
@@ -99,22 +117,9 @@ def push_away(
     """
     columns = -(-len(negatives) // _PANEL) * _PANEL
     by_dimension, by_negative = _lay_out(table, negatives, columns)
-    # A node's numbers are halved and raised by 64 to fit in seven bits, which adds to every score.
-    # Halving rounds down by a quarter on average, so 63.75 times the negative's sum is taken off again.
-    slope, terms = _BITS_PER_E / temperature / (SCALE * SCALE / 2), _zeros(2, columns)
-    terms[0] = _BITS_OF_ONE / 4  # These are the bits of 2^-95, so the padding counts for nothing.
-    for j, row in enumerate(negatives):
-        raised = np.int32(0)
-        for k in range(DIMENSION):
-            raised += table[row, k]
-        terms[0, j] = _BITS_OF_ONE + _BITS_PER_E * log_of(weights[j]) - slope * 63.75 * raised
-        terms[1, j] = fraction(mix(row, nodes[0]))  # Rounding at random keeps small terms from vanishing.
-
-    xs, scores, means = (
-        _zeros(_BLOCK, _WORDS),
-        _zeros(_BLOCK, columns + WIDTH),
-        _zeros(_BLOCK, DIMENSION),
-    )
+    slope = _BITS_PER_E / temperature / (SCALE * SCALE / 2)
+    terms = _terms(table, negatives, weights, columns, slope, nodes[0])
+    xs, means, scores = _zeros(_BLOCK, _WORDS), _zeros(_BLOCK, DIMENSION), _zeros(_BLOCK, columns + WIDTH)
     softmax, factors = _zeros(_BLOCK, columns // 4), np.zeros(_BLOCK, np.float32)
     x_bytes, softmax_bytes = xs.view(np.uint8), softmax.view(np.uint8)
     active, itself = np.flatnonzero(shares), 0

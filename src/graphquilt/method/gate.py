@@ -19,6 +19,10 @@ from graphquilt.method.model import Model, Objective
 from graphquilt.method.schedules import Schedule
 from graphquilt.method.subgraph import Subgraph
 
+MOST_HELD_OUT = 64
+FEWEST_HELD_OUT = 8
+"""With fewer anchors held out, as in a graph of a few dozen nodes, sound partitions would fail by chance."""
+
 _ARCS_TO_DOUBLE_LINKS = 64
 _PROBES = 16_384
 _FEWEST_PROBES = 32

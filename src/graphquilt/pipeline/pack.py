@@ -12,6 +12,7 @@ from graphquilt.kernels.grouping import distinct, inverse, renumber, take
 from graphquilt.kernels.quantization import Codes8
 from graphquilt.method import handles
 from graphquilt.method.arcs import count_arcs_in
+from graphquilt.method.gate import FEWEST_HELD_OUT, MOST_HELD_OUT
 from graphquilt.method.landmarks import LINKS, others_of
 from graphquilt.method.negatives import Population
 from graphquilt.pipeline.common import (
@@ -33,10 +34,7 @@ from graphquilt.pipeline.wanted import ask, number_rows
 _FEWEST_BOUNDARY_ANCHORS = 2048
 _HALO_PER_NODE = 0.25
 """For each node that it owns, a partition takes so many nodes of the halo, and as many boundary anchors."""
-_HELD_OUT = 64
 _ONE_HELD_OUT_IN = 6
-_FEWEST_HELD_OUT = 8
-"""With fewer, as in a graph of a few dozen nodes, the gate would refuse sound partitions by chance."""
 _ENOUGH_LINKS = 4
 """A held-out anchor with so many informative links is as good as any."""
 
@@ -197,7 +195,7 @@ def _choose_overlap(
 
     # The partition's own landmarks test it best. Most of them are passed over, since the fit needs them too.
     ranked = np.concatenate([nodes[_highest(arcs_in, ~outside & landmark, owned)], boundary, global_anchors])
-    candidates = ranked[distinct(ranked)[0]][_ONE_HELD_OUT_IN // 2 :: _ONE_HELD_OUT_IN][: 4 * _HELD_OUT]
+    candidates = ranked[distinct(ranked)[0]][_ONE_HELD_OUT_IN // 2 :: _ONE_HELD_OUT_IN][: 4 * MOST_HELD_OUT]
     their_links = look_up(links, candidates).links
     # A link to a node that nearly everyone has, such as the centre of a star, cannot place an anchor. Nor can
     # any other link, if the anchor has no neighbours but those: it then occurs with others only by chance.
@@ -206,7 +204,7 @@ def _choose_overlap(
     merit = informative.sum(axis=1).clip(max=_ENOUGH_LINKS) * (
         common.sum(axis=1) < handles.degrees(candidates)
     )
-    chosen = _highest(merit, merit > 0, _HELD_OUT if np.count_nonzero(merit) >= _FEWEST_HELD_OUT else 0)
+    chosen = _highest(merit, merit > 0, MOST_HELD_OUT if np.count_nonzero(merit) >= FEWEST_HELD_OUT else 0)
     held_out, context = candidates[chosen], others_of(their_links[chosen][their_links[chosen] != 0])
     return _Overlap(global_anchors[~np.isin(global_anchors, held_out)], boundary, halo, held_out, context)
 

@@ -18,6 +18,7 @@ from graphquilt.kernels.linalg import unit
 from graphquilt.method import handles, schedules, signatures, starts
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.degrees import Degrees
+from graphquilt.method.gate import FEWEST_HELD_OUT, MOST_HELD_OUT
 from graphquilt.method.landmarks import LINKS
 from graphquilt.method.negatives import Population
 from graphquilt.method.starts import Trainee
@@ -37,8 +38,6 @@ from graphquilt.pipeline.stale_cut import Load, StaleMembers, in_order_of_owner
 _OWN_ANCHORS = 2048
 _ONE_ANCHOR_IN = 3
 """Most own nodes must be ordinary ones, since the gate tests those in another way."""
-_HELD_OUT = 64
-_FEWEST_HELD_OUT = 8
 _ENOUGH_ARCS = 8
 """A held-out anchor with so many informative arcs is as good as any."""
 
@@ -126,7 +125,7 @@ def _anchors(
     merit = theirs.where(informative).counts().clip(max=_ENOUGH_ARCS)
     # Half of them are left for the fit, unless they are few. The landmarks alone can determine the rotation.
     candidates = int(np.count_nonzero(merit))
-    count = min(max(candidates // 2, _FEWEST_HELD_OUT), _HELD_OUT) if candidates >= _FEWEST_HELD_OUT else 0
+    count = min(max(candidates // 2, FEWEST_HELD_OUT), MOST_HELD_OUT) if candidates >= FEWEST_HELD_OUT else 0
     held_out = unchanged[np.argsort(-merit, kind="stable")[:count]]
 
     is_settled = has_vector.take(landmarks)
