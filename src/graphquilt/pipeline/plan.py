@@ -22,7 +22,7 @@ from graphquilt.pipeline.publish import Published, list_contents, publish, write
 from graphquilt.pipeline.questions import Chosen, choose_questions
 from graphquilt.pipeline.route import Routed, route
 from graphquilt.pipeline.scoring import rank_targets, score
-from graphquilt.pipeline.stale_cut import assign_stale, bid_for_stale, recall, review_new_nodes
+from graphquilt.pipeline.stale_cut import assign_stale, bid_for_stale, carry_over, review_new_nodes
 from graphquilt.pipeline.stitch import last_stitch, stitch
 from graphquilt.pipeline.train import Trained, train
 from graphquilt.settings import Frozen
@@ -107,7 +107,7 @@ def _train_every_node(
 def _train_stale_nodes(numbered: Numbered, routed: Routed, labels: Labels, chosen: Chosen) -> _Embedded:
     """The usual night. Last night's vectors are the frame, and only the stale nodes' arcs were routed."""
     degrees, history = numbered.degrees, numbered.history
-    last_night = recall(numbered.nodes, history, numbered.size)
+    last_night = carry_over(numbered.nodes, history, numbered.size)
     voted = bid_for_stale(routed.arcs, numbered.nodes, degrees, history, last_night.owners)
     prices = price(joined(voted.sample), None)
     size = review_new_nodes(total(voted.size))

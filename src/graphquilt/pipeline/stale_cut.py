@@ -30,7 +30,7 @@ _SHARE_OF_A_GROUP = 0.25
 """A new node with more than this share of new neighbours goes where they go, whatever it bid."""
 
 
-class Recalled(Outputs):
+class CarriedOver(Outputs):
     """Tables with a row for each of the shard's nodes. A new node's vector is zero, and its owner is NEW."""
 
     vectors: Table[CoarseVectors]
@@ -40,10 +40,10 @@ class Recalled(Outputs):
 
 
 @step("frame", per="shard")
-def recall(task: Task, own: Nodes, history: History, size: ShardSize) -> Recalled:
+def carry_over(task: Task, own: Nodes, history: History, size: ShardSize) -> CarriedOver:
     """Lay out last night's vectors, which are tonight's frame, by tonight's node numbers."""
     coarse = quantization.coarsen_codes(last_codes(task, history.shards, history.rows))
-    return Recalled(
+    return CarriedOver(
         vectors=Table.write(task, CoarseVectors(coarse)),
         owners=Table.write(task, Owners(history.partitions)),
         offered=offer(task, own, size),
