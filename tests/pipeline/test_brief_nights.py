@@ -6,8 +6,9 @@ import pytest
 from benchmarks.gate import DAMAGES, first_error
 from benchmarks.inprocess import prepare, run
 from benchmarks.shapes import SHAPES, communities, edge_table, node_table, write_graph
+from graphquilt.pipeline.layout import layout
 from graphquilt.settings import RunSettings
-from tests.pipeline.embedding import by_id
+from tests.pipeline.embedding import by_id, keys_of
 
 NODES, PERIOD = 3000, RunSettings().refresh_nights
 SOURCES, TARGETS = communities(NODES, degree=10)
@@ -17,9 +18,9 @@ class Nights:
     def __init__(self, folder):
         self.folder, self.count = folder, 0
 
-    def embed(self, edges, last=None, listed=(), **settings):
+    def embed(self, edges, last=None, more=(), **settings):
         self.count += 1
-        graph = write_graph(self.folder / f"graph-{self.count}", edges, *listed)
+        graph = write_graph(self.folder / f"graph-{self.count}", edges, *more)
         settings = {"partitions": 3} | settings
         return run(*prepare(graph, self.folder / "blobs", last and last.manifest, **settings))
 
@@ -82,7 +83,7 @@ def test_another_weighting_of_the_edges_makes_the_night_a_full_one(nights, first
 
 def test_nodes_without_edges_do_not_make_another_graph_pass_for_last_nights(nights):
     listed, names = [node_table(np.arange(3 * NODES))], np.random.default_rng(0).permutation(NODES)
-    last = nights.embed(edge_table(SOURCES, TARGETS), listed=listed)
+    last = nights.embed(edge_table(SOURCES, TARGETS), more=listed)
     assert nights.embed(edge_table(SOURCES, TARGETS), last, listed).spec.is_brief
     assert not nights.embed(edge_table(names[SOURCES], names[TARGETS]), last, listed).spec.continues
 
@@ -98,6 +99,26 @@ def test_a_whole_new_region_makes_the_night_a_full_one(nights, first):
     sources, targets = communities(200, degree=10)
     edges = edge_table(np.append(SOURCES, sources + NODES), np.append(TARGETS, targets + NODES))
     assert nights.embed(edges, first).spec.continuation == "full"
+
+
+def test_string_ids_keep_their_vectors_though_a_new_type_changes_the_codes_and_the_shards(nights):
+    edges = edge_table([f"id{source}" for source in SOURCES], TARGETS, src_type="shopper")
+    newcomers = edge_table(np.arange(50), np.arange(50), src_type="brand", relation="a")
+    last = nights.embed(edges, task_memory_gib=0.004)
+    tonight = nights.embed(edges, last, [newcomers], task_memory_gib=0.001)
+    before, after = (
+        dict(zip(keys_of(p), p.vectors, strict=True)) for p in (last.published(), tonight.published())
+    )
+    assert tonight.spec.is_brief
+    assert layout(tonight.spec).shards > layout(last.spec).shards > 1
+    assert np.mean([np.array_equal(vector, after[key]) for key, vector in before.items()]) > 0.8
+
+
+def test_three_nodes_can_be_continued_with_most_shards_and_partitions_empty(nights):
+    last = None
+    for _ in range(3):
+        last = nights.embed(edge_table([0, 1], [1, 2]), last, partitions=5, task_memory_gib=1e-6)
+        assert (last.spec.continuation, len(last.published().keys)) == ("brief", 3)
 
 
 def test_a_partition_of_a_few_hundred_nodes_still_holds_out_anchors_for_the_gate(nights):
