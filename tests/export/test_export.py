@@ -206,10 +206,11 @@ def test_a_failed_export_leaves_the_older_one_whole(opened, place, monkeypatch):
     assert not uploads_under(place)
 
 
-@pytest.mark.parametrize("name", ["notes.txt", "mine.parquet", "_EXPORT"])
+@pytest.mark.parametrize("name", ["notes.txt", "mine.parquet", "product/mine.parquet", "_EXPORT"])
 def test_a_place_with_other_files_is_refused_and_left_alone(opened, out, name):
     run = opened(NODES)
     run.export(out)
+    (out / name).parent.mkdir(exist_ok=True)
     (out / name).write_text("mine")
     before = contents(out)
     with pytest.raises(UsageError, match="which no export wrote"):

@@ -78,12 +78,14 @@ class Interleaver:
         return wrapped
 
 
-@pytest.mark.parametrize("other", ["b", "old"])
-def test_an_export_may_be_overtaken_at_any_step(place, monkeypatch, other):
+@pytest.mark.parametrize(("earlier", "other"), [("old", "b"), ("old", "old"), ("old", "a"), (None, "b")])
+def test_an_export_may_be_overtaken_at_any_step(place, monkeypatch, earlier, other):
     interleaver = Interleaver(monkeypatch)
     for step in itertools.count():
-        export(out := place, "old")
-        assert exported_run(out) == "old"
+        out = place if earlier else f"{place}/{step}"
+        if earlier:
+            export(out, earlier)
+            assert exported_run(out) == earlier
 
         def overtake(out=out):
             export(out, other)

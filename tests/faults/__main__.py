@@ -3,12 +3,24 @@
 import itertools
 import time
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from tests.faults import bugs, checker, clients, history, mishaps, nemesis, operators, recorder
+from tests.faults import (
+    adoption_rules,
+    bugs,
+    checker,
+    clients,
+    deliveries,
+    history,
+    mishaps,
+    nemesis,
+    operators,
+    recorder,
+)
 from tests.faults.history import Event
 from tests.faults.knowledge import History
 
@@ -25,6 +37,9 @@ def record(
     with_mishaps: Annotated[
         bool, typer.Option("--mishaps", help="Add operators' commands, and make every other fault a mishap.")
     ] = False,
+    nightly: Annotated[
+        bool, typer.Option("--nightly", help="Instead, chains of exported nights, with a frame in pieces.")
+    ] = False,
     with_nemesis: Annotated[bool, typer.Option("--nemesis/--no-nemesis")] = True,
     home: Annotated[Path | None, typer.Option(help="With --no-nemesis: a cluster that is running.")] = None,
 ) -> None:
@@ -33,15 +48,18 @@ def record(
         raise typer.BadParameter("--home and --no-nemesis go together")
     episodes = clients.EPISODES + (operators.EPISODES if with_mishaps else ())
     load = recorder.Load(seed, edges, partitions, episodes)
+    if nightly:
+        load = replace(load, episodes=deliveries.EPISODES, settings="" if home else recorder.IN_PIECES)
     if home:
         print(f"wrote {recorder.record_remote(folder.resolve(), load, home, minutes * 60)}")
         return
     deadline = time.time() + minutes * 60
-    decks = [nemesis.draw_mishaps(seed), nemesis.draw(seed)] if with_mishaps else [nemesis.draw(seed)]
+    crashes = nemesis.draw_nightly(seed) if nightly else nemesis.draw(seed)
+    decks = [nemesis.draw_mishaps(seed), crashes] if with_mishaps else [crashes]
     drawn = itertools.chain.from_iterable(zip(*decks, strict=True))
     faults = itertools.takewhile(lambda _: time.time() < deadline, drawn)
     havoc = recorder.Havoc(faults, [nemesis.Fault("store", kind) for kind in ("corrupt", "empty")])
-    environment = mishaps.environment(folder.resolve()) if with_mishaps else {}
+    environment = mishaps.environment(folder.resolve()) if with_mishaps or nightly else {}
     raise typer.Exit(_judge(history.load(recorder.record_local(folder.resolve(), load, havoc, environment))))
 
 
@@ -82,6 +100,8 @@ def _judge(events: list[Event]) -> int:
     print("runs:", len({event.sent["run"] for event in events if event.op == "run"}))
     print("calls that failed:", dict(Counter(event.op for event in events if not event.ok)))
     print(f"longest without a leader: {max(spells, default=0):.1f} s")
+    adopted = [(vote.start, attempt.end) for vote, attempt, _ in adoption_rules.adoptions(History(events))]
+    print(f"attempts that ran through a change of leader: {sum(voted < end for voted, end in adopted)}")
     for promise in checker.PROMISES:
         broken = [violation for violation in violations if violation.promise == promise.__name__]
         print(f"{'BROKEN' if broken else 'kept':7}{promise.__name__}")

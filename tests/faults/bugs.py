@@ -14,6 +14,7 @@ class Bug:
     episode: str = "single"
     under_load: tuple[Fault, ...] = ()
     when_idle: tuple[Fault, ...] = ()
+    settings: str = ""
 
 
 BUGS = {
@@ -34,6 +35,12 @@ BUGS = {
     "waits-for-ever": Bug("sick_machines_stop_no_run", under_load=(Fault("worker", "hang"),)),
     "one-version": Bug("runs_finish_unaided", under_load=(Fault("leader", "upgrade"),)),
     "wall-clock": Bug("times_are_sane", under_load=(Fault("worker", "clock-behind"),)),
+    "no-adoption": Bug("tasks_are_adopted", under_load=(Fault("leader", "kill-mid-task", "frame", 5),) * 2),
+    "exports-held": Bug("exported_only_once_published", "deliver_nothing"),
+    "short-export": Bug("exports_equal_their_runs", "deliver_nothing", settings=recorder.IN_PIECES),
+    "export-unawaited": Bug("exports_are_delivered", "deliver_nothing"),
+    "no-relay": Bug("sick_machines_stop_no_run", under_load=(Fault("all workers", "dead-links"),)),
+    "no-checksums": Bug("runs_finish_unaided", under_load=(Fault("worker", "rot", "index", 20),)),
 }
 
 
@@ -41,7 +48,8 @@ def trial(folder: Path, names: Sequence[str], seed: int, *, planted: bool = True
     bugs = [BUGS[name] for name in names]
     environment = mishaps.environment(folder) | {"PLANTED_BUGS": " ".join(names) if planted else ""}
     episodes = tuple(sorted({bug.episode for bug in bugs}))
-    load = recorder.Load(seed, edges=5e5, partitions=8, episodes=episodes, repair_seconds=15)
+    settings = max(bug.settings for bug in bugs)
+    load = recorder.Load(seed, 5e5, partitions=8, episodes=episodes, repair_seconds=15, settings=settings)
     havoc = recorder.Havoc(
         [fault for bug in bugs for fault in bug.under_load],
         [fault for bug in bugs for fault in bug.when_idle],

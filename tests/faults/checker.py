@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import groupby, permutations
 
-from tests.faults import mishap_rules, operator_rules
+from tests.faults import adoption_rules, delivery_rules, mishap_rules, operator_rules
 from tests.faults.history import Event
 from tests.faults.knowledge import Findings, History
 
@@ -223,6 +223,8 @@ def enough_evidence(history: History) -> Findings:
             yield Event(op, 0, 0), f"the history has no {op} that succeeded"
     if history.all("start") and not any(event.sent["step"] == "train" for event in history.all("start")):
         yield Event("start", 0, 0), "no start of a partition was recorded"
+    if any(event.sent.get("exports") for event in history.all("run")) and not history.answers("marked"):
+        yield Event("marked", 0, 0), "runs were to be exported, and no export was seen to be completed"
 
 
 PROMISES: tuple[Callable[[History], Findings], ...] = (
@@ -238,6 +240,10 @@ PROMISES: tuple[Callable[[History], Findings], ...] = (
     outcomes_are_final,
     takeover,
     readers_are_served,
+    adoption_rules.tasks_are_adopted,
+    delivery_rules.exported_only_once_published,
+    delivery_rules.exports_equal_their_runs,
+    delivery_rules.exports_are_delivered,
     operator_rules.cancelled_for_good,
     operator_rules.held_until_promoted,
     operator_rules.held_for_a_reason,

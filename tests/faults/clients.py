@@ -106,9 +106,7 @@ class Clients:
         return code
 
     def _submit(self, run: str, recipe: Recipe, kill_after: float | None = None) -> int | None:
-        sent = {"recipe": recipe.name, "threshold": recipe.threshold, "doomed": kill_after is not None}
-        sent |= {"no_promote": recipe.no_promote, "looks_wrong": recipe.looks_wrong}
-        with self._recording.call("run", run=run, **sent) as got:
+        with self._recording.call("run", run=run, **recipe.described(), doomed=kill_after is not None) as got:
             seconds = kill_after or self._patience
             code, _, errors = self._commands.attempt(*recipe.arguments(run), seconds=seconds)
             got.update(exit=code, said=errors.rpartition("\n")[2])

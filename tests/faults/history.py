@@ -19,21 +19,27 @@ repair      -                             sound
 unattended  run (its client was killed)   the state in which it ended
 outage      -                             - (more is down than the promises allow)
 start       a line of a worker's record of task starts
+attempt     a line of its record of costs, which is written when an attempt ends by itself
+elected     a line of a coordinator's log
+marked      -                             the run whose export has just been marked complete
+delivery    -                             the run whose complete export is in the place, and as for `export`
 
 A call that failed has `error` in what it got.
 """
 
 import json
+import os
 import threading
 import time
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import asdict, dataclass, field, replace
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
-TASK_STARTS = "task-starts.jsonl"
+TASK_STARTS, TASK_COSTS = "task-starts.jsonl", "task-costs.jsonl"
 CLOCK_STEP = 30 * 24 * 3600
 """By which the nemesis sets a clock wrong. No history is half as long, so it can be taken out again."""
 
@@ -84,21 +90,40 @@ def load(path: Path) -> list[Event]:
 
 def task_starts(folder: Path, skew: float = 0) -> list[Event]:
     """Every start recorded under a folder, put `skew` seconds earlier than its worker's clock said."""
-    starts = []
-    for path in sorted(folder.rglob(TASK_STARTS)):
-        for line in path.read_text(errors="replace").splitlines():
-            try:
-                start = json.loads(line)
-            except ValueError:
-                continue  # Torn by a crash.
-            starts.append(Event("start", start["time"] - skew, start["time"] - skew, start))
-    return starts
+    lines = _lines(folder, TASK_STARTS)
+    return [Event("start", line["time"] - skew, line["time"] - skew, line) for line in lines]
 
 
 def local_task_starts(folder: Path) -> list[Event]:
-    """Those of a cluster that is being recorded now, by the true time even if a clock was stepped."""
-    starts, now = [], time.time()
-    for start in task_starts(folder):
-        moment = start.start - CLOCK_STEP * round((start.start - now) / CLOCK_STEP)
-        starts.append(replace(start, start=moment, end=moment))
-    return starts
+    """Those of a cluster that is being recorded now."""
+    return [_by_true_time(start) for start in task_starts(folder)]
+
+
+def local_attempts(folder: Path) -> list[Event]:
+    attempts = []
+    for line in _lines(folder, TASK_COSTS):
+        task = {key: line[key] for key in ("run", "step", "number", "segment")}
+        attempts.append(_by_true_time(Event("attempt", line["time"], line["time"] + line["whole"][0], task)))
+    return attempts
+
+
+def local_elections(logs: Path) -> list[Event]:
+    lines = (line for line in _lines(logs, "coordinator-*.log") if line.get("message") == "elected")
+    moments = (datetime.fromisoformat(line["time"]).timestamp() for line in lines)
+    return [_by_true_time(Event("elected", moment, moment)) for moment in moments]
+
+
+def _lines(folder: Path, pattern: str) -> Iterator[Json]:
+    """`Path.rglob` would fail when a worker frees a folder of scratch, and `os.walk` goes on."""
+    paths = (Path(parent, name) for parent, _, names in os.walk(folder) for name in names)
+    for path in sorted(path for path in paths if path.match(pattern)):
+        for line in path.read_text(errors="replace").splitlines():
+            with suppress(ValueError):  # It may have been torn by a crash.
+                if line.startswith("{"):
+                    yield json.loads(line)
+
+
+def _by_true_time(event: Event) -> Event:
+    """Take out any step that the nemesis made in the clock of the event's machine."""
+    step = CLOCK_STEP * round((event.start - time.time()) / CLOCK_STEP)
+    return replace(event, start=event.start - step, end=event.end - step)

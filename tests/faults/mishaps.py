@@ -6,6 +6,7 @@ So most of them last until a whole run has got through.
 
 import json
 import os
+import random
 import resource
 import shutil
 import subprocess
@@ -21,7 +22,7 @@ import psutil
 import graphquilt
 from tests.faults import signals
 from tests.faults.commands import CommandError, Commands
-from tests.faults.history import CLOCK_STEP, Json
+from tests.faults.history import CLOCK_STEP, Json, local_elections
 
 KINDS = {
     "worker": ("sick", "hang", "upgrade", "clock-ahead", "clock-behind"),
@@ -44,7 +45,8 @@ NEIGHBOUR = "127.0.0.3"
 def environment(folder: Path) -> dict[str, str]:
     """What the cluster and its clients need, so that `planted/` can reach into their processes."""
     path = [str(Path(__file__).with_name("planted")), *filter(None, [os.environ.get("PYTHONPATH")])]
-    return {"PYTHONPATH": os.pathsep.join(path), "STEPPED_CLOCKS": str(folder / "clocks")}
+    folders = {"STEPPED_CLOCKS": folder / "clocks", "DEAD_LINKS": folder / "dead-links"}
+    return {"PYTHONPATH": os.pathsep.join(path)} | {name: str(path) for name, path in folders.items()}
 
 
 class Mishaps:
@@ -63,6 +65,33 @@ class Mishaps:
             "foreign": self._run_a_second_cluster,
         }
         return strikes[kind]()
+
+    def cut_links(self, workers: list[Json], chance: random.Random) -> Json:
+        """Each worker can reach only one of the three stores, so no partition is saved without a relay."""
+        stores = [node["name"] for node in self._commands.nodes() if "store" in node["roles"]]
+        links = [f"{worker['name']} {store}" for worker in workers for store in chance.sample(stores, 2)]
+        (folder := Path(self._commands.environment["DEAD_LINKS"])).mkdir()
+        try:
+            for link in links:
+                (folder / link).touch()
+            return {"outlasted": self._await_a_whole_run(), "links": links}
+        finally:
+            shutil.rmtree(folder)
+
+    def kill_leader_mid_task(self, leader: Json) -> None:
+        """A small graph's tasks end long before a standby takes over, unless they are stopped meanwhile."""
+        logs = self._commands.home / "logs"
+        elections, stopped = len(local_elections(logs)), []
+        tasks = _task_processes([node for node in self._commands.nodes() if "worker" in node["roles"]])
+        try:
+            signals.wait(lambda: stopped.extend(filter(_stop_if_busy, tasks)) or stopped, 30)
+            signals.kill([leader])
+            signals.wait(lambda: len(local_elections(logs)) > elections, LONGEST_SECONDS, pause=0.1)
+            time.sleep(0.3)
+        finally:
+            for process in stopped:
+                with suppress(psutil.NoSuchProcess):
+                    process.resume()
 
     def _sicken(self, worker: Json) -> Json:
         """The processes that have run tasks are killed, because they could live on the memory they have."""
@@ -173,6 +202,14 @@ def _task_processes(workers: list[Json]) -> list[psutil.Process]:
             if "cluster.nursery" in " ".join(process.cmdline()):
                 found.append(process)
     return found
+
+
+def _stop_if_busy(process: psutil.Process) -> bool:
+    with suppress(psutil.NoSuchProcess):
+        if process.status() == psutil.STATUS_RUNNING:
+            process.suspend()
+            return True
+    return False
 
 
 def _spreading(workers: list[Json], afflict: Callable[[psutil.Process], None]) -> Callable[[], None]:

@@ -4,12 +4,14 @@ import random
 import shutil
 import time
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 from tests.faults import mishaps
 from tests.faults.commands import Commands
-from tests.faults.history import TASK_STARTS, Json, Recording, local_task_starts
+from tests.faults.deliveries import PLACE
+from tests.faults.history import TASK_COSTS, TASK_STARTS, Json, Recording, local_attempts, local_task_starts
 from tests.faults.repair import await_repair
 from tests.faults.signals import kill, paused, wait
 
@@ -23,6 +25,17 @@ KINDS = {
     "everything": ("kill",),
 }
 STAGES = (None, None, "index", "frame", "train", "train", "stitch", "stitch", "publish")
+NIGHTLY_KINDS = {
+    "worker": ("kill", "pause", "empty", "old", "corrupt", "wipe", "rot"),
+    "store": ("kill", "empty"),
+    "catalog": ("kill",),
+    "leader": ("kill", "pause", "kill-mid-task"),
+    "all workers": ("dead-links",),
+    "everything": ("kill",),
+}
+"""`wipe` and `rot` empty and corrupt the scratch of a worker that goes on running."""
+NIGHTLY_STAGES = ("index", "frame", "frame", "train", "publish", "export", "export", "swap", "swap")
+"""`export` is while a run's export is being drafted, and `swap` is while it replaces the older one."""
 # Past the 30 seconds that a standby has, so that the old leader's return cannot hide a late one.
 LEADER_ABSENCE = 40
 
@@ -44,6 +57,15 @@ def draw(seed: int) -> Iterator[Fault]:
     while True:
         for role, kind in chance.sample(deck, len(deck)):
             yield Fault(role, kind, chance.choice(STAGES), chance.choice([0.2, 1, 3, 8, 15]))
+
+
+def draw_nightly(seed: int) -> Iterator[Fault]:
+    """Faults that aim at local scratch, at adoption, at relays and at a run's export."""
+    chance = random.Random(f"nightly {seed}")
+    deck = [(role, kind) for role, kinds in NIGHTLY_KINDS.items() for kind in kinds]
+    while True:
+        for role, kind in chance.sample(deck, len(deck)):
+            yield Fault(role, kind, chance.choice(NIGHTLY_STAGES), chance.choice([0.2, 1, 3, 8]))
 
 
 def draw_mishaps(seed: int) -> Iterator[Fault]:
@@ -77,6 +99,8 @@ class Nemesis:
             with self._recording.call(op, role=fault.role, kind=fault.kind, nodes=names) as got:
                 if fault.kind in mishaps.KINDS.get(fault.role, ()):
                     got.update(self._mishaps.strike(fault.kind, victims))
+                elif fault.kind == "dead-links":
+                    got.update(self._mishaps.cut_links(victims, self._chance))
                 else:
                     self._strike(fault, victims)
                 self._commands.do("cluster", "up")
@@ -94,6 +118,8 @@ class Nemesis:
             return nodes
         if role in ("client", "neighbour"):
             return []
+        if role == "all workers":
+            return [node for node in nodes if "worker" in node["roles"]]
         if role == "two workers":
             return self._chance.sample([node for node in nodes if "worker" in node["roles"]], 2)
         if role == "leader":
@@ -104,6 +130,9 @@ class Nemesis:
 
     def _await_stage(self, stage: str | None) -> None:
         """A delay of up to half a second spreads the strikes over the stage's tasks and their receipts."""
+        if stage in ("export", "swap"):
+            self._await_export(stage)
+            return
         since = time.time()
         delay = self._chance.uniform(0, 0.5 if stage else 4)
 
@@ -115,8 +144,19 @@ class Nemesis:
             wait(begun, 30)
         time.sleep(delay / 10 if stage == "publish" else delay)
 
+    def _await_export(self, moment: str) -> None:
+        place = self._scratch / PLACE
+        wait(lambda: any(place.glob("_WRITING-*")), 30, pause=0.005)
+        if moment == "swap":
+            wait(lambda: not (place / "_SUCCESS").exists(), 30, pause=0.001)
+
     def _strike(self, fault: Fault, victims: list[Json]) -> None:
-        if fault.kind == "slow":
+        if fault.kind == "kill-mid-task":
+            self._mishaps.kill_leader_mid_task(victims[0])
+            self._stay_away(fault, victims)
+        elif fault.kind in ("wipe", "rot"):
+            _spoil_scratch(Path(victims[0]["data_dir"]), fault)
+        elif fault.kind == "slow":
             deadline = time.time() + fault.seconds
             while time.time() < deadline:
                 with paused(victims):
@@ -147,13 +187,27 @@ class Nemesis:
         disk = Path(node["data_dir"])
         if kind == "corrupt":
             for path in sorted(filter(Path.is_file, disk.rglob("*"))):
-                if path.name != TASK_STARTS:
+                if path.name not in (TASK_STARTS, TASK_COSTS):
                     _rot(path, random.Random(path.name))
             return
-        self._recording.add(local_task_starts(disk))
+        self._recording.add([*local_task_starts(disk), *local_attempts(disk)])
         shutil.rmtree(disk)
         if kind == "old":
             shutil.copytree(self._scratch / f"backup-of-{node['name']}", disk)
+
+
+def _spoil_scratch(disk: Path, fault: Fault) -> None:
+    """Delete or corrupt each blob soon after it is written, under the tasks that are reading it."""
+    deadline, seen = time.time() + fault.seconds, set[Path]()
+    while time.time() < deadline:
+        with suppress(FileNotFoundError):  # The run frees its scratch as it goes.
+            for path in sorted(set(disk.glob("store/*.scratch/*")) - seen):
+                seen.add(path)
+                if fault.kind == "wipe":
+                    path.unlink()
+                else:
+                    _rot(path, random.Random(path.name))
+        time.sleep(0.01)
 
 
 def _rot(path: Path, chance: random.Random) -> None:

@@ -33,6 +33,7 @@ def status(commands: Commands, recording: Recording, run: str | None) -> Json:
             got.update(run=reply["run_id"], progress=fingerprint(json.dumps(reply["steps"]).encode()))
             got["partitions"] = [{key: part[key] for key in PARTITION_FIELDS} for part in reply["partitions"]]
             got["durations"] = {stage["name"]: stage["seconds"] for stage in reply["stages"]}
+            got["exports"] = any(export["with_run"] for export in reply["exports"])
     return got
 
 

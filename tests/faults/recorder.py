@@ -4,19 +4,20 @@ import shutil
 import time
 from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from tests.faults import readers, references
+from tests.faults import deliveries, readers, references
 from tests.faults.clients import EPISODES, Clients
 from tests.faults.commands import Commands
-from tests.faults.history import Recording, local_task_starts
+from tests.faults.history import Recording, local_attempts, local_elections, local_task_starts
 from tests.faults.nemesis import Fault, Nemesis
-from tests.faults.operators import Operators
 from tests.faults.repair import await_repair
 
 HISTORY = "history.jsonl"
+IN_PIECES = "[run]\nnodes_per_landmark = 1\ntask_memory_gib = 0.02\n"
+"""Settings that give even a small graph several shards, and a frame that is made in pieces."""
 
 
 @dataclass(frozen=True)
@@ -28,6 +29,8 @@ class Load:
     patience: float = 300
     """A run that takes more seconds than this has hung."""
     repair_seconds: float = 180
+    settings: str = ""
+    """The `graphquilt.toml` of a local cluster, and of its calm runs."""
 
 
 @dataclass(frozen=True)
@@ -42,6 +45,7 @@ def record_local(folder: Path, load: Load, havoc: Havoc, environment: Mapping[st
     commands = Commands(folder / "home", environment)
     with _session(folder) as (recording, scratch), ThreadPoolExecutor(1) as pool:
         try:
+            _configure(commands.home, load)
             started = pool.submit(commands.do, "cluster", "up", "--workers", 4, "--stores", 3)
             try:
                 menu = _prepare(scratch, load, recording)
@@ -55,8 +59,9 @@ def record_local(folder: Path, load: Load, havoc: Havoc, environment: Mapping[st
                 nemesis.inflict(havoc.when_idle)
         finally:
             commands.do("cluster", "down")
-            recording.add(local_task_starts(commands.home / "nodes"))
-            shutil.rmtree(commands.home / "nodes", ignore_errors=True)
+            nodes, logs = commands.home / "nodes", commands.home / "logs"
+            recording.add([*local_task_starts(nodes), *local_attempts(nodes), *local_elections(logs)])
+            shutil.rmtree(nodes, ignore_errors=True)
     return recording.path
 
 
@@ -73,8 +78,15 @@ def record_remote(folder: Path, load: Load, home: Path, seconds: float) -> Path:
 
 
 def _prepare(scratch: Path, load: Load, recording: Recording) -> references.Menu:
-    shrinking = "shrink" in load.episodes
-    return references.prepare(scratch, load.seed, load.edges, load.partitions, recording, shrinking=shrinking)
+    calm = Commands(scratch / "calm")
+    _configure(calm.home, load)
+    return references.prepare(calm, load.seed, load.edges, load.partitions, recording, load.episodes)
+
+
+def _configure(home: Path, load: Load) -> None:
+    if load.settings:
+        home.mkdir()
+        (home / "graphquilt.toml").write_text(load.settings)
 
 
 def _while_runs_end(faults: Iterable[Fault], clients: Clients) -> Iterator[Fault]:
@@ -98,9 +110,14 @@ def _session(folder: Path) -> Iterator[tuple[Recording, Path]]:
 def _loaded(
     commands: Commands, recording: Recording, menu: references.Menu, scratch: Path, load: Load
 ) -> Iterator[Clients]:
-    clients = Operators(commands, recording, menu, scratch, load.seed, load.patience)
+    clients = deliveries.Deliveries(commands, recording, menu, scratch, load.seed, load.patience)
     clients.publish_once()
-    with readers.Readers(commands, recording, menu.probes, scratch, clients.runs).reading():
+    with ExitStack() as stack:
+        stack.enter_context(
+            readers.Readers(commands, recording, menu.probes, scratch, clients.runs).reading()
+        )
+        if set(load.episodes) & set(deliveries.EPISODES):
+            stack.enter_context(deliveries.watching(commands, recording, scratch / deliveries.PLACE))
         yield clients
     await_repair(commands, recording, load.repair_seconds)
     for run in [None, *clients.runs]:

@@ -14,12 +14,13 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from tests.faults.commands import CommandError, Commands
-from tests.faults.history import Event, Json, Recording
+from tests.faults.history import Event, Json, Recording, task_starts
 
 Node = tuple[str, int]
 Probe = tuple[str, list[int]]
 
 PROBES = 40
+CHAIN_NIGHTS = 4
 THRESHOLD = 0.85
 IMPOSSIBLE_THRESHOLD = 0.01
 
@@ -36,12 +37,19 @@ class Recipe:
     no_promote: bool = False
     looks_wrong: bool = False
     """Beside the run that it continues, so that it must be held."""
+    export: Path | None = None
+
+    def described(self) -> Json:
+        """What the checker needs to know of it."""
+        terms = {"no_promote": self.no_promote, "looks_wrong": self.looks_wrong, "exports": bool(self.export)}
+        return {"recipe": self.name, "threshold": self.threshold, **terms}
 
     def arguments(self, run: str) -> list[object]:
         return [
             *("run", self.graph, "--run-id", run, "--seed", self.seed, "--partitions", self.partitions),
             *("--max-alignment-error", self.threshold, *([] if self.continues else ["--fresh"])),
             *(["--no-promote"] if self.no_promote else []),
+            *(["--export", self.export] if self.export else []),
         ]
 
 
@@ -54,13 +62,16 @@ class Menu:
     other: Recipe
     hopeless: Recipe
     shrunken: Recipe
+    later_nights: list[Recipe]
+    """Each continues the one before it, and the first continues `next_night`."""
     probes: list[Probe]
 
 
 def prepare(
-    folder: Path, seed: int, edges: float, partitions: int, recording: Recording, *, shrinking: bool
+    calm: Commands, seed: int, edges: float, partitions: int, recording: Recording, episodes: Sequence[str]
 ) -> Menu:
-    """The shrunken night costs one more calm run, so its graph is made only if it will be used."""
+    """The graphs go beside the calm runs' home. Those that only one episode needs are made only for it."""
+    folder, shrinking = calm.home.parent, "shrink" in episodes
     graphs = [
         _synthesise(folder / "first", edges, seed, night=0),
         _synthesise(folder / "next-night", edges, seed, night=1),
@@ -75,12 +86,16 @@ def prepare(
     probes = _choose_probes(sorted(set().union(*nodes.values())), random.Random(seed))
     if shrinking:
         nodes[shrunken.graph] = _input_nodes(_synthesise(shrunken.graph, edges / 2, seed, night=0))
-    calm = Commands(folder / "calm")
-    for recipe in first, *([shrunken] if shrinking else []), next_night, other:
+    nights = [next_night]
+    for night in range(2, CHAIN_NIGHTS if "chain" in episodes else 2):
+        graph = _synthesise(folder / f"night-{night}", edges, seed, night)
+        nights.append(replace(next_night, name=graph.name, graph=graph, continues=nights[-1].name))
+        nodes[graph] = _input_nodes(graph)
+    for recipe in first, *([shrunken] if shrinking else []), *nights, other:
         got = _calm_run(calm, recipe, probes) | {"input": _summarise_nodes(sorted(nodes[recipe.graph]))}
         recording.add([Event("reference", 0, 0, {"recipe": recipe.name}, got)])
     shutil.rmtree(calm.home)
-    return Menu(first, next_night, other, hopeless, shrunken, probes)
+    return Menu(first, next_night, other, hopeless, shrunken, nights[1:], probes)
 
 
 def summarise_export(folder: Path) -> Json:
@@ -135,8 +150,11 @@ def _calm_run(calm: Commands, recipe: Recipe, probes: list[Probe]) -> Json:
         )
         for kind, ids in probes
     ]
-    digest = calm.ask("status", "--run", recipe.name)["digest"]
-    return {"digest": digest, "export": _summarise(nodes, vectors), "answers": answers}
+    status = calm.ask("status", "--run", recipe.name)
+    got = {"digest": status["digest"], "export": _summarise(nodes, vectors), "answers": answers}
+    starts = [start.sent for start in task_starts(calm.home) if start.sent["run"] == recipe.name]
+    replanned = sum(start["step"] == "list_labels" for start in starts) > 1
+    return got | {"steps": [step["name"] for step in status["steps"]], "replanned": replanned}
 
 
 def _read_export(folder: Path) -> tuple[list[Node], np.ndarray]:

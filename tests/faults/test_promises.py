@@ -2,7 +2,8 @@
 
 from pathlib import Path
 
-from tests.faults import bugs, checker, history, mishaps, recorder
+from tests.faults import adoption_rules, bugs, checker, history, mishaps, recorder
+from tests.faults.knowledge import History
 from tests.faults.nemesis import Fault
 
 FAULTS = (
@@ -18,6 +19,13 @@ MISHAPS = (
     Fault("worker", "upgrade", "frame"),
     Fault("neighbour", "foreign"),
 )
+NIGHTLY = (
+    Fault("leader", "kill-mid-task", "frame", seconds=1),
+    Fault("worker", "rot", "index"),
+    Fault("leader", "kill", "swap", seconds=1),
+    Fault("worker", "corrupt", "export", seconds=1),
+    Fault("all workers", "dead-links"),
+)
 
 
 def test_every_promise_is_kept_while_machines_fail(tmp_path: Path) -> None:
@@ -26,6 +34,19 @@ def test_every_promise_is_kept_while_machines_fail(tmp_path: Path) -> None:
 
     assert checker.check(events) == []
     assert sum(event.op in ("fault", "outage") for event in events) == len(FAULTS)
+
+
+def test_every_promise_is_kept_through_chains_of_exported_nights(tmp_path: Path) -> None:
+    load = recorder.Load(0, 4e5, 4, episodes=("chain", "deliver_unattended"), settings=recorder.IN_PIECES)
+    path = recorder.record_local(tmp_path, load, recorder.Havoc(NIGHTLY), mishaps.environment(tmp_path))
+    events = history.load(path)
+
+    assert checker.check(events) == []
+    assert sum(event.op == "fault" for event in events) == len(NIGHTLY)
+    assert any(adoption_rules.adoptions(History(events)))
+    steps = {event.sent["recipe"]: event.got["steps"] for event in events if event.op == "reference"}
+    assert "send_links" in steps["first"], "the frame was not made in pieces"
+    assert "bid_for_stale" in steps["night-3"], "the last night was not a brief one"
 
 
 def test_planted_bugs_are_caught(tmp_path: Path) -> None:

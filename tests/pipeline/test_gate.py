@@ -132,10 +132,13 @@ def test_only_recutting_rescues_a_partition_whose_edges_are_noise_that_scatters_
 
 
 @pytest.mark.parametrize("checkpoint_pairs", [10_000, 10**9])
-def test_a_recut_on_a_continued_night_saves_both_halves_where_training_would_have(sound, checkpoint_pairs):
+@pytest.mark.parametrize("continuation", ["brief", "full"])
+def test_a_recut_on_a_continued_night_saves_both_halves_where_training_would_have(
+    sound, checkpoint_pairs, continuation
+):
     settings = sound.spec.settings.model_copy(update={"checkpoint_pairs": checkpoint_pairs})
     spec = sound.spec.model_copy(update={"previous": sound.manifest, "settings": settings})
-    tonight = run(spec, sound.blobs, until="train")
+    tonight = run(spec.model_copy(update={"continuation": continuation}), sound.blobs, until="train")
     with mock.patch.object(attempts, "ATTEMPTS", attempts.ATTEMPTS[-1:]):
         recut = segments_of(tonight, 0)[-1]
     assert mean_cosine(tonight, recut, tonight.results["train"][0]) > 0.9

@@ -84,7 +84,14 @@ def resumed_from(
 
 class Simulation:
     def __init__(
-        self, seed: int, *, faults: int, partitions: int = 10, sick: bool = False, leaders: int = 0
+        self,
+        seed: int,
+        *,
+        faults: int,
+        partitions: int = 10,
+        sick: bool = False,
+        leaders: int = 0,
+        forgetful: bool = False,
     ) -> None:
         self.random = random.Random(seed)
         self.now = 0.0
@@ -105,6 +112,8 @@ class Simulation:
         self._paused_until = dict.fromkeys(self._slots, 0.0)
         self._slowness = dict.fromkeys(self._slots, 1.0)
         self._sick = {"w0"} if sick else set()
+        self._is_forgetful = forgetful
+        """A real worker keeps an outcome for only a few seconds, whether or not it has a receipt by then."""
         self._term, self._is_calm = 0, True
         self._elect()
         self._tick()
@@ -250,6 +259,8 @@ class Simulation:
             self._tell(self._joined(worker))
 
     def _joined(self, worker: str) -> events.Joined:
+        if self._is_forgetful:
+            del self._remembered[worker][: self.random.randint(0, len(self._remembered[worker]))]
         starts = self._running[worker].values()
         running = [events.Orphan(attempt, request.task, request.threads) for attempt, _, request in starts]
         return events.Joined(worker, self._slots[worker], "toy", running, self._remembered[worker])

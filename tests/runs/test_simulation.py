@@ -46,6 +46,11 @@ def test_changes_of_leader_alone_start_no_task_twice(seed):
     assert set(simulation.starts.values()) == {1}
 
 
+@pytest.mark.parametrize("seed", range(SEEDS // 3))
+def test_a_new_leader_that_is_told_of_only_some_finished_tasks_gives_the_same_answer(seed):
+    assert Simulation(seed, faults=seed % 25, leaders=4, forgetful=True).run() == calm_end(10)
+
+
 def test_a_seed_replays_exactly():
     first, second = Simulation(7, faults=20), Simulation(7, faults=20)
     first.run()

@@ -6,6 +6,7 @@ import sys
 import time
 from importlib.machinery import PathFinder
 
+import dead_links
 import stepped_clock
 
 
@@ -136,6 +137,51 @@ def trusts_workers_clocks(schedule):
     schedule.Schedule._on_done = timed_across_machines
 
 
+def adopts_nothing(task_worker):
+    answer = task_worker.TaskWorker._answer_roll_call
+
+    def empty_handed(self, leader):
+        self._take_up("")
+        answer(self, leader)
+
+    task_worker.TaskWorker._answer_roll_call = empty_handed
+
+
+def exports_held_runs(records):
+    reason = records.Exports.reason_to_drop
+    records.Exports.reason_to_drop = lambda self, export, run: (
+        None if run.state == "held" else reason(self, export, run)
+    )
+
+
+def drops_a_shard(exporter):
+    commit = exporter._Job._commit
+
+    async def without_the_first(self, run):
+        if self._export.with_run:
+            del self._receipts[0]
+        await commit(self, run)
+
+    exporter._Job._commit = without_the_first
+
+
+def never_waits_for_the_export(client):
+    wait = client.ExportClient.wait
+    client.ExportClient.wait = lambda self, export: (
+        export.model_copy(update={"state": "complete"}) if export.with_run else wait(self, export)
+    )
+
+
+def never_relays(connections):
+    connections.StoreConnections._find_routes = lambda *_: None
+
+
+def checks_no_section(formats):
+    formats.open_section = lambda ref, index, stored: (
+        stored[: -formats.SECTION_CHECKSUM.size] if len(stored) else None
+    )
+
+
 BUGS = {
     "one-copy": {"storage.replicated": one_copy},
     "no-fencing": {"cluster.election": never_steps_down, "storage.etcd": commits_unfenced},
@@ -157,14 +203,20 @@ BUGS = {
     },
     "one-version": {"cluster.coordinator.upgrades": fails_other_versions},
     "wall-clock": {"runs.scheduling.schedule": trusts_workers_clocks},
+    "no-adoption": {"cluster.dask_engine.task_worker": adopts_nothing},
+    "exports-held": {"runs.exporting.records": exports_held_runs},
+    "short-export": {"runs.exporting.exporter": drops_a_shard},
+    "export-unawaited": {"runs.exporting.client": never_waits_for_the_export},
+    "no-relay": {"storage.connections": never_relays},
+    "no-checksums": {"storage.formats": checks_no_section},
 }
 
 
 class Planter:
     """Patches a module once it has loaded, so that no process imports more than it would have."""
 
-    def __init__(self, bugs):
-        self.plants = [(f"graphquilt.{name}", plant) for bug in bugs for name, plant in BUGS[bug].items()]
+    def __init__(self, patches):
+        self.plants = [(f"graphquilt.{name}", plant) for patch in patches for name, plant in patch.items()]
 
     def find_spec(self, name, path, target=None):
         plants = [plant for module, plant in self.plants if module == name]
@@ -182,6 +234,7 @@ class Planter:
         return spec
 
 
-sys.meta_path.insert(0, Planter(os.environ.get("PLANTED_BUGS", "").split()))
+bugs = [BUGS[name] for name in os.environ.get("PLANTED_BUGS", "").split()]
+sys.meta_path.insert(0, Planter([*bugs, dead_links.PLANTS] if "DEAD_LINKS" in os.environ else bugs))
 if clocks := os.environ.get("STEPPED_CLOCKS"):
     stepped_clock.install(clocks)

@@ -10,9 +10,13 @@ import sys
 import time
 
 
-def install(folder):
+def node_name():
     names = (word for word in sys.orig_argv if re.fullmatch(r"(catalog|coordinator|store|worker)-\d+", word))
-    link = f"{folder}/{next(names, 'client')}"
+    return next(names, "client")
+
+
+def install(folder):
+    link = f"{folder}/{node_name()}"
     true_time, true_time_ns = time.time, time.time_ns
 
     def offset():
