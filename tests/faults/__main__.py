@@ -100,8 +100,8 @@ def _judge(events: list[Event]) -> int:
     print("runs:", len({event.sent["run"] for event in events if event.op == "run"}))
     print("calls that failed:", dict(Counter(event.op for event in events if not event.ok)))
     print(f"longest without a leader: {max(spells, default=0):.1f} s")
-    adopted = [(vote.start, attempt.end) for vote, attempt, _ in adoption_rules.adoptions(History(events))]
-    print(f"attempts that ran through a change of leader: {sum(voted < end for voted, end in adopted)}")
+    running = sum(adoption.was_running for adoption in adoption_rules.adoptions(History(events)))
+    print(f"attempts that ran through a change of leader: {running}")
     for promise in checker.PROMISES:
         broken = [violation for violation in violations if violation.promise == promise.__name__]
         print(f"{'BROKEN' if broken else 'kept':7}{promise.__name__}")

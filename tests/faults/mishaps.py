@@ -22,7 +22,7 @@ import psutil
 import graphquilt
 from tests.faults import signals
 from tests.faults.commands import CommandError, Commands
-from tests.faults.history import CLOCK_STEP, Json, local_elections
+from tests.faults.history import CLOCK_STEP, TASK_COSTS, TASK_STARTS, Json, local_elections
 
 KINDS = {
     "worker": ("sick", "hang", "upgrade", "clock-ahead", "clock-behind"),
@@ -78,20 +78,27 @@ class Mishaps:
         finally:
             shutil.rmtree(folder)
 
-    def kill_leader_mid_task(self, leader: Json) -> None:
-        """A small graph's tasks end long before a standby takes over, unless they are stopped meanwhile."""
-        logs = self._commands.home / "logs"
-        elections, stopped = len(local_elections(logs)), []
-        tasks = _task_processes([node for node in self._commands.nodes() if "worker" in node["roles"]])
-        try:
-            signals.wait(lambda: stopped.extend(filter(_stop_if_busy, tasks)) or stopped, 30)
-            signals.kill([leader])
-            signals.wait(lambda: len(local_elections(logs)) > elections, LONGEST_SECONDS, pause=0.1)
-            time.sleep(0.3)
-        finally:
-            for process in stopped:
-                with suppress(psutil.NoSuchProcess):
+    def kill_leader_mid_task(self, leader: Json, workers: list[Json]) -> None:
+        """A small graph's tasks end long before a standby takes over, unless one is stopped meanwhile."""
+        logs, since = self._commands.home / "logs", time.time()
+        elections = len(local_elections(logs))
+
+        def strike(worker: Json) -> bool:
+            with signals.paused([worker]):
+                if not _is_mid_task(worker, since):
+                    return False
+                signals.kill([leader])
+                for process in set(signals.processes([worker])) - set(_task_processes([worker])):
                     process.resume()
+                signals.wait(lambda: len(local_elections(logs)) > elections, LONGEST_SECONDS, pause=0.1)
+                time.sleep(0.3)
+                return True
+
+        def has_struck() -> bool:
+            return any(strike(worker) for worker in workers if _is_mid_task(worker, since))
+
+        if not signals.wait(has_struck, LONGEST_SECONDS, pause=0.005):
+            raise LookupError("no task was seen running, so the fault cannot be inflicted")
 
     def _sicken(self, worker: Json) -> Json:
         """The processes that have run tasks are killed, because they could live on the memory they have."""
@@ -204,12 +211,10 @@ def _task_processes(workers: list[Json]) -> list[psutil.Process]:
     return found
 
 
-def _stop_if_busy(process: psutil.Process) -> bool:
-    with suppress(psutil.NoSuchProcess):
-        if process.status() == psutil.STATUS_RUNNING:
-            process.suspend()
-            return True
-    return False
+def _is_mid_task(worker: Json, since: float) -> bool:
+    """A worker of a local cluster has one slot, and notes the start of each attempt and then its cost."""
+    starts, costs = (Path(worker["data_dir"], name) for name in (TASK_STARTS, TASK_COSTS))
+    return costs.exists() and starts.stat().st_mtime > max(costs.stat().st_mtime, since)
 
 
 def _spreading(workers: list[Json], afflict: Callable[[psutil.Process], None]) -> Callable[[], None]:

@@ -1,6 +1,7 @@
 """Faults for a local cluster: one machine at a time, or all at once. A seed fixes their order and kind."""
 
 import random
+import re
 import shutil
 import time
 from collections.abc import Iterable, Iterator
@@ -31,10 +32,11 @@ NIGHTLY_KINDS = {
     "catalog": ("kill",),
     "leader": ("kill", "pause", "kill-mid-task"),
     "all workers": ("dead-links",),
-    "everything": ("kill",),
+    "everything": ("kill", "power-cut"),
 }
-"""`wipe` and `rot` empty and corrupt the scratch of a worker that goes on running."""
-NIGHTLY_STAGES = ("index", "frame", "frame", "train", "publish", "export", "export", "swap", "swap")
+"""`wipe` and `rot` empty and corrupt the scratch of a worker that goes on running. Scratch is not synced, so
+a `power-cut` may tear both of its copies."""
+NIGHTLY_STAGES = ("index", "frame", "train", "stitch", "publish", "export", "export", "swap", "swap")
 """`export` is while a run's export is being drafted, and `swap` is while it replaces the older one."""
 # Past the 30 seconds that a standby has, so that the old leader's return cannot hide a late one.
 LEADER_ABSENCE = 40
@@ -86,7 +88,7 @@ class Nemesis:
         self._chance = random.Random(f"nemesis {seed}")
         self._mishaps = mishaps.Mishaps(commands, scratch)
         self._stages = {step["name"]: step["stage"] for step in commands.ask("status")["steps"]}
-        self._data_dirs = [Path(node["data_dir"]) for node in commands.nodes() if "worker" in node["roles"]]
+        self._workers = [node for node in commands.nodes() if "worker" in node["roles"]]
 
     def inflict(self, faults: Iterable[Fault]) -> None:
         for fault in faults:
@@ -133,12 +135,13 @@ class Nemesis:
         if stage in ("export", "swap"):
             self._await_export(stage)
             return
-        since = time.time()
+        logs = [Path(worker["data_dir"], TASK_STARTS) for worker in self._workers]
+        seen = {log: log.stat().st_size if log.exists() else 0 for log in logs}
         delay = self._chance.uniform(0, 0.5 if stage else 4)
 
         def begun() -> bool:
-            starts = (start for folder in self._data_dirs for start in local_task_starts(folder))
-            return any(s.start > since and self._stages.get(s.sent["step"]) == stage for s in starts)
+            steps = (step for log in logs if log.exists() for step in _steps_started(log, seen[log]))
+            return any(self._stages.get(step) == stage for step in steps)
 
         if stage:
             wait(begun, 30)
@@ -152,7 +155,7 @@ class Nemesis:
 
     def _strike(self, fault: Fault, victims: list[Json]) -> None:
         if fault.kind == "kill-mid-task":
-            self._mishaps.kill_leader_mid_task(victims[0])
+            self._mishaps.kill_leader_mid_task(victims[0], self._choose("all workers"))
             self._stay_away(fault, victims)
         elif fault.kind in ("wipe", "rot"):
             _spoil_scratch(Path(victims[0]["data_dir"]), fault)
@@ -169,6 +172,8 @@ class Nemesis:
             kill(victims)
             if fault.kind in DISK_FAULTS:
                 self._spoil(victims[0], fault.kind)
+            elif fault.kind == "power-cut":
+                _tear_scratch(victims, self._chance)
             self._stay_away(fault, victims)
 
     def _stay_away(self, fault: Fault, victims: list[Json]) -> None:
@@ -196,6 +201,13 @@ class Nemesis:
             shutil.copytree(self._scratch / f"backup-of-{node['name']}", disk)
 
 
+def _steps_started(log: Path, offset: int) -> list[str]:
+    """Only the end of the log is read, because a stage may be over before all of it could be parsed."""
+    with log.open(errors="replace") as file:
+        file.seek(offset)
+        return re.findall(r'"step": "([^"]+)"', file.read())
+
+
 def _spoil_scratch(disk: Path, fault: Fault) -> None:
     """Delete or corrupt each blob soon after it is written, under the tasks that are reading it."""
     deadline, seen = time.time() + fault.seconds, set[Path]()
@@ -208,6 +220,16 @@ def _spoil_scratch(disk: Path, fault: Fault) -> None:
                 else:
                     _rot(path, random.Random(path.name))
         time.sleep(0.01)
+
+
+def _tear_scratch(nodes: list[Json], chance: random.Random) -> None:
+    """Leave each copy be, lose it, or leave it empty or full of zeros, as a file system may."""
+    for path in sorted(path for node in nodes for path in Path(node["data_dir"]).glob("store/*.scratch/*")):
+        harm = chance.choice(["none", "lost", "empty", "zeros"])
+        if harm == "lost":
+            path.unlink()
+        elif harm != "none":
+            path.write_bytes(bytes(path.stat().st_size if harm == "zeros" else 0))
 
 
 def _rot(path: Path, chance: random.Random) -> None:

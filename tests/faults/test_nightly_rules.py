@@ -30,6 +30,7 @@ NIGHTLY = [
     *SOUND,
     *(reference("c"), reference("d"), exporting(client(300, 330, "c")), marked(329, "c"), delivery(331, "c")),
     *(Event("fault", 310, 325, {"role": "leader", "kind": "kill"}), Event("elected", 315, 315)),
+    *(task("start", 309, 309, number) for number in range(3)),
     *(task("attempt", 309, 311, 0), task("attempt", 309, 320, 1), task("start", 317, 317, 1)),
     *(exporting(client(340, 350, "bad", 3)), status(351, "bad", "refused", FAILING, reason="no")),
     *(exporting(client(360, 370, "d"), no_promote=True), status(371, "d", "held", reason="as asked")),
@@ -56,6 +57,7 @@ def test_a_sound_history_passes_with_its_race_and_its_swap() -> None:
         ("exports_are_delivered", Event("unattended", 305, 329, {"run": "c", "exports": True}, {})),
         ("tasks_are_adopted", task("start", 318, 318, 0)),
         ("tasks_are_adopted", task("start", 315.5, 315.5, 1)),
+        ("tasks_are_adopted", task("start", 318, 318, 2)),
     ],
 )
 def test_one_wrong_answer_is_found(promise: str, event: Event) -> None:

@@ -43,7 +43,7 @@ def test_every_promise_is_kept_through_chains_of_exported_nights(tmp_path: Path)
 
     assert checker.check(events) == []
     assert sum(event.op == "fault" for event in events) == len(NIGHTLY)
-    assert any(adoption_rules.adoptions(History(events)))
+    assert any(adoption.was_running for adoption in adoption_rules.adoptions(History(events)))
     steps = {event.sent["recipe"]: event.got["steps"] for event in events if event.op == "reference"}
     assert "send_links" in steps["first"], "the frame was not made in pieces"
     assert "bid_for_stale" in steps["night-3"], "the last night was not a brief one"

@@ -61,7 +61,8 @@ def training_with(settings):
 
 def forgets_receipts(schedule):
     begin = schedule.Schedule.__init__
-    schedule.Schedule.__init__ = lambda self, run, plan, _, *rest: begin(self, run, plan, [], *rest)
+    # The last argument has the steps that were complete.
+    schedule.Schedule.__init__ = lambda self, run, plan, _, *rest: begin(self, run, plan, [], *rest[:-1])
 
 
 def cancels_nothing(ledger):
@@ -172,6 +173,11 @@ def never_waits_for_the_export(client):
     )
 
 
+def marks_slowly(staging):
+    mark = staging.mark
+    staging.mark = lambda *arguments: (time.sleep(3), mark(*arguments))  # As if the place were far away.
+
+
 def never_relays(connections):
     connections.StoreConnections._find_routes = lambda *_: None
 
@@ -188,7 +194,10 @@ BUGS = {
     "two-steps": {"runs.ledger": publishes_in_two_steps},
     "unseeded": {"runs.execution.executor": training_with(lambda: {"seed": secrets.randbits(31)})},
     "no-gate": {"runs.execution.executor": training_with(lambda: {"max_alignment_error": float("inf")})},
-    "forgetful": {"runs.scheduling.schedule": forgets_receipts},
+    "forgetful": {
+        "runs.scheduling.schedule": forgets_receipts,
+        "cluster.dask_engine.task_worker": adopts_nothing,
+    },
     "no-cancel": {"runs.ledger": cancels_nothing, "runs.maintenance.retention": frees_nothing},
     "no-hold": {"runs.promotion": never_holds},
     "rollback-undone": {"runs.ledger": forgets_rollbacks},
@@ -206,7 +215,7 @@ BUGS = {
     "no-adoption": {"cluster.dask_engine.task_worker": adopts_nothing},
     "exports-held": {"runs.exporting.records": exports_held_runs},
     "short-export": {"runs.exporting.exporter": drops_a_shard},
-    "export-unawaited": {"runs.exporting.client": never_waits_for_the_export},
+    "export-unawaited": {"runs.exporting.client": never_waits_for_the_export, "export.staging": marks_slowly},
     "no-relay": {"storage.connections": never_relays},
     "no-checksums": {"storage.formats": checks_no_section},
 }
