@@ -46,7 +46,7 @@ def last_stitch() -> Schedule:
 def brief_night(effort: float) -> Schedule:
     """It has only one round, so its first steps are for the fine structure, and its last for the coarse."""
     count = round(4 * effort)
-    return Schedule(list(map(Step, _geometric(1, 0.3, count), _geometric(1e6, 8e6, count))), negatives=1024)
+    return Schedule(list(map(Step, _geometric(1.5, 0.3, count), _geometric(1e6, 8e6, count))), negatives=1024)
 
 
 def for_new_nodes() -> Schedule:
