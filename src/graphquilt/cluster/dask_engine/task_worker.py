@@ -117,7 +117,7 @@ class TaskWorker:
                 self._start(message)
             case messages.Abort(attempt) if sender is self._leader and attempt in self._attempts:
                 self._attempts[attempt].answer.cancel()
-            case messages.Call(number) if sender is not self._leader:
+            case messages.Call(number) if self._leader not in (None, sender):
                 sender.connection.send(messages.Answer(number, b"", "it obeys another coordinator"))
             case messages.Call(number, request):
                 sender.calls[number] = asyncio.create_task(self._pool.ask(request, math.inf))
