@@ -6,7 +6,7 @@ from contextlib import closing
 from datetime import timedelta
 from itertools import groupby
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any, get_args
 
 from typer import Argument, Option
 
@@ -16,10 +16,7 @@ from graphquilt.home import Config, Home
 from graphquilt.settings import InputSettings
 
 if TYPE_CHECKING:
-    from graphquilt.pipeline.estimate import StepCost
-
-_EDGES_A_NODE = 19
-"""Assumed, if nothing says how many nodes there are."""
+    from graphquilt.pipeline.estimate import Fleet, Job, StepCost
 
 
 def plan(
@@ -31,6 +28,7 @@ def plan(
     memory_gib: Annotated[float, Option(min=0.1, help="Of each machine.")] = 32,
     gbit: Annotated[float, Option(min=0.001, help="Each machine's link, in Gbit/s.")] = 1,
     slowness: Annotated[float, Option(min=0.1, help="CPU time against Zen 5's; 1.6 for a 2023 Xeon.")] = 1,
+    crashes_per_hour: Annotated[float, Option(min=0, max=120, help="In the whole fleet.")] = 0,
     hours: Annotated[float, Option(min=0, help="The deadline.")] = 6,
     partitions: Annotated[int | None, Option(help="By default, chosen from the graph's size.")] = None,
     precision: PrecisionOption = "float32",
@@ -38,46 +36,39 @@ def plan(
     home: Annotated[Path | None, Option(envvar="GRAPHQUILT_HOME", help="For its settings.")] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Estimate a fresh run's time, memory, disk and network, and how few machines meet a deadline."""
-    from graphquilt.cli.progress import print_table
-    from graphquilt.pipeline.estimate import Fleet, Job, estimate, export_cost, fewest_machines
+    """Estimate the time, memory, disk and network of a fresh and of a continued night."""
+    from graphquilt.pipeline import estimate, rates
 
     if (graph is None) == (edges is None):
         raise UsageError("give either a graph or --edges")
     place = Home(home) if home else None
-    edge_rows, node_rows = _rows(graph, place) if graph else (int(edges or 0), int(nodes or 0))
-    count = int(nodes or node_rows or edge_rows // _EDGES_A_NODE + 1)
-    flags = {} if partitions is None else {"partitions": partitions}
-    settings = (place.config if place else Config()).run_settings(flags)
-    job = Job.of(count, edge_rows, settings, listed=node_rows > 0)
-    fleet = Fleet(machines, cores, memory_gib, gbit, slowness)
-    found, fewest = estimate(job, fleet), fewest_machines(job, fleet, hours * 3600)
-    stages = [_stage(name, list(costs)) for name, costs in groupby(found.steps, lambda cost: cost.stage)]
-    export = export_cost(job, fleet, precision, export_gbit)
+    config = place.config if place else Config()
+    settings = config.run_settings({} if partitions is None else {"partitions": partitions})
+    edge_count, listed_nodes = _rows(graph, place) if graph else (int(edges or 0), 0)
+    node_count = int(nodes or listed_nodes or edge_count // rates.EDGES_PER_NODE + 1)
+    jobs = [estimate.Job(node_count, edge_count, night, settings) for night in get_args(rates.Night)]
+    fleet = estimate.Fleet(machines, cores, gbit, slowness, crashes_per_hour)
+    fresh = jobs[0]
+    fewest = estimate.fewest_machines(fresh, fleet, hours * 3600)
+    report = {
+        "nodes": node_count,
+        "edges": edge_count,
+        **fresh.layout._asdict(),
+        "nights": {job.night: _night(job, fleet, config.keep_runs) for job in jobs},
+        "export": estimate.export_cost(fresh, fleet, precision, export_gbit)._asdict(),
+        "fits_memory": estimate.memory_gib(fresh, fleet) <= memory_gib,
+        "fewest_machines": fewest,
+    }
     if as_json:
-        details = {"stages": stages, "steps": [cost._asdict() for cost in found.steps]}
-        print(
-            json.dumps(
-                vars(job)
-                | found._asdict()
-                | details
-                | {"fewest_machines": fewest, "export": export._asdict()}
-            )
-        )
+        print(json.dumps(report))
         return
-    print(f"{job.nodes:,} nodes, {job.edges:,} edges, {job.partitions:,} partitions\n")
-    print_table(stages)
-    print("\nDisk and memory are a machine's peak.")
-    print(f"About {timedelta(seconds=round(found.seconds))} on {machines:,} machine(s).")
-    added = f"{timedelta(seconds=math.ceil(export.seconds))}, bound by {export.bound_by}"
-    print(f"An export in {precision} would write {export.gb:,.1f} GB and add {added}.")
+    _show(report, precision)
     if fewest:
-        disk = max(cost.disk_gb for cost in estimate(job, fleet._replace(machines=fewest)).steps)
-        margin = ", barely" if fewest > 1 else ""
-        print(f"{fewest:,} would meet {hours:g} hours{margin}, with {disk:,.0f} GB of disk each.")
+        disk = sum(estimate.disk_gb(fresh, fleet._replace(machines=fewest), config.keep_runs))
+        print(f"{fewest:,} machine(s) with {disk:,.0f} GB of disk each are the fewest for {hours:g} hours.")
     else:
-        print(f"No number of them would meet {hours:g} hours.")
-    if not found.fits_memory:
+        print(f"No number of these machines would finish a fresh night in {hours:g} hours.")
+    if not report["fits_memory"]:
         print(f"It would not fit in {memory_gib:g} GiB: lower task_memory_gib, or give workers fewer slots.")
 
 
@@ -90,6 +81,19 @@ def _rows(graph: str, home: Home | None) -> tuple[int, int]:
         return count_rows(graph, home.config.input, blobs, catalog)
 
 
+def _night(job: "Job", fleet: "Fleet", kept_runs: int) -> dict[str, object]:
+    from graphquilt.pipeline import estimate
+
+    steps = estimate.step_costs(job, fleet)
+    return {
+        "seconds": estimate.run_seconds(job, fleet),
+        "memory_gib": estimate.memory_gib(job, fleet),
+        "disk_gb": estimate.disk_gb(job, fleet, kept_runs)._asdict(),
+        "stages": [_stage(name, list(costs)) for name, costs in groupby(steps, lambda cost: cost.stage)],
+        "steps": [cost._asdict() for cost in steps],
+    }
+
+
 def _stage(name: str, costs: list["StepCost"]) -> dict[str, object]:
     return {
         "stage": name,
@@ -98,6 +102,26 @@ def _stage(name: str, costs: list["StepCost"]) -> dict[str, object]:
         "bound_by": max(costs, key=lambda cost: cost.seconds).bound_by,
         "cpu_seconds": sum(cost.cpu_seconds for cost in costs),
         "network_gb": sum(cost.network_gb for cost in costs),
-        "disk_gb": max(cost.disk_gb for cost in costs),
-        "memory_gib": max(cost.memory_gib for cost in costs),
     }
+
+
+def _show(report: dict[str, Any], precision: str) -> None:
+    from graphquilt.cli.progress import print_table
+
+    print(f"{report['nodes']:,} nodes, {report['edges']:,} edges, {report['partitions']:,} partitions\n")
+    for name, night in report["nights"].items():
+        disk = night["disk_gb"]
+        print(f"A {name} night would take about {_duration(night['seconds'])}.")
+        print_table(night["stages"])
+        print(
+            f"A machine would need {night['memory_gib']:,.1f} GiB of memory and {sum(disk.values()):,.1f} GB "
+            f"of disk ({disk['tonight']:,.1f} for tonight, {disk['kept_runs']:,.1f} for kept runs and "
+            f"{disk['inputs']:,.1f} for two inputs).\n"
+        )
+    export = report["export"]
+    added = f"{_duration(export['seconds'])}, bound by {export['bound_by']}"
+    print(f"An export in {precision} would write {export['gb']:,.1f} GB and add {added}.")
+
+
+def _duration(seconds: float) -> timedelta:
+    return timedelta(seconds=math.ceil(seconds))
