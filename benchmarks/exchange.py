@@ -17,7 +17,7 @@ import numpy as np
 from benchmarks.common import make_parser, print_table
 from benchmarks.storage import processor_seconds
 from graphquilt.storage import formats
-from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.blobs import BlobRef, Sealed
 from graphquilt.storage.placement import Ring
 from tests.storage.services import Authority, Stores
 
@@ -26,7 +26,7 @@ ROW_BYTES = 132
 READS = 12
 
 
-def plant(stores: Stores, blobs: int, seal: Callable[[int], formats.Sealed]) -> list[BlobRef]:
+def plant(stores: Stores, blobs: int, seal: Callable[[int], Sealed]) -> list[BlobRef]:
     """Write both copies of each blob as one file with two names, which is much faster than putting it."""
     ring, nodes, refs = Ring(stores.urls), {node.folder.name: node for node in stores.nodes}, []
     for ref, data in map(seal, range(blobs)):

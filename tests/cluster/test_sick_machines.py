@@ -19,7 +19,7 @@ from graphquilt.cluster.health import cluster_status
 from graphquilt.cluster.task_processes import hangs
 from graphquilt.cluster.task_processes.hangs import HangDetector, HungError, Sample
 from graphquilt.cluster.task_processes.process_pool import ProcessPool, TaskProcessError
-from graphquilt.errors import LONGEST_MESSAGE
+from graphquilt.errors import LONGEST_MESSAGE, UnavailableError
 from graphquilt.home import Home
 from graphquilt.runs.execution.executor import Executor
 from graphquilt.runs.records import TaskId
@@ -130,6 +130,17 @@ def test_a_result_that_the_catalog_could_not_hold_is_a_failure_of_its_task(tmp_p
     step = toy.Step("x", "index", 1, lambda task: toy.Result(facts={"type": fact}))
     executor = Executor(Mock(CODE_VERSION="toy", plan=lambda _: [step]), Mock(), tmp_path)
     assert OUTCOME.validate_json(executor.answer(request("x"), expires=0)).kind == "crash"
+
+
+def test_a_task_whose_put_fails_after_it_has_returned_is_not_reported_as_done(tmp_path):
+    def work(task):
+        return toy.Result(blobs={"out": task.blobs.put_sections("run", [b"out"])})
+
+    pipeline = Mock(CODE_VERSION="toy", plan=lambda _: [toy.Step("x", "index", 1, work)])
+    blobs = Mock(put=Mock(side_effect=[UnavailableError("no room"), None]), take_waits=dict)
+    executor = Executor(pipeline, blobs, tmp_path)
+    assert OUTCOME.validate_json(executor.answer(request("x"), expires=0)).kind == "unavailable"
+    assert OUTCOME.validate_json(executor.answer(request("x"), expires=0)).result.blobs
 
 
 def test_bad_input_is_blamed_if_workers_agree_and_a_worker_if_they_do_not(cli, idle_cluster, monkeypatch):

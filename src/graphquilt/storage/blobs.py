@@ -45,6 +45,13 @@ class BlobRef(NamedTuple):
     """The number of the task that wrote it, which decides the machine that holds its first copy."""
 
 
+class Sealed(NamedTuple):
+    """A blob that is ready to be stored."""
+
+    ref: BlobRef
+    data: memoryview
+
+
 class Copies(NamedTuple):
     """How many copies of a blob were found."""
 
@@ -64,6 +71,9 @@ class Blobs(Protocol):
 
     def put_table(self, space: str, rows: NDArray[np.uint8], place: int | None = None) -> BlobRef:
         """`rows` is (count, width), with a width that is a multiple of 4."""
+
+    def put(self, blob: Sealed) -> BlobRef:
+        """Store a blob that `formats` has already sealed."""
 
     def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]: ...
 

@@ -75,6 +75,7 @@ class StoreConnections:
         self._unrouted: set[str] = set()
         """The nodes that a request has missed since a route to them was last looked for."""
         self._waited: defaultdict[str, float] = defaultdict(float)
+        self._waited_until = 0.0
         self._tls = tls
         self._idle: dict[str, list[Link]] = {name: [] for name in stores}
         self._silent: set[str] = set()
@@ -98,8 +99,11 @@ class StoreConnections:
             penalised = (node for node, penalty in self._penalties.items() if now < penalty.ends)
             return self._silent.union(penalised, self.avoided)
 
-    def note_wait(self, nodes: Collection[str], seconds: float) -> None:
+    def note_wait(self, nodes: Collection[str], since: float) -> None:
+        """Share the time until now among the nodes. Time in which several threads waited counts only once."""
         with self._lock:
+            now = time.monotonic()
+            seconds, self._waited_until = now - max(since, self._waited_until), now
             for node in nodes:
                 self._waited[node] += seconds / len(nodes)
 
@@ -286,7 +290,7 @@ class RequestGroup:
                 now = time.monotonic()
                 ready = self._selector.select(_TICK_SECONDS)
                 if self.notes_waits and len(self._active) <= _STRAGGLERS:
-                    self._stores.note_wait([call.node for call in self._active], time.monotonic() - now)
+                    self._stores.note_wait([call.node for call in self._active], since=now)
                 for key, _ in ready:
                     self._advance(key.data)
                 self._check_clocks(now)

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage import formats
-from graphquilt.storage.blobs import BlobRef, Bytes, Copies
+from graphquilt.storage.blobs import BlobRef, Bytes, Copies, Sealed
 from graphquilt.storage.disk import Copy, Disk
 from graphquilt.storage.gather import Gather
 from graphquilt.storage.ownership import Stamp, check_same_catalog
@@ -31,10 +31,18 @@ class FolderBlobs:
         self._stamp = Stamp(self._path, "embedded")
 
     def put_sections(self, space: str, sections: Sequence[Bytes], place: int | None = None) -> BlobRef:
-        return self._put(formats.seal_sections(space, sections, place))
+        return self.put(formats.seal_sections(space, sections, place))
 
     def put_table(self, space: str, rows: NDArray[np.uint8], place: int | None = None) -> BlobRef:
-        return self._put(formats.seal_table(space, rows, place))
+        return self.put(formats.seal_table(space, rows, place))
+
+    def put(self, blob: Sealed) -> BlobRef:
+        try:
+            self._stamp.claim(self._catalog_identity())
+            self._disk.write(blob.ref.space, blob.ref.digest, [blob.data])
+        except OSError as error:
+            raise UnavailableError(f"waiting until {self._path} can be written: {error.strerror}") from error
+        return blob.ref
 
     def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
         formats.check_sections(wanted)
@@ -108,11 +116,3 @@ class FolderBlobs:
 
     def _inspect(self, ref: BlobRef, *, deep: bool) -> Copy:
         return self._disk.inspect(ref.space, ref.digest, ref.size, deep=deep)
-
-    def _put(self, blob: formats.Sealed) -> BlobRef:
-        try:
-            self._stamp.claim(self._catalog_identity())
-            self._disk.write(blob.ref.space, blob.ref.digest, [blob.data])
-        except OSError as error:
-            raise UnavailableError(f"waiting until {self._path} can be written: {error.strerror}") from error
-        return blob.ref

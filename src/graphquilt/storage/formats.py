@@ -3,14 +3,13 @@
 import hashlib
 import struct
 from collections.abc import Sequence
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from graphquilt.errors import UsageError
-from graphquilt.storage.blobs import BlobRef, Bytes
+from graphquilt.storage.blobs import BlobRef, Bytes, Sealed
 
 MAGIC = b"GQB1"
 HEADER = struct.Struct("<4sIQQ")
@@ -20,13 +19,6 @@ SECTION_CHECKSUM = struct.Struct("<Q")
 ROW_CHECKSUM_BYTES = 4
 
 _GOLDEN = 0x9E3779B97F4A7C15
-
-
-class Sealed(NamedTuple):
-    """A blob that is ready to be stored."""
-
-    ref: BlobRef
-    data: memoryview
 
 
 def seal_sections(space: str, sections: Sequence[Bytes], place: int | None = None) -> Sealed:

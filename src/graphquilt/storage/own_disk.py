@@ -3,8 +3,8 @@
 import logging
 from pathlib import Path
 
+from graphquilt.storage.blobs import Sealed
 from graphquilt.storage.disk import Disk
-from graphquilt.storage.formats import Sealed
 from graphquilt.storage.ownership import Stamp, WrongOwnerError
 
 log = logging.getLogger(__name__)

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage import formats, wire
-from graphquilt.storage.blobs import BlobRef, Bytes, Copies, is_scratch
+from graphquilt.storage.blobs import BlobRef, Bytes, Copies, Sealed, is_scratch
 from graphquilt.storage.connections import Call, RequestGroup, StoreConnections, Timing
 from graphquilt.storage.disk import Disk, check_space
 from graphquilt.storage.fetch import Fetch
@@ -60,10 +60,24 @@ class ReplicatedBlobs:
         self.nodes, self.homes = self._ring.names, self._ring.homes
 
     def put_sections(self, space: str, sections: Sequence[Bytes], place: int | None = None) -> BlobRef:
-        return self._put(formats.seal_sections(space, sections, place))
+        return self.put(formats.seal_sections(space, sections, place))
 
     def put_table(self, space: str, rows: NDArray[np.uint8], place: int | None = None) -> BlobRef:
-        return self._put(formats.seal_table(space, rows, place))
+        return self.put(formats.seal_table(space, rows, place))
+
+    def put(self, blob: Sealed) -> BlobRef:
+        check_space(blob.ref.space)
+        nodes, copies, began = self._writable(blob.ref), self.copies, time.monotonic()
+        if here := self._here:
+            chosen = list(itertools.islice(nodes, copies))
+            if here.name in chosen:
+                chosen.remove(here.name)
+                copies -= here.put(blob, self._catalog_identity())
+            nodes = itertools.chain(chosen, nodes)
+        if copies:
+            self._store(blob, nodes, copies, time.monotonic() - began if copies < self.copies else None)
+        crash_point("put-before-return")
+        return blob.ref
 
     def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
         formats.check_sections(wanted)
@@ -165,27 +179,13 @@ class ReplicatedBlobs:
     def _change(self, route: str, items: Sequence[object]) -> Request:
         return Request("POST", route, wire.request_body(items), catalog=self._catalog_identity())
 
-    def _put(self, blob: formats.Sealed) -> BlobRef:
-        check_space(blob.ref.space)
-        nodes, copies, began = self._writable(blob.ref), self.copies, time.monotonic()
-        if here := self._here:
-            chosen = list(itertools.islice(nodes, copies))
-            if here.name in chosen:
-                chosen.remove(here.name)
-                copies -= here.put(blob, self._catalog_identity())
-            nodes = itertools.chain(chosen, nodes)
-        if copies:
-            self._store(blob, nodes, copies, time.monotonic() - began if copies < self.copies else None)
-        crash_point("put-before-return")
-        return blob.ref
-
     def _writable(self, ref: BlobRef) -> Iterator[str]:
         suspects = self._stores.suspects()
         yield from (node for node in self._ring.order(ref) if node not in suspects)
         yield from (node for node in self._ring.order(ref) if node in suspects)
 
     def _store(
-        self, blob: formats.Sealed, nodes: Iterator[str], copies: int, first_took: float | None = None
+        self, blob: Sealed, nodes: Iterator[str], copies: int, first_took: float | None = None
     ) -> None:
         """Write to the first `copies` nodes, and to one more for each node that fails or is late.
 
@@ -253,7 +253,7 @@ class ReplicatedBlobs:
             log.warning("cannot yet repair %s/%s: %s", ref.space, ref.digest, error)
         return True
 
-    def _read_whole(self, ref: BlobRef) -> formats.Sealed:
+    def _read_whole(self, ref: BlobRef) -> Sealed:
         found = []
 
         def accept(_: int, data: memoryview) -> bool:
@@ -266,4 +266,4 @@ class ReplicatedBlobs:
 
         body = wire.request_body([(ref.space, ref.digest)])
         Fetch("/blobs", [ref], lambda _: body, read, accept).run(self._stores, self._ring, self._here)
-        return formats.Sealed(ref, found[0])
+        return Sealed(ref, found[0])

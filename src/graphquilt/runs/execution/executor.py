@@ -25,6 +25,7 @@ from graphquilt.runs.task_requests import (
     TaskRequest,
     TaskSuccess,
 )
+from graphquilt.storage.background import BackgroundPuts
 from graphquilt.storage.blobs import Blobs, is_scratch
 
 log = logging.getLogger(__name__)
@@ -37,7 +38,7 @@ _STEP_INDEXES_CACHED: Final = 8
 
 class Executor:
     def __init__(self, pipeline: Pipeline, blobs: Blobs, data_dir: Path) -> None:
-        self._pipeline, self._log = pipeline, AttemptLog(data_dir, blobs)
+        self._pipeline, self._log = pipeline, AttemptLog(data_dir, BackgroundPuts(blobs))
         self._blobs = self._log.blobs
         self._step_index = lru_cache(_STEP_INDEXES_CACHED)(partial(read_step_index, self._blobs))
         self._spec: RunSpec | None = None
@@ -125,7 +126,11 @@ class Executor:
                 last_segment=request.last_segment,
                 threads=min(request.threads, len(os.sched_getaffinity(0))),  # Slots may outnumber cores.
             )
-            result = step.work(task)
+            try:
+                result = step.work(task)
+                self._blobs.confirm_puts()
+            finally:
+                self._blobs.abandon_puts()
         if any(is_scratch(ref.space) for name, ref in result.blobs.items() if name in step.keeps):
             raise BrokenPromiseError("it passed scratch on as an output to be kept, and must write it again")
         return result
