@@ -37,7 +37,7 @@ def test_slots_and_cores_both_add_up_to_what_the_run_held():
 
 
 def test_an_attempt_that_fails_still_leaves_costs_that_a_trace_can_read(tmp_path):
-    log = AttemptLog(tmp_path, Mock(**{"put_table.side_effect": OSError}))
+    log = AttemptLog(tmp_path, Mock(cpu_seconds=0, **{"put_table.side_effect": OSError}))
     request = Mock(run_id="night", task=TaskId("pack", 7), threads=1)
     with pytest.raises(OSError), log.attempt(request, started=5.0):
         log.blobs.put_table("space", None)
