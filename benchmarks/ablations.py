@@ -23,10 +23,9 @@ import pyarrow.parquet as pq
 from benchmarks.common import add_graph_options, chosen_graph, make_parser, print_table, recall
 from benchmarks.inprocess import Published, Run, prepare, run
 from benchmarks.marking import Exam
+from benchmarks.recommending import biases
 from graphquilt.kernels.columns import F32
 from graphquilt.method import gate, schedules
-from graphquilt.method.bias import bias
-from graphquilt.pipeline.published import read_degrees
 from graphquilt.settings import DIMENSION
 
 Patch = Callable[[], AbstractContextManager[Any]]
@@ -83,14 +82,6 @@ VARIANTS = {
 }
 
 
-def biases(done: Run, published: Published) -> F32:
-    """What an export would give each node, in the order of `published`."""
-    tables = [shard.degrees for shard in published.manifest.shards if shard.degrees]
-    buckets = [(table, bucket) for table in tables for bucket in range(table.count)]
-    base_bias, degrees = read_degrees(done.blobs, buckets)
-    return bias(degrees.of(), base_bias)
-
-
 def recall_of(graph: Path, published: Published, **columns: F32) -> dict[str, float]:
     """The referee's recall, which needs a file. The graph's ids must be integers."""
     table = {
@@ -118,7 +109,7 @@ def ablate(
 
     def row(name: str, done: Run) -> dict[str, object]:
         published = done.published()
-        recalled = recall_of(graph, published, bias=biases(done, published)) if with_recall else {}
+        recalled = recall_of(graph, published, bias=biases(done.blobs, published)) if with_recall else {}
         return {
             "variant": name,
             **recalled,

@@ -32,7 +32,8 @@ def biases(blobs: Blobs, published: Published) -> F32:
     base, degrees = read_degrees(
         blobs, [(table, bucket) for table in tables for bucket in range(table.count)]
     )
-    return bias(degrees.of(), base)
+    assert published.manifest.temperature
+    return bias(degrees.of(), base, published.manifest.temperature)
 
 
 class Questions(NamedTuple):

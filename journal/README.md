@@ -19,6 +19,8 @@ written, so the older ones describe code that has since changed, in words that h
 | [A cheaper trainer](a-cheaper-trainer.md) | Its 8-bit state, its schedules, and two bits in the early stitches |
 | [Measuring the contrastive trainer](measuring-the-contrastive-trainer.md) | Its scores from outside, with weights, and without each of its parts |
 | [Publishing a bias and a degree](bias-and-degrees.md) | How popularity is put back, also inside a search |
+| [The bias in a huge graph](the-bias-in-a-huge-graph.md) | Why recall fell at 4 B edges, and how the bias now shrinks |
+| [A night that costs what has changed](the-brief-night.md) | Which nodes a continued night trains, and what moves |
 | [A run scores itself](a-run-scores-itself.md) | Holding out edges without a leak, night after night |
 | [The cut](the-cut.md) | Label propagation with prices |
 | [Dwarf partitions](dwarf-partitions.md) | Why the cut left some partitions nearly empty |

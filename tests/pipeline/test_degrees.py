@@ -50,4 +50,6 @@ def test_the_digest_covers_the_degrees(tmp_path):
 
 def test_the_bias_follows_its_formula():
     degrees, base_bias = np.array([0, 1, 30_000_000, 2**40]), np.array([0, -0.5, 0.25, 0], np.float32)
-    assert bias(degrees, base_bias) == pytest.approx(TEMPERATURE * np.log1p(degrees) + base_bias, abs=1e-6)
+    assert bias(degrees, base_bias, TEMPERATURE) == pytest.approx(
+        TEMPERATURE * np.log1p(degrees) + base_bias, abs=1e-6
+    )

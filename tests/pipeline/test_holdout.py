@@ -9,7 +9,7 @@ import pytest
 from benchmarks.inprocess import Run, prepare, run
 from benchmarks.shapes import communities, edge_table, pairs, star, write_graph
 from graphquilt.method import handles
-from graphquilt.method.bias import bias
+from graphquilt.method.bias import TEMPERATURE, bias
 from graphquilt.pipeline import layout as layouts
 from graphquilt.pipeline.facts import Holdout
 from graphquilt.pipeline.published import Manifest, read_degrees
@@ -171,7 +171,7 @@ def test_the_scores_are_those_of_ranking_every_node_in_one_process(tmp_path, mon
         rivals, row, popularity = types == target[0], row_of[target], degrees[relation]
         rivals[[row_of[source], row, *known[source, relation]]] = False
         cosines = np.einsum("ij,j", published.vectors, published.vectors[row_of[source]])
-        scores = cosines + bias(popularity, base_bias)
+        scores = cosines + bias(popularity, base_bias, TEMPERATURE)
         better = scores >= scores[row] - 1e-5, popularity >= popularity[row], popularity > popularity[row]
         answers[source, relation].append([beats[rivals].sum() < 20 for beats in better])
 

@@ -48,10 +48,11 @@ def plan(spec: RunSpec) -> list[Step]:
     published, trained, statistics = embed(numbered, routed, labels, chosen)
 
     # Score the vectors, and name everything in a manifest.
-    shards = every(published.keys), every(published.vectors), every(published.degrees)
-    contents = list_contents(*shards, every(published.signatures), labels, counts)
+    keys, vectors, degrees = every(published.keys), every(published.vectors), every(published.degrees)
+    contents = list_contents(keys, vectors, degrees, every(published.signatures), labels, counts)
     asked = chosen.questions, joined(published.ends)
-    ranked = rank_targets(*asked, chosen.held_out_degrees, routed.known, published.listing, *shards[1:])
+    known = chosen.held_out_degrees, routed.known
+    ranked = rank_targets(*asked, *known, published.listing, vectors, degrees, counts)
     holdout = score(*asked, joined(ranked), chosen.size, labels), chosen.unseen
     summary = total(published.summary), total(trained.facts), trained.preview, counts
     manifest = write_manifest(contents, *summary, *holdout, *statistics)

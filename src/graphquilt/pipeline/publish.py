@@ -11,7 +11,7 @@ from graphquilt.kernels import quantization
 from graphquilt.kernels.grouping import inverse
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import row_dots
-from graphquilt.method.bias import TEMPERATURE
+from graphquilt.method.bias import ranking_temperature
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.attempts import Preview
 from graphquilt.pipeline.common import Embedding, Signed
@@ -116,7 +116,7 @@ def list_contents(
             NodeType(name=n, textual=text, nodes=census.nodes[n]) for n, text in labels.types.items()
         ),
         relations=tuple(labels.relations_with_edges),
-        temperature=TEMPERATURE,
+        temperature=ranking_temperature(sum(census.nodes.values())),
         shards=tuple(
             Shard(keys=k, vectors=v, degrees=d, signatures=s)
             for k, v, d, s in zip(keys, vectors, degrees, signatures, strict=True)

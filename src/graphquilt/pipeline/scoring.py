@@ -16,10 +16,10 @@ from graphquilt.kernels.columns import F32, F64, I32, I64, U8, Columns, Mask
 from graphquilt.kernels.linalg import row_dots
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.kernels.ranking import Exclusions, count_better
-from graphquilt.method.bias import bias
+from graphquilt.method.bias import bias, ranking_temperature
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Vectors, locate
-from graphquilt.pipeline.facts import Holdout, Recall
+from graphquilt.pipeline.facts import Census, Holdout, Recall
 from graphquilt.pipeline.holdout import KnownTargets
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.parse import Labels
@@ -55,6 +55,7 @@ class _Asked(NamedTuple):
     source_vectors: F32
     target_scores: F32
     target_popularity: F32
+    temperature: float
 
 
 class _Excluded(Columns):
@@ -88,10 +89,11 @@ def rank_targets(
     listing: Table[Listing],
     vectors: Sequence[BlobRef],
     degrees: Sequence[BlobRef],
+    census: Census,
 ) -> BetterCounts:
     """Count the nodes that beat each target, in the published shards that fall to this scorer."""
     counts = np.zeros((2, len(questions.sources)), np.int32)
-    asked, excluded = _prepare(questions, ends, known.rows)
+    asked, excluded = _prepare(questions, ends, known.rows, ranking_temperature(sum(census.nodes.values())))
     shards, scorers = layout(task.spec).shards, layout(task.spec).scorers
     for shard in range(task.index, shards, scorers):
         here = excluded.take(np.flatnonzero(locate(excluded.numbers, shards)[0] == shard))
@@ -104,15 +106,18 @@ def rank_targets(
     return BetterCounts(*counts.clip(max=TOP))
 
 
-def _prepare(questions: Questions, ends: Ends, known: KnownTargets) -> tuple[_Asked, _Excluded]:
+def _prepare(
+    questions: Questions, ends: Ends, known: KnownTargets, temperature: float
+) -> tuple[_Asked, _Excluded]:
     sources, targets = ends.sources_and_targets()
     askers, lists = np.unique(pair_with_relation(questions.sources, questions.relations), return_inverse=True)
     vectors = published_vectors(sources.codes)
     cosines = row_dots(vectors, published_vectors(targets.codes))
     asked = _Asked(
         *(questions, lists, targets.types, vectors),
-        target_scores=cosines + bias(targets.degrees_in_relation, targets.base_bias),
+        target_scores=cosines + bias(targets.degrees_in_relation, targets.base_bias, temperature),
         target_popularity=_popularity(targets.degrees_in_relation, questions.targets),
+        temperature=temperature,
     )
     owners = pair_with_relation(known.sources, known.relations)
     theirs = np.flatnonzero(np.isin(owners, askers))
@@ -147,7 +152,7 @@ def _count(
     excluded = excluded.take(np.flatnonzero(excluded.relations == relation))
     rows, targets = nodes.find(excluded.numbers), nodes.find(asked.questions.targets[some])
     skipped = Exclusions(asked.lists[some], excluded.lists[rows >= 0], rows[rows >= 0], targets)
-    queries, biases = asked.source_vectors[some], bias(degrees, nodes.base_bias)
+    queries, biases = asked.source_vectors[some], bias(degrees, nodes.base_bias, asked.temperature)
     # With queries of zero only the bias counts, so the same search ranks by popularity.
     no_queries, popularity = np.zeros_like(queries), _popularity(degrees, nodes.numbers)
     return (
