@@ -24,6 +24,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [A run scores itself](a-run-scores-itself.md) | Holding out edges without a leak, night after night |
 | [The cut](the-cut.md) | Label propagation with prices |
 | [Dwarf partitions](dwarf-partitions.md) | Why the cut left some partitions nearly empty |
+| [Small components](small-components.md) | Why isolated pairs and stars got unrelated vectors |
 | [The gate](the-gate.md) | How a partition's alignment is tested |
 | [The gate under the new trainer](the-gate-under-the-new-trainer.md) | Its margins and blind spots today, and a partition's memory |
 | [Frame start or random start](frame-start-or-random-start.md) | Where a partition's vectors begin |

@@ -49,6 +49,9 @@ _WEIGHT_OF_OTHER_TYPES = 0.3
 """In the cut, a landmark's links to other types should weigh at least this share of those to its own."""
 _MOST_GAIN = 8.0
 """No link is strengthened by more than this factor, since a lone weak link may be an accident."""
+_FEW = 3
+"""The centre of a small component has at most so many neighbours, or they have at most so many edges each."""
+_GRADE_OF_FEW = int(np.searchsorted(handles.DEGREES, _FEW, side="right")) - 1
 
 
 @kernel("UniTuple(f4[::1], 2)(f4[:, ::1], i4[::1], i8)")
@@ -191,6 +194,26 @@ def above_their_neighbours(bounds: I64, heads: I32, weights: F32, nodes: I64) ->
             margin += weights[arc] * (np.sign(grade - (head & handles.GRADE_BITS)) * is_other_type)
         above[row] = margin > 0
     return above
+
+
+@kernel("b1[::1](i8[::1], i4[::1], i8[::1])")
+def centres(bounds: I64, heads: I32, nodes: I64) -> Mask:
+    """Whether each node looks like the centre of a small component: none of its neighbours outranks it.
+
+    Nodes rank by degree, and then by handle. A centre must stay put while the others vote. Otherwise the two
+    sides of a pair, a star or a path would swap partitions in every round, and never be trained together.
+    """
+    found = np.zeros(len(bounds) - 1, np.bool_)
+    for row in range(len(found)):
+        rank = nodes[row] & handles.GRADE_BITS, nodes[row]
+        highest_grade = rank[0] if bounds[row + 1] - bounds[row] <= _FEW else _GRADE_OF_FEW
+        for arc in range(bounds[row], bounds[row + 1]):
+            prefetch_head(nodes, heads, arc)
+            grade = nodes[heads[arc]] & handles.GRADE_BITS
+            found[row] = grade <= highest_grade and (grade, nodes[heads[arc]]) <= rank
+            if not found[row]:
+                break
+    return found
 
 
 @inline

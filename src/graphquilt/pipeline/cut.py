@@ -10,6 +10,7 @@ waits for prices that are found from all the shards.
 
 import math
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import Annotated
 
 import numpy as np
@@ -54,6 +55,7 @@ class Standing(Columns):
     """Where each of its nodes is."""
     hubs: Mask
     above_their_neighbours: Mask
+    centres: Mask
     prices: I32
 
     @property
@@ -83,7 +85,8 @@ def first_vote(
     bids = _bid(task, 1, arcs, labels, pinned=np.ones(arcs.nodes, np.bool_))
     prices = _own_prices(task, bids, arcs, np.zeros(layout(task.spec).partitions, np.int32))
     above = partitioning.above_their_neighbours(*arcs, nodes.handles)
-    standing = Standing(partitioning.choose(bids, prices), is_hub(task, nodes.own), above, prices)
+    centres = partitioning.centres(arcs.bounds, arcs.heads, nodes.handles)
+    standing = Standing(partitioning.choose(bids, prices), is_hub(task, nodes.own), above, centres, prices)
     return Voted(standing, answer(wanted, standing.votes))
 
 
@@ -91,11 +94,11 @@ def first_vote(
 def second_vote(
     task: Task, adjacency: Adjacency, wanted: Shuffle[Wanted], last: Standing, others: Shuffle[VotedFor]
 ) -> Voted:
-    """Let every node follow its neighbours."""
+    """Let every node follow its neighbours, except for the centres of small components."""
     arcs, labels = adjacency.arcs, np.concatenate([last.votes.partitions, others.rows.partitions])
-    bids = _bid(task, 2, arcs, labels, pinned=np.zeros(arcs.nodes, np.bool_))
+    bids = _bid(task, 2, arcs, labels, pinned=last.centres)
     prices = _own_prices(task, bids, arcs, last.prices)
-    standing = Standing(partitioning.choose(bids, prices), last.hubs, last.above_their_neighbours, prices)
+    standing = replace(last, partitions=partitioning.choose(bids, prices), prices=prices)
     return Voted(standing, answer(wanted, standing.votes))
 
 
@@ -107,13 +110,13 @@ class FinalBids(Outputs):
 
 @step("cut", per="shard")
 def last_vote(task: Task, adjacency: Adjacency, last: Standing, others: Shuffle[VotedFor]) -> FinalBids:
-    """Bid once more. The nodes with higher degrees than their neighbours stay put.
+    """Bid once more. The centres, and the nodes with higher degrees than their neighbours, stay put.
 
     If all nodes moved at once, shoppers would go where their products were, just as the products left for
     where the shoppers were.
     """
     labels = np.concatenate([last.votes.partitions, others.rows.partitions])
-    bids = _bid(task, 3, adjacency.arcs, labels, pinned=last.above_their_neighbours)
+    bids = _bid(task, 3, adjacency.arcs, labels, pinned=last.above_their_neighbours | last.centres)
     suggested = last.prices if task.index < _SHARDS_THAT_SUGGEST_PRICES else last.prices[:0]
     return FinalBids(Bids(bids), sample_bids(task, bids, adjacency.lengths), Prices(suggested))
 

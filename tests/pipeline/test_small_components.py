@@ -1,0 +1,63 @@
+"""The nodes of a component that is cut off from the rest of the graph end up close to each other."""
+
+import numpy as np
+import pytest
+
+from benchmarks.inprocess import prepare, run
+from benchmarks.shapes import communities, edge_table, write_graph
+from tests.pipeline.embedding import by_id, cosines
+
+NODES, COPIES = 10_000, 50
+SETTINGS = {"partitions": 8, "nodes_per_landmark": 16}
+COMPONENTS = {
+    "pair": [(0, 1)],
+    "pair with a repeated edge": [(0, 1)] * 20,
+    "path": [(0, 1), (1, 2)],
+    "star": [(0, leaf) for leaf in range(1, 12)],
+}
+
+
+def copies_of_each(first: int, copies: int) -> dict[str, np.ndarray]:
+    """The edges of so many copies of each component, whose nodes are numbered from `first` with no gaps."""
+    edges = {}
+    for name, component in COMPONENTS.items():
+        one = np.array(component).T
+        size = one.max() + 1
+        edges[name] = np.hstack([first + copy * size + one for copy in range(copies)])
+        first += copies * size
+    return edges
+
+
+OLD = copies_of_each(NODES, COPIES)
+NEW = copies_of_each(OLD["star"].max() + 1, 5)
+
+
+def night(folder, name, *components, **settings):
+    edges = np.hstack([communities(NODES), *(each for some in components for each in some.values())])
+    graph = write_graph(folder / name, edge_table(*edges))
+    return run(*prepare(graph, folder / "blobs", **SETTINGS | settings))
+
+
+def assert_close(done, components):
+    vectors, _ = by_id(done)
+    for name, edges in components.items():
+        assert np.quantile(cosines(vectors, *edges), 0.1) > 0.9, name
+
+
+@pytest.fixture(scope="module")
+def first_night(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("components")
+    return folder, night(folder, "first", OLD)
+
+
+def test_on_a_fresh_night(first_night):
+    assert_close(first_night[1], OLD)
+
+
+@pytest.mark.parametrize(("continuation", "partitions"), [("brief", 8), ("full", 7)])
+def test_on_a_continued_night_whether_they_are_old_or_new(first_night, continuation, partitions):
+    folder, first = first_night
+    done = night(folder, continuation, OLD, NEW, previous=first.manifest, partitions=partitions)
+    assert done.spec.continues and done.spec.continuation == continuation
+    assert_close(done, OLD)
+    assert_close(done, NEW)
