@@ -28,11 +28,14 @@ from graphquilt.pipeline.common import Vectors
 from graphquilt.pipeline.plan import plan
 from graphquilt.pipeline.published import Manifest, published_vectors, read_shard
 from graphquilt.settings import InputSettings, RunSettings
-from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.blobs import SCRATCH, BlobRef, Blobs
 from graphquilt.storage.folder import FolderBlobs
 
 Work = Callable[..., Any]
 """Stands in for a step's function."""
+
+_SPACE = f"run{SCRATCH}"
+"""An experiment need not survive a power cut, and scratch is not synced."""
 
 
 class Published(NamedTuple):
@@ -48,7 +51,7 @@ class Published(NamedTuple):
 class Run:
     spec: RunSpec
     blobs: Blobs
-    space: str = "run"
+    space: str = _SPACE
     processes: int = 1
     results: dict[str, list[Result]] = field(default_factory=dict)
     seconds: dict[str, list[float]] = field(default_factory=dict)
@@ -175,7 +178,7 @@ def run(
     processes: int = 1,
     replace: Mapping[str, Work] | None = None,
     until: str | None = None,
-    space: str = "run",
+    space: str = _SPACE,
 ) -> Run:
     """`replace` gives other work for the steps that it names."""
     return Run(spec, blobs, space, processes).finish(replace, until)

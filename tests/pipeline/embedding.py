@@ -10,12 +10,26 @@ from graphquilt.pipeline.layout import layout
 
 
 def embed(folder: Path, *tables, shards=1, until=None, **settings) -> Run:
+    """Allows a task so little memory that the run has at least this many shards."""
     spec, blobs = prepare(write_graph(folder / "graph", *tables), folder / "blobs", **settings)
-    while layout(spec).shards < shards:
+    # The nodes need memory too. If they were left out here, the census would ask for many times the shards.
+    nodes = len(nodes_of(tables)) if shards > 1 else None
+    while layout(spec.model_copy(update={"nodes": nodes})).shards < shards:
         changes = {"task_memory_gib": spec.settings.task_memory_gib / 2}
         less = spec.settings.model_copy(update=changes | {"partitions": settings.get("partitions") or shards})
         spec = spec.model_copy(update={"settings": less})
     return run(spec, blobs, until=until)
+
+
+def nodes_of(tables) -> set[tuple[str, int | str]]:
+    """The (type, id) of every node that the tables name."""
+    return {
+        node
+        for table in tables
+        for kind, name in (("src_type", "src"), ("dst_type", "dst"), ("type", "id"))
+        if name in table.column_names
+        for node in zip(table[kind].to_pylist(), table[name].to_pylist(), strict=True)
+    }
 
 
 def keys_of(published) -> list[tuple[str, int | str]]:

@@ -10,7 +10,7 @@ from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.errors import BadInputError
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import RunSettings
-from tests.pipeline.embedding import embed, keys_of
+from tests.pipeline.embedding import embed, keys_of, nodes_of
 
 SOME = communities(400)
 EXTREMES = [-(2**63), 2**63 - 1, 0, -1, 2**53, 2**53 + 1, 2**32]
@@ -56,15 +56,8 @@ INPUTS = {
 
 
 def assert_one_vector_each(done, tables):
-    expected = {
-        (row[kind], row[name])
-        for table in tables
-        for row in table.to_pylist()
-        for kind, name in (("src_type", "src"), ("dst_type", "dst"), ("type", "id"))
-        if name in row
-    }
     published = done.published()
-    assert sorted(keys_of(published)) == sorted(expected)
+    assert sorted(keys_of(published)) == sorted(nodes_of(tables))
     assert np.allclose(np.linalg.norm(published.vectors, axis=1), 1, atol=1e-5)
 
 
@@ -96,6 +89,10 @@ def test_any_tiny_graph(tmp_path_factory, edges, **options):
     sources, targets, weights = map(list, zip(*edges, strict=True))
     table = edge_table(sources, targets, dst_type="term", weight=weights)
     assert_one_vector_each(embed(tmp_path_factory.mktemp("tiny"), table, **options), [table])
+
+
+def test_these_runs_have_no_more_shards_than_they_ask_for(tmp_path):
+    assert layout(embed(tmp_path, edge_table(*chain(4)), shards=8, until="census").spec).shards == 8
 
 
 def test_a_type_with_both_kinds_of_id_is_bad_input(tmp_path):
