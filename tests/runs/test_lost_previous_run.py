@@ -83,6 +83,17 @@ def test_damage_that_is_noticed_only_in_publish_is_made_good_too(tmp_path, graph
     assert "is sound" in cli.call("verify")
 
 
+def test_last_nights_saved_partitions_do_not_count_as_lost(tmp_path, graph):
+    manifest, _ = first_night(tmp_path, graph)
+    with closing(Home(tmp_path).catalog()) as catalog:
+        ledger, lost = Ledger(catalog), manifest.shards[1].signatures
+        saved = [ref for receipt in ledger.receipts(ledger.run("one"), "train") for ref in receipt.kept()]
+        assert saved
+        damage(tmp_path, [lost, *saved], "deleted")
+        assert second_night(tmp_path, graph)[0] == 0
+        assert ledger.run("two").spec.lost == (lost.digest,)
+
+
 def test_without_the_manifest_the_run_starts_from_nothing_and_is_held(tmp_path, graph):
     _, ref = first_night(tmp_path, graph)
     damage(tmp_path, [ref], "deleted")

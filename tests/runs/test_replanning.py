@@ -36,6 +36,13 @@ def test_a_plan_that_never_settles_fails_the_run(cli):
     assert f"after {MAX_RESTARTS} restarts" in cli.run("a", expect=1, TOY_REPLAN="for ever")
 
 
+def test_a_second_replan_does_not_hide_the_reason_for_the_first(cli):
+    cli.run("a", expect=KILLED, TOY_REPLAN=4, GRAPHQUILT_CRASH_AT="after-restart")
+    both = "started again from its snapshot because it has 4 nodes, and again because it has 5 nodes"
+    assert both in cli.run("a", TOY_REPLAN=5)
+    assert cli.status()["reason"] == both
+
+
 def test_a_night_that_a_replan_makes_fresh_is_held(cli):
     cli.run("a")
     assert "could not continue the previous run" in cli.run("b", expect=3, TOY_REPLAN=4)

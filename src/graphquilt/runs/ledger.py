@@ -257,9 +257,10 @@ class Ledger:
         within = f"{step}/" if step else ""
         return receipt_batches.read(self.catalog, lasting_prefix(run) + within, scratch_prefix(run) + within)
 
-    def kept(self, run: RunRecord) -> list[BlobRef]:
+    def kept(self, run: RunRecord, *, saved_partitions: bool = True) -> list[BlobRef]:
         receipts = [] if run.state == "cancelled" else receipt_batches.read(self.catalog, lasting_prefix(run))
-        return list(dict.fromkeys(ref for receipt in receipts for ref in receipt.kept()))
+        wanted = (each for each in receipts if saved_partitions or each.task.step != PARTITION_STEP)
+        return list(dict.fromkeys(ref for receipt in wanted for ref in receipt.kept()))
 
     def history(self, run: RunRecord) -> list[HistoryEntry]:
         """Every start of a task, failure, lost worker and change of coordinator, in order of time."""

@@ -149,7 +149,7 @@ class RunRecord(Frozen):
     Each start has receipts and spaces of its own, so a late write from an earlier start can do no harm.
     """
     restarted: str | None = None
-    """Says why it was last started again."""
+    """Says why it was started again, each time that it was."""
     partitions: int
     continues: str | None = None
     """The ID of the run that it was submitted to continue. It stays if a replan drops `spec.previous`."""

@@ -156,6 +156,7 @@ class CatalogWriter:
                 self._ledger.delete_earlier_receipts(run)
                 return run
             crash_point("before-restart")
+            earlier = f"{run.restarted}, and again" if run.restarted else "started again from its snapshot"
             if not self._ledger.change(
                 stored,
                 expect={LEADER: self._fence},
@@ -164,7 +165,7 @@ class CatalogWriter:
                 code_version=code_version,
                 partitions=partitions,
                 restarts=run.restarts + 1,
-                restarted=brief(f"started again from its snapshot {why}"),
+                restarted=brief(f"{earlier} {why}"),
             ):
                 self._check_fence()
             crash_point("after-restart")

@@ -26,7 +26,7 @@ def plan_without_lost_blobs(
     """
     if not (previous := run.continues and ledger.stored(run.continues)):
         return None
-    kept = ledger.kept(previous.record)
+    kept = ledger.kept(previous.record, saved_partitions=False)  # Tonight reads only what was published.
     suspects = [ref for ref in kept if ref.digest in missed]
     if not suspects or (not overdue and blobs.unreachable(_PING_SECONDS)):
         return None
