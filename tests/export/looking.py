@@ -26,7 +26,9 @@ def download(url, folder):
 
 
 def uploads_under(place) -> list:
-    return Bucket(place, "")._uploads() if str(place).startswith("s3://") else []
+    """Every unfinished upload, whoever began it."""
+    is_bucket = str(place).startswith("s3://")
+    return Bucket(place, "")._list("list_multipart_uploads", "Uploads") if is_bucket else []
 
 
 def exported_run(place) -> str:

@@ -230,6 +230,23 @@ def test_an_export_to_s3_replaces_the_older_and_spares_its_neighbours(opened, ou
     assert len(pq.read_table(out / "vectors-old")) == 5
 
 
+def test_an_export_to_s3_spares_the_uploads_of_others(opened, s3_url):
+    names = ["backup.tar", "mine.parquet", "nested/_EXPORT", "nested/int-00000-0123456789ab.parquet"]
+    for name in names:
+        open_place(s3_url)._request("create_multipart_upload", name)
+    before = uploads_under(s3_url)
+    opened(NODES).export(s3_url)
+    assert before and uploads_under(s3_url) == before
+
+
+@pytest.mark.parametrize("format", ["npy", "word2vec"])
+def test_the_small_formats_have_the_same_files_on_s3(opened, s3_url, out, format):
+    run = opened(NODES)
+    run.export(s3_url, format=format)
+    run.export(out, format=format)
+    assert contents(s3_url) == contents(out)
+
+
 def test_a_prefix_with_other_objects_is_refused(opened, s3_url):
     (other := open_place(s3_url)).touch("notes")
     other._request("create_multipart_upload", "more notes")

@@ -17,8 +17,8 @@ from tests.export.looking import contents, exported_run
 
 
 def draft(place, run):
-    """Every run writes "shared", as NumPy exports do, and a file of its own, as Parquet exports do."""
-    for name in ("type/shared", run):
+    """Every run writes one name that all use, as NumPy exports do, and one of its own, like Parquet."""
+    for name in ("type/vectors.npy", f"int-00000-{run.encode().hex():0>12}.parquet"):
         with place.drafting(name) as file:
             file.write(run.encode())
     return place.drafts[-2:]

@@ -10,6 +10,7 @@ Each machine takes its credentials from its own environment. They never pass fro
 import functools
 import io
 import os
+import re
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -29,6 +30,16 @@ PART_BYTES: Final = 16 << 20
 _REQUESTS_AT_ONCE: Final = 32
 _DELETED_AT_ONCE: Final = 999
 _REFUSALS: Final = {301, 401, 403, 404}
+_OUR_NAMES: Final = re.compile(
+    r"""
+    _EXPORT | _SUCCESS
+    | ((int|string)-[0-9]+|0-schema)-[0-9a-f]{12}\.parquet
+    | [^/]+/(vectors|ids|biases|degrees)\.npy
+    | vectors\.txt | biases\.tsv
+    """,
+    re.VERBOSE,
+)
+"""Every name that an export can draft. An upload under any other name is someone else's, and is spared."""
 
 
 class Bucket:
@@ -75,7 +86,7 @@ class Bucket:
         self.touch(self.marker)
 
     def evict(self, markers: Collection[str]) -> None:
-        """Uploads do not say whose they are. But while our marker is there, none is of a later export."""
+        """Uploads do not say which export began them. While our marker is there, no later one did."""
         self._require_marker()
         for marker in markers:
             self.unlink(marker)
@@ -93,6 +104,7 @@ class Bucket:
 
     @contextmanager
     def drafting(self, name: str) -> Iterator[pa.NativeFile]:
+        assert _OUR_NAMES.fullmatch(name), f"no later export could abort a draft of {name}"
         self._require_marker()
         upload = self._request("create_multipart_upload", name)["UploadId"]
 
@@ -150,9 +162,9 @@ class Bucket:
             self._request("abort_multipart_upload", upload[0], UploadId=upload[1])
 
     def _uploads(self) -> list[tuple[str, str]]:
-        return [
-            (self._name(item), item["UploadId"]) for item in self._list("list_multipart_uploads", "Uploads")
-        ]
+        """The name and ID of each unfinished upload that this or another export may have begun here."""
+        found = self._list("list_multipart_uploads", "Uploads")
+        return [(name, item["UploadId"]) for item in found if _OUR_NAMES.fullmatch(name := self._name(item))]
 
     def _require_marker(self) -> None:
         if not self.has(self.marker):
