@@ -19,34 +19,7 @@ from graphquilt.runs.maintenance import repair
 from graphquilt.runs.maintenance.copies import verify
 from tests.local_cluster import eventually
 from tests.runs import toy
-from tests.runs.commands import Commands, toy_environment
-from tests.runs.simulation import Simulation
-
-DIGEST = Simulation(0, faults=0).run().manifest.facts["digest"]
-TRAIN_SEGMENTS = 20
-
-
-@pytest.fixture
-def gate(tmp_path):
-    """The toy's stitching waits until this file exists."""
-    return tmp_path / "go"
-
-
-@pytest.fixture
-def cli(idle_cluster, tmp_path, gate, monkeypatch):
-    for name, value in {**toy_environment(), "TOY_STITCH_AFTER": str(gate)}.items():
-        monkeypatch.setenv(name, value)
-    return Commands(tmp_path, idle_cluster.home)
-
-
-def run_until_saved(cli):
-    client = cli.start_run("a")
-    eventually(lambda: len(cli.receipted("a", "train")) == TRAIN_SEGMENTS)
-    return client, train_starts(cli)
-
-
-def train_starts(cli):
-    return {task: count for task, count in cli.starts("a").items() if task.step == "train"}
+from tests.runs.calm_run import DIGEST, run_until_saved, train_starts
 
 
 def is_running(pid):
@@ -63,7 +36,7 @@ def is_sound(cli):
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_a_standby_finishes_the_run_without_the_client(cli, cluster, gate, fault):
-    client, starts = run_until_saved(cli)
+    client, starts = run_until_saved(cli), train_starts(cli)
     client.kill()
     cli.finish(client, -signal.SIGKILL)
     first = cluster.leader()
@@ -88,7 +61,7 @@ def test_a_long_task_outlasts_its_leader_and_starts_once(cli, cluster, gate, fau
             ledger = Ledger(catalog)
             return {entry.task for entry in ledger.history(ledger.run("a")) if entry.kind == "adopted"}
 
-    client, _ = run_until_saved(cli)
+    client = run_until_saved(cli)
     eventually(stitching)
     getattr(cluster, fault)(cluster.leader())
     eventually(lambda: adopted() == stitching().keys())
@@ -113,7 +86,7 @@ def test_a_run_that_is_cancelled_while_there_is_no_leader_has_its_tasks_stopped(
 
 
 def test_a_paused_worker_and_a_lost_catalog_member_do_not_hold_up_the_run(cli, cluster, gate):
-    client, starts = run_until_saved(cli)
+    client, starts = run_until_saved(cli), train_starts(cli)
     cluster.pause("worker-0")
     cluster.kill("catalog-0")
     gate.touch()
@@ -145,7 +118,7 @@ def test_a_worker_that_wakes_to_an_old_request_does_not_start_a_saved_partition(
 
 
 def test_lost_copies_are_repaired_and_too_few_stores_are_waited_for(cli, cluster, gate):
-    client, starts = run_until_saved(cli)
+    client, starts = run_until_saved(cli), train_starts(cli)
     cluster.kill("store-0")
     cluster.wipe("store-0")
     eventually(lambda: is_sound(cli))

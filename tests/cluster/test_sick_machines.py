@@ -27,10 +27,10 @@ from graphquilt.runs.task_requests import LATE, OUTCOME, TaskRequest
 from graphquilt.storage import connections
 from tests.local_cluster import eventually
 from tests.runs import toy
+from tests.runs.calm_run import DIGEST
 from tests.runs.commands import Commands, toy_environment
-from tests.runs.simulation import MemoryBlobs, Simulation, toy_run
+from tests.runs.simulation import MemoryBlobs, toy_run
 
-DIGEST = Simulation(0, faults=0).run().manifest.facts["digest"]
 STEPPED_CLOCK = """
 import os, time
 real, folder = time.time, os.environ["CLOCK_STEPS"]

@@ -10,30 +10,9 @@ from graphquilt.cluster.coordinator.upgrades import Choice, choose
 from graphquilt.cluster.health import cluster_status
 from graphquilt.runs.records import RunRecord
 from tests.local_cluster import eventually
-from tests.runs.commands import Commands, toy_environment
-from tests.runs.simulation import MemoryBlobs, Simulation, toy_run
-
-DIGEST = Simulation(0, faults=0).run().manifest.facts["digest"]
-TRAIN_SEGMENTS = 20
-
-
-@pytest.fixture
-def gate(tmp_path):
-    """The toy's stitching waits until this file exists."""
-    return tmp_path / "go"
-
-
-@pytest.fixture
-def cli(idle_cluster, tmp_path, gate, monkeypatch):
-    for name, value in {**toy_environment(), "TOY_STITCH_AFTER": str(gate)}.items():
-        monkeypatch.setenv(name, value)
-    return Commands(tmp_path, idle_cluster.home)
-
-
-def run_until_saved(cli):
-    client = cli.start_run("a")
-    eventually(lambda: len(cli.receipted("a", "train")) == TRAIN_SEGMENTS)
-    return client
+from tests.runs.calm_run import DIGEST, run_until_saved, train_starts
+from tests.runs.commands import Commands
+from tests.runs.simulation import MemoryBlobs, toy_run
 
 
 @pytest.mark.parametrize(
@@ -71,7 +50,7 @@ def test_an_upgraded_coordinator_gives_way_to_one_that_can_finish_the_run(cli, c
     cluster.start(old)
     cli.finish(client)
     assert (cli.status()["digest"], cli.status()["reason"]) == (DIGEST, None)
-    assert {count for task, count in cli.starts("a").items() if task.step == "train"} == {1}
+    assert set(train_starts(cli).values()) == {1}
 
 
 def test_upgrading_every_machine_in_turn_loses_no_run(cli, cluster, gate, monkeypatch):

@@ -8,12 +8,10 @@ import pytest
 
 from graphquilt.runs.ledger import Ledger
 from tests.local_cluster import eventually
+from tests.runs.calm_run import DIGEST, TRAIN_SEGMENTS
 from tests.runs.commands import Commands
-from tests.runs.simulation import Simulation
 
 KILLED = -signal.SIGKILL
-DIGEST = Simulation(0, faults=0).run().manifest.facts["digest"]
-TRAIN_SEGMENTS = 20
 
 
 @pytest.fixture

@@ -1,0 +1,19 @@
+"""What a run of the toy pipeline gives if nothing fails."""
+
+from tests.local_cluster import eventually
+from tests.runs.commands import Commands
+from tests.runs.simulation import Simulation
+
+DIGEST = Simulation(0, faults=0).run().manifest.facts["digest"]
+TRAIN_SEGMENTS = 20
+
+
+def run_until_saved(cli: Commands):
+    """Start the run "a", and return its client once every partition is saved."""
+    client = cli.start_run("a")
+    eventually(lambda: len(cli.receipted("a", "train")) == TRAIN_SEGMENTS)
+    return client
+
+
+def train_starts(cli: Commands):
+    return {task: count for task, count in cli.starts("a").items() if task.step == "train"}
