@@ -68,3 +68,5 @@ Each of six new bugs was caught: `no-adoption`, `exports-held`, `short-export`, 
   exported until the command is repeated. This was found by reading, and [is documented](../docs/export.md#when-something-fails).
 - The histories export to a folder and never to S3. They cut no link to a coordinator or the catalog, and their four workers are too
   few for a slow machine to be avoided.
+- The old bug `no-fencing` now breaks `takeover`, and no longer `outcomes_are_final`, so `plant` counts it as missed. The leader that woke
+  changed nothing that `status` shows, even when the workers were made to obey it too. The reason was not found.
