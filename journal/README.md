@@ -47,6 +47,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Where the cores go](where-the-cores-go.md) | A trace of a run on real machines, the allocator, and the number of slots |
 | [Indexing within the cache](indexing-within-the-cache.md) | The speed and the bytes of the steps that every night runs, and the number of shards |
 | [Production's size](production-size.md) | The projection, and the pieces that were measured at full size |
+| [The estimate](the-estimate.md) | How `plan` prices a night, and its predictions beside the measured runs |
 | [The frame in pieces](the-frame-in-pieces.md) | How the frame and the cut's seeds are spread over the fleet |
 | [Starting a run again under another plan](replanning.md) | What happens when the layout does not suit the graph |
 

@@ -99,7 +99,8 @@ def step_costs(job: Job, fleet: Fleet) -> list[StepCost]:
 
 def run_seconds(job: Job, fleet: Fleet) -> float:
     """From the command's start to the published run."""
-    calm = rates.START_SECONDS + sum(cost.seconds for cost in step_costs(job, fleet))
+    snapshot = job.size * rates.SNAPSHOT_SECONDS_PER_EDGE * fleet.slowness
+    calm = rates.START_SECONDS + snapshot + sum(cost.seconds for cost in step_costs(job, fleet))
     return calm / (1 - fleet.crashes_per_hour * rates.CRASH_SECONDS / 3600)
 
 
@@ -158,8 +159,7 @@ def _cost(step: Step, job: Job, fleet: Fleet) -> StepCost:
         "requests": step.tasks * _asking_seconds(sources, fleet),
     }
     in_use = min(fleet.slots, step.tasks)
-    # A lone task has no others to fall behind.
-    stragglers = rates.STRAGGLING * (1 - 1 / in_use) / step.tasks
+    stragglers = rates.STRAGGLING * math.log(in_use) / step.tasks
     shares = {use: seconds * (1 / in_use + stragglers) for use, seconds in slot_seconds.items()}
     limits = {
         max(shares, key=shares.__getitem__): sum(shares.values()),
