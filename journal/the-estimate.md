@@ -13,7 +13,7 @@ first version. [The full size](#what-the-full-size-taught-us) changed some of th
 
 | Figure | Where it comes from |
 |---|---|
-| CPU time and bytes written | `status --json` of the first fresh and the first continued night at 4 B edges. The two steps of a small frame come from 300 M edges. `link` comes from 1.07 B edges, since at 4 B a few slow tasks doubled its total. |
+| CPU time and bytes written | `status --json` of the first fresh and the first continued night at 4 B edges. The two steps of a small frame come from 300 M edges. `link` comes from 1.07 B edges, since at 4 B a few slow tasks more than doubled its total. |
 | Bytes fetched, and held at the peak | Counted by output in one process at 80 M edges in 16 partitions, and scaled by what the same steps wrote at 4 B. A partition there has twice as many outside neighbours for an edge, to judge by the size of their list. The small steps of the frame are guesses. |
 | A task's memory | The peak resident sizes in the same `status`, less an idle process. |
 | 3.5 s to start and to publish, 0.05 s for an empty step | The same runs. |
@@ -30,7 +30,7 @@ while about 1,000 GB moved.
 - **The larger of computing and moving**, as before. A machine's tasks start together, so they fetch together and then compute together. We now add the two.
   No measured run had a slow link, so this is reasoning, and it errs on the slow side.
 - **Separate rates for nodes and for edges.** Every measured graph has 19 edges for a node, so nothing could tell them apart.
-- **Factors for large tasks.** CPU time for an edge was the same within about 10% at 300 M and at 4 B edges, apart from the shorter steps.
+- **Factors for large tasks.** We had them for the cache. But at 4 B edges tasks are four to seven times as large as at 300 M, and took no more CPU time for an edge.
 
 ## Against the runs
 
@@ -63,7 +63,7 @@ needed twice the CPU time. On one machine with twice as many busy processes as c
 
 **The prediction was 23% too hopeful for the fresh night, and 29% for the continued one**, which misses the aim of 25%. Four guesses were wrong.
 
-- **Stragglers do not stay the same.** A step's longest task was about 2.3 times its median on 240 slots, and about 3.5 times on 1,000. The wait now grows with the logarithm of the
+- **Stragglers do not stay the same.** In the large steps the longest task took about 2.6 times the median on 240 slots, and 3.6 times on 1,000. The wait now grows with the logarithm of the
   number of tasks that run at once, as the largest of so many delays does.
 - **Bytes for an edge still grow** after 4 B edges, by 5% to 10% in most steps and by a third in the votes. The rates now have the bytes of the full size, so they are a little high for smaller graphs.
 - **The snapshot is not constant.** It took 0.8 s at 4 B edges and 5 s at 40 B.
@@ -72,5 +72,6 @@ needed twice the CPU time. On one machine with twice as many busy processes as c
 We also raised an idle process from 0.4 to 0.5 GiB. Fitted again to all the calm runs that had their stages on record, with the full size given five times the weight, the constants are
 9.6 s a gigabyte, 0.13 ms a request, 56 µs a part, and 0.2 tasks for each unit of the logarithm.
 
-What remains is mostly in `parse`, the votes and `assign`, which took up to twice their estimate on the fresh night. We did not find out why, and did not add a constant to hide it.
+What remains is mostly in `parse`, the votes and `assign`, which took up to twice their estimate on the fresh night. Their slots spent 20% to 40% of the time idle at the barrier, behind a few
+slow tasks. We did not find out why those were slow, and did not add a constant to hide it.
 No calm continued night was run at full size, so the cost of a crash is still the figure from smaller clusters.
