@@ -3,7 +3,7 @@
     python benchmarks/referee/market.py market --edges 300e6
     graphquilt upload market store://market --home DIR
     python -m benchmarks scaling measure store://market --home DIR --truth market >> timings.jsonl
-    python -m benchmarks scaling plot timings.jsonl docs/images/scaling.png
+    python -m benchmarks scaling plot timings.jsonl scaling.png
 
 `measure` prints one JSON object a run. With --truth, the last run is exported and scored; runs with the
 same digest have the same scores. `plot` needs Matplotlib.

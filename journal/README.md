@@ -20,6 +20,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Measuring the contrastive trainer](measuring-the-contrastive-trainer.md) | Its scores from outside, with weights, and without each of its parts |
 | [Publishing a bias and a degree](bias-and-degrees.md) | How popularity is put back, also inside a search |
 | [The bias in a huge graph](the-bias-in-a-huge-graph.md) | Why recall fell at 4 B edges, and how the bias now shrinks |
+| [The real night](the-real-night.md) | Every run at a tenth of production's size, and at full size |
 | [A night that costs what has changed](the-brief-night.md) | Which nodes a continued night trains, and what moves |
 | [A run scores itself](a-run-scores-itself.md) | Holding out edges without a leak, night after night |
 | [The cut](the-cut.md) | Label propagation with prices |

@@ -39,3 +39,8 @@ These are medians of seven alternating runs. The machine was overloaded, and its
   copy of one output now overlaps the transfer of another anyway.
 - **Starting the next task during the last put.** A process would have to answer for two attempts, and could no longer be killed to abort
   one. More slots than cores have the same effect, and six slots on four cores had shown no gain.
+
+## On real machines
+
+It gained nothing that one run can show. On 60 machines of 4 cores, 4 B edges took 124.5 s with it, and 122.0 and 128.5 s without. The next night took 44.1 s,
+against 41.3 and 42.4. The tunnels' bandwidth is probably the limit there. It stays for now, because it did gain on a link with spare capacity, and the full-size run was made with it.
