@@ -35,7 +35,7 @@ while about 1,000 GB moved.
 ## Against the runs
 
 Seconds are from the command's start to its end, and every run is a single one. The figures in bold are predictions: they were written down before the run was made.
-The last column is fitted, as the next section describes.
+The rest of the last column is fitted, as the next section describes.
 
 | Edges | Machines and their cores | Night | Measured | The first version, bdeab8e | Now |
 |---|---|---|---|---|---|
@@ -46,6 +46,7 @@ The last column is fitted, as the next section describes.
 | 600 M | 60 of 4 | Fresh | 30 | 31 | 30 |
 | 40 B | 250 of 4 | Fresh | 394 | **303** | 341 |
 | 40 B | 250 of 4 | Continued, with three crashes | 165 | **118** | 141 |
+| 4 B | 600 of 1 | Fresh | 403 | **86** | **84** |
 
 The first version was fitted to the first run of each of the first four rows. It also predicted these figures for the full size. The disk and the memory are the growth on the
 median machine, and the traffic is from the machines' own counters, with every header.
@@ -56,7 +57,10 @@ median machine, and the traffic is from the machines' own counters, with every h
 | A machine's memory, GiB | **6.4** | 7.1 | **6.4** | 6.7 |
 | Traffic, TB | **10.2** | 12.5 | **3.5** | 4.1 |
 
-Two runs are left out of `benchmarks/runs.csv`. On 60 machines of one core, 300 M edges took 60 s where the estimate says 41, but that commit had an earlier cut and a trainer that
+**On 600 machines of one core the estimate was nearly five times too hopeful**, so the aim of 25% is missed there. That was one run, in which a machine lost its links, and
+we cannot say how much of the time was the fault's, so we neither fitted it nor put it in the test.
+
+Two more runs are left out of `benchmarks/runs.csv`. On 60 machines of one core, 300 M edges took 60 s where the estimate says 41, but that commit had an earlier cut and a trainer that
 needed twice the CPU time. On one machine with twice as many busy processes as cores, 80 M edges with four workers took 82 s and then 28 s, where it says 62 and 23.
 
 ## What the full size taught us
