@@ -37,15 +37,17 @@ Commit f861424, with three more machines for the catalog and the coordinators. E
 
 ## A tenth on 600 machines of one core: missed
 
-The aim was 0.6 of the time on 60 machines of 4 cores, which is about 75 s. One run of commit f861424 took **403 s** by its own record, and gave the same digest as on 60 machines.
+The aim was 0.6 of the time on 60 machines of 4 cores, which is about 75 s. One run of commit f861424 took **425 s**, of which 403 passed before it was published, and gave the same digest as on 60 machines.
 It has been tried only once.
 
-- The tasks used about 28,000 CPU seconds, against 11,000 on 60 machines. The steps that do little but talk grew most: `number` from 460 to 1,810, and `address` from 70 to 310.
+- The tasks used about 24,000 CPU seconds, against 11,000 on 60 machines. The steps that do little but talk grew most: `number` from 460 to 1,810, and `address` from 70 to 310.
 - Every task sends a request to every machine, each process holds a TLS connection to each, and here one core must also run the store and the tunnel.
 - Even the frame's tiny steps took 2 to 3 s each, against 0.3, and the single task `choose_questions` took 8 s.
+- Half of the cores were idle, and slots spent only 6% of their time computing. The leader gave way four times to a standby that reached more storage nodes.
+  The logs also show 2,200 raced tasks, and a machine was avoided 59 times. Those rules were tuned on 60 machines, and seem to misfire here.
 - The test network is known to delay the first packet to a peer above 256 machines, and by the end one machine had lost most of its links. We have not told that apart from our own costs.
 
-The next things to try are fewer storage nodes than workers, so that a task has fewer machines to talk to, and merging parts by machine.
+The next things to try are calmer rules for giving way and for avoiding machines, fewer storage nodes than workers, so that a task has fewer machines to talk to, and merging parts by machine.
 
 ## A slow link
 
