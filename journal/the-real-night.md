@@ -56,5 +56,8 @@ machine, which each run pays anew. On one-core machines, where the run takes 60 
 
 ## The export
 
-It has not been timed on real machines. We tried 32 M vectors (17 GB) from 60 machines to one SeaweedFS server with 16 GiB. The server buffered the 240 uploads and ran out of memory.
+The largest export that one S3 server's disk could take was 31.7 M vectors, or 17.2 GB in float32. From 13 machines of 4 slots to SeaweedFS it took **43 s**, in one run.
+That is 0.74 M vectors a second, against 0.23 M for the one client of commit 5e38b48. The fleet used 62 CPU seconds in all, so the single server was the limit.
+
+An earlier try, from 60 machines to a server with 16 GiB, failed. The server buffered the 240 uploads and ran out of memory.
 The export kept retrying and was never marked complete, as it should. But it has no limit on uploads at once, which a small server needs.
