@@ -17,7 +17,7 @@ These ran on the same machines, in this order. One more run, between the second 
 | 8904ba4, which also puts in the background | 124.5 | 44.1 | The same digests as the third |
 | **New median over old mean** | **0.64** (aim 0.65) | **0.31** (aim 0.4) | |
 
-The fresh night meets its aim with nothing to spare: its worst run is 0.67 of the old code's best. The same old code had taken 299 s on an earlier set of machines, so only runs that alternate can be compared.
+The fresh night meets its aim with nothing to spare: its worst run is 0.67 of the old code's best. An outside test had measured 299 s for the same old code on other machines, so only runs that alternate can be compared.
 
 ## Full size: 250 machines of 4 cores
 
@@ -28,7 +28,7 @@ Commit f861424, with three more machines for the catalog and the coordinators. E
 | Fresh | **394** | 5.6 s | 720, verified | .229 ± .008 |
 | The next night, with three crashes | **165** | 5.5 s | 360 | .224 ± .008 |
 
-- Both published 2,113,262,537 vectors, which is the generator's count of nodes. The same code scores .234 ± .008 at 300 M edges.
+- Both published 2,113,262,537 vectors, which is the generator's count of nodes. At 300 M edges the score was .234 ± .008, a few commits earlier and with the same trainer and bias.
 - A machine lost power at 20 s and another at 120 s, and the leader was killed at 70 s. Each came back 15 s later. The stores were on a disk that keeps unsynced writes through
   such a loss, so torn scratch was not tested here. There was no calm run of that night with which to compare the digest.
 - No machine's disk grew by more than 14 GB, both inputs and both runs included. At least 2.8 GiB of each machine's memory stayed available.
@@ -57,7 +57,7 @@ machine, which each run pays anew. On one-core machines, where the run takes 60 
 ## The export
 
 The largest export that one S3 server's disk could take was 31.7 M vectors, or 17.2 GB in float32. From 13 machines of 4 slots to SeaweedFS it took **43 s**, in one run.
-That is 0.74 M vectors a second, against 0.23 M for the one client of commit 5e38b48. The fleet used 62 CPU seconds in all, so the single server was the limit.
+That is 0.74 M vectors a second, against the 0.23 M that an outside test measured for one client of commit 5e38b48. The fleet used only 62 CPU seconds, so the single server was probably the limit.
 
 An earlier try, from 60 machines to a server with 16 GiB, failed. The server buffered the 240 uploads and ran out of memory.
 The export kept retrying and was never marked complete, as it should. But it has no limit on uploads at once, which a small server needs.
