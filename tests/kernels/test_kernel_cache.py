@@ -1,10 +1,14 @@
-"""Kernels work when neither the installation nor the user's home directory can be written."""
+"""Compiled kernels are kept wherever that is safe, and are never used once their sources have changed."""
 
 import os
+import shutil
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
+
+import graphquilt
 
 PROGRAM = """
 from graphquilt.kernels.compiling import kernel
@@ -51,3 +55,43 @@ def test_a_folder_that_someone_else_could_fill_is_not_used(start, fallback, tmp_
         (fallback if flaw == "open to others" else fallback.parent).chmod(0o777)
     assert start() == "compiled"
     assert not any(fallback.iterdir())
+
+
+MODULES = {
+    "constant": "FACTOR = 2",
+    "derived": "from graphquilt.constant import FACTOR\nSQUARE = FACTOR**2",
+    "helper": """
+from graphquilt import derived
+from graphquilt.kernels.compiling import inline
+
+@inline
+def scaled(number):
+    return derived.SQUARE * number
+""",
+    "unrelated": "",
+    "program": """
+from graphquilt.helper import scaled
+from graphquilt.kernels.compiling import kernel
+
+@kernel("int64(int64)")
+def compute(number):
+    return scaled(number)
+
+print(compute(10), "loaded" if compute.stats.cache_hits else "compiled")
+""",
+}
+
+
+def test_a_kernel_is_compiled_again_only_after_an_edit_that_can_reach_it(tmp_path):
+    package = tmp_path / "graphquilt"
+    shutil.copytree(Path(graphquilt.__file__).parent, package, ignore=shutil.ignore_patterns("__pycache__"))
+
+    def run_after_writing(**modules):
+        for name, source in modules.items():
+            (package / f"{name}.py").write_text(source)
+        command = [sys.executable, "-B", "-m", "graphquilt.program"]
+        return subprocess.check_output(command, cwd=tmp_path, text=True).strip()
+
+    assert run_after_writing(**MODULES) == "40 compiled"
+    assert run_after_writing(unrelated="OTHER = 1") == "40 loaded"
+    assert run_after_writing(constant="FACTOR = 3") == "90 compiled"

@@ -4,10 +4,14 @@ No kernel uses `fastmath`, BLAS or the C library's `exp`. With any of those the 
 on the processor, and a task that is retried on another machine must give the same bits.
 """
 
+import ast
+import hashlib
 import os
 import stat
+import sys
 import tempfile
 from collections.abc import Callable
+from functools import cache
 from pathlib import Path
 from typing import TypeVar, cast
 
@@ -20,6 +24,8 @@ def kernel(*signatures: str) -> Callable[[Function], Function]:
     """Compile on import for exactly these types, and keep the machine code on disk where that is possible."""
 
     def compiled(function: Function) -> Function:
+        # Numba notices only edits to a kernel's own file, but it names the cached code after the function.
+        function.__qualname__ += f"_{_digest_of_sources(function.__module__)}"
         options = {"cache": _arrange_cache(function), "nogil": True, "error_model": "numpy"}
         return cast("Function", numba.njit(list(signatures), **options)(function))
 
@@ -29,6 +35,33 @@ def kernel(*signatures: str) -> Callable[[Function], Function]:
 def inline(function: Function) -> Function:
     """Compile a helper into the kernels that call it. It counts no references, so it cannot allocate."""
     return cast("Function", numba.njit(function, forceinline=True, error_model="numpy", _nrt=False))
+
+
+@cache
+def _digest_of_sources(module: str) -> str:
+    """Of the module, and of every module of ours whose code or constants can reach it through imports."""
+    reached = [module]
+    for name in reached:
+        reached += [imported for imported in _imports(name) if imported not in reached]
+    return hashlib.sha256("".join(map(_source, reached)).encode()).hexdigest()[:16]
+
+
+@cache
+def _imports(module: str) -> list[str]:
+    """Our modules that this one imports at its top."""
+    names = []
+    for statement in ast.parse(_source(module)).body:
+        if isinstance(statement, ast.Import):
+            names += [alias.name for alias in statement.names]
+        elif isinstance(statement, ast.ImportFrom):
+            names.append(str(statement.module))
+            names += [f"{statement.module}.{alias.name}" for alias in statement.names]
+    return [name for name in names if name.startswith("graphquilt") and name in sys.modules]
+
+
+@cache
+def _source(module: str) -> str:
+    return Path(str(sys.modules[module].__file__)).read_text(encoding="utf-8")
 
 
 def _arrange_cache(function: Callable[..., object]) -> bool:

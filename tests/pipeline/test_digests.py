@@ -1,0 +1,43 @@
+"""Machines with the same `CODE_VERSION` share a run, so the version must rise whenever the bits change."""
+
+import json
+import sys
+import tempfile
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.inprocess import prepare, run
+from benchmarks.shapes import communities, edge_table, star, write_graph
+from graphquilt.pipeline.plan import CODE_VERSION
+
+PINNED = Path(__file__).with_name("digests.json")
+HOW_TO_PIN = (
+    "If the change is meant, raise CODE_VERSION in src/graphquilt/pipeline/plan.py, "
+    "and run `python -m tests.pipeline.test_digests` to pin the new digests."
+)
+
+
+def digests(folder: Path) -> dict[str, str]:
+    """Of a fresh run and of the next night's, which has a few more edges and nodes."""
+    edges = np.hstack([communities(2000), star(2100)])
+    found, previous = {"code_version": CODE_VERSION}, None
+    for night, count in {"fresh": -150, "continued": None}.items():
+        graph = write_graph(folder / night, edge_table(edges[0, :count], edges[1, :count]))
+        done = run(*prepare(graph, folder / "blobs", previous, partitions=4))
+        [found[night]] = done.facts("write_manifest", "digest")
+        previous = done.manifest
+    return found
+
+
+def test_the_digests_are_those_of_this_code_version(tmp_path):
+    assert digests(tmp_path) == json.loads(PINNED.read_text()), HOW_TO_PIN
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as scratch:
+        now = digests(Path(scratch))
+    before = json.loads(PINNED.read_text())
+    if now != before and before["code_version"] == CODE_VERSION:
+        sys.exit(f"The digests have changed, but CODE_VERSION is still {CODE_VERSION}. Raise it first.")
+    PINNED.write_text(json.dumps(now, indent=2) + "\n")
