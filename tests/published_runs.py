@@ -87,14 +87,18 @@ def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> R
             some = NodeRows(
                 keys.take(rows), rows % 4, encode(vectors[rows]), base_bias_of(rows), _degrees(rows)
             )
-            written.append(Shard(**write_shard(blobs, space, shard, some, buckets)._asdict()))
+            shard_blobs = write_shard(blobs, space, shard, some, buckets)
+            written.append(Shard(**shard_blobs._asdict(), signatures=shard_blobs.degrees))
         nothing = blobs.put_sections(space, [b"", b"", b""])
         manifest = Manifest(
             types=types,
             relations=RELATIONS,
             temperature=TEMPERATURE,
             shards=written,
+            partition_count=4,
+            night=0,
             preview=nothing,
+            unseen=nothing,
         )
         snapshot = Snapshot(
             source="graph", fingerprint="", edge_rows=0, node_rows=0, splits=0, listing=nothing
@@ -113,7 +117,7 @@ def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> R
             snapshot_cost=Cost(started=1e9, seconds=1, cpu_seconds=1),
             ended=1e9 + 60,
             state="published",
-            manifest=blobs.put_sections(space, [manifest.model_dump_json().encode()]),
+            manifest=manifest.write(blobs, space),
             facts=RunFacts(nodes=len(keys), edges=0, partitions=4, digest=digest, drift=None),
         ).model_copy(update=fields)
         assert ledger.change(Stored(record, ABSENT), expect={}, make_current=record.state == "published")

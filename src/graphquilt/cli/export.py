@@ -37,8 +37,6 @@ def export(
             out, types=types or (), relation=relation, format=format, precision=precision, here=here, say=say
         )
     typer.echo(f"exported {written:,} vectors of run {run.id} to {out}")
-    if not run.has_bias:
-        typer.echo("note: an older version published this run, so it has no biases or degrees", err=True)
 
 
 def checked_options(out: str | None, precision: Precision) -> ExportOptions | None:

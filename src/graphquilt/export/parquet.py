@@ -23,7 +23,7 @@ class Selection(Frozen):
     """What is exported of each shard. It does not grow with the run, since it goes to every task."""
 
     types: dict[int, NodeType]
-    formula: scan.BiasFormula | None
+    formula: scan.BiasFormula
     precision: Precision
     tag: str
     """A hash of all that decides the export's bytes. Every file's name has it, so a program that has listed
@@ -35,7 +35,7 @@ class Selection(Frozen):
             n: kind for n, kind in enumerate(contents.types) if kind.name in (options.types or [kind.name])
         }
         relation = None if options.relation is None else contents.relations.index(options.relation)
-        formula = None if contents.temperature is None else scan.BiasFormula(contents.temperature, relation)
+        formula = scan.BiasFormula(contents.temperature, relation)
         names = {number: kind.name for number, kind in types.items()}
         tag = hashlib.sha256(
             ascii([names, formula, options.precision, contents.digests]).encode()
@@ -65,7 +65,7 @@ def write_shard(blobs: Blobs, place: Place, selection: Selection, number: int, s
 
 def _writer(file: pa.NativeFile, selection: Selection, *, textual: bool) -> pq.ParquetWriter:
     """Vectors neither repeat nor compress, and trying would take most of the time."""
-    schema = scan.schema(textual=textual, with_bias=selection.formula is not None)
+    schema = scan.schema(textual=textual)
     vector = schema.field("vector").with_type(pa.list_(pa.type_for_alias(selection.precision), DIMENSION))
     return pq.ParquetWriter(
         file,

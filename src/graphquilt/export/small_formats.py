@@ -34,7 +34,7 @@ class SmallFormats:
 
     def word2vec(self) -> list[Job]:
         """The format has no room for anything but vectors, so biases go in a table of their own."""
-        return [self._write_words, *([self._write_bias_table] if self._selection.formula else [])]
+        return [self._write_words, self._write_bias_table]
 
     def _batches(self, number: int) -> Iterator[pa.RecordBatch]:
         types, formula = {number: self._selection.types[number]}, self._selection.formula
@@ -45,9 +45,7 @@ class SmallFormats:
         kind, dtype = self._selection.types[number], np.dtype(self._selection.precision)
         folder = _folder_name(kind.name)
         header = {"descr": dtype.str, "fortran_order": False, "shape": (kind.nodes, DIMENSION)}
-        pieces: dict[str, list[NDArray[Any]]] = {
-            c: [] for c in (_ARRAYS if self._selection.formula else ["id"])
-        }
+        pieces: dict[str, list[NDArray[Any]]] = {c: [] for c in _ARRAYS}
         with self._place.drafting(f"{folder}/vectors.npy") as file:
             np.lib.format.write_array_header_1_0(file, header)
             for batch in self._batches(number):

@@ -189,7 +189,6 @@ class StoredGraphs:
     def remove(self, url: str) -> None:
         """The name is deleted first, so an interruption leaves only blobs, which a second try frees."""
         spaces = self._unheld_spaces(_space_prefix(url))
-        spaces |= {entry.files.space for entry in self._entries(url)}  # Version 0.1.0 named them otherwise.
         self._catalog.delete_prefix(f"{_KEYS}{_name(url)}/")
         for space in spaces:
             self._blobs.sweep(space)

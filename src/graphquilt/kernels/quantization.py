@@ -1,7 +1,6 @@
 """Scalar quantization, which stores a vector in fewer bits.
 
-A *code* is a row of 128 signed bytes, followed by the float32 that scales them. Older runs published codes
-of 16-bit integers, so those can be decoded too.
+A *code* is a row of 128 signed bytes, followed by the float32 that scales them.
 A 4-bit code, which is called *coarse*, has no scale and keeps only the direction. Nor has a 2-bit code, which
 is called *rough*.
 """
@@ -25,7 +24,6 @@ _HALF, _QUARTER = DIMENSION // 2, DIMENSION // 4
 Codes8: TypeAlias = Annotated[U8, Width(WIDTH_8)]
 Codes4: TypeAlias = Annotated[U8, Width(_HALF)]
 Codes2: TypeAlias = Annotated[U8, Width(_QUARTER)]
-Codes16: TypeAlias = Annotated[U8, Width(2 * DIMENSION + 4)]
 
 LEVELS_PER_UNIT = 34
 """Sixteen levels then span 2.7 standard deviations either way, which suits a normal distribution best."""
@@ -43,7 +41,7 @@ def _encode(vectors: F32, integers: NDArray[Any], scales: F32) -> None:
             integers[i, k] = np.int32(np.rint(vectors[i, k] * factor))
 
 
-@kernel("void(i1[:, ::1], f4[:], f4[:, ::1])", "void(i2[:, ::1], f4[:], f4[:, ::1])")
+@kernel("void(i1[:, ::1], f4[:], f4[:, ::1])")
 def _decode(integers: NDArray[Any], scales: F32, vectors: F32) -> None:
     for i in range(len(vectors)):
         for k in range(0, DIMENSION, WIDTH):
@@ -52,7 +50,7 @@ def _decode(integers: NDArray[Any], scales: F32, vectors: F32) -> None:
 
 def parts(codes: U8) -> tuple[NDArray[Any], F32]:
     """Views of the codes' integers and of their scales. Each row of integers ends with its scale's bytes."""
-    return codes.view(f"i{codes.shape[1] // DIMENSION}"), codes.view(np.float32)[:, -1]
+    return codes.view(np.int8), codes.view(np.float32)[:, -1]
 
 
 def encode(vectors: F32) -> U8:

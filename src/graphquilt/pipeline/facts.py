@@ -1,6 +1,6 @@
 """What the pipeline tells the coordinator about a run. The catalog keeps these, so old ones must parse."""
 
-from pydantic import AliasChoices, Field
+from pydantic import Field
 
 from graphquilt.dataflow.tasks import Facts
 from graphquilt.settings import Frozen
@@ -13,7 +13,7 @@ class PartitionFacts(Facts):
     edges: int
     halo: int
     anchors: int
-    held_out_anchors: int = Field(validation_alias=AliasChoices("held_out_anchors", "judges"))
+    held_out_anchors: int
     work: int
     """Pairs trained in one attempt."""
     errors: tuple[float, ...]

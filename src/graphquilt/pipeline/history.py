@@ -15,7 +15,6 @@ from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.published import (
     Outline,
     Shard,
-    published_vectors,
     read_degrees,
     read_outline,
     read_shard,
@@ -50,10 +49,6 @@ class Changes(Frozen):
     """The nodes that have edges tonight, or had some last night. The others say nothing of the graph."""
     agreeing_lanes: int
     """In the signatures of those."""
-
-
-class _OldVectors(Columns):
-    codes: quantization.Codes16
 
 
 class _Before(NamedTuple):
@@ -140,7 +135,6 @@ def _find(task: Task, keys: Keys, types: dict[str, bool]) -> _Before:
 
 def _read_state(blobs: Blobs, shard: Shard) -> tuple[F32, I64, U8]:
     """Every node's base bias, degree and signature, in the order of the shard's vectors."""
-    assert shard.degrees and shard.signatures
     base_bias, degrees = read_degrees(blobs, [(shard.degrees, each) for each in range(shard.degrees.count)])
     [signed] = blobs.read_sections([(shard.signatures, 0)])
     return base_bias, degrees.of(), np.frombuffer(signed, np.uint8).reshape(-1, signatures.LANES)
@@ -153,9 +147,5 @@ def last_codes(task: Task, shards: I32, rows: I32) -> U8:
         used = np.bincount(shards[known]) > 0
         tables = [shard.vectors for shard in _last_shards(task, np.flatnonzero(used).tolist())]
         places = (np.cumsum(used, dtype=np.int32) - 1).take(shards[known]), rows[known]
-        if tables[0].width == quantization.WIDTH_8:
-            codes[known] = Table(task.blobs, tables, Vectors).gather(*places).codes
-        else:
-            old = Table(task.blobs, tables, _OldVectors).gather(*places)
-            codes[known] = quantization.encode(published_vectors(old.codes))
+        codes[known] = Table(task.blobs, tables, Vectors).gather(*places).codes
     return codes

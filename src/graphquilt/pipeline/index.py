@@ -132,8 +132,6 @@ def census(task: Task, labels: Labels, counts: NodeCounts) -> Census | Replan:
 
 def _reason_for_a_full_night(task: Task, changes: Changes) -> str | None:
     last = last_run(task)
-    if last.partition_count is None:
-        return "last night's run is of an older version, which kept no signatures"
     if last.partition_count != layout(task.spec).partitions:
         return f"last night's run had {last.partition_count:,} partition(s)"
     if changes.new > _MOST_NEW_NODES * changes.nodes:

@@ -43,11 +43,11 @@ class Unseen(NamedTuple):
 
 
 def _unseen(task: Task, trained_tonight: I64) -> Unseen:
-    """If the last run has no record, or it is lost, any edge may have been trained on."""
+    """If the last run's record is lost, any edge may have been trained on."""
     nights = [Unseen(threshold(task.spec), trained_tonight)]
     if task.spec.continues:
         record = last_run(task).unseen
-        if record and task.spec.can_use(record):
+        if task.spec.can_use(record):
             nights.append(Unseen.read(task.blobs, record))
         else:
             nights.append(Unseen(0, np.empty(0, np.int64)))

@@ -24,36 +24,35 @@ class BiasFormula(NamedTuple):
 
     def read(self, blobs: Blobs, buckets: Sequence[tuple[Shard, int]]) -> tuple[F32, I64]:
         """The bias and the degree of every node in these buckets."""
-        sections = [(shard.degrees, bucket) for shard, bucket in buckets if shard.degrees]
-        assert len(sections) == len(buckets), "every shard has degrees if the manifest has a temperature"
+        sections = [(shard.degrees, bucket) for shard, bucket in buckets]
         base_bias, by_relation = read_degrees(blobs, sections)
         degrees = by_relation.of(self.relation)
         return bias(degrees, base_bias, self.temperature), degrees
 
 
-def schema(*, textual: bool, with_bias: bool) -> pa.Schema:
+def schema(*, textual: bool) -> pa.Schema:
     """The columns of a scan, which are also those of a Parquet export."""
     columns = {
         "type": pa.string(),
         "id": pa.string() if textual else pa.int64(),
         "vector": pa.list_(pa.float32(), DIMENSION),
         "partition": pa.int32(),
+        "bias": pa.float32(),
+        "degree": pa.int64(),
     }
-    if with_bias:
-        columns |= {"bias": pa.float32(), "degree": pa.int64()}
     return pa.schema([pa.field(name, kind, nullable=False) for name, kind in columns.items()])
 
 
 def batches(
-    blobs: Blobs, shard: Shard, types: Mapping[int, NodeType], formula: BiasFormula | None
+    blobs: Blobs, shard: Shard, types: Mapping[int, NodeType], formula: BiasFormula
 ) -> Iterator[tuple[NodeType, pa.RecordBatch]]:
     """Yield the shard's nodes of these types, given by number, in batches that each hold one type."""
     entries = read_shard(blobs, shard)
     buckets = [(shard, bucket) for bucket in range(shard.keys.count // 2)]
-    biases_and_degrees = formula.read(blobs, buckets) if formula else ()
+    biases, degrees = formula.read(blobs, buckets)
     for number, kind in types.items():
         members = np.flatnonzero(entries.keys.types == number)
-        fields = schema(textual=kind.textual, with_bias=formula is not None)
+        fields = schema(textual=kind.textual)
         for start in range(0, len(members), BATCH_ROWS):
             rows = members[start : start + BATCH_ROWS]
             vectors = published_vectors(blobs.gather_rows([(shard.vectors, rows.astype(np.uint32))]))
@@ -62,7 +61,8 @@ def batches(
                 entries.keys.take(rows).ids(textual=kind.textual),
                 pa.FixedSizeListArray.from_arrays(vectors.reshape(-1), DIMENSION),
                 entries.partitions[rows],
-                *(column[rows] for column in biases_and_degrees),
+                biases[rows],
+                degrees[rows],
             ]
             yield kind, pa.record_batch(columns, schema=fields)
 

@@ -31,14 +31,14 @@ _MOST_NAMES_IN_AN_ERROR = 20
 
 
 class Found(NamedTuple):
-    """The answer to a lookup. In a run that has no bias, `biases` and `degrees` are None."""
+    """The answer to a lookup."""
 
     known: Mask
     """Whether each id is in the run. The other fields have a row only for each id that is."""
     vectors: F32
     partitions: I32
-    biases: F32 | None
-    degrees: I64 | None
+    biases: F32
+    degrees: I64
 
 
 class Run:
@@ -56,7 +56,6 @@ class Run:
         self.manifest = Manifest.read(self.blobs, record.manifest)
         self.types = {kind.name: kind for kind in self.manifest.types}
         self.relations = self.manifest.relations
-        self.has_bias = self.manifest.temperature is not None
         self._small_types: dict[tuple[str, str | None], list[pa.RecordBatch]] = {}
         self._indexes: dict[str, approximate.TypeIndex] = {}
         self._indexing = threading.Lock()
@@ -74,19 +73,18 @@ class Run:
 
         >>> run.vectors("product", [17, 42]) @ shopper + run.biases("product", [17, 42], "bought")
         """
-        return self._locate_all(type, ids, self.bias_formula(relation, required=True)).biases
+        return self._locate_all(type, ids, self.bias_formula(relation)).biases
 
     def degrees(self, type: str, ids: Ids, relation: str | None = None) -> I64:
         """How many of the input's edges each node has, not counting self-loops or edges of weight zero."""
-        return self._locate_all(type, ids, self.bias_formula(relation, required=True)).degrees
+        return self._locate_all(type, ids, self.bias_formula(relation)).degrees
 
     def find(self, type: str, ids: Ids, relation: str | None = None) -> Found:
         """Everything that the run holds about these nodes. Unknown ids are reported and raise nothing."""
         formula = self.bias_formula(relation)
         known, places = self._locate(type, listed(ids), formula)
         vectors = shards.gather(self._open_pin().lookup_blobs, self.manifest, places.shards, places.rows)
-        biases, degrees = (places.biases, places.degrees) if formula else (None, None)
-        return Found(known, vectors, places.partitions, biases, degrees)
+        return Found(known, vectors, places.partitions, places.biases, places.degrees)
 
     def _locate(self, type: str, ids: Ids, formula: BiasFormula | None) -> tuple[Mask, shards.Places]:
         """Whether each id is known, and the places of those that are."""
@@ -186,7 +184,7 @@ class Run:
         if k < 1:
             raise UsageError(f"k must be at least 1, found {k}")
         queries, with_bias = unit(queries), with_bias or relation is not None
-        self.bias_formula(relation, required=with_bias)
+        self.bias_formula(relation)  # An unknown relation is refused before any search.
         if kind.nodes <= search.SMALL_TYPE:
             return search.exact_nearest(
                 self._in_memory(among, relation), kind, queries, k, with_bias=with_bias
@@ -210,10 +208,13 @@ class Run:
         ids = self._index(kind, with_bias, relation).candidates(query, k)
         found = self.find(kind.name, ids, relation)
         cosines = found.vectors @ query
-        columns = {"id": ids.to_numpy(), "cosine": cosines, "score": cosines}
-        if found.biases is not None and found.degrees is not None:
-            scores = cosines + found.biases if with_bias else cosines
-            columns |= {"score": scores, "bias": found.biases, "degree": found.degrees}
+        columns = {
+            "id": ids.to_numpy(),
+            "cosine": cosines,
+            "score": cosines + found.biases if with_bias else cosines,
+            "bias": found.biases,
+            "degree": found.degrees,
+        }
         return search.ranked(kind, columns, k)
 
     def _index(self, kind: NodeType, with_bias: bool, relation: str | None) -> approximate.TypeIndex:
@@ -254,15 +255,7 @@ class Run:
             raise UnknownNodeError(f"no edge with any weight leads to a node that run {self.id} has")
         return (total / np.linalg.norm(total)).astype(np.float32)
 
-    def bias_formula(self, relation: str | None, *, required: bool = False) -> BiasFormula | None:
-        """A run that has no bias gives None, or an error if the bias is required or a relation is named."""
-        if self.manifest.temperature is None:
-            if required or relation is not None:
-                raise UsageError(
-                    f"run {self.id} has no biases or degrees, because an older version of graphquilt "
-                    "published it. Its vectors can still be read, and the next run will have both"
-                )
-            return None
+    def bias_formula(self, relation: str | None) -> BiasFormula:
         if relation is None:
             return BiasFormula(self.manifest.temperature, None)
         if relation not in self.relations:

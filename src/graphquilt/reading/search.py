@@ -20,15 +20,15 @@ _BLOCK_ROWS: Final = 4096
 
 
 class Neighbour(NamedTuple):
-    """One result of a search. In a run that has no bias, `bias` and `degree` are None."""
+    """One result of a search."""
 
     type: str
     id: Id
     cosine: float
     score: float
     """What the results are ordered by: the cosine, plus the bias if the search asked for it."""
-    bias: float | None = None
-    degree: int | None = None
+    bias: float
+    degree: int
 
 
 def exact_nearest(
@@ -49,7 +49,7 @@ def exact_nearest(
         candidates = np.hstack([best_scores[improved], scores[improved]])
         top = np.argpartition(candidates, -k, axis=1)[:, -k:]
         best_scores[improved] = np.take_along_axis(candidates, top, 1)
-        for name in {"id", "bias", "degree"}.intersection(block.column_names):
+        for name in ("id", "bias", "degree"):
             values = block[name].to_numpy(zero_copy_only=False)
             if name not in best:
                 best[name] = np.zeros(best_scores.shape, values.dtype)

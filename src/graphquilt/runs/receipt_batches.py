@@ -59,8 +59,6 @@ def delete(catalog: Catalog, run: RunRecord) -> None:
 
 
 def _unpack(value: bytes) -> list[Receipt]:
-    if value.startswith(b"{"):  # Version 0.1 gave each receipt a key of its own.
-        return [Receipt.model_validate_json(value)]
     return _RECEIPTS.validate_json(zlib.decompress(value))
 
 
