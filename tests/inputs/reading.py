@@ -32,12 +32,16 @@ def write(path: Path, content: pa.Table | bytes | str, **options: Any) -> Path:
 
 
 def rows_by_split(blobs: Blobs, snapshot: Snapshot) -> list[list[tuple[Any, ...]]]:
-    """Each row as (type, id), or as (src_type, src, dst_type, dst, relation) and any weight."""
+    """Each row as (type, id), or as (src_type, src, dst_type, dst, relation) and any weight and time."""
     splits = []
     for index in range(snapshot.splits):
         found = []
         for rows in read_split(blobs, snapshot, index):
-            columns = [column for _, *end in rows.ends for column in end] + [rows.relations, rows.weights]
+            columns = [column for _, *end in rows.ends for column in end] + [
+                rows.relations,
+                rows.weights,
+                rows.times,
+            ]
             found += zip(*(column.tolist() for column in columns if column is not None), strict=True)
         splits.append(found)
     return splits

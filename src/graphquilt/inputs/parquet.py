@@ -70,6 +70,8 @@ def _kind(type_: pa.DataType) -> str:
         return "integer"
     if type_ in (pa.string(), pa.large_string(), pa.string_view()):
         return "string"
+    if pa.types.is_timestamp(type_) or pa.types.is_date(type_):
+        return "timestamp"
     return "float" if pa.types.is_floating(type_) or pa.types.is_decimal(type_) else str(type_)
 
 

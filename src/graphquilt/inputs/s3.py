@@ -1,40 +1,20 @@
 """Reading and writing S3. The endpoint and credentials come from the usual AWS_* environment variables."""
 
-import functools
-import os
 from collections.abc import Iterator
 from contextlib import contextmanager
-from datetime import timedelta
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
 from obstore import exceptions
-from obstore.store import S3Store
 
 from graphquilt.errors import BadInputError, UnavailableError
+from graphquilt.storage.object_stores import locate
 
 
 class Listed(NamedTuple):
     url: str
     size: int
     etag: str
-
-
-def locate(url: str) -> tuple[S3Store, str]:
-    """Split an s3:// URL into a client for its bucket and the key within that bucket."""
-    bucket, _, key = url.removeprefix("s3://").partition("/")
-    environment = frozenset(item for item in os.environ.items() if item[0].startswith("AWS_"))
-    return _connect(bucket, environment), key.strip("/")
-
-
-@functools.cache
-def _connect(bucket: str, environment: frozenset[tuple[str, str]]) -> S3Store:
-    plain_http = any("ENDPOINT" in name and value.startswith("http://") for name, value in environment)
-    return S3Store(
-        bucket,
-        client_options={"allow_http": plain_http},
-        retry_config={"max_retries": 5, "retry_timeout": timedelta(seconds=30)},
-    )
 
 
 @contextmanager
@@ -59,7 +39,8 @@ def list_under(url: str) -> list[Listed]:
     store, key = locate(url)
     with _our_errors(url):
         found = store.list(key).collect()
-    return [Listed(f"s3://{store.config['bucket']}/{o['path']}", o["size"], o["e_tag"] or "") for o in found]
+    bucket = "/".join(url.split("/")[:3])
+    return [Listed(f"{bucket}/{o['path']}", o["size"], o["e_tag"] or "") for o in found]
 
 
 def entries(url: str) -> list[str]:

@@ -96,13 +96,15 @@ def bind(
             columns[label] = find(label, "string")
     if holds == "edges" and is_given("weight"):
         columns["weight"] = find("weight", "float", "integer")
+    if holds == "edges" and is_given("time"):
+        columns["time"] = find("time", "timestamp", "string")
     return Binding(columns=columns, constants=constants)
 
 
 def refuse_partition_columns(file: str, holds: FileKind, metadata: Metadata, settings: InputSettings) -> None:
     """Spark and Hive move a partition's columns out of the files and into the names of their folders."""
     keys = {_spelling(key): (key, value) for key, value in naming.partition_keys(file).items()}
-    optional: tuple[Column, ...] = ("weight",) if holds == "edges" else ()
+    optional: tuple[Column, ...] = ("weight", "time") if holds == "edges" else ()
     for column in (*LABELS[holds], *IDS[holds], *optional):
         name = settings.columns.get(column, column)
         if name not in metadata.columns and _spelling(name) in keys:
@@ -193,3 +195,21 @@ def checked_weights(values: pa.ChunkedArray) -> NDArray[np.float32]:
     if not usable.all():
         raise ValueError(f"found {given[usable.argmin()]}; a weight must be from 0 to 3.4e38")
     return given.astype(np.float32)
+
+
+def checked_times(values: pa.ChunkedArray) -> NDArray[np.int64]:
+    """Return whole seconds since the epoch. Text must be ISO 8601, and a time with no zone is in UTC."""
+    values = _without_nulls(_decoded(values))
+    if not pa.types.is_temporal(values.type):
+        values = _parsed_times(values.cast(pa.large_string()))
+    seconds: NDArray[np.int64] = values.to_numpy().astype("datetime64[s]").view(np.int64)
+    return seconds
+
+
+def _parsed_times(text: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Arrow parses times with a zone or times without one, but never both at once."""
+    text = pc.replace_substring_regex(text, pattern=r"(:\d\d)\.\d+", replacement=r"\1")
+    has_zone = pc.match_substring_regex(text, pattern=r"[T ]\d.*[Z+-]")
+    zoned = pc.if_else(has_zone, text, None).cast(pa.timestamp("s", tz="UTC"))
+    plain = pc.if_else(has_zone, None, text).cast(pa.timestamp("s"))
+    return pc.coalesce(zoned.cast(plain.type), plain)

@@ -55,6 +55,7 @@ def take_snapshot(
         node_rows=node_rows,
         splits=len(splits),
         listing=blobs.put_sections(space, sections),
+        has_times=any("time" in binding.columns for binding in bindings.values()),
     )
 
 

@@ -27,6 +27,8 @@ class Snapshot(Frozen):
     splits: int
     listing: BlobRef
     """This blob has a section for each split, and a last one that lists the blobs which hold the files."""
+    has_times: bool = False
+    """Whether any edges have a time. Those of some files may still have none."""
 
 
 class TextFormat(Frozen):
@@ -70,6 +72,8 @@ class Rows:
     """This is None for listed nodes."""
     weights: NDArray[np.float32] | None
     """Weights are finite and not negative. This is None if the file has no weights."""
+    times: NDArray[np.int64] | None
+    """Seconds since the epoch. This is None if the file has no times."""
 
 
 def read_split(blobs: Blobs, snapshot: Snapshot, index: int) -> list[Rows]:
@@ -95,9 +99,10 @@ def _read_piece(blobs: Blobs, piece: Piece) -> Rows:
         return binding.columns[ids], labels(types), read(ids, schema.checked_ids)
 
     if piece.file.holds == "nodes":
-        return Rows(name, (end("type", "id"),), None, None)
+        return Rows(name, (end("type", "id"),), None, None, None)
     weights = read("weight", schema.checked_weights) if "weight" in binding.columns else None
-    return Rows(name, (end("src_type", "src"), end("dst_type", "dst")), labels("relation"), weights)
+    times = read("time", schema.checked_times) if "time" in binding.columns else None
+    return Rows(name, (end("src_type", "src"), end("dst_type", "dst")), labels("relation"), weights, times)
 
 
 def _parquet_decoder(blobs: Blobs, piece: Piece) -> Callable[[Column], pa.ChunkedArray]:

@@ -1,0 +1,43 @@
+"""Opening an object store by its URL. Endpoints and credentials come from the environment."""
+
+import functools
+import os
+from datetime import timedelta
+from typing import TYPE_CHECKING, Final
+
+from graphquilt.errors import UsageError
+
+if TYPE_CHECKING:
+    from obstore.store import ObjectStore
+
+_SCHEMES: Final = ("s3://", "s3a://", "gs://", "az://", "abfs://", "abfss://")
+_VARIABLES: Final = ("AWS_", "GOOGLE_", "AZURE_")
+
+
+def is_object_url(place: str) -> bool:
+    return place.startswith(_SCHEMES)
+
+
+def locate(url: str) -> tuple["ObjectStore", str]:
+    """Split a URL into a client for its whole bucket, and a key or prefix with no slash at either end."""
+    scheme, _, path = url.partition("://")
+    bucket, _, key = path.partition("/")
+    environment = frozenset(item for item in os.environ.items() if item[0].startswith(_VARIABLES))
+    return _connect(f"{scheme}://{bucket}", environment), key.strip("/")
+
+
+@functools.cache
+def _connect(bucket_url: str, environment: frozenset[tuple[str, str]]) -> "ObjectStore":
+    # Most processes never open an object store, and need not load the library.
+    from obstore.exceptions import BaseError
+    from obstore.store import from_url
+
+    plain_http = any("ENDPOINT" in name and value.startswith("http://") for name, value in environment)
+    try:
+        return from_url(
+            bucket_url,
+            client_options={"allow_http": plain_http},
+            retry_config={"max_retries": 5, "retry_timeout": timedelta(seconds=30)},
+        )
+    except (BaseError, ValueError) as error:
+        raise UsageError(f"{bucket_url}: {str(error).splitlines()[0]}") from error
