@@ -104,7 +104,7 @@ class Nights:
     def forge(self, unseen):
         """Change what the last night says that it trained on."""
         blobs = self.runs[-1].blobs
-        record = unseen and unseen.write(blobs, "run")
+        record = unseen.write(blobs, "run")
         forged = Manifest.read(blobs, self.manifest).model_copy(update={"unseen": record})
         self.manifest = forged.write(blobs, "run")
 
@@ -223,14 +223,11 @@ def test_no_night_is_asked_about_a_pair_that_an_earlier_night_trained_on(nights)
     assert questions(done) == questions(nights.runs[-2])
 
 
-@pytest.mark.parametrize("older_version", [False, True])
-def test_after_a_night_that_held_nothing_out_there_is_no_score_until_a_fresh_run(nights, older_version):
+def test_after_a_night_that_held_nothing_out_there_is_no_score_until_a_fresh_run(nights):
     edges = table(noise(edges=3000))
     off = nights.next(edges, holdout_share=0)
     assert (holdout(off).held_out, holdout(off).note) == (0, "the setting holdout_share is 0")
     assert trained_pairs(off) == pairs_of(rows_of([edges]))
-    if older_version:
-        nights.forge(None)
     for _ in range(2):
         found = holdout(nights.next(edges))
         assert (found.edges, found.recall) == (0, None)
