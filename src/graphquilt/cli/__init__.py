@@ -19,7 +19,7 @@ from graphquilt.cli import (
     graphs,
     report,
     run_commands,
-    similar,
+    search,
 )
 from graphquilt.errors import GraphquiltError, UsageError
 
@@ -59,7 +59,8 @@ app.command()(run_commands.rollback)
 app.command()(run_commands.verify)
 app.command()(adopt.adopt)
 app.command()(export.export)
-app.command()(similar.similar)
+app.command()(search.recommend)
+app.command()(search.similar)
 app.command()(evaluate.evaluate)
 app.command()(report.report)
 app.command()(graphs.synth)

@@ -8,7 +8,6 @@ nodes/NAME/         all of a node's state, unless `node --data-dir` puts it else
 catalog.sqlite      the embedded default's catalog
 blobs/              its blobs
 log.jsonl           and its log
-indexes/            what readers built to search large types; safe to delete
 """
 
 import os

@@ -40,6 +40,16 @@ def listed(ids: Ids) -> Any:
     return ids if isinstance(ids, np.ndarray | pa.Array) else list(ids)
 
 
+def plain_ids(kind: NodeType, ids: Ids) -> list[Id]:
+    """The ids as Python's own values. One of the wrong kind is refused, since it would match nothing."""
+    given = listed(ids)
+    array = id_array(kind, given)
+    if array.null_count:
+        wrong = given[array.to_pylist().index(None)]
+        raise UsageError(f"the ids of {kind.name} are {_kind_of_id(kind)}, found {wrong!r}")
+    return list(array.to_pylist())
+
+
 def unknown(run_id: str, kind: NodeType, first: object, count: int) -> UnknownNodeError:
     """The error for `count` unknown ids. It names the first, and says if that is the wrong kind of id."""
     if isinstance(first, pa.Scalar):
@@ -50,8 +60,12 @@ def unknown(run_id: str, kind: NodeType, first: object, count: int) -> UnknownNo
     if count > 1:
         message += f", nor {count - 1:,} more of those asked for"
     if (_text if kind.textual else _integer)(first) is None:
-        message += f"; its ids are {'strings' if kind.textual else 'int64'}"
+        message += f"; its ids are {_kind_of_id(kind)}"
     return UnknownNodeError(message)
+
+
+def _kind_of_id(kind: NodeType) -> str:
+    return "strings" if kind.textual else "int64"
 
 
 def _integer(one: object) -> int | None:

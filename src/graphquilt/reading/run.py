@@ -2,11 +2,9 @@
 
 import logging
 import os
-import threading
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from functools import partial
-from typing import NamedTuple, Self
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import Any, NamedTuple, Self, overload
 
 import numpy as np
 import pyarrow as pa
@@ -19,9 +17,11 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
 from graphquilt.pipeline.published import Manifest, NodeType
 from graphquilt.pipeline.scan import BiasFormula, batches
-from graphquilt.reading import approximate, search, shards
-from graphquilt.reading.ids import Id, Ids, id_array, listed, unknown
+from graphquilt.reading import shards
+from graphquilt.reading.ids import Id, Ids, id_array, listed, plain_ids, unknown
 from graphquilt.reading.pin import Pin
+from graphquilt.reading.results import Neighbour, Rankings
+from graphquilt.reading.search import SMALL_TYPE, Candidates, Search
 from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import Blobs
 
@@ -56,9 +56,7 @@ class Run:
         self.manifest = Manifest.read(self.blobs, record.manifest)
         self.types = {kind.name: kind for kind in self.manifest.types}
         self.relations = self.manifest.relations
-        self._small_types: dict[tuple[str, str | None], list[pa.RecordBatch]] = {}
-        self._indexes: dict[str, approximate.TypeIndex] = {}
-        self._indexing = threading.Lock()
+        self._small_types: dict[tuple[str, str | None], Candidates] = {}
 
     def vectors(self, type: str, ids: Ids) -> F32:
         """The nodes' unit vectors, of shape (len(ids), 128). An unknown id raises `UnknownNodeError`.
@@ -141,25 +139,77 @@ class Run:
             say(f"this machine is writing {options.place} alone, because a reader cannot give the fleet work")
         return export_here(pin.blobs, self.manifest, self.id, self.digest, options).vectors
 
-    def similar(
+    def recommend(
         self,
         type: str,
-        id: Id,
-        among: str | None = None,
+        ids: Ids,
+        among: str,
         k: int = 10,
         *,
-        with_bias: bool = False,
+        exclude: Iterable[Ids] | Mapping[Any, Ids] | None = None,
+        only: Ids | None = None,
         relation: str | None = None,
         exact: bool = False,
-    ) -> list[search.Neighbour]:
-        """The k other nodes that are nearest to this one, by default among its own type. See `nearest`.
+    ) -> Rankings:
+        """For each source, the k targets that it is most likely to have an edge to next, best first.
+
+        A target's score is the source's query (see `queries`) times its vector, plus its bias. A run does not
+        keep the edges, so what a source has already bought is left out only if `exclude` lists it.
+
+        >>> run.recommend("shopper", [1, 2], among="product", exclude=[[17], []]).to_pandas()
+
+        Args:
+            type: The type of the sources.
+            ids: Their ids. An unknown one raises `UnknownNodeError`.
+            among: The type of the targets.
+            k: How many targets to give for each source, if there are so many.
+            exclude: The targets to leave out: a list for each source, in the order of `ids`, or a dict from
+                sources to lists.
+            only: The targets that are allowed, such as those in stock. Unknown ones are ignored.
+            relation: The kind of edge to predict, such as "bought". By default, any.
+            exact: Scan a large type, instead of using the index.
+        """
+        ids = listed(ids)
+        queries = self.queries(type, ids, relation)
+        sources = plain_ids(self.kind(type), ids)
+        excluded = [set(plain_ids(self.kind(among), some)) for some in _lists_for(sources, exclude)]
+        if among == type:
+            excluded = [some | {source} for some, source in zip(excluded, sources, strict=True)]
+        search = Search(type=among, k=k, with_bias=True, relation=relation, exact=exact)
+        return Rankings(sources, self._search(search, queries, excluded, only))
+
+    def queries(self, type: str, ids: Ids, relation: str | None = None) -> F32:
+        """What `recommend` multiplies the targets' vectors by, for each of these sources."""
+        return self.vectors(type, ids)
+
+    @overload
+    def similar(  # type: ignore[overload-overlap]  # A string is an iterable too.
+        self, type: str, ids: Id, among: str | None = None, k: int = 10, *, exact: bool = False
+    ) -> list[Neighbour]: ...
+
+    @overload
+    def similar(
+        self, type: str, ids: Ids, among: str | None = None, k: int = 10, *, exact: bool = False
+    ) -> Rankings: ...
+
+    def similar(
+        self, type: str, ids: Id | Ids, among: str | None = None, k: int = 10, *, exact: bool = False
+    ) -> list[Neighbour] | Rankings:
+        """The k other nodes that have the highest cosine with a node, by default among its own type.
+
+        One id gives one list, and a list of ids gives a list for each. Popularity plays no part.
 
         >>> run.similar("product", 17, among="term")
-        >>> run.similar("shopper", 5, among="product", relation="bought")
+        >>> run.similar("product", [17, 42]).to_pandas()
         """
-        query, among = self.vectors(type, [id]), type if among is None else among
-        [found] = self.nearest(query, among, k + 1, with_bias=with_bias, relation=relation, exact=exact)
-        return [other for other in found if (other.type, other.id) != (type, id)][:k]
+        if isinstance(ids, str) or not isinstance(ids, Iterable):
+            return self.similar(type, [ids], among, k, exact=exact)[0]
+        ids = listed(ids)
+        vectors = self.vectors(type, ids)
+        sources = plain_ids(self.kind(type), ids)
+        search = Search(type=among or type, k=k, exact=exact)
+        excluded = [{source} if search.type == type else set() for source in sources]
+        return Rankings(sources, self._search(search, vectors, excluded))
 
     def nearest(
         self,
@@ -170,69 +220,36 @@ class Run:
         with_bias: bool = False,
         relation: str | None = None,
         exact: bool = False,
-    ) -> list[list[search.Neighbour]]:
-        """For each vector, the k nodes of the type `among` that have the highest cosine, best first.
+    ) -> Rankings:
+        """For each of any vectors, the k nodes of the type `among` that have the highest cosine, best first.
 
-        `with_bias` ranks as a recommender does, by the cosine plus each node's bias. So does a `relation`.
-
-        A small type is always searched exactly. The first search of a large type by each ranking builds an
-        index in the home, unless `exact` asks for a scan instead.
+        `with_bias` ranks as `recommend` does, by the cosine plus each node's bias. So does a `relation`.
         """
-        kind, queries = self.kind(among), np.array(vectors, np.float32, order="C", ndmin=2)
+        queries = np.array(vectors, np.float32, order="C", ndmin=2)
         if queries.shape[1:] != (DIMENSION,) or not np.isfinite(queries).all():
             raise UsageError(f"expected finite vectors of {DIMENSION} numbers, found shape {queries.shape}")
-        if k < 1:
-            raise UsageError(f"k must be at least 1, found {k}")
-        queries, with_bias = unit(queries), with_bias or relation is not None
-        self.bias_formula(relation)  # An unknown relation is refused before any search.
-        if kind.nodes <= search.SMALL_TYPE:
-            return search.exact_nearest(
-                self._in_memory(among, relation), kind, queries, k, with_bias=with_bias
-            )
-        if exact:
-            return search.exact_nearest(self.scan(among, relation), kind, queries, k, with_bias=with_bias)
-        return [self._nearest_by_index(query, kind, k, with_bias, relation) for query in queries]
+        with_bias = with_bias or relation is not None
+        search = Search(type=among, k=k, with_bias=with_bias, relation=relation, exact=exact)
+        return Rankings(range(len(queries)), self._search(search, unit(queries), [set()] * len(queries)))
 
-    def _in_memory(self, type: str, relation: str | None) -> list[pa.RecordBatch]:
-        """The batches of a small type. Those of all relations share one copy of the vectors."""
-        if (type, relation) not in self._small_types:
-            batches = self.scan(type, relation)
-            if relation is not None:
-                batches = map(shards.with_biases_of, self._in_memory(type, None), batches)
-            self._small_types[type, relation] = list(batches)
-        return self._small_types[type, relation]
-
-    def _nearest_by_index(
-        self, query: F32, kind: NodeType, k: int, with_bias: bool, relation: str | None
-    ) -> list[search.Neighbour]:
-        ids = self._index(kind, with_bias, relation).candidates(query, k)
-        found = self.find(kind.name, ids, relation)
-        cosines = found.vectors @ query
-        columns = {
-            "id": ids.to_numpy(),
-            "cosine": cosines,
-            "score": cosines + found.biases if with_bias else cosines,
-            "bias": found.biases,
-            "degree": found.degrees,
-        }
-        return search.ranked(kind, columns, k)
-
-    def _index(self, kind: NodeType, with_bias: bool, relation: str | None) -> approximate.TypeIndex:
-        name = f"type-{self.manifest.types.index(kind)}"
-        if with_bias:
-            name += "-bias" if relation is None else f"-bias-{self.relations.index(relation)}"
-        with self._indexing:
-            if name not in self._indexes:
-                root, ledger = self._pin.home.path / "indexes", self._pin.ledger
-                folder = root / self._pin.record.space / name
-                if not folder.exists():
-                    approximate.drop_indexes(
-                        root, {run.space for run in ledger.runs()} | ledger.holds.spaces()
-                    )
-                    scan = partial(self.scan, kind.name, relation)
-                    approximate.build_index(folder, kind, scan, with_bias=with_bias)
-                self._indexes[name] = approximate.TypeIndex(folder, with_bias=with_bias)
-            return self._indexes[name]
+    def _search(
+        self, search: Search, queries: F32, excluded: Sequence[set[Id]], only: Ids | None = None
+    ) -> list[list[Neighbour]]:
+        if search.k < 1:
+            raise UsageError(f"k must be at least 1, found {search.k}")
+        kind = self.kind(search.type)
+        if only is not None:
+            allowed = id_array(kind, plain_ids(kind, only)).unique()
+            found = self.find(kind.name, allowed, search.relation)
+            ids = allowed.filter(found.known).to_numpy(zero_copy_only=False)
+            block = Candidates(ids=ids, vectors=found.vectors, biases=found.biases, degrees=found.degrees)
+            return search.best(queries, excluded, [block])
+        blocks = map(Candidates.of, self.scan(kind.name, search.relation))
+        if kind.nodes > SMALL_TYPE:
+            return search.best(queries, excluded, blocks)
+        if (kind.name, search.relation) not in self._small_types:
+            self._small_types[kind.name, search.relation] = Candidates.joined(blocks)
+        return search.best(queries, excluded, [self._small_types[kind.name, search.relation]])
 
     def fold_in(self, edges: Iterable[tuple[str, Id] | tuple[str, Id, float]]) -> F32:
         """Make a vector for a node that is newer than the run, as the weighted mean of its neighbours'.
@@ -296,3 +313,14 @@ class Run:
     def __repr__(self) -> str:
         counts = ", ".join(f"{kind.nodes:,} {name}" for name, kind in self.types.items())
         return f"<run {self.id}: {counts}>"
+
+
+def _lists_for(sources: Sequence[Id], lists: Iterable[Ids] | Mapping[Any, Ids] | None) -> list[Ids]:
+    if lists is None:
+        return [()] * len(sources)
+    if isinstance(lists, Mapping):
+        return [lists.get(source, ()) for source in sources]
+    lists = list(lists)
+    if len(lists) != len(sources):
+        raise UsageError(f"exclude needs a list for each of the {len(sources)} source(s), found {len(lists)}")
+    return lists

@@ -3,7 +3,6 @@
 from typing import NamedTuple
 
 import numpy as np
-import pyarrow as pa
 
 from graphquilt.kernels.columns import F32, I32, I64
 from graphquilt.kernels.keys import Keys
@@ -60,9 +59,3 @@ def gather(blobs: Blobs, manifest: Manifest, shards: I64, rows: I32) -> F32:
     parts = np.split(wanted.astype(np.uint32), starts[1:])
     tables = [manifest.shards[number].vectors for number in numbers]
     return published_vectors(blobs.gather_rows(list(zip(tables, parts, strict=True))))[row_of]
-
-
-def with_biases_of(batch: pa.RecordBatch, other: pa.RecordBatch) -> pa.RecordBatch:
-    """The batch with the biases and degrees of another batch of the same nodes. Nothing is copied."""
-    columns = [(other if name in ("bias", "degree") else batch)[name] for name in batch.column_names]
-    return pa.record_batch(columns, schema=batch.schema)
