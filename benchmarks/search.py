@@ -18,7 +18,9 @@ K = 20
 FLOOR = 0.95
 
 
-def measure(home: str, method: str, type: str, among: str, count: int, **options: object) -> dict[str, object]:
+def measure(
+    home: str, method: str, type: str, among: str, count: int, **options: object
+) -> dict[str, object]:
     with graphquilt.open(home) as run:
         # A scan is in the order of a hash, so its first rows are a fair sample.
         ids = list(islice(chain.from_iterable(batch["id"].to_pylist() for batch in run.scan(type)), count))
@@ -56,6 +58,8 @@ def main() -> None:
     rows = []
     for type, among in product(types, repeat=2):
         rows.append(measure(options.home, "similar", type, among, options.queries))
-        rows.append(measure(options.home, "recommend", type, among, options.queries, relation=options.relation))
+        rows.append(
+            measure(options.home, "recommend", type, among, options.queries, relation=options.relation)
+        )
     print_table(rows)
     sys.exit(any(row["recall"] < FLOOR for row in rows))

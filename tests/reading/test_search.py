@@ -123,7 +123,9 @@ def test_a_filter_that_would_match_nothing_is_refused(run, mistake, message):
 
 def test_similar_takes_many_ids_and_gives_a_table(run):
     found = run.similar("product", np.array([17, 4]), k=2)
-    assert ids_of(found) == ids_of([run.similar("product", 17, k=2), run.similar("product", np.int64(4), k=2)])
+    assert ids_of(found) == ids_of(
+        [run.similar("product", 17, k=2), run.similar("product", np.int64(4), k=2)]
+    )
     for table in (found.to_pandas(), found.to_polars()):
         assert list(table["source"]) == [17, 17, 4, 4]
         assert list(table["rank"]) == [1, 2, 1, 2]

@@ -29,7 +29,9 @@ def recommend(
     among: Annotated[str, typer.Option(help="The type to recommend.")],
     home: HomeOption,
     k: CountOption = 10,
-    relation: Annotated[str | None, typer.Option(help="The kind of edge to predict. By default, any.")] = None,
+    relation: Annotated[
+        str | None, typer.Option(help="The kind of edge to predict. By default, any.")
+    ] = None,
     exclude: Annotated[
         list[str] | None, typer.Option(metavar="ID", help="Never recommend this. It may be repeated.")
     ] = None,

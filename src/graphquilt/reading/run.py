@@ -183,7 +183,7 @@ class Run:
         return self.vectors(type, ids)
 
     @overload
-    def similar(  # type: ignore[overload-overlap]  # A string is an iterable too.
+    def similar(
         self, type: str, ids: Id, among: str | None = None, k: int = 10, *, exact: bool = False
     ) -> list[Neighbour]: ...
 

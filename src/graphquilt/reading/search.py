@@ -71,7 +71,9 @@ class Search(NamedTuple):
         rows = rows[np.argsort(-scores[rows], kind="stable")][:enough]
         ids = block.ids[rows].tolist()
         rows = rows[[id not in excluded for id in ids]][: self.k]
-        columns = (column[rows].tolist() for column in (block.ids, scores, cosines, block.biases, block.degrees))
+        columns = (
+            column[rows].tolist() for column in (block.ids, scores, cosines, block.biases, block.degrees)
+        )
         ranking += (Neighbour(self.type, *fields) for fields in zip(*columns, strict=True))
         ranking.sort(key=lambda neighbour: (-neighbour.score, neighbour.id))
         del ranking[self.k :]
