@@ -78,22 +78,18 @@ class Call:
     """One use of a step in a plan. Calling it performs one task."""
 
     step: "StepFunction[..., Any]"
-    arguments: inspect.BoundArguments
+    arguments: Mapping[str, object]
+    """By name, in the order of the step's parameters."""
     name: str
     order: int = field(default_factory=lambda: next(_order_of_calls))
 
     def inputs(self) -> Iterator[Placeholder]:
-        given = (*self.arguments.args, *self.arguments.kwargs.values())
-        return (value for value in given if isinstance(value, Placeholder))
+        return (value for value in self.arguments.values() if isinstance(value, Placeholder))
 
     def invoke(self, function: Callable[..., R], task: Task) -> R:
         """Call a function that has the step's parameters with this task's inputs."""
-
-        def loaded(value: object) -> object:
-            return value.load(task) if isinstance(value, Placeholder) else value
-
-        by_name = {name: loaded(value) for name, value in self.arguments.kwargs.items()}
-        return function(task, *map(loaded, self.arguments.args), **by_name)
+        given = self.arguments.values()
+        return function(task, *(each.load(task) if isinstance(each, Placeholder) else each for each in given))
 
     def __call__(self, task: Task) -> Result:
         return outputs.store(task, self.invoke(self.step.function, task))
@@ -116,11 +112,9 @@ class StepFunction(Generic[P, R]):
         self.fields = outputs.fields_of(self.result)
 
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
-        call = Call(self, self._signature.bind(*args, **kwargs), self.function.__name__)
-        for name, given in call.arguments.arguments.items():
-            is_variadic = self._signature.parameters[name].kind is inspect.Parameter.VAR_POSITIONAL
-            for value in given if is_variadic else [given]:
-                self._check(name, value)
+        call = Call(self, self._signature.bind(*args, **kwargs).arguments, self.function.__name__)
+        for name, given in call.arguments.items():
+            self._check(name, given)
         placeholders = [Placeholder(call, each, self._usual_reading(each)) for each in self.fields]
         return cast(R, self.result(*placeholders) if is_a(self.result, Outputs) else placeholders[0])
 
