@@ -1,8 +1,7 @@
 """Scalar quantization, which stores a vector in fewer bits.
 
 A *code* is a row of 128 signed bytes, followed by the float32 that scales them.
-A 4-bit code, which is called *coarse*, has no scale and keeps only the direction. Nor has a 2-bit code, which
-is called *rough*.
+A 4-bit code, which is called *coarse*, has no scale and keeps only the direction.
 """
 
 from typing import Annotated, Any, TypeAlias
@@ -19,11 +18,10 @@ from graphquilt.settings import DIMENSION
 WIDTH_8 = DIMENSION + 4
 """The number of bytes in an 8-bit code."""
 
-_HALF, _QUARTER = DIMENSION // 2, DIMENSION // 4
+_HALF = DIMENSION // 2
 
 Codes8: TypeAlias = Annotated[U8, Width(WIDTH_8)]
 Codes4: TypeAlias = Annotated[U8, Width(_HALF)]
-Codes2: TypeAlias = Annotated[U8, Width(_QUARTER)]
 
 LEVELS_PER_UNIT = 34
 """Sixteen levels then span 2.7 standard deviations either way, which suits a normal distribution best."""
@@ -100,15 +98,3 @@ def coarsen(vectors: F32) -> U8:
         for k in range(_HALF):
             coarse[i, k] = levels[k] | levels[_HALF + k] << 4
     return coarse
-
-
-@kernel("u1[:, ::1](u1[:, ::1])")
-def roughen(coarse: U8) -> U8:
-    """Two bits a number: its sign, and whether it is over one standard deviation."""
-    rough = np.zeros((len(coarse), _QUARTER), np.uint8)
-    for i in range(len(coarse)):
-        for quarter in range(4):
-            for k in range(_QUARTER):
-                level = coarse[i, quarter % 2 * _QUARTER + k] >> quarter // 2 * 4 & 15
-                rough[i, k] |= (level >= 5) + (level >= 8) + (level >= 11) << 2 * quarter
-    return rough

@@ -1,7 +1,7 @@
 """Finding a partition's neighbours in other partitions, and fetching their vectors.
 
 Each partition writes its vectors once, as a table, and the others gather the rows that they need. These
-gathers are most of a run's traffic, so they fetch vectors in two or four bits a number.
+gathers are most of a run's traffic, so they fetch vectors in four bits a number.
 """
 
 import numpy as np
@@ -10,7 +10,7 @@ from graphquilt.dataflow import Outputs, Shuffle, Table, Task, step
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import I8, I32, I64, Columns
 from graphquilt.kernels.grouping import bounds_of, group, inverse
-from graphquilt.pipeline.common import CoarseVectors, Graph, Owners, RoughVectors
+from graphquilt.pipeline.common import CoarseVectors, Graph, Owners
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.pack import Enquiries, Rows
 from graphquilt.pipeline.wanted import Wanted, answer
@@ -59,12 +59,9 @@ def find_neighbours(task: Task, enquired: Rows, answers: Shuffle[Addresses]) -> 
     return Neighbours(bounds, outside.rows[order], enquired.rows[order])
 
 
-def gather_table(
-    graph: Graph, neighbours: Neighbours, vectors: Table[CoarseVectors] | Table[RoughVectors]
-) -> I8:
+def gather_table(graph: Graph, neighbours: Neighbours, vectors: Table[CoarseVectors]) -> I8:
     """A table with a row for each node of the graph. The rows of the partition's own nodes are left zero."""
     gathered = vectors.gather_grouped(neighbours.bounds, neighbours.rows_there)
     table = fixed_point.empty_table(len(graph.handles))
-    expand = fixed_point.set_from_rough if vectors.kind is RoughVectors else fixed_point.set_from_coarse
-    expand(table, neighbours.rows_here, gathered.codes)
+    fixed_point.set_from_coarse(table, neighbours.rows_here, gathered.codes)
     return table
