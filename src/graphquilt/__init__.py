@@ -1,22 +1,108 @@
 """A 128-d vector for every node of a huge typed graph.
 
-with graphquilt.open(home) as run:
-    run.vectors("product", [17, 42])
+>>> run = graphquilt.embed(edges)
+>>> run.recommend("shopper", [1, 2], among="product").to_pandas()
+>>> graphquilt.open(home).vectors("product", [17, 42])
 """
 
-import os
-from typing import TYPE_CHECKING
+# Every process of ours imports this module, so each function imports what it needs when it is called.
 
-from graphquilt.errors import GraphquiltError, UnavailableError, UnknownNodeError, UsageError
+import os
+from typing import TYPE_CHECKING, Any
+
+from graphquilt.errors import (
+    BadInputError,
+    GraphquiltError,
+    HeldError,
+    RefusedError,
+    UnavailableError,
+    UnknownNodeError,
+    UsageError,
+)
 
 if TYPE_CHECKING:
     from graphquilt.reading.run import Run
 
-__all__ = ["GraphquiltError", "UnavailableError", "UnknownNodeError", "UsageError", "open"]
+__all__ = [
+    "BadInputError",
+    "GraphquiltError",
+    "HeldError",
+    "RefusedError",
+    "UnavailableError",
+    "UnknownNodeError",
+    "UsageError",
+    "embed",
+    "open",
+]
+
+_HOME_VARIABLE = "GRAPHQUILT_HOME"
+_DEFAULT_HOME = "graphquilt-home"
 
 
-def open(home: str | os.PathLike[str], run: str | None = None) -> "Run":
-    """Open the run with this ID, or else the current one. The reader stays on that run until it is closed."""
-    from graphquilt.reading.run import Run  # Imported late, since few of our processes read vectors.
+def embed(
+    edges: Any,
+    home: str | os.PathLike[str] | None = None,
+    *,
+    run_id: str | None = None,
+    fresh: bool = False,
+    promote: bool = True,
+    deadline: str | None = None,
+    workers: int | None = None,
+    progress: bool = True,
+    **settings: object,
+) -> "Run":
+    """Give every node of a graph a vector, publish them, and return the run, open for reading.
 
-    return Run(home, run)
+    >>> run = graphquilt.embed("graph", home="home", partitions=16)
+
+    Args:
+        edges: A path or a URL, a pandas, Polars or Arrow table, a `Table` that says what its columns mean, or
+            a list of those. The usual columns are `src_type`, `src`, `relation`, `dst_type` and `dst`, and
+            optionally `weight` and `time`.
+        home: Where runs are kept. Each run there continues the one before it, in the same space, and is
+            checked against it. By default it is `$GRAPHQUILT_HOME`. If that is not set either, it is the
+            folder `graphquilt-home`, in which every run is fresh, so that graphs can be tried in turn.
+        run_id: Repeat an ID to resume its run, or to open it if it has ended.
+        fresh: Ignore the previous run.
+        promote: If false, the run is held, and readers do not get it until `graphquilt promote`.
+        deadline: Fail the run after so long, such as "6h" or "90m".
+        workers: How many processes work on this machine. By default, up to one for each core.
+        progress: Whether to show how the run is going.
+        settings: Any setting of `[run]` in `graphquilt.toml`, such as `partitions`, `seed` or `effort`.
+
+    Raises:
+        UsageError: An argument is wrong, or the input is (`BadInputError`).
+        RefusedError: A partition would not align, or the run differs too much from the last (`HeldError`).
+        GraphquiltError: The run failed in another way, or was cancelled.
+    """
+    from graphquilt.embedding import carried_out, raise_unless_usable
+    from graphquilt.home import Home
+    from graphquilt.runs.submission import Request, new_run_id
+
+    if workers is not None and workers < 1:
+        raise UsageError(f"workers must be at least 1, found {workers}")
+    named = home or os.environ.get(_HOME_VARIABLE)
+    place = Home(named or _DEFAULT_HOME)
+    request = Request(
+        source=os.fspath(edges) if isinstance(edges, os.PathLike) else edges,
+        run_id=new_run_id() if run_id is None else run_id,
+        overrides=settings,
+        fresh=fresh or not named,
+        promote=promote,
+        deadline=place.config.deadline_seconds(deadline),
+    )
+    with carried_out(request, place, workers=workers, progress=progress) as outcome:
+        raise_unless_usable(outcome.record, place)
+        return open(named, outcome.record.id)
+
+
+def open(home: str | os.PathLike[str] | None = None, run: str | None = None) -> "Run":
+    """Open a run for reading. The reader stays on that run, whatever is published later, until it is closed.
+
+    Args:
+        home: Where runs are kept. The default is that of `embed`.
+        run: The run's ID. By default, the current one.
+    """
+    from graphquilt.reading.run import Run
+
+    return Run(home or os.environ.get(_HOME_VARIABLE) or _DEFAULT_HOME, run)

@@ -5,6 +5,7 @@ GraphquiltError                 exit code 1
 │   ├── BadInputError
 │   └── UnknownNodeError
 ├── RefusedError                exit code 3: a partition would not align
+│   └── HeldError               the run is complete, but a check kept it from becoming current
 ├── UnavailableError            a retry may succeed
 │   └── OutcomeUnknownError     a write may or may not have happened: read it back
 ├── UnreadableRecordError       a newer version wrote it
@@ -62,6 +63,10 @@ class UnknownNodeError(UsageError, LookupError):
 
 class RefusedError(GraphquiltError):
     exit_code = 3
+
+
+class HeldError(RefusedError):
+    """The run can be opened by its ID, and becomes current only if it is promoted."""
 
 
 class UnavailableError(GraphquiltError):

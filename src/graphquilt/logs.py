@@ -41,6 +41,25 @@ def configure(file: Path | None = None, **fields: object) -> None:
     logging.getLogger("graphquilt").setLevel(os.environ.get(LEVEL_VARIABLE, "INFO").upper())
 
 
+@contextmanager
+def diverted_to(file: Path) -> Iterator[None]:
+    """Send our own logs to the file inside the block. The rest of the caller's logging is left as it is."""
+    handler = logging.FileHandler(file)
+    handler.setFormatter(_JsonLines({}))
+    logger = logging.getLogger("graphquilt")
+    level = logger.level
+    logger.setLevel(os.environ.get(LEVEL_VARIABLE, "INFO").upper())
+    logger.addHandler(handler)
+    logger.propagate = False
+    try:
+        yield
+    finally:
+        logger.propagate = True
+        logger.removeHandler(handler)
+        logger.setLevel(level)
+        handler.close()
+
+
 class _JsonLines(logging.Formatter):
     def __init__(self, fields: Mapping[str, object]) -> None:
         super().__init__()

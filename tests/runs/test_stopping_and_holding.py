@@ -53,6 +53,7 @@ def test_cancel_needs_no_coordinator(cli):
 
 def test_a_run_that_misses_its_deadline_fails_and_can_be_resumed(cli, tmp_path):
     assert "such as 90s" in cli.run("a", "--deadline", "soon", expect=2)
+    cli.home.path.mkdir(exist_ok=True)
     (cli.home.path / "graphquilt.toml").write_text('deadline = "1s"')
     assert "deadline" in cli.run("a", expect=1, TOY_STITCH_AFTER=tmp_path / "never")
     cli.run("a", "--deadline", "6h")

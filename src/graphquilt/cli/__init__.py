@@ -3,6 +3,8 @@
 Each command imports its heavy libraries when it is called, so that the others start quickly.
 """
 
+import atexit
+import gc
 import os
 import sys
 from typing import Annotated
@@ -73,6 +75,7 @@ app.add_typer(cluster_commands.app, name="cluster")
 def main() -> None:
     # Otherwise importing NumPy starts a thread for each core, and each spins for a tenth of a second.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    atexit.register(gc.freeze)  # A last collection of the compiler's objects would take half a second.
     try:
         app(prog_name="graphquilt")
     except GraphquiltError as error:

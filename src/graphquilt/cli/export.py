@@ -30,7 +30,7 @@ def export(
     here: Annotated[bool, typer.Option("--here", help="Write from this machine, not the fleet.")] = False,
 ) -> None:
     """Write a run's vectors, biases and degrees as files."""
-    from graphquilt.cli.progress import say
+    from graphquilt.progress import say
 
     with graphquilt.open(home, run_id) as run:
         written = run.export(

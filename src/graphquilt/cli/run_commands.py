@@ -20,13 +20,6 @@ if TYPE_CHECKING:
 
 PROBLEMS_LISTED = 20
 
-_NOT_SUBMITTED = (
-    "interrupted while submitting run {run_id}. Unless `graphquilt runs` lists it, it will not start."
-)
-_STOPPED = "run {run_id} has stopped, and keeps its work. To resume it, repeat this with --run-id {run_id}"
-_GOES_ON = "run {run_id} goes on in the cluster. To follow it, use `graphquilt status --watch`"
-_HOW_TO_CANCEL = "\nTo end it: graphquilt cancel {run_id} --home {home}"
-
 RunArgument = Annotated[str, typer.Argument(metavar="RUN", help="The run's ID.")]
 
 
@@ -52,50 +45,29 @@ def run(
     csv_delimiter: input_options.CsvDelimiter = None,
 ) -> None:
     """Give every node of a graph a vector, and publish them."""
-    from graphquilt import logs
-    from graphquilt.cluster.task_processes.process_pool import ProcessPool
+    from graphquilt.embedding import carried_out
     from graphquilt.home import Home
+    from graphquilt.runs.submission import Request, new_run_id
 
     place = Home(home)
     csv = {"csv_ids": csv_ids, "csv_header": csv_header, "csv_delimiter": csv_delimiter}
     reading = input_options.input_settings(place.config.input, column, default, **csv)
-    exporting = checked_options(export, precision)
-    with ExitStack() as stack:
-        catalog, pool = stack.enter_context(closing(place.catalog())), None
-        if place.cluster is None:
-            # This starts first, so that the pipeline loads there while we take the snapshot here.
-            pool = stack.enter_context(closing(ProcessPool(place.path, "local")))
-            logs.configure(place.log_file)
-
-        from graphquilt.cli.progress import say, showing_progress
-        from graphquilt.runs.exporting.client import ExportClient
-        from graphquilt.runs.ledger import Ledger
-        from graphquilt.runs.submission import Request, Submitter, new_run_id
-
-        flags = {"partitions": partitions, "seed": seed, "max_alignment_error": max_alignment_error}
-        given = {name: value for name, value in flags.items() if value is not None}
-        run_id, seconds = new_run_id() if run_id is None else run_id, place.config.deadline_seconds(deadline)
-        request = Request(graph, run_id, given, fresh, promote=not no_promote, deadline=seconds)
-        ledger, blobs = Ledger(catalog), stack.enter_context(closing(place.blobs()))
-        submitter = Submitter(ledger, blobs, place.config.model_copy(update={"input": reading}), say)
-        exports = ExportClient(ledger, blobs, say, has_fleet=pool is None)
-        with _on_ctrl_c(_NOT_SUBMITTED.format(run_id=run_id)):
-            record = stack.enter_context(submitter.submitted(request))
-            exported = exports.request_with(record, exporting)
-        fate = (_STOPPED if pool else _GOES_ON) + _HOW_TO_CANCEL
-        stack.enter_context(_on_ctrl_c(fate.format(run_id=run_id, home=home)))
-        with showing_progress(ledger, record):
-            if pool:
-                from graphquilt.cluster.embedded import Embedded, default_workers
-
-                slots = workers or default_workers(record)
-                Embedded(place, ledger, blobs, pool).carry_out(record, slots, say)
-            record = submitter.wait(record.id)
-        _announce(record, home)
-        if exported:
-            announce(exports.wait(exported), is_published=record.state == "published")
-    if record.exit_code:
-        raise typer.Exit(record.exit_code)
+    place.config = place.config.model_copy(update={"input": reading})
+    flags = {"partitions": partitions, "seed": seed, "max_alignment_error": max_alignment_error}
+    request = Request(
+        source=graph,
+        run_id=new_run_id() if run_id is None else run_id,
+        overrides={name: value for name, value in flags.items() if value is not None},
+        fresh=fresh,
+        promote=not no_promote,
+        deadline=place.config.deadline_seconds(deadline),
+    )
+    with carried_out(request, place, workers=workers, export=checked_options(export, precision)) as outcome:
+        _announce(outcome.record, home)
+        if exported := outcome.wait_for_export():
+            announce(exported, is_published=outcome.record.state == "published")
+    if outcome.record.exit_code:
+        raise typer.Exit(outcome.record.exit_code)
 
 
 def status(
@@ -106,6 +78,7 @@ def status(
 ) -> None:
     """Show how a run stands, by stage."""
     from graphquilt.cli import progress
+    from graphquilt.progress import showing_progress
     from graphquilt.runs.status import chosen_run, status
 
     with _ledger(home) as ledger:
@@ -113,7 +86,7 @@ def status(
             under_way = [] if run_id else ledger.queue()
             record = under_way[0] if under_way else chosen_run(ledger, run_id)
             run_id = record.id
-            with progress.showing_progress(ledger, record) as watcher:
+            with showing_progress(ledger, record) as watcher:
                 watcher.join()
         found = status(ledger, run_id)
     if as_json:
@@ -168,8 +141,8 @@ def cancel(run_id: RunArgument, home: HomeOption) -> None:
 
 def promote(run_id: RunArgument, home: HomeOption) -> None:
     """Make a held run the current one, atomically, and export it if `run` was given --export."""
-    from graphquilt.cli.progress import say
     from graphquilt.home import Home
+    from graphquilt.progress import say
     from graphquilt.runs.exporting.client import ExportClient
 
     with _ledger(home) as ledger, closing(Home(home).blobs()) as blobs, ExitStack() as stack:
@@ -200,8 +173,8 @@ def rollback(
 
 def verify(home: HomeOption, run_id: RunOption = None) -> None:
     """Read every copy of a run's blobs. Exits 0 only if all are sound."""
-    from graphquilt.cli.progress import say
     from graphquilt.home import Home
+    from graphquilt.progress import say
     from graphquilt.runs.maintenance import copies
     from graphquilt.runs.status import chosen_run
 
@@ -228,15 +201,6 @@ def _ledger(path: Path) -> "Iterator[Ledger]":
 
     with closing(Home(path).existing_catalog()) as catalog:
         yield Ledger(catalog)
-
-
-@contextmanager
-def _on_ctrl_c(message: str) -> Iterator[None]:
-    try:
-        yield
-    except KeyboardInterrupt:
-        typer.echo(f"\n{message}", err=True)
-        raise
 
 
 def _announce(record: "RunRecord", home: Path) -> None:

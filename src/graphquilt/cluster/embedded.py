@@ -3,7 +3,6 @@ opened.
 """
 
 import asyncio
-import gc
 import os
 import time
 from collections.abc import Callable
@@ -15,6 +14,7 @@ from graphquilt.cluster import election
 from graphquilt.cluster.dask_engine.engine import DaskEngine, dask_engine
 from graphquilt.cluster.dask_engine.task_worker import working_for
 from graphquilt.cluster.task_processes.process_pool import ProcessPool
+from graphquilt.event_loops import run_to_end
 from graphquilt.home import Home
 from graphquilt.runs.execution.catalog_writer import DeposedError
 from graphquilt.runs.execution.driver import Driver
@@ -47,7 +47,6 @@ class Embedded:
 
         Processes that share a home take turns, by the same election that a cluster uses.
         """
-        gc.freeze()  # The libraries' objects would make every full collection, and the exit, slow.
         told, exports = False, ExportClient(self._ledger, self._blobs, say, has_fleet=False)
         while self._ledger.run(run.id).state == "running" or exports.due():
             term = election.campaign(
@@ -61,7 +60,7 @@ class Embedded:
                 continue
             try:
                 if self._ledger.run(run.id).state == "running":
-                    asyncio.run(self._drive(run, term, workers))
+                    run_to_end(self._drive(run, term, workers))
                 retention.fail_abandoned(self._ledger, term.fence)
                 exports.end_due()
                 retention.clean_up(self._ledger, self._blobs, term.fence, self._home.config.keep_runs)

@@ -1,0 +1,92 @@
+"""Making a run from start to end. `graphquilt.embed` and `graphquilt run` are two doors to `carried_out`."""
+
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager
+from typing import Final, NamedTuple
+
+from graphquilt import logs
+from graphquilt.cluster.embedded import Embedded, default_workers
+from graphquilt.cluster.task_processes.process_pool import ProcessPool
+from graphquilt.errors import BadInputError, GraphquiltError, HeldError, RefusedError
+from graphquilt.export.options import ExportOptions
+from graphquilt.home import Home
+from graphquilt.progress import say, showing_progress
+from graphquilt.runs.exporting.client import ExportClient
+from graphquilt.runs.exporting.records import ExportRecord
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.pipeline_loader import load_pipeline
+from graphquilt.runs.records import RunRecord
+from graphquilt.runs.submission import Request, Submitter
+
+_NOT_SUBMITTED: Final = (
+    "interrupted while submitting run {run_id}. Unless `graphquilt runs` lists it, it will not start."
+)
+_STOPPED: Final = (
+    "run {run_id} has stopped, and keeps its work. To resume it, repeat this with --run-id {run_id}"
+)
+_GOES_ON: Final = "run {run_id} goes on in the cluster. To follow it, use `graphquilt status --watch`"
+_HOW_TO_CANCEL: Final = "\nTo end it: graphquilt cancel {run_id} --home {home}"
+
+
+class Outcome(NamedTuple):
+    record: RunRecord
+    wait_for_export: Callable[[], ExportRecord | None]
+
+
+@contextmanager
+def carried_out(
+    request: Request,
+    home: Home,
+    *,
+    workers: int | None = None,
+    export: ExportOptions | None = None,
+    progress: bool = True,
+) -> Iterator[Outcome]:
+    """Submit the run, do its work unless a cluster does, and yield once it has ended, in whatever state.
+
+    Retention spares the run inside the block.
+    """
+    with ExitStack() as stack:
+        ledger = Ledger(stack.enter_context(closing(home.catalog())))
+        blobs = stack.enter_context(closing(home.blobs()))
+        # The pool starts first, so that the pipeline loads there and here at the same time.
+        pool = None if home.cluster else stack.enter_context(closing(ProcessPool(home.path, "local")))
+        load_pipeline()
+        if home.log_file:
+            stack.enter_context(logs.diverted_to(home.log_file))
+
+        submitter = Submitter(ledger, blobs, home.config, say)
+        exports = ExportClient(ledger, blobs, say, has_fleet=pool is None)
+        with _on_ctrl_c(_NOT_SUBMITTED.format(run_id=request.run_id)):
+            record = stack.enter_context(submitter.submitted(request))
+            exported = exports.request_with(record, export)
+
+        fate = (_STOPPED if pool else _GOES_ON) + _HOW_TO_CANCEL
+        stack.enter_context(_on_ctrl_c(fate.format(run_id=record.id, home=home.path)))
+        with showing_progress(ledger, record) if progress else ExitStack():
+            if pool:
+                Embedded(home, ledger, blobs, pool).carry_out(record, workers or default_workers(record), say)
+            record = submitter.wait(record.id)
+        yield Outcome(record, wait_for_export=lambda: exports.wait(exported) if exported else None)
+
+
+def raise_unless_usable(record: RunRecord, home: Home) -> None:
+    """Raise the error that has the run's exit code, unless that is zero."""
+    if record.exit_code == 0:
+        return
+    if record.state == "held":
+        raise HeldError(
+            f"run {record.id} was {record.reason}. To make it current: graphquilt promote {record.id} "
+            f"--home {home.path}. If this is another graph, pass fresh=True"
+        )
+    errors = {error.exit_code: error for error in (BadInputError, RefusedError)}
+    raise errors.get(record.exit_code, GraphquiltError)(f"run {record.id} {record.state}: {record.reason}")
+
+
+@contextmanager
+def _on_ctrl_c(message: str) -> Iterator[None]:
+    try:
+        yield
+    except KeyboardInterrupt:
+        say(f"\n{message}")
+        raise
