@@ -75,9 +75,7 @@ def cosine_of_returning_nodes(before: Published, after: Published) -> float:
 
 
 def _figures(done: Run) -> Figures:
-    facts = RunFacts.model_validate(done.results["write_manifest"][0].facts)
-    assert facts.census is not None
-    return Figures(facts.edges, facts.census.nodes, facts.census.edges, facts.drift, facts.holdout)
+    return Figures.of(RunFacts.model_validate(done.results["write_manifest"][0].facts))
 
 
 def _own_recall(done: Run) -> float:

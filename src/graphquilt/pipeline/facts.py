@@ -1,5 +1,7 @@
 """What the pipeline tells the coordinator about a run. The catalog keeps these, so old ones must parse."""
 
+import math
+
 from pydantic import Field
 
 from graphquilt.dataflow.tasks import Facts
@@ -20,6 +22,20 @@ class PartitionFacts(Facts):
     """The alignment error of each attempt so far: trained, retrained, re-cut."""
 
 
+class DistinctEdges(Frozen):
+    """The graph's edges without their repeats, as estimated from a sample of them."""
+
+    by_relation: dict[str, int]
+    sampled_share: float
+    sketch: str
+    """A MinHash, in hexadecimal. Two nights' bytes agree as often as an edge of either is an edge of both."""
+
+    def error(self, relation: str) -> float:
+        """The standard error of a relation's count. An empty sample is no surer than a sample of one."""
+        sampled = max(self.by_relation[relation] * self.sampled_share, 1)
+        return math.sqrt(sampled * (1 - self.sampled_share)) / self.sampled_share
+
+
 class Census(Facts):
     """The facts of the step "census": how large the graph is, known long before any training."""
 
@@ -27,6 +43,9 @@ class Census(Facts):
     """By type."""
     edges: dict[str, int]
     """By relation. Self-loops and edges of weight zero do not count, since they teach nothing."""
+    connected: dict[str, dict[str, int]] = Field(default_factory=dict)
+    """For each of the largest relations, and by type, the nodes that have an edge of that relation."""
+    distinct: DistinctEdges | None = None
 
 
 class Recall(Frozen):
@@ -75,6 +94,8 @@ class RunFacts(Facts):
     digest: str
     drift: float | None
     """1 - the mean cosine between a node's vector and last night's, if the run continues one."""
+    drift_by_type: dict[str, float] = Field(default_factory=dict)
+    """The same, for each type that had enough nodes on both nights to tell."""
     census: Census | None = None
     holdout: Holdout | None = None
     """This and the census are None for runs that were published before there was one."""

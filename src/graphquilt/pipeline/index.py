@@ -27,6 +27,8 @@ from graphquilt.pipeline.route import Replies, RoutedArcs
 from graphquilt.pipeline.wanted import ShardNodes, Wanted, number_rows
 from graphquilt.settings import Frozen
 
+_SURVEYED_RELATIONS = 32
+"""The census counts the nodes of only so many relations by type, so that it fits in the catalog."""
 _CACHED_KEYS = 4096
 """The hash table for so many keys stays in the cache."""
 _MOST_NEW_NODES = 0.1
@@ -36,6 +38,8 @@ _LEAST_LIKENESS = 0.5
 
 class NodeCounts(Frozen):
     by_type_code: list[int]
+    connected: dict[str, dict[str, int]]
+    """As in the `Census`."""
     changes: Changes
 
 
@@ -77,14 +81,16 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
     ranks = take(inverse(order), node_of_key)
     replies = Replies(take(local, ranks), take(spared[order] > 0, ranks), take(history.stale, ranks))
     by_type = np.bincount(keys.types, minlength=len(labels.types)).tolist()
+    by_relation = by_relation.take(order)
+    connected = _count_connected(keys.types, by_relation, labels)
     return Numbered(
         keys=keys,
         nodes=Nodes(handles.in_shard(local, task.index, shards)),
-        degrees=by_relation.take(order),
+        degrees=by_relation,
         signed=Signed(signed),
         history=history,
         replies=Shuffle(replies, sent.bounds),
-        counts=NodeCounts(by_type_code=by_type, changes=changes),
+        counts=NodeCounts(by_type_code=by_type, connected=connected, changes=changes),
         size=ShardSize(nodes=len(keys), landmarks=int(chosen.sum())),
     )
 
@@ -112,6 +118,18 @@ def _add_degrees(sent: Shuffle[SplitKeys], codes: LabelCodes, node_of_key: I32, 
     return Degrees.count(node_of_key.repeat(counts)[None], relations, sent.rows.edge_counts, nodes)
 
 
+def _count_connected(types: I32, degrees: Degrees, labels: Labels) -> dict[str, dict[str, int]]:
+    """A broken join leaves the listed nodes and the rows as they were, but few of the nodes have edges."""
+    relations = labels.relations_with_edges
+    largest = sorted(relations, key=lambda name: -labels.relations[name].count)[:_SURVEYED_RELATIONS]
+    type_of_entry = types.repeat(degrees.relation_counts)
+    connected = {}
+    for name in largest:
+        counts = np.bincount(type_of_entry[degrees.relations == relations.index(name)]).tolist()
+        connected[name] = {kind: count for kind, count in zip(labels.types, counts, strict=False) if count}
+    return connected
+
+
 @step("index", per="run")
 def census(task: Task, labels: Labels, counts: NodeCounts) -> Census | Replan:
     """Report the size of the graph, so that the coordinator knows early if tonight's looks wrong.
@@ -127,7 +145,12 @@ def census(task: Task, labels: Labels, counts: NodeCounts) -> Census | Replan:
         return Replan(counted, f"its {counted.nodes:,} nodes need {tasks} to keep to task_memory_gib")
     if task.spec.is_brief and (reason := _reason_for_a_full_night(task, counts.changes)):
         return Replan(task.spec.model_copy(update={"continuation": "full"}), reason)
-    return Census(nodes=nodes, edges={name: edges.count for name, edges in labels.relations.items()})
+    return Census(
+        nodes=nodes,
+        edges={name: edges.count for name, edges in labels.relations.items()},
+        connected=counts.connected,
+        distinct=labels.distinct,
+    )
 
 
 def _reason_for_a_full_night(task: Task, changes: Changes) -> str | None:

@@ -17,6 +17,8 @@ from graphquilt.kernels.randomness import derive
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.signatures import Signatures, sign
 from graphquilt.method.weights import Moments, moments
+from graphquilt.pipeline.distinct import Fingerprints, count_distinct, sample_fingerprints
+from graphquilt.pipeline.facts import DistinctEdges
 from graphquilt.pipeline.holdout import EdgeSample, sample_edges
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import Frozen, RunSettings
@@ -40,6 +42,7 @@ class SplitLabels(Frozen):
 
     types: list[TypeUse]
     relations: dict[str, Moments]
+    fingerprints: Fingerprints
 
 
 class SplitKeys(Keys):
@@ -101,7 +104,11 @@ def parse(task: Task) -> Parsed:
         signatures=sign(pairs, hashes, seeds, relations, weights, len(keys)),
     )
     return Parsed(
-        labels=SplitLabels(types=types, relations=dict(zip(relation_names, sums, strict=True))),
+        labels=SplitLabels(
+            types=types,
+            relations=dict(zip(relation_names, sums, strict=True)),
+            fingerprints=sample_fingerprints(task.spec, hashes, relations, relation_names),
+        ),
         keys=Shuffle(sent, bounds),
         edges=kept,
         sample=sample,
@@ -120,6 +127,7 @@ class Labels(Frozen):
     types: dict[str, bool]
     """For each type, whether its ids are strings."""
     relations: dict[str, Moments]
+    distinct: DistinctEdges
 
     @property
     def relations_with_edges(self) -> list[str]:
@@ -153,7 +161,11 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
         for name, sums in split.relations.items():
             edges[name] += sums
     _check_count("relations", len(edges), MOST_RELATIONS)
-    labels = Labels(types={use.name: use.textual for use in types}, relations=dict(sorted(edges.items())))
+    labels = Labels(
+        types={use.name: use.textual for use in types},
+        relations=dict(sorted(edges.items())),
+        distinct=count_distinct(task.spec, [split.fingerprints for split in splits]),
+    )
     codes = LabelCodes(
         *_codes(labels.types, [[use.name for use in split.types] for split in splits]),
         *_codes(labels.relations_with_edges, [list(split.relations) for split in splits]),

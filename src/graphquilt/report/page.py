@@ -75,8 +75,10 @@ def _compare(ledger: Ledger, run: RunRecord) -> _Comparison | None:
         return None
     ours, theirs = promotion.comparison(ledger, run, other.record)
     counts = [_Count("rows of edges", theirs.edge_rows, ours.edge_rows)]
-    for unit, before, now in (("nodes", theirs.nodes, ours.nodes), ("edges", theirs.edges, ours.edges)):
-        if before is not None and now is not None:
+    if theirs.census and ours.census:
+        nodes = ("nodes", theirs.census.nodes, ours.census.nodes)
+        edges = ("edges", theirs.census.edges, ours.census.edges)
+        for unit, before, now in (nodes, edges):
             names = sorted({*before, *now})
             counts += [_Count(f"{name} {unit}", before.get(name, 0), now.get(name, 0)) for name in names]
     return _Comparison(other.record.id, counts, theirs.holdout)

@@ -2,15 +2,15 @@
 
 Each check takes the figures of both runs, and yields a sentence for each one that is out of bounds. It passes
 over figures that are not known yet, so the same checks serve while a run is under way and when it ends.
-To add a check, add its figure to `Figures`, its limit to `CheckSettings`, and its function to `_CHECKS`.
 """
 
 import math
-from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
-from typing import Final, NamedTuple
+import operator
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Final, Self
 
-from graphquilt.pipeline.facts import Recall
+from graphquilt.pipeline.facts import Census, Recall, RunFacts
 from graphquilt.settings import CheckSettings
 
 _LONGEST_NAME: Final = 60
@@ -18,6 +18,8 @@ _STANDARD_ERRORS: Final = 3
 """With unrelated samples, noise alone makes a larger fall on one night in 700. Most nights share theirs."""
 _FEWEST_SCORED_EDGES: Final = 100
 """With fewer, the standard error is itself too uncertain to go by."""
+_CLEARLY_MORE_SHARED: Final = 0.05
+"""Sound nights share more edges with last night than with any other, so only noise could cross this."""
 
 
 @dataclass(frozen=True)
@@ -25,39 +27,80 @@ class Figures:
     """What is known of a run so far."""
 
     edge_rows: int
-    nodes: Mapping[str, int] | None = None
-    """By type."""
-    edges: Mapping[str, int] | None = None
-    """By relation."""
-    drift: float | None = None
+    census: Census | None = None
     holdout: Recall | None = None
-    continued_no_node: bool = False
-    """It was to continue a run, and found none of its own nodes there."""
-    started_afresh: bool = False
-    """It was to continue a run, and a replan made it start from nothing."""
-    other_lineage: bool = False
-    """It continues neither the run that it would replace nor a relative of it, so its drift says nothing."""
+    drift: float | None = None
+    drift_by_type: Mapping[str, float] = field(default_factory=dict)
+    unrelated: str | None = None
+    """Why its vectors have nothing to do with those that they would replace, whatever its drift."""
+
+    @classmethod
+    def of(cls, facts: RunFacts) -> Self:
+        return cls(facts.edges, facts.census, facts.holdout, facts.drift, facts.drift_by_type)
 
 
-def concerns(tonight: Figures, last_night: Figures, limits: CheckSettings) -> list[str]:
-    return [concern for check in _CHECKS for concern in check(tonight, last_night, limits)]
+def concerns(
+    tonight: Figures, last_night: Figures, limits: CheckSettings, earlier_nights: Sequence[Figures] = ()
+) -> list[str]:
+    """A change from last night is no concern if it is a return to how one of the `earlier_nights` was.
+
+    Last night may have been the bad one, and it must not hold the good nights after it.
+    """
+    changes = _changes(tonight, last_night, limits)
+    drift = list(_drift(tonight, limits))
+    for earlier in earlier_nights:
+        if _changes(tonight, earlier, limits) or _changes(earlier, tonight, limits):
+            continue
+        changes = []
+        # Permuted ids change no count, so only the edges themselves can tell which night is the odd one.
+        if _shared_edges(tonight, earlier) > _shared_edges(tonight, last_night) + _CLEARLY_MORE_SHARED:
+            drift = []
+    return changes + drift
 
 
-def _fewer_nodes(tonight: Figures, last_night: Figures, limits: CheckSettings) -> Iterator[str]:
-    if tonight.nodes is not None and last_night.nodes is not None:
-        for name, before in last_night.nodes.items():
-            what = f"nodes of type {name[:_LONGEST_NAME]!r}"
-            yield from _shrinkage(what, before, tonight.nodes.get(name, 0), limits)
+def _changes(tonight: Figures, before: Figures, limits: CheckSettings) -> list[str]:
+    if tonight.census and before.census:
+        found = [
+            *_fewer(tonight.census, before.census, limits),
+            *_repeats(tonight.census, before.census, limits),
+        ]
+    else:  # The rows are known from the snapshot, so they give the first warning.
+        found = [*_shrinkage("rows of edges", before.edge_rows, tonight.edge_rows, limits)]
+    if tonight.holdout and before.holdout:
+        found += _other_recall(tonight.holdout, before.holdout, limits)
+    return found
 
 
-def _fewer_edges(tonight: Figures, last_night: Figures, limits: CheckSettings) -> Iterator[str]:
-    """The total is known from the snapshot, so it gives the first warning."""
-    if tonight.edges is None or last_night.edges is None:
-        yield from _shrinkage("rows of edges", last_night.edge_rows, tonight.edge_rows, limits)
+def _fewer(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[str]:
+    for kind, count in before.nodes.items():
+        yield from _shrinkage(f"nodes of type {_quoted(kind)}", count, tonight.nodes.get(kind, 0), limits)
+    for relation, count in before.edges.items():
+        what = f"edges of relation {_quoted(relation)}"
+        yield from _shrinkage(what, count, tonight.edges.get(relation, 0), limits)
+    for relation, by_type in tonight.connected.items():
+        for kind, count in before.connected.get(relation, {}).items():
+            what = f"nodes of type {_quoted(kind)} with edges of relation {_quoted(relation)}"
+            yield from _shrinkage(what, count, by_type.get(kind, 0), limits)
+
+
+def _repeats(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[str]:
+    """Whether a relation has far fewer distinct edges than so many rows would have had before."""
+    if tonight.distinct is None or before.distinct is None:
         return
-    for name, before in last_night.edges.items():
-        what = f"edges of relation {name[:_LONGEST_NAME]!r}"
-        yield from _shrinkage(what, before, tonight.edges.get(name, 0), limits)
+    for relation, rows in tonight.edges.items():
+        if not rows or not (rows_before := before.edges.get(relation)):
+            continue
+        growth = rows / rows_before
+        found = tonight.distinct.by_relation[relation]
+        expected = growth * before.distinct.by_relation[relation]
+        noise = math.hypot(tonight.distinct.error(relation), growth * before.distinct.error(relation))
+        if expected - found > max(
+            limits.max_shrink * expected, limits.ignored_loss, _STANDARD_ERRORS * noise
+        ):
+            yield (
+                f"the rows of relation {_quoted(relation)} repeat each other: "
+                f"the distinct ones fell from {expected / rows:.0%} to {found / rows:.0%}"
+            )
 
 
 def _shrinkage(what: str, before: int, after: int, limits: CheckSettings) -> Iterator[str]:
@@ -71,40 +114,51 @@ def _shrinkage(what: str, before: int, after: int, limits: CheckSettings) -> Ite
         yield f"{what} fell by {lost / before:.1%}, from {before:,} to {after:,} ({allowed})"
 
 
-def _drift(tonight: Figures, _: Figures, limits: CheckSettings) -> Iterator[str]:
-    """Unrelated vectors have a drift of 1, so that is what a graph of wholly new nodes counts as."""
-    if tonight.other_lineage and limits.max_drift < 1:
-        yield "it does not follow on from that run, so their vectors are unrelated"
-    elif tonight.started_afresh and limits.max_drift < 1:
-        yield "it could not continue the previous run, so its vectors are unrelated to that run's"
-    elif tonight.continued_no_node and limits.max_drift < 1:
-        yield "it has no node in common with the run that it continues"
-    elif tonight.drift is not None and tonight.drift > limits.max_drift:
-        yield f"the vectors drifted by {tonight.drift:.3f} ({limits.max_drift:g} is allowed)"
-
-
-def _lower_recall(tonight: Figures, last_night: Figures, limits: CheckSettings) -> Iterator[str]:
-    """The fall must be both large enough to matter and too large to be sampling noise."""
-    if not (now := _recall(tonight)) or not (before := _recall(last_night)):
+def _other_recall(tonight: Recall, before: Recall, limits: CheckSettings) -> Iterator[str]:
+    """A change must be both large enough to matter and too large to be sampling noise."""
+    if min(tonight.edges, before.edges) < _FEWEST_SCORED_EDGES:
         return
-    noise = _STANDARD_ERRORS * math.hypot(now.error, before.error)
-    if before.value - now.value > (allowed := max(limits.max_recall_loss * before.value, noise)):
+    now = tonight.recall or 0
+    then = before.recall or 0
+    noise = _STANDARD_ERRORS * math.hypot(tonight.standard_error or 0, before.standard_error or 0)
+    if then - now > (allowed := max(limits.max_recall_loss * then, noise)):
         yield (
-            f"recall on held-out edges fell from {before.value:.3f} to {now.value:.3f} "
+            f"recall on held-out edges fell from {then:.3f} to {now:.3f} "
             f"(a fall of {allowed:.3f} is allowed)"
         )
 
-
-class _Measurement(NamedTuple):
-    value: float
-    error: float
-
-
-def _recall(figures: Figures) -> _Measurement | None:
-    scored = figures.holdout
-    if scored is None or scored.edges < _FEWEST_SCORED_EDGES:
-        return None
-    return _Measurement(scored.recall or 0, scored.standard_error or 0)
+    # A broken join sends many edges to one id. Those are easy to guess, so it makes recall rise.
+    now = tonight.popular_recall or 0
+    then = before.popular_recall or 0
+    noise = _STANDARD_ERRORS * math.sqrt(now * (1 - now) / tonight.edges + then * (1 - then) / before.edges)
+    if now - then > (allowed := max(limits.max_popular_gain, noise)):
+        yield (
+            f"many more edges lead to the same few nodes: recall by popularity alone rose from {then:.3f} "
+            f"to {now:.3f} (a rise of {allowed:.3f} is allowed)"
+        )
 
 
-_CHECKS: Final = (_fewer_nodes, _fewer_edges, _drift, _lower_recall)
+def _drift(tonight: Figures, limits: CheckSettings) -> Iterator[str]:
+    """Unrelated vectors have a drift of 1, so that is what they count as."""
+    allowed = f"({limits.max_drift:g} is allowed)"
+    if tonight.unrelated and limits.max_drift < 1:
+        yield tonight.unrelated
+    elif tonight.drift is not None and tonight.drift > limits.max_drift:
+        yield f"the vectors drifted by {tonight.drift:.3f} {allowed}"
+    else:
+        for kind, drift in tonight.drift_by_type.items():
+            if drift > limits.max_drift:
+                yield f"the vectors of type {_quoted(kind)} drifted by {drift:.3f} {allowed}"
+
+
+def _shared_edges(one: Figures, other: Figures) -> float:
+    """The distinct edges that both nights have, as a share of those that either has. It is 0 if unknown."""
+    if not (one.census and one.census.distinct and other.census and other.census.distinct):
+        return 0
+    ours = bytes.fromhex(one.census.distinct.sketch)
+    theirs = bytes.fromhex(other.census.distinct.sketch)
+    return float(sum(map(operator.eq, ours, theirs)) / len(ours))
+
+
+def _quoted(name: str) -> str:
+    return repr(name[:_LONGEST_NAME])

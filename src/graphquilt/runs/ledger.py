@@ -3,6 +3,7 @@
 runs/ID                        the RunRecord
 current                        the ID of the run that readers get
 succession                     the IDs of the runs that were current in turn, less those rolled back
+nights/ID                      the RunFacts of each of the last of those, which outlast their runs
 order                          how many snapshots were ever begun
 rollback                       what `order` was at the last rollback
 past/ID                        a PastRun, from when the ID is first submitted
@@ -31,6 +32,7 @@ from typing import Any, Final, NamedTuple
 from pydantic import TypeAdapter, ValidationError
 
 from graphquilt.errors import UnreadableRecordError, UsageError
+from graphquilt.pipeline.facts import RunFacts
 from graphquilt.runs import receipt_batches
 from graphquilt.runs.receipt_batches import lasting_prefix, scratch_prefix
 from graphquilt.runs.records import (
@@ -57,6 +59,8 @@ PREFERRED: Final = "preferred"
 FAILING: Final = "failing"
 SCRUB: Final = "scrub"
 SUCCESSION_LENGTH: Final = 100
+NIGHTS_REMEMBERED: Final = 8
+"""The current run and a week before it."""
 FORGOTTEN: Final = "~"
 """A run whose ID has been freed waits for retention under an ID that contains this character."""
 HISTORY_ENTRIES: Final = TypeAdapter(list[HistoryEntry])
@@ -93,6 +97,10 @@ def progress_key(run: RunRecord) -> str:
 
 def history_prefix(run: RunRecord) -> str:
     return f"history/{run.space}/"
+
+
+def _night_key(run_id: str) -> str:
+    return f"nights/{run_id}"
 
 
 def _rejected_key(run: RunRecord) -> str:
@@ -180,6 +188,12 @@ class Ledger:
         raise UsageError(
             "no run that was current before this one is left; `graphquilt runs` lists the others"
         )
+
+    def earlier_nights(self) -> list[RunFacts]:
+        """The facts of the runs that were current in the week before the current one."""
+        nights = self.catalog.scan(_night_key(""))
+        keys = map(_night_key, self.succession()[-NIGHTS_REMEMBERED:-1])
+        return [RunFacts.model_validate_json(nights[key].value) for key in keys if key in nights]
 
     def last_rollback(self) -> int:
         """How many runs had been begun at the last rollback."""
@@ -291,6 +305,10 @@ class Ledger:
             succession = _ending_with(self.succession(), record.id)[-SUCCESSION_LENGTH:]
             put |= {CURRENT: record.id.encode(), SUCCESSION: " ".join(succession).encode()}
             delete.append(_rejected_key(record))
+            if record.facts:
+                put[_night_key(record.id)] = record.facts.model_dump_json().encode()
+            remembered = set(map(_night_key, succession[-NIGHTS_REMEMBERED:]))
+            delete += self.catalog.scan(_night_key("")).keys() - remembered
         if record.state == "running":
             put[queue_key(record.id)] = b"1"
         else:

@@ -19,7 +19,9 @@ def concerns(ledger: Ledger, run: RunRecord, current: RunRecord | None) -> tuple
         return ()
     found = list(_out_of_order(ledger, run, current))
     if not run.terms.fresh:
-        found += checks.concerns(*comparison(ledger, run, current), run.terms.checks)
+        tonight, last_night = comparison(ledger, run, current)
+        earlier_nights = [checks.Figures.of(facts) for facts in ledger.earlier_nights()]
+        found += checks.concerns(tonight, last_night, run.terms.checks, earlier_nights)
     if len(found) > _CONCERNS_KEPT:
         found[_CONCERNS_KEPT:] = [f"and {len(found) - _CONCERNS_KEPT:,} more"]
     return tuple(found)
@@ -33,11 +35,7 @@ def reason_to_hold(run: RunRecord, current: RunRecord | None, concerns: Sequence
 
 def comparison(ledger: Ledger, run: RunRecord, other: RunRecord) -> tuple[checks.Figures, checks.Figures]:
     """The figures of `run` and of `other`, in that order."""
-    theirs = _figures(other, census(ledger, other))
-    if theirs.nodes is None and other.id == run.continues:
-        theirs = replace(theirs, nodes=run.continued_nodes)
-    ours = _figures(run, census(ledger, run))
-    return replace(ours, other_lineage=not run.shares_lineage_with(other)), theirs
+    return replace(_figures(ledger, run), unrelated=_why_unrelated(run, other)), _figures(ledger, other)
 
 
 def census(ledger: Ledger, run: RunRecord) -> Census | None:
@@ -48,17 +46,20 @@ def census(ledger: Ledger, run: RunRecord) -> Census | None:
     return Census.model_validate(receipts[0].result.facts, extra="ignore") if receipts else None
 
 
-def _figures(run: RunRecord, census: Census | None) -> checks.Figures:
-    facts = run.facts
-    return checks.Figures(
-        edge_rows=run.spec.snapshot.edge_rows,
-        nodes=census.nodes if census else None,
-        edges=census.edges if census else None,
-        drift=facts.drift if facts else None,
-        holdout=facts.holdout if facts else None,
-        continued_no_node=bool(facts and run.continues and facts.drift is None),
-        started_afresh=run.continues != run.builds_on,
-    )
+def _figures(ledger: Ledger, run: RunRecord) -> checks.Figures:
+    if run.facts:
+        return checks.Figures.of(run.facts)
+    return checks.Figures(run.spec.snapshot.edge_rows, census(ledger, run))
+
+
+def _why_unrelated(run: RunRecord, other: RunRecord) -> str | None:
+    if not run.shares_lineage_with(other):
+        return "it does not follow on from that run, so their vectors are unrelated"
+    if run.builds_on is None:
+        return "it could not continue the previous run, so its vectors are unrelated to that run's"
+    if run.facts and run.facts.drift is None:
+        return "it has no node in common with the run that it continues"
+    return None
 
 
 def _out_of_order(ledger: Ledger, run: RunRecord, current: RunRecord) -> Iterator[str]:

@@ -152,11 +152,9 @@ class RunRecord(Frozen):
     """Says why it was started again, each time that it was."""
     partitions: int
     continues: str | None = None
-    """The ID of the run that it was submitted to continue. It stays if a replan drops `spec.previous`."""
+    """The ID of the run that it was submitted to continue. It stays if a replan starts from nothing."""
     continued_lineage: str | None = None
     """That run's `lineage`."""
-    continued_nodes: dict[str, int] | None = None
-    """That run's nodes by type, from its manifest, if it is too old to have a census."""
     snapshot_cost: Cost
     terms: Terms = Terms()
 
@@ -184,7 +182,7 @@ class RunRecord(Frozen):
     @property
     def builds_on(self) -> str | None:
         """The ID of the run whose vectors this one really starts from."""
-        return self.continues if self.spec.previous else None
+        return self.continues if self.spec.continues else None
 
     @property
     def lineage(self) -> str:

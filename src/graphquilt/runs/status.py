@@ -59,6 +59,7 @@ class RunStatus(Frozen):
     edges: int
     digest: str | None
     drift: float | None
+    drift_by_type: dict[str, float]
     holdout: Holdout | None
     source: str
     continues: str | None
@@ -102,6 +103,7 @@ def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
         edges=facts.edges if facts else run.spec.snapshot.edge_rows,
         digest=facts.digest if facts else None,
         drift=facts.drift if facts else None,
+        drift_by_type=facts.drift_by_type if facts else {},
         holdout=facts.holdout if facts else None,
         source=run.spec.snapshot.source,
         continues=run.builds_on,

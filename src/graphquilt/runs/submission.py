@@ -188,7 +188,6 @@ class Submitter:
             partitions=pipeline.layout(spec).partitions,
             continues=previous.record.id if previous else None,
             continued_lineage=previous.record.lineage if previous else None,
-            continued_nodes=self._nodes_without_census(previous.record) if previous else None,
             snapshot_cost=cost,
             terms=Terms(
                 fresh=request.fresh,
@@ -200,13 +199,6 @@ class Submitter:
         put = {run_key(record.id): record.model_dump_json().encode(), queue_key(record.id): b"1"}
         put[clock_key(record)] = b"%f" % (time.monotonic() - self._began)
         catalog.commit(expect=expect, put=put)
-
-    def _nodes_without_census(self, run: RunRecord) -> dict[str, int] | None:
-        if run.manifest is None or (run.facts and run.facts.census):
-            return None
-        from graphquilt.pipeline.published import Manifest  # It loads the compiler, which is slow.
-
-        return {kind.name: kind.nodes for kind in Manifest.read(self._blobs, run.manifest).types}
 
     def _rejoin(self, request: Request) -> RunRecord:
         record = self._ledger.run(request.run_id)

@@ -126,13 +126,13 @@ class CatalogWriter:
         self.write([], [], self._ledger.progress(self._run).model_copy(update={"waiting_for": reason}))
 
     def continue_current(self, pipeline: Pipeline) -> RunRecord:
-        """Make a run that has done no work yet continue the current run, if that is of another lineage.
+        """Make a run that has done no work yet continue the run that is current now.
 
-        A fresh run, or the very first, may have become current while this one was queued.
+        Another may have become current while this one was queued, and a delay must not change a chain's bits.
         """
         while (stored := self._ours()) and (run := stored.record).state == "running":
             current, _ = self._ledger.pointer()
-            if not current or run.terms.fresh or run.restarts or run.shares_lineage_with(current.record):
+            if not current or run.terms.fresh or run.restarts or run.continues == current.record.id:
                 return run
             if run.order < current.record.order or self._ledger.receipts(run):
                 return run
@@ -144,7 +144,6 @@ class CatalogWriter:
                 partitions=pipeline.layout(spec).partitions,
                 continues=current.record.id,
                 continued_lineage=current.record.lineage,
-                continued_nodes=None,
             ):
                 self._check_fence()
         return self._run
