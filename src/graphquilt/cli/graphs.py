@@ -32,7 +32,10 @@ def synth(
     only_truth: Annotated[
         bool, Option("--only-truth", help="Write truth/ alone, for a stored graph.")
     ] = False,
-    home: Annotated[Path | None, Option(help="With store://NAME: the installation to store it in.")] = None,
+    home: Annotated[
+        Path | None,
+        Option(envvar="GRAPHQUILT_HOME", help="With store://NAME: the installation to store it in."),
+    ] = None,
     part: Annotated[str, Option(help="With store://NAME: make only part I/N, counting from 0.")] = "0/1",
     threads: Annotated[int | None, Option(min=1)] = None,
 ) -> None:
@@ -48,15 +51,14 @@ def synth(
         raise UsageError(describe_mistakes(error)) from error
 
     index, of = _parse_part(part)
-    installation = Home(home) if home else None
     if not is_stored(out):
         if of > 1:
             raise UsageError("--part is for store://NAME; a folder is written whole")
         written = (write_truth if only_truth else write_graph)(out, recipe, threads)
-    elif installation is None or only_truth:
+    elif home is None or only_truth:
         raise UsageError(f"{out} needs --home, and holds no truth")
     else:
-        with _stored_graphs(installation) as stored:
+        with _stored_graphs(Home(home)) as stored:
             written = store_part(stored, out, recipe, index, of, threads)
     print(f"{out}: {written.nodes:,} nodes, {written.edges:,} edges" + (f" in part {part}" if of > 1 else ""))
 
@@ -90,7 +92,7 @@ def _refuse_if_in_use(home: Home, url: str) -> None:
 
     with closing(home.catalog()) as catalog:
         for run in Ledger(catalog).runs():
-            if run.state in ("running", "failed") and run.spec.snapshot.source == url:
+            if run.is_resumable and run.spec.snapshot.source == url:
                 raise UsageError(
                     f"run {run.id} ({run.state}) still needs {url}: finish it or cancel it first"
                 )

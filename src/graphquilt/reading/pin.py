@@ -40,24 +40,30 @@ class Pin:
     def close(self) -> None:
         with self._changing:
             self.closed.set()
-            self._hold.release()
+            if self._hold:
+                self._hold.release()
             self._connections.close()
 
     def _keep_holding(self) -> None:
-        """If the lease ran out while this reader was paused or cut off, take a new one if the run exists."""
+        """Take a lease if there is none, or if it ran out while this reader was paused or cut off."""
         while not self.closed.wait(_CHECK_SECONDS):
             with self._changing, suppress(UnavailableError, UsageError):
-                if not self.closed.is_set() and not self._hold.alive:
-                    lapsed, self._hold = self._hold, self.ledger.hold(self.record.id)
-                    lapsed.release()
+                if not self.closed.is_set() and not (self._hold and self._hold.alive):
+                    if self._hold:
+                        self._hold.release()
+                    self._hold = self.ledger.hold(self.record.id)
 
 
-def _hold_published(ledger: Ledger, run_id: str | None) -> tuple[RunRecord, Lease]:
+def _hold_published(ledger: Ledger, run_id: str | None) -> tuple[RunRecord, Lease | None]:
     while True:
         record = ledger.current() if run_id is None else ledger.run(run_id)
         if record is None:
             raise UsageError("no run has been published yet; `graphquilt runs` lists those that were started")
         if not record.has_vectors:
             raise UsageError(f"run {record.id} is {record.state}: only a published or held run has vectors")
-        with suppress(UsageError):  # Retention deleted it between the two calls, so look again.
+        try:
             return record, ledger.hold(record.id)
+        except UsageError:  # Retention deleted it between the two calls, so look again.
+            continue
+        except UnavailableError:  # A catalog that is full can still be read, and so can the run.
+            return record, None

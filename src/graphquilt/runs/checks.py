@@ -123,8 +123,7 @@ def _other_recall(tonight: Recall, before: Recall, limits: CheckSettings) -> Ite
     noise = _STANDARD_ERRORS * math.hypot(tonight.standard_error or 0, before.standard_error or 0)
     if then - now > (allowed := max(limits.max_recall_loss * then, noise)):
         yield (
-            f"recall on held-out edges fell from {then:.3f} to {now:.3f} "
-            f"(a fall of {allowed:.3f} is allowed)"
+            f"recall on held-out edges fell from {then:.3f} to {now:.3f} (a fall of {allowed:.3f} is allowed)"
         )
 
     # A broken join sends many edges to one id. Those are easy to guess, so it makes recall rise.

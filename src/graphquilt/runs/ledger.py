@@ -272,9 +272,16 @@ class Ledger:
         return receipt_batches.read(self.catalog, lasting_prefix(run) + within, scratch_prefix(run) + within)
 
     def kept(self, run: RunRecord, *, saved_partitions: bool = True) -> list[BlobRef]:
-        receipts = [] if run.state == "cancelled" else receipt_batches.read(self.catalog, lasting_prefix(run))
-        wanted = (each for each in receipts if saved_partitions or each.task.step != PARTITION_STEP)
-        return list(dict.fromkeys(ref for receipt in wanted for ref in receipt.kept()))
+        """The blobs that must last. Until the run has ended for good, that is all of a saved partition's."""
+        refs: list[BlobRef] = []
+        for receipt in (
+            [] if run.state == "cancelled" else receipt_batches.read(self.catalog, lasting_prefix(run))
+        ):
+            if receipt.task.step != PARTITION_STEP:
+                refs += receipt.kept()
+            elif saved_partitions and not receipt.result.unfinished:
+                refs += receipt.result.blobs.values() if run.is_resumable else receipt.kept()
+        return list(dict.fromkeys(refs))
 
     def history(self, run: RunRecord) -> list[HistoryEntry]:
         """Every start of a task, failure, lost worker and change of coordinator, in order of time."""
@@ -364,7 +371,7 @@ class Ledger:
 
     def cancel(self, run_id: str) -> RunRecord:
         """End a run for good. The coordinator that is driving it notices, and can no longer publish it."""
-        while (stored := self.find(run_id)).record.state in ("running", "failed"):
+        while (stored := self.find(run_id)).record.is_resumable:
             reason = "it was stopped by `graphquilt cancel`; to run its input again, use a new run ID"
             self.change(stored, expect={}, state="cancelled", reason=reason, exit_code=1, ended=time.time())
         if (state := stored.record.state) != "cancelled":

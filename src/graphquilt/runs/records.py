@@ -168,12 +168,18 @@ class RunRecord(Frozen):
     ended: float | None = None
     manifest: BlobRef | None = None
     facts: RunFacts | None = None
+    made_room: bool = False
+    """It has failed, and has given up its scratch and its snapshot for another run."""
     retired: bool = False
     """Retention has chosen it for deletion. It admits no new readers, and goes once the old ones leave."""
 
     @property
     def has_vectors(self) -> bool:
         return self.state in ("published", "held")
+
+    @property
+    def is_resumable(self) -> bool:
+        return self.state in ("running", "failed")
 
     @property
     def input_order(self) -> int:

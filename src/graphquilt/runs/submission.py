@@ -19,6 +19,7 @@ from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import is_stored
 from graphquilt.runs import promotion
 from graphquilt.runs.ledger import LEADER, Ledger, clock_key, past_key, queue_key, run_key
+from graphquilt.runs.maintenance.retention import make_room
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import SPACE_PREFIX, Cost, PastRun, RunRecord, Terms
 from graphquilt.runs.scheduling.schedule import GIVE_UP_SECONDS
@@ -161,6 +162,7 @@ class Submitter:
 
     def _snapshot_unless_cancelled(self, request: Request, space: str) -> Snapshot:
         self._refuse_spent_id(request.run_id)
+        make_room(self._ledger, self._blobs)
         return self._snapshot(request.source, space)
 
     def _snapshot(self, source: str, space: str) -> Snapshot:
@@ -206,13 +208,19 @@ class Submitter:
         found = fingerprint(request.source, self._config.input, self._blobs, self._ledger.catalog)
         if found != record.spec.snapshot.fingerprint:
             raise UsageError(f"{request.source} has changed since run {record.id} began: use a new run ID")
-        if record.state in ("running", "failed"):
-            self._restore_snapshot(record)
-        while (stored := self._ledger.find(request.run_id)).record.state in ("running", "failed"):
+        while (stored := self._ledger.find(request.run_id)).record.is_resumable:
+            self._restore_snapshot(stored.record)
             # We write even if it is running, so that a process that took it for abandoned cannot fail it.
             terms = _amended(stored.record.terms, request)
             if self._ledger.change(
-                stored, expect={}, state="running", reason=None, exit_code=0, ended=None, terms=terms
+                stored,
+                expect={},
+                state="running",
+                reason=None,
+                exit_code=0,
+                ended=None,
+                made_room=False,
+                terms=terms,
             ):
                 return self._ledger.run(request.run_id)
         return stored.record

@@ -1,10 +1,12 @@
 """Keeps one copy of each blob as a file. Both a storage node and the embedded store are built on this."""
 
 import enum
+import errno
 import hashlib
 import itertools
 import os
 import re
+import shutil
 import struct
 import time
 import uuid
@@ -28,6 +30,10 @@ _SPAN = struct.Struct("<QQ")
 _ONE_READ = 1 << 30
 _ABANDONED_SECONDS = 600
 """Other processes write to the folder too, so a draft must be this old to count as abandoned."""
+_RESERVE_BYTES = 256 << 20
+"""Blobs leave this much free, or a fifth of a tiny disk. A catalog that shares the disk must be able to record
+a failure, a cancellation or a reader's hold.
+"""
 NOTHING = memoryview(b"")
 """What a read gives for a part that is missing or unreadable. No stored part is empty."""
 
@@ -66,8 +72,11 @@ class Disk:
         draft = self._incoming / uuid.uuid4().hex
         try:
             with draft.open("xb") as file:
-                file.writelines(chunks)
+                for chunk in chunks:
+                    self._check_room(chunk.nbytes)
+                    file.write(chunk)
                 file.flush()
+                self._check_room(0)  # Others may have been writing too.
                 crash_point("blob-before-fsync")
                 if durable:
                     os.fsync(file.fileno())
@@ -159,6 +168,11 @@ class Disk:
             with suppress(OSError):
                 if not older_than or time.time() - draft.stat().st_mtime >= older_than:
                     draft.unlink()
+
+    def _check_room(self, size: int) -> None:
+        usage = shutil.disk_usage(self._incoming)
+        if usage.total and usage.free - size < min(_RESERVE_BYTES, usage.total // 5):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
     def _path(self, space: str, digest: str) -> str:
         check_space(space)

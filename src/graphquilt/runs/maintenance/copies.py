@@ -1,7 +1,6 @@
 """Checks that the blobs which must last have all their copies."""
 
 from collections.abc import Callable, Collection
-from contextlib import suppress
 from typing import Final, NamedTuple
 
 from graphquilt.errors import BlobLostError
@@ -66,20 +65,23 @@ class Inventory:
 
     def __init__(self, ledger: Ledger, blobs: Blobs) -> None:
         self._ledger, self._blobs = ledger, blobs
-        self._known: dict[tuple[str, State, float | None], list[BlobRef]] = {}
+        self._known: dict[tuple[str, State, float | None, bool], list[BlobRef]] = {}
         self._graph_spaces: set[str] | None = None
         self._graph_blobs: list[BlobRef] = []
 
     def refs(self) -> list[BlobRef]:
         """All such blobs, except the new ones of the run that is being driven, which its driver knows."""
         known, held = {}, self._ledger.holds.spaces()
+        refs: list[BlobRef] = []
         for run, _ in self._ledger.all_stored():
-            key = (run.work_space, run.state, run.ended)
+            key = (run.work_space, run.state, run.ended, run.made_room)
             if not run.retired or run.space in held:
-                with suppress(BlobLostError):
+                try:
                     known[key] = self._known.get(key) or self._of_run(run)
+                except BlobLostError:  # Its snapshot cannot be listed, but its partitions still need repair.
+                    refs += self._ledger.kept(run)
         self._known = known
-        return [ref for listed in known.values() for ref in listed] + self._of_graphs()
+        return refs + [ref for listed in known.values() for ref in listed] + self._of_graphs()
 
     def _of_graphs(self) -> list[BlobRef]:
         """A graph may have 40,000 files, so they are listed again only when a part has come or gone."""
@@ -95,5 +97,6 @@ class Inventory:
         return self._graph_blobs
 
     def _of_run(self, run: RunRecord) -> list[BlobRef]:
-        resumable = run.state in ("running", "failed")
-        return self._ledger.kept(run) + (snapshot_blobs(self._blobs, run.spec.snapshot) if resumable else [])
+        if run.is_resumable and not run.made_room:
+            return self._ledger.kept(run) + snapshot_blobs(self._blobs, run.spec.snapshot)
+        return self._ledger.kept(run)

@@ -4,8 +4,8 @@ A run is removed in two phases. First it is *retired*, by a compare-and-swap on 
 rollback and a run that would continue it all expect that record to be unchanged, so they fail from then on.
 Only after that do we look for holds again, so we see anyone who got in first, and then delete the run.
 
-Nothing is deleted that could ever be needed again. So all of this is safe to interrupt, and is safe even when
-a coordinator that has lost its leadership does it.
+Nothing is deleted that is needed and cannot be made again. So all of this is safe to interrupt, and is safe
+even when a coordinator that has lost its leadership does it.
 """
 
 import logging
@@ -49,6 +49,8 @@ def clean_up(ledger: Ledger, blobs: Blobs, fence: int, keep_runs: int, *, busy: 
     """
     sweep = sweeper(ledger, blobs)
     _retire(ledger, fence, keep_runs)
+    if ledger.queue():
+        make_room(ledger, blobs)
     # A client holds a space before it writes there, and records the run before it releases the hold. So if we
     # read in this order, any space that is in use shows up among the holds or among the runs.
     spaces = {space for space in blobs.spaces() if space.startswith((SPACE_PREFIX, GRAPH_SPACE_PREFIX))}
@@ -61,7 +63,10 @@ def clean_up(ledger: Ledger, blobs: Blobs, fence: int, keep_runs: int, *, busy: 
         if record.retired:
             if not _is_wanted(record, held | ledger.holds.spaces(), runs):
                 _purge(ledger, sweep, stored, own, fence)
-        elif record.state not in ("running", "failed") and (not busy or any(map(is_scratch, own))):
+        elif record.made_room and record.state == "failed":
+            if record.space not in ledger.holds.spaces():  # A store that was down may have come back.
+                _drop_remakeable(sweep, record, own)
+        elif not record.is_resumable and (not busy or any(map(is_scratch, own))):
             _drop_scratch(ledger, sweep, record, own)
     _sweep_orphans(ledger, sweep, spaces - held)
 
@@ -84,10 +89,33 @@ def free_cancelled(ledger: Ledger, blobs: Blobs, record: RunRecord) -> None:
     _drop_scratch(ledger, sweeper(ledger, blobs), record, spaces)
 
 
-def fail_abandoned(ledger: Ledger, fence: int) -> None:
+def make_room(ledger: Ledger, blobs: Blobs) -> None:
+    """Delete the scratch and the snapshots of failed runs, which may have failed by filling the disks.
+
+    Call this when another run needs the space. They keep their saved partitions, and can still be resumed.
+    """
+    sweep = sweeper(ledger, blobs)
+    for stored in ledger.all_stored():
+        record = stored.record
+        if (
+            record.state == "failed"
+            and not record.made_room
+            and ledger.change(stored, expect={}, made_room=True)
+        ):
+            _drop_remakeable(sweep, record, {space for space in blobs.spaces() if record.owns(space)})
+
+
+def _drop_remakeable(sweep: Sweep, record: RunRecord, spaces: set[str]) -> None:
+    """No other space is touched, so a partition is safe even if the run is resumed at this very moment."""
+    for space in spaces:
+        if space == record.space or is_scratch(space):
+            sweep(space, ())
+
+
+def fail_abandoned(ledger: Ledger, fence: int, own: RunRecord) -> None:
     """Fail the embedded runs whose client has gone, since nobody else will drive them."""
     running = [stored for stored in ledger.all_stored() if stored.record.state == "running"]
-    held = ledger.holds.spaces()
+    held = ledger.holds.spaces() | {own.space}
     for stored in running:
         if stored.record.space not in held:
             reason = "interrupted: repeat the command with this run ID to resume it"
@@ -123,8 +151,7 @@ def _spared(runs: Sequence[RunRecord], current: Stored | None, succession: list[
 def _is_wanted(record: RunRecord, held: set[str], runs: Sequence[Stored]) -> bool:
     """Whether a reader holds the run, or an unfinished run continues it."""
     return record.space in held or any(
-        other.continues == record.id and other.state in ("running", "failed") and not other.retired
-        for other, _ in runs
+        other.continues == record.id and other.is_resumable and not other.retired for other, _ in runs
     )
 
 
