@@ -55,7 +55,7 @@ def repeated(edges: pa.Table, share: float) -> pa.Table:
 
 WRECKS: dict[str, Callable[[pa.Table], pa.Table]] = {
     "every target is 0": partial(broken_join, share=1),
-    "a fifth of the targets are 0": partial(broken_join, share=0.2),
+    "a tenth of the targets are 0": partial(broken_join, share=0.1),
     "targets permuted": permuted,
     "nine tenths repeat the rest": partial(repeated, share=0.9),
     "three tenths repeat the rest": partial(repeated, share=0.3),

@@ -20,9 +20,10 @@ def test_the_census_counts_nodes_by_type_and_edges_by_relation(tmp_path):
         node_table([9], "product"),
         shards=4,
     )
-    assert done.facts("write_manifest", "census") == [
-        {"nodes": {"product": 3, "shopper": 3}, "edges": {"bought": 3, "like": 1}}
-    ]
+    [census] = done.facts("write_manifest", "census")
+    assert census["nodes"] == {"product": 3, "shopper": 3}
+    assert census["edges"] == census["distinct"]["by_relation"] == {"bought": 3, "like": 1}
+    assert census["connected"] == {"bought": {"product": 2, "shopper": 3}, "like": {"product": 2}}
 
 
 def test_relations_whose_names_have_one_checksum_stay_apart(tmp_path):

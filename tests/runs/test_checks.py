@@ -3,16 +3,21 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from graphquilt.pipeline.facts import Recall
+from graphquilt.pipeline.facts import Census, DistinctEdges, Recall
 from graphquilt.runs.checks import Figures, concerns
 from graphquilt.settings import CheckSettings
 
-LAST_NIGHT = Figures(1000, nodes={"shopper": 100, "store": 8}, edges={"bought": 900, "rated": 100})
+NODES = {"shopper": 100, "store": 8}
+EDGES = {"bought": 900, "rated": 100}
+
+
+def night(nodes=NODES, edges=EDGES, edge_rows=1000, drift=None, unrelated=None, **census):
+    counted = nodes and Census(nodes=nodes, edges=edges, **census)
+    return Figures(edge_rows, counted, drift=drift, unrelated=unrelated)
 
 
 def judge(limits=None, **changes):
-    tonight = Figures(**{**vars(LAST_NIGHT), **changes})
-    return concerns(tonight, LAST_NIGHT, CheckSettings(**limits or {}))
+    return concerns(night(**changes), night(), CheckSettings(**limits or {}))
 
 
 @pytest.mark.parametrize(
@@ -40,7 +45,7 @@ def test_an_ordinary_night_raises_no_concern(changes):
         ({"edges": {"bought": 1000}}, "all 100 edges of relation 'rated' are gone"),
         ({"edge_rows": 100, "nodes": None, "edges": None}, "rows of edges fell by 90.0%, from 1,000 to 100"),
         ({"drift": 0.999}, "drifted by 0.999 (0.5 is allowed)"),
-        ({"continued_no_node": True}, "no node in common"),
+        ({"unrelated": "it has no node in common"}, "no node in common"),
     ],
 )
 def test_a_concern_names_the_figure_and_says_by_how_much(changes, concern):
@@ -88,3 +93,23 @@ def test_sampling_noise_holds_a_sound_night_less_than_once_a_year(recall, edges)
     ]
     held = sum(bool(concerns(b, a, CheckSettings())) for a, b in pairwise(nights))
     assert held < len(nights) / 365
+
+
+def sampled(rows, distinct, share):
+    counts = DistinctEdges(by_relation={"bought": distinct}, sampled_share=share, sketch="00")
+    return night(edges={"bought": rows}, distinct=counts)
+
+
+def test_repeats_that_a_small_sample_only_suggests_raise_no_concern():
+    assert concerns(sampled(1000, 500, share=1), sampled(1000, 1000, share=1), CheckSettings())
+    assert not concerns(sampled(1000, 500, share=0.01), sampled(1000, 1000, share=0.01), CheckSettings())
+    assert not concerns(sampled(1000, 0, share=1e-6), sampled(1000, 10**6, share=1e-6), CheckSettings())
+    assert not concerns(sampled(3000, 1500, share=1), sampled(1000, 500, share=1), CheckSettings())
+
+
+def test_only_an_earlier_night_that_is_like_tonight_excuses_it():
+    def shoppers(count):
+        return night(nodes={"shopper": count})
+
+    assert not concerns(shoppers(100), shoppers(200), CheckSettings(), [shoppers(95)])
+    assert concerns(shoppers(100), shoppers(200), CheckSettings(), [shoppers(50)])

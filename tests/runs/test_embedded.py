@@ -207,3 +207,19 @@ def test_status_shows_a_run_that_has_trained_nothing_yet(cli):
     shown = cli.call("status")
     assert "0 of 10 partition(s) saved" in shown
     assert "repeat `graphquilt run`" in shown
+
+
+def test_a_failed_run_makes_room_for_the_next_and_keeps_its_saved_partitions(cli):
+    process = stop_before_stitching(cli, "a")
+    process.kill()
+    cli.finish(process, KILLED)
+    [snapshot] = cli.home.path.glob("blobs/run-" + "?" * 16)
+    with closing(cli.home.catalog()) as catalog:
+        for hold in catalog.scan("holds/"):
+            catalog.revoke(int(hold.rpartition("/")[2]))
+    cli.run("b", "--no-promote")
+    left = {space.name.removeprefix(snapshot.name) for space in snapshot.parent.glob(f"{snapshot.name}*")}
+    assert left == {"-gather", "-train"}
+    cli.run("a")
+    assert cli.status()["digest"] == DIGEST
+    assert {count for task, count in cli.starts("a").items() if task.step == "train"} == {1}

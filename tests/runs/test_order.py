@@ -13,8 +13,8 @@ from graphquilt.runs.ledger import SUCCESSION
 from graphquilt.runs.scheduling.events import End
 from graphquilt.runs.status import status
 from graphquilt.storage.holds import space_key
-from tests.published_runs import publish, random_nodes
-from tests.runs.nights import HALF
+from tests.runs import toy
+from tests.runs.nights import FULL, HALF
 from tests.runs.test_catalog_races import before_next_commit
 
 
@@ -117,13 +117,6 @@ def test_a_shrunken_night_is_announced_early_held_and_not_continued(nights):
 def test_a_run_is_compared_with_the_one_it_would_replace_not_the_one_it_continues(nights):
     first, second = nights.submit("first"), nights.submit("second")
     assert [nights.complete(first), nights.complete(second, HALF)] == ["published", "held"]
-
-
-def test_a_run_with_no_census_is_compared_by_its_manifest(nights):
-    publish(nights.folder / "home", random_nodes(shopper=range(100)))
-    run = nights.submit("tue")
-    assert nights.complete(run, HALF) == "held"
-    assert "from 100 to 50" in nights.ledger.run("tue").reason
 
 
 @pytest.mark.parametrize("drift", [0.999, None])
@@ -261,3 +254,38 @@ def test_a_night_whose_recall_falls_is_held_and_the_current_runs_recall_is_a_met
         ("all", "all", 0.19),
         ("relation", "bought", 0.19),
     ]
+
+
+def test_bad_nights_that_became_current_do_not_hold_the_good_one_after_them(nights):
+    flooded = FULL.model_copy(update={"nodes": {"shopper": 300}})
+    nights.complete(nights.submit("mon"), holdout=scored(0.2))
+    for run_id in ("tue", "wed", "thu"):
+        assert nights.complete(nights.submit(run_id), flooded, holdout=scored(0.5)) == "published"
+        nights.clean_up(keep=1)
+    assert nights.complete(nights.submit("half"), HALF, holdout=scored(0.2)) == "held"
+    assert nights.complete(nights.submit("fri"), holdout=scored(0.2)) == "published"
+
+
+def test_a_night_of_over_a_week_ago_excuses_nothing(nights):
+    nights.complete(nights.submit("small"), HALF)
+    nights.publish(*"abcdefgh")
+    assert nights.complete(nights.submit("half"), HALF) == "held"
+    assert len(nights.ledger.catalog.scan("nights/")) == 8
+
+
+def test_a_queued_run_continues_the_night_that_was_published_while_it_waited(nights):
+    nights.publish("mon")
+    tue = nights.submit("tue")
+    wed = nights.submit("wed")
+    nights.complete(tue)
+    wed = nights.writer(wed).continue_current(toy)
+    assert (wed.continues, wed.spec.previous) == ("tue", nights.ledger.run("tue").manifest)
+
+
+def test_a_night_that_started_from_nothing_is_held_however_little_it_drifts(nights):
+    nights.publish("mon")
+    run = nights.submit("tue")
+    afresh = run.spec.model_copy(update={"continuation": "none"})
+    run = nights.writer(run).restart(afresh, run.code_version, run.partitions, "because it is another graph")
+    assert nights.complete(run, drift=0.1) == "held"
+    assert status(nights.ledger, "tue").continues is None

@@ -181,3 +181,10 @@ def test_a_half_arrived_input_is_held_and_can_be_read_by_its_id(cli):
     page = report(cli.home.path, "part")
     for text in ('<body class="held">', "Why it is held", "<td>node nodes<td>1,000<td>100", "-90.0%"):
         assert text in page
+
+
+def test_repeating_a_night_that_was_rolled_back_says_which_run_is_current(cli):
+    cli.run("mon")
+    cli.run("tue")
+    cli.call("rollback", "mon")
+    assert "run tue was published earlier, but run mon is current" in cli.run("tue")

@@ -45,6 +45,8 @@ class Census(Facts):
     """By relation. Self-loops and edges of weight zero do not count, since they teach nothing."""
     connected: dict[str, dict[str, int]] = Field(default_factory=dict)
     """For each of the largest relations, and by type, the nodes that have an edge of that relation."""
+    at_hubs: dict[str, int] = Field(default_factory=dict)
+    """For the same relations, the sum of the edges that each node has beyond 1% of all of that relation's."""
     distinct: DistinctEdges | None = None
 
 

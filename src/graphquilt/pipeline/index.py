@@ -39,7 +39,8 @@ _LEAST_LIKENESS = 0.5
 class NodeCounts(Frozen):
     by_type_code: list[int]
     connected: dict[str, dict[str, int]]
-    """As in the `Census`."""
+    at_hubs: dict[str, int]
+    """This and `connected` are as in the `Census`."""
     changes: Changes
 
 
@@ -80,9 +81,7 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
     history, changes = compare_with_last_run(task, keys, labels.types, (degrees + spared)[order], signed)
     ranks = take(inverse(order), node_of_key)
     replies = Replies(take(local, ranks), take(spared[order] > 0, ranks), take(history.stale, ranks))
-    by_type = np.bincount(keys.types, minlength=len(labels.types)).tolist()
     by_relation = by_relation.take(order)
-    connected = _count_connected(keys.types, by_relation, labels)
     return Numbered(
         keys=keys,
         nodes=Nodes(handles.in_shard(local, task.index, shards)),
@@ -90,7 +89,7 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
         signed=Signed(signed),
         history=history,
         replies=Shuffle(replies, sent.bounds),
-        counts=NodeCounts(by_type_code=by_type, connected=connected, changes=changes),
+        counts=_count(keys.types, by_relation, labels, changes),
         size=ShardSize(nodes=len(keys), landmarks=int(chosen.sum())),
     )
 
@@ -118,16 +117,21 @@ def _add_degrees(sent: Shuffle[SplitKeys], codes: LabelCodes, node_of_key: I32, 
     return Degrees.count(node_of_key.repeat(counts)[None], relations, sent.rows.edge_counts, nodes)
 
 
-def _count_connected(types: I32, degrees: Degrees, labels: Labels) -> dict[str, dict[str, int]]:
-    """A broken join leaves the listed nodes and the rows as they were, but few of the nodes have edges."""
+def _count(types: I32, degrees: Degrees, labels: Labels, changes: Changes) -> NodeCounts:
+    """A broken join leaves the listed nodes and the rows as they were, but gives the edges to a few nodes."""
     relations = labels.relations_with_edges
     largest = sorted(relations, key=lambda name: -labels.relations[name].count)[:_SURVEYED_RELATIONS]
     type_of_entry = types.repeat(degrees.relation_counts)
     connected = {}
+    at_hubs = {}
     for name in largest:
-        counts = np.bincount(type_of_entry[degrees.relations == relations.index(name)]).tolist()
+        entries = np.flatnonzero(degrees.relations == relations.index(name))
+        counts = np.bincount(type_of_entry[entries]).tolist()
         connected[name] = {kind: count for kind, count in zip(labels.types, counts, strict=False) if count}
-    return connected
+        excess = degrees.edge_counts[entries] - labels.relations[name].count // 100
+        at_hubs[name] = int(excess.clip(min=0).sum())
+    by_type_code = np.bincount(types, minlength=len(labels.types)).tolist()
+    return NodeCounts(by_type_code=by_type_code, connected=connected, at_hubs=at_hubs, changes=changes)
 
 
 @step("index", per="run")
@@ -149,6 +153,7 @@ def census(task: Task, labels: Labels, counts: NodeCounts) -> Census | Replan:
         nodes=nodes,
         edges={name: edges.count for name, edges in labels.relations.items()},
         connected=counts.connected,
+        at_hubs=counts.at_hubs,
         distinct=labels.distinct,
     )
 

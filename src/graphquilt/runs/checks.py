@@ -62,12 +62,13 @@ def _changes(tonight: Figures, before: Figures, limits: CheckSettings) -> list[s
     if tonight.census and before.census:
         found = [
             *_fewer(tonight.census, before.census, limits),
+            *_larger_hubs(tonight.census, before.census, limits),
             *_repeats(tonight.census, before.census, limits),
         ]
     else:  # The rows are known from the snapshot, so they give the first warning.
         found = [*_shrinkage("rows of edges", before.edge_rows, tonight.edge_rows, limits)]
     if tonight.holdout and before.holdout:
-        found += _other_recall(tonight.holdout, before.holdout, limits)
+        found += _lower_recall(tonight.holdout, before.holdout, limits)
     return found
 
 
@@ -81,6 +82,18 @@ def _fewer(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[s
         for kind, count in before.connected.get(relation, {}).items():
             what = f"nodes of type {_quoted(kind)} with edges of relation {_quoted(relation)}"
             yield from _shrinkage(what, count, by_type.get(kind, 0), limits)
+
+
+def _larger_hubs(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[str]:
+    """A broken join sends many edges to one id. They are easy to guess, so recall even rises."""
+    for relation in sorted(tonight.at_hubs.keys() & before.at_hubs.keys()):
+        rows = tonight.edges[relation]
+        gain = tonight.at_hubs[relation] / rows - before.at_hubs[relation] / before.edges[relation]
+        if gain > max(limits.max_hub_gain, limits.ignored_loss / rows, _STANDARD_ERRORS / math.sqrt(rows)):
+            yield (
+                f"a few nodes have gained {gain:.0%} of all the edges of relation {_quoted(relation)} "
+                f"({100 * limits.max_hub_gain:g}% is allowed)"
+            )
 
 
 def _repeats(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[str]:
@@ -114,8 +127,8 @@ def _shrinkage(what: str, before: int, after: int, limits: CheckSettings) -> Ite
         yield f"{what} fell by {lost / before:.1%}, from {before:,} to {after:,} ({allowed})"
 
 
-def _other_recall(tonight: Recall, before: Recall, limits: CheckSettings) -> Iterator[str]:
-    """A change must be both large enough to matter and too large to be sampling noise."""
+def _lower_recall(tonight: Recall, before: Recall, limits: CheckSettings) -> Iterator[str]:
+    """The fall must be both large enough to matter and too large to be sampling noise."""
     if min(tonight.edges, before.edges) < _FEWEST_SCORED_EDGES:
         return
     now = tonight.recall or 0
@@ -124,16 +137,6 @@ def _other_recall(tonight: Recall, before: Recall, limits: CheckSettings) -> Ite
     if then - now > (allowed := max(limits.max_recall_loss * then, noise)):
         yield (
             f"recall on held-out edges fell from {then:.3f} to {now:.3f} (a fall of {allowed:.3f} is allowed)"
-        )
-
-    # A broken join sends many edges to one id. Those are easy to guess, so it makes recall rise.
-    now = tonight.popular_recall or 0
-    then = before.popular_recall or 0
-    noise = _STANDARD_ERRORS * math.sqrt(now * (1 - now) / tonight.edges + then * (1 - then) / before.edges)
-    if now - then > (allowed := max(limits.max_popular_gain, noise)):
-        yield (
-            f"many more edges lead to the same few nodes: recall by popularity alone rose from {then:.3f} "
-            f"to {now:.3f} (a rise of {allowed:.3f} is allowed)"
         )
 
 

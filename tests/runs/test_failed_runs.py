@@ -1,0 +1,85 @@
+"""What a failed run keeps, and what it gives up so that the nights after it have room."""
+
+import shutil
+from types import SimpleNamespace
+
+import pytest
+
+import graphquilt
+from graphquilt.dataflow.tasks import Result
+from graphquilt.errors import UnavailableError
+from graphquilt.runs.maintenance.copies import Inventory, verify
+from graphquilt.runs.records import Cost, Receipt, TaskId
+from graphquilt.runs.scheduling.events import End
+from graphquilt.storage.blobs import SCRATCH
+from graphquilt.storage.sqlite import SqliteCatalog
+from tests.published_runs import publish, random_nodes
+
+
+@pytest.fixture
+def failed(nights):
+    """A run that failed with one saved partition, of which only the vectors outlast a complete run."""
+    run = nights.submit("big")
+    saved = {
+        name: nights.blobs.put_sections(run.space_of("train"), [name.encode()])
+        for name in ("vectors", "preview")
+    }
+    cost = Cost(started=1, seconds=1, cpu_seconds=1)
+    result = Result(blobs=saved)
+    receipt = Receipt(task=TaskId("train", 0), result=result, worker="w", cost=cost, keeps=("vectors",))
+    nights.writer(run).write([receipt], [], None)
+    nights.blobs.put_sections(run.space_of("pack") + SCRATCH, [b"scratch"])
+    nights.writer(run).conclude(End("failed", "its deadline passed", 1))
+    return SimpleNamespace(run=nights.ledger.run("big"), saved=saved)
+
+
+def spaces_of(nights, run):
+    return {space for space in nights.blobs.spaces() if run.owns(space)}
+
+
+@pytest.mark.parametrize("snapshot_is_lost", [False, True])
+def test_every_blob_of_a_saved_partition_is_repaired_and_verified(nights, failed, snapshot_is_lost):
+    if snapshot_is_lost:
+        nights.blobs.sweep(failed.run.space)
+    assert set(failed.saved.values()) <= set(Inventory(nights.ledger, nights.blobs).refs())
+    nights.blobs.delete([failed.saved["preview"]])
+    assert verify(nights.ledger, nights.blobs, failed.run).problems
+
+
+def test_a_failed_run_keeps_its_scratch_until_another_is_submitted(nights, failed):
+    inventory = Inventory(nights.ledger, nights.blobs)
+    nights.clean_up(keep=3)
+    assert len(spaces_of(nights, failed.run)) == 3
+    assert failed.run.spec.snapshot.listing in inventory.refs()
+    nights.submit("next")
+    assert spaces_of(nights, failed.run) == {failed.run.space_of("train")}
+    assert {ref for ref in inventory.refs() if failed.run.owns(ref.space)} == set(failed.saved.values())
+    nights.submit("big")
+    nights.clean_up(keep=3)
+    assert failed.run.space in spaces_of(nights, failed.run)
+
+
+def test_a_run_that_fails_with_another_queued_behind_it_makes_room_too(nights):
+    big = nights.submit("big")
+    nights.submit("next")
+    nights.writer(big).conclude(End("failed", "its deadline passed", 1))
+    nights.clean_up(keep=3)
+    assert not spaces_of(nights, big)
+
+
+def test_blobs_leave_room_for_the_catalog(nights, monkeypatch):
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(total=1 << 40, free=257 << 20))
+    nights.blobs.put_sections("small", [bytes(1000)])
+    with pytest.raises(UnavailableError, match="No space left"):
+        nights.blobs.put_sections("large", [bytes(2 << 20)])
+    assert nights.blobs.spaces() == {"small"}
+
+
+def test_a_run_can_be_read_while_the_catalog_is_full(tmp_path, monkeypatch):
+    def full(*_):
+        raise UnavailableError("database or disk is full")
+
+    publish(tmp_path, random_nodes(shopper=range(10)))
+    monkeypatch.setattr(SqliteCatalog, "grant", full)
+    with graphquilt.open(tmp_path) as run:
+        assert run.vectors("shopper", [3]).shape == (1, 128)
