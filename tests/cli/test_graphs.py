@@ -12,10 +12,11 @@ def graphquilt(*arguments, cwd):
     return subprocess.run(command, cwd=cwd, capture_output=True, text=True, check=False)
 
 
-def test_a_graph_is_generated_stored_listed_and_removed(tmp_path):
+def test_a_graph_is_generated_stored_listed_and_removed(tmp_path, monkeypatch):
     assert graphquilt("synth", "market", "--edges=5e3", "--night=1", cwd=tmp_path).returncode == 0
     assert "2 files" in graphquilt("upload", "market", "store://a", "--home=h", cwd=tmp_path).stdout
-    graphquilt("synth", "store://b", "--edges=5e3", "--part=1/2", "--home=h", cwd=tmp_path)
+    monkeypatch.setenv("GRAPHQUILT_HOME", "h")
+    graphquilt("synth", "store://b", "--edges=5e3", "--part=1/2", cwd=tmp_path)
     listed = graphquilt("graphs", "--home=h", "--remove=store://a", cwd=tmp_path).stdout
     assert listed == "store://b is incomplete: it lacks 1 part(s), among them 0/2\n"
 

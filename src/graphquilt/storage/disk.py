@@ -31,8 +31,8 @@ _ONE_READ = 1 << 30
 _ABANDONED_SECONDS = 600
 """Other processes write to the folder too, so a draft must be this old to count as abandoned."""
 _RESERVE_BYTES = 256 << 20
-"""Blobs leave this much free, or a fifth of a tiny disk. A catalog that shares the disk must be able to record
-a failure, a cancellation or a reader's hold.
+"""Blobs leave this much free, or a fifth of a tiny disk. A catalog that shares the disk must be able to
+record a failure, a cancellation or a reader's hold.
 """
 NOTHING = memoryview(b"")
 """What a read gives for a part that is missing or unreadable. No stored part is empty."""
