@@ -135,7 +135,7 @@ def test_a_reader_that_slips_in_before_retirement_keeps_its_blobs(ledger, blobs,
     clean_up(ledger, blobs, fence, keep_runs=1)
     assert blobs.spaces() == {"run-2-train"}
     left = [key for key in ledger.catalog.scan("") if "run-1" in key or key.endswith("r1")]
-    assert left == ["past/r1", "spaces/run-1"]
+    assert left == ["nights/r1", "past/r1", "spaces/run-1"]
 
     blobs.put_sections("run-1-train", [b"a copy on a store that was down during the purge"])
     clean_up(ledger, blobs, fence, keep_runs=1)

@@ -47,9 +47,10 @@ def census(ledger: Ledger, run: RunRecord) -> Census | None:
 
 
 def _figures(ledger: Ledger, run: RunRecord) -> checks.Figures:
+    rows = run.spec.snapshot.edge_rows
     if run.facts:
-        return checks.Figures.of(run.facts)
-    return checks.Figures(run.spec.snapshot.edge_rows, census(ledger, run))
+        return replace(checks.Figures.of(run.facts), edge_rows=rows)
+    return checks.Figures(rows, census(ledger, run))
 
 
 def _why_unrelated(run: RunRecord, other: RunRecord) -> str | None:
