@@ -30,6 +30,7 @@ _HOW_TO_CANCEL: Final = "\nTo end it: graphquilt cancel {run_id} --home {home}"
 
 class Outcome(NamedTuple):
     record: RunRecord
+    current: RunRecord | None
     wait_for_export: Callable[[], ExportRecord | None]
 
 
@@ -67,7 +68,8 @@ def carried_out(
             if pool:
                 Embedded(home, ledger, blobs, pool).carry_out(record, workers or default_workers(record), say)
             record = submitter.wait(record.id)
-        yield Outcome(record, wait_for_export=lambda: exports.wait(exported) if exported else None)
+        current = submitter.current()
+        yield Outcome(record, current, wait_for_export=lambda: exports.wait(exported) if exported else None)
 
 
 def raise_unless_usable(record: RunRecord, home: Home) -> None:

@@ -187,4 +187,4 @@ def test_repeating_a_night_that_was_rolled_back_says_which_run_is_current(cli):
     cli.run("mon")
     cli.run("tue")
     cli.call("rollback", "mon")
-    assert "run tue was published earlier, but run mon is current" in cli.run("tue")
+    assert "run tue is no longer current: readers get run mon" in cli.run("tue")

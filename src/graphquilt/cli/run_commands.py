@@ -63,7 +63,7 @@ def run(
         deadline=place.config.deadline_seconds(deadline),
     )
     with carried_out(request, place, workers=workers, export=checked_options(export, precision)) as outcome:
-        _announce(outcome.record, home)
+        _announce(outcome.record, outcome.current, home)
         if exported := outcome.wait_for_export():
             announce(exported, is_published=outcome.record.state == "published")
     if outcome.record.exit_code:
@@ -203,12 +203,15 @@ def _ledger(path: Path) -> "Iterator[Ledger]":
         yield Ledger(catalog)
 
 
-def _announce(record: "RunRecord", home: Path) -> None:
+def _announce(record: "RunRecord", current: "RunRecord | None", home: Path) -> None:
     if record.facts is None:
         typer.echo(f"error: run {record.id} {record.state}: {record.reason}", err=True)
         return
     facts = record.facts
     typer.echo(f"{record.state} run {record.id}: {facts.nodes:,} nodes, digest {facts.digest[:16]}")
+    if record.state == "published" and current and current.id != record.id:
+        typer.echo(f"run {record.id} is no longer current: readers get run {current.id}")
+        typer.echo(f"To return to it: graphquilt rollback {record.id} --home {home}", err=True)
     if record.restarted:
         typer.echo(f"run {record.id} was {record.restarted}")
     if record.state == "held":

@@ -89,6 +89,9 @@ class Submitter:
             time.sleep(poll_seconds)
         return record
 
+    def current(self) -> RunRecord | None:
+        return self._with_retries(self._ledger.current)
+
     def _poll(self, run_id: str) -> RunRecord:
         """Only a leader can end a run, so waiting without one needs a limit of its own."""
         has_leader = self._ledger.catalog.get(LEADER) is not None
