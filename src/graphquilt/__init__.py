@@ -8,7 +8,7 @@
 # Every process of ours imports this module, so each function imports what it needs when it is called.
 
 import os
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING
 
 from graphquilt.errors import (
     BadInputError,
@@ -19,6 +19,7 @@ from graphquilt.errors import (
     UnknownNodeError,
     UsageError,
 )
+from graphquilt.inputs.tables import Graph, Table
 
 if TYPE_CHECKING:
     from graphquilt.reading.run import Run
@@ -28,6 +29,7 @@ __all__ = [
     "GraphquiltError",
     "HeldError",
     "RefusedError",
+    "Table",
     "UnavailableError",
     "UnknownNodeError",
     "UsageError",
@@ -40,7 +42,7 @@ _DEFAULT_HOME = "graphquilt-home"
 
 
 def embed(
-    edges: Any,
+    edges: Graph,
     home: str | os.PathLike[str] | None = None,
     *,
     run_id: str | None = None,
@@ -84,7 +86,7 @@ def embed(
     named = home or os.environ.get(_HOME_VARIABLE)
     place = Home(named or _DEFAULT_HOME)
     request = Request(
-        source=os.fspath(edges) if isinstance(edges, os.PathLike) else edges,
+        source=edges,
         run_id=new_run_id() if run_id is None else run_id,
         overrides=settings,
         fresh=fresh or not named,

@@ -68,6 +68,9 @@ def carried_out(
             if pool:
                 Embedded(home, ledger, blobs, pool).carry_out(record, workers or default_workers(record), say)
             record = submitter.wait(record.id)
+        if record.facts and record.facts.census:
+            for line in record.facts.census.skipped:
+                say(line)
         current = submitter.current()
         yield Outcome(record, current, wait_for_export=lambda: exports.wait(exported) if exported else None)
 

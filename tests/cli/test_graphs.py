@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from graphquilt.inputs import s3
+from graphquilt.storage.object_stores import locate
 
 
 def graphquilt(*arguments, cwd):
@@ -38,7 +38,7 @@ def test_a_mistake_is_named(tmp_path, arguments, complaint):
 def test_a_folder_s3_and_storage_give_the_same_vectors(tmp_path, s3_url):
     graphquilt("synth", "market", "--edges=2e4", cwd=tmp_path)
     graphquilt("synth", "store://market", "--edges=2e4", "--home=h", cwd=tmp_path)
-    store, prefix = s3.locate(s3_url)
+    store, prefix = locate(s3_url)
     for path in tmp_path.glob("market/*/*.parquet"):
         store.put(f"{prefix}/{path.parent.name}/{path.name}", path.read_bytes())
     digests = set()

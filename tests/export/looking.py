@@ -4,7 +4,7 @@ import json
 from pathlib import Path
 
 from graphquilt.export.bucket import Bucket
-from graphquilt.inputs import s3
+from graphquilt.inputs import objects as s3
 
 
 def contents(place) -> dict[str, bytes]:

@@ -14,7 +14,7 @@ from graphquilt import UnavailableError, UsageError
 from graphquilt.cli import app
 from graphquilt.export import bucket
 from graphquilt.export.places import open_place
-from graphquilt.inputs import s3
+from graphquilt.inputs import objects as s3
 from graphquilt.pipeline import scan
 from tests.export.looking import contents, download, uploads_under
 from tests.published_runs import bias_of, degree_of, publish, random_nodes

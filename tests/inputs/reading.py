@@ -8,6 +8,7 @@ import pyarrow.parquet as pq
 
 from graphquilt.inputs.splits import Snapshot, read_split
 from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.object_stores import locate
 
 
 def edges(rows: int = 3, first: int = 0, **changes: Any) -> pa.Table:
@@ -29,6 +30,13 @@ def write(path: Path, content: pa.Table | bytes | str, **options: Any) -> Path:
     else:
         path.write_bytes(content.encode() if isinstance(content, str) else content)
     return path
+
+
+def upload(folder: Path, url: str) -> None:
+    store, prefix = locate(url)
+    for path in folder.rglob("*"):
+        if path.is_file():
+            store.put(f"{prefix}/{path.relative_to(folder)}", path)
 
 
 def rows_by_split(blobs: Blobs, snapshot: Snapshot) -> list[list[tuple[Any, ...]]]:

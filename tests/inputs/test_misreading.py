@@ -7,12 +7,11 @@ import pyarrow as pa
 import pytest
 
 from graphquilt.errors import BadInputError, UsageError
-from graphquilt.inputs import s3
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.settings import InputSettings
 from graphquilt.storage.sqlite import SqliteCatalog
-from tests.inputs.reading import all_rows, edges, write
+from tests.inputs.reading import all_rows, edges, upload, write
 
 UNTYPED = edges().select(["src", "dst"])
 
@@ -23,8 +22,7 @@ def read_graph(request, graph, blobs, read, tmp_path):
 
     def from_s3(**settings):
         url = request.getfixturevalue("s3_url")
-        for path in filter(os.path.isfile, graph.rglob("*")):
-            s3.upload(f"{url}/{path.relative_to(graph)}", path)
+        upload(graph, url)
         return read(url, **settings)
 
     def uploaded(**settings):
@@ -40,9 +38,9 @@ def read_graph(request, graph, blobs, read, tmp_path):
 @pytest.mark.parametrize(
     ("extra", "complaint"),
     [
-        ("edges/_delta_log/00000000000000000000.json", "a Delta table"),
+        ("edges/_delta_log/00000000000000000000.json", "this Delta table"),
         ("edges/views/_delta_log/00000000000000000000.json", "a Delta table"),
-        ("nodes/_delta_log/00000000000000000000.json", "a Delta table"),
+        ("nodes/_delta_log/00000000000000000000.json", "this Delta table"),
         ("edges/metadata/00001-9c12.metadata.json", "an Iceberg table"),
         ("edges/.hoodie/hoodie.properties", "a Hudi table"),
         ("edges/snapshot/snapshot-1", "a Paimon table"),
@@ -65,10 +63,10 @@ def test_a_folder_that_is_not_the_sum_of_its_files_is_refused(graph, read_graph,
         read_graph()
 
 
-def test_a_table_given_as_the_graph_itself_is_named(graph, read_graph):
+def test_a_table_with_a_damaged_log_is_never_read_as_plain_files(graph, read_graph):
     write(graph / "part-0.parquet", edges())
     write(graph / "_delta_log/00000000000000000000.json", "{}")
-    with pytest.raises(BadInputError, match=r"a Delta table.*plain Parquet"):
+    with pytest.raises(BadInputError, match="cannot read this Delta table"):
         read_graph()
 
 
@@ -80,18 +78,35 @@ def test_nodes_are_not_read_alone_while_the_edges_are_being_written(graph, read_
 
 
 @pytest.mark.parametrize(
-    ("folder", "table", "settings"),
+    ("folder", "table", "settings", "first_row"),
     [
-        ("src_type=shopper/relation=bought/dst_type=product", UNTYPED, {}),
-        ("Relation=viewed", edges(relation=None), {"defaults": {"relation": "bought"}}),
-        ("event=viewed", UNTYPED, {"columns": {"relation": "event"}}),
-        ("weight=3", edges(), {}),
+        ("src_type=a/relation=b%2Fc/dst_type=1", UNTYPED, {}, ("a", 0, "1", 7, "b/c")),
+        ("event=viewed", UNTYPED, {"columns": {"relation": "event"}}, ("node", 0, "node", 7, "viewed")),
+        ("weight=3/time=1970-01-02", UNTYPED, {}, ("node", 0, "node", 7, "edge", 3, 86_400)),
+        ("dst=12", edges(dst=None), {}, ("shopper", 0, "product", 12, "bought")),
+        ("dst=012", edges(dst=None), {}, ("shopper", 0, "product", "012", "bought")),
     ],
 )
-def test_a_column_that_is_only_a_partition_key_is_refused(graph, read_graph, folder, table, settings):
+def test_a_partition_key_is_a_column(graph, read_graph, folder, table, settings, first_row):
     write(graph / f"edges/{folder}/a.parquet", table)
-    with pytest.raises(BadInputError, match="Hive partition"):
-        read_graph(**settings)
+    defaults = {"src_type": "node", "dst_type": "node"} if settings else {}
+    assert read_graph(**settings, defaults=defaults)[0] == first_row
+
+
+@pytest.mark.parametrize(
+    ("folder", "complaint"),
+    [("Relation=viewed", "there is 'Relation'"), ("relation=__HIVE_DEFAULT_PARTITION__", "are null")],
+)
+def test_a_doubtful_partition_key_does_not_get_a_default(graph, read_graph, folder, complaint):
+    write(graph / f"edges/{folder}/a.parquet", edges(relation=None))
+    with pytest.raises(BadInputError, match=complaint):
+        read_graph(defaults={"relation": "bought"})
+
+
+def test_the_folder_that_spark_wrote_is_a_graph(graph, read_graph):
+    write(graph / "relation=viewed/part-0.snappy.parquet", edges(1, relation=None))
+    write(graph / "_SUCCESS", b"")
+    assert read_graph() == [("shopper", 0, "product", 7, "viewed")]
 
 
 def test_partition_keys_that_change_nothing_and_markers_are_fine(graph, read_graph):
@@ -182,7 +197,7 @@ def test_a_file_name_that_is_not_text_is_refused_in_text(graph, read):
     assert str(refusal.value).isascii()
 
 
-@pytest.mark.parametrize("url", ["gs://b/g", "abfss://c@a/g", "s3a://b/g", "https://h/g.csv", "s3:/b/g"])
+@pytest.mark.parametrize("url", ["hdfs://h/g", "https://h/g.csv", "s3:/b/g"])
 def test_other_urls_are_refused_by_name(read, url):
     with pytest.raises(UsageError, match=rf"URL \({url.partition(':')[0]}://\)"):
         read(url)

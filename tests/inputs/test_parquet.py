@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from graphquilt.errors import BadInputError, BlobLostError
-from graphquilt.inputs import parquet, schema, sources
+from graphquilt.inputs import copying, parquet, sources, values
 from graphquilt.inputs.files import SECTION_BYTES
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.splits import read_split
@@ -52,7 +52,7 @@ def test_a_category_that_no_row_uses_is_not_a_type(graph, blobs):
 
 
 @pytest.mark.parametrize(
-    ("column", "values"),
+    ("column", "given"),
     [
         *((column, None) for column in ("src_type", "src", "relation", "dst_type", "dst")),
         ("src", [1, None, 3]),
@@ -72,9 +72,9 @@ def test_a_category_that_no_row_uses_is_not_a_type(graph, blobs):
         *(("weight", [1.0, bad, 2.0]) for bad in (None, math.nan, math.inf, -1e-300, 1e39)),
     ],
 )
-def test_a_bad_column_is_named_with_its_file(graph, read, column, values):
+def test_a_bad_column_is_named_with_its_file(graph, read, column, given):
     write(graph / "edges/a.parquet", edges())
-    write(graph / "edges/b.parquet", edges(**{column: values}))
+    write(graph / "edges/b.parquet", edges(**{column: given}))
     with pytest.raises(BadInputError, match=f"^edges/b.parquet: column '{column}'"):
         read(graph)
 
@@ -119,7 +119,7 @@ def test_no_flipped_byte_gives_an_error_other_than_bad_input(graph, read):
 def test_labels_that_point_outside_their_dictionary_are_refused():
     labels = pa.DictionaryArray.from_arrays(np.array([0, 9], np.int32), pa.array(["a"]), safe=False)
     with pytest.raises(ValueError, match="damaged"):
-        schema.checked_labels(pa.chunked_array([labels]))
+        values.finished(pa.chunked_array([labels]))
 
 
 def test_a_graph_needs_files_and_rows(graph, read):
@@ -176,7 +176,7 @@ def test_splits_are_even_and_give_every_row_once(graph, blobs, files, group):
 
 @pytest.mark.parametrize("streamed", [False, True])
 def test_a_file_spread_over_many_blobs_reads_back_after_it_is_gone(graph, blobs, monkeypatch, streamed):
-    monkeypatch.setattr(sources, "BLOB_BYTES", 3 * SECTION_BYTES)
+    monkeypatch.setattr(copying, "BLOB_BYTES", 3 * SECTION_BYTES)
     monkeypatch.setattr(parquet, "PREFETCH_BYTES", 0 if streamed else 1 << 30)
     ids = np.random.default_rng(0).integers(2**62, size=1_200_000)
     path = write(graph / "a.parquet", pa.table({"src": ids, "dst": ids % 5}), row_group_size=800_000)
@@ -222,4 +222,4 @@ def test_a_file_that_changes_while_it_is_copied_is_refused(graph):
     found = sources.find_files(str(graph))
     write(graph / "edges/a.parquet", edges(50))
     with pytest.raises(BadInputError, match=r"a\.parquet: it changed"):
-        sources.copy_files(found, put=None)
+        copying.copy_files(found.files, put=None)

@@ -6,10 +6,11 @@ import pyarrow as pa
 import pytest
 
 from graphquilt.errors import BadInputError, UnavailableError, UsageError
-from graphquilt.inputs import s3, sources
+from graphquilt.inputs import sources
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.stored import Part, StoredGraphs
 from graphquilt.settings import InputSettings
+from graphquilt.storage.object_stores import locate
 from graphquilt.storage.sqlite import SqliteCatalog
 from graphquilt.synth import Recipe, store_part, write_graph
 from graphquilt.synth import edges as synth_edges
@@ -39,7 +40,7 @@ def mixed(graph):
 
 
 def put(url, path):
-    store, key = s3.locate(url)
+    store, key = locate(url)
     store.put(key, path.read_bytes())
 
 
@@ -63,7 +64,7 @@ def test_an_object_that_changes_or_goes_after_the_snapshot_is_noticed(graph, blo
     assert fingerprint(url, PLAIN) != snapshot.fingerprint
     with pytest.raises(BadInputError, match=r"a\.csv: it has changed"):
         all_rows(blobs, snapshot)
-    store, key = s3.locate(url)
+    store, key = locate(url)
     store.delete(key)
     with pytest.raises(BadInputError, match=r"a\.csv"):
         all_rows(blobs, snapshot)
@@ -151,7 +152,7 @@ def test_an_upload_that_does_not_succeed_leaves_no_blobs(graph, blobs, catalog, 
     winner, loser = (str(write(graph / f"{name}.csv", f"1,{name}\n")) for name in "23")
 
     def produce(copy):
-        files = copy(sources.find_files(loser))
+        files = copy(sources.find_files(loser).files)
         if fate == "overtaken":
             graphs.upload(winner, "store://g")
         elif fate != "refused":

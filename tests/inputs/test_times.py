@@ -1,14 +1,15 @@
-"""Every kind of time arrives as seconds since the epoch."""
+"""Every kind of time arrives as seconds since the epoch, and a window keeps only some of them."""
 
-from datetime import UTC, date, datetime
+from datetime import UTC, date, datetime, timedelta
 
 import pyarrow as pa
 import pytest
 
+from graphquilt import Table
 from graphquilt.errors import BadInputError
-from graphquilt.inputs.snapshot import take_snapshot
+from graphquilt.inputs.snapshot import count_rows, take_snapshot
 from graphquilt.settings import InputSettings
-from tests.inputs.reading import edges, write
+from tests.inputs.reading import all_rows, edges, write
 
 MIDNIGHT = datetime(2027, 1, 5, tzinfo=UTC)
 SECONDS = int(MIDNIGHT.timestamp())
@@ -47,3 +48,55 @@ def test_the_snapshot_says_whether_any_edge_has_a_time(graph, blobs):
     assert not take_snapshot(str(graph), blobs, "run", InputSettings()).has_times
     write(graph / "edges/b.parquet", edges(1, time=[MIDNIGHT]))
     assert take_snapshot(str(graph), blobs, "run", InputSettings()).has_times
+
+
+@pytest.mark.parametrize(("unit", "ticks"), [("s", 1), ("ms", 10**3), ("ns", 10**9)])
+def test_numbers_are_times_once_their_unit_is_given(graph, read, unit, ticks):
+    write(graph / "a.parquet", edges(1, time=[SECONDS * ticks]))
+    write(graph / "b.csv", f"src_type,src,relation,dst_type,dst,time\na,1,b,c,2,{SECONDS * ticks}\n")
+    assert [row[-1] for row in read(graph, time_unit=unit)] == [SECONDS] * 2
+
+
+def test_a_column_named_time_may_be_ignored(graph, read):
+    assert read(write(graph / "a.parquet", edges(1, time=[17])), columns={"time": ""})[0][-1] == "bought"
+
+
+def days(count):
+    return [date(2027, 1, 1) + timedelta(days=day) for day in range(count)]
+
+
+@pytest.mark.parametrize(
+    "kind", [pa.date32(), pa.timestamp("ms"), pa.timestamp("ns", "Asia/Tokyo"), pa.string()]
+)
+def test_a_window_keeps_its_start_and_tables_without_times_but_not_its_end(blobs, kind):
+    orders = edges(5, src=[None, 1, 2, 3, 4], time=pa.array(days(5)).cast(kind))
+    window = InputSettings(since="2027-01-02", until="2027-01-04T09:00+09:00")
+    snapshot = take_snapshot([orders, edges(1, first=9)], blobs, "run", window)
+    assert [row[1] for row in all_rows(blobs, snapshot)] == [1, 2, 9]
+    assert snapshot.edge_rows == 3
+
+
+def test_row_groups_and_partitions_outside_the_window_are_not_read(graph, blobs):
+    write(graph / "sorted/a.parquet", edges(100, time=days(100)), row_group_size=10)
+    for day in days(100)[::10]:
+        write(graph / f"by-day/time={day}/a.parquet", edges(10))
+    for table in ("sorted", "by-day"):
+        window = Table(graph / table, since="2027-01-11", until="2027-01-25")
+        assert count_rows(window, InputSettings()) == (20, 0)
+        with pytest.raises(BadInputError, match="no row is left"):
+            count_rows(Table(graph / table, since="2028-01-01"), InputSettings())
+
+
+def test_a_null_time_is_not_taken_to_be_outside_the_window(graph, read):
+    path = write(
+        graph / "a.parquet", edges(time=[date(2020, 1, 1), None, date(2027, 1, 5)]), row_group_size=2
+    )
+    with pytest.raises(BadInputError, match="are null"):
+        read(path, since="2027-01-01")
+
+
+@pytest.mark.usefixtures("small_splits")
+def test_the_size_of_a_large_window_is_estimated_generously(graph, blobs):
+    path = write(graph / "a.parquet", edges(100_000, time=days(10) * 10_000), row_group_size=1000)
+    snapshot = take_snapshot(Table(path, since="2027-01-09"), blobs, "run", InputSettings())
+    assert 20_000 <= snapshot.edge_rows <= 25_000

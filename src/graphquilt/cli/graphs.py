@@ -12,7 +12,7 @@ from typer import Argument, Option
 from graphquilt.cli.options import HomeOption
 from graphquilt.errors import BadInputError, UsageError
 from graphquilt.home import Home
-from graphquilt.home.config import describe_mistakes
+from graphquilt.settings import describe_mistakes
 
 if TYPE_CHECKING:
     from graphquilt.inputs.stored import StoredGraphs

@@ -7,27 +7,30 @@ import typer
 from pydantic import ValidationError
 
 from graphquilt.errors import UsageError
-from graphquilt.home.config import describe_mistakes
-from graphquilt.settings import InputSettings
+from graphquilt.settings import InputSettings, describe_mistakes
 
 
 def _flag(*names: str, metavar: str | None = None, says: str) -> Any:
     return typer.Option(*names, metavar=metavar, help=says, rich_help_panel="Input")
 
 
-Columns = Annotated[list[str] | None, _flag(metavar="src=NAME", says="What the files call a column.")]
+Columns = Annotated[list[str] | None, _flag(metavar="src=NAME", says="What the files call it, if anything.")]
 Defaults = Annotated[list[str] | None, _flag(metavar="src_type=TYPE", says="For files that lack the column.")]
+Since = Annotated[str | None, _flag(metavar="TIME", says="Leave out earlier edges, as in 2027-01-05.")]
+Until = Annotated[str | None, _flag(metavar="TIME", says="Leave out edges at this time or later.")]
+TimeUnit = Annotated[str | None, _flag(metavar="s|ms|us|ns", says="For times that are numbers since 1970.")]
+MaxBadRows = Annotated[float | None, _flag(metavar="N", says="Skip so many bad rows; below 1, a share.")]
 CsvIds = Annotated[str | None, _flag(metavar="auto|int|string", says="What the ids in text files are.")]
 CsvHeader = Annotated[bool | None, _flag("--csv-header/--no-csv-header", says="Whether text has a header.")]
 CsvDelimiter = Annotated[str | None, _flag(says="The character between fields.")]
 
 
 def input_settings(
-    configured: InputSettings, columns: Sequence[str] | None, defaults: Sequence[str] | None, **csv: object
+    configured: InputSettings, columns: Sequence[str] | None, defaults: Sequence[str] | None, **flags: object
 ) -> InputSettings:
     """The home's settings, overridden by the flags that were given."""
     chosen = configured.model_dump()
-    chosen.update({name: value for name, value in csv.items() if value is not None})
+    chosen.update({name: value for name, value in flags.items() if value is not None})
     chosen["columns"] |= dict(_assignment("--column", text) for text in columns or ())
     chosen["defaults"] |= dict(_assignment("--default", text) for text in defaults or ())
     try:
@@ -37,7 +40,7 @@ def input_settings(
 
 
 def _assignment(flag: str, text: str) -> tuple[str, str]:
-    column, _, value = text.partition("=")
-    if not value:
+    column, equals, value = text.partition("=")
+    if not equals or (flag == "--default" and not value):
         raise UsageError(f"{flag} {text}: expected COLUMN=VALUE")
     return column, value

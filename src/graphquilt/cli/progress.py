@@ -22,6 +22,8 @@ def print_status(status: RunStatus) -> None:
             print(warning(concern))
     if status.digest:
         print(f"{status.nodes:,} nodes, {status.edges:,} edges, digest {status.digest}")
+    for line in status.census.skipped if status.census else ():
+        print(line)
     if status.holdout:
         print(_describe_holdout(status.holdout))
     for export in status.exports:

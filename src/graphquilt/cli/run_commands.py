@@ -24,7 +24,7 @@ RunArgument = Annotated[str, typer.Argument(metavar="RUN", help="The run's ID.")
 
 
 def run(
-    graph: Annotated[str, typer.Argument(help="A folder, a file of edges, an s3:// URL or store://NAME.")],
+    graph: Annotated[str, typer.Argument(help="A file, a folder, a URL, or a .toml file of tables.")],
     home: HomeOption,
     run_id: Annotated[str | None, typer.Option(help="Repeat an ID to resume or rejoin its run.")] = None,
     partitions: Annotated[int | None, typer.Option(help="By default, chosen from the graph's size.")] = None,
@@ -40,6 +40,10 @@ def run(
     workers: Annotated[int | None, typer.Option(min=1, help="Embedded only; by default one a core.")] = None,
     column: input_options.Columns = None,
     default: input_options.Defaults = None,
+    since: input_options.Since = None,
+    until: input_options.Until = None,
+    time_unit: input_options.TimeUnit = None,
+    max_bad_rows: input_options.MaxBadRows = None,
     csv_ids: input_options.CsvIds = None,
     csv_header: input_options.CsvHeader = None,
     csv_delimiter: input_options.CsvDelimiter = None,
@@ -50,8 +54,18 @@ def run(
     from graphquilt.runs.submission import Request, new_run_id
 
     place = Home(home)
-    csv = {"csv_ids": csv_ids, "csv_header": csv_header, "csv_delimiter": csv_delimiter}
-    reading = input_options.input_settings(place.config.input, column, default, **csv)
+    reading = input_options.input_settings(
+        place.config.input,
+        column,
+        default,
+        since=since,
+        until=until,
+        time_unit=time_unit,
+        max_bad_rows=max_bad_rows,
+        csv_ids=csv_ids,
+        csv_header=csv_header,
+        csv_delimiter=csv_delimiter,
+    )
     place.config = place.config.model_copy(update={"input": reading})
     flags = {"partitions": partitions, "seed": seed, "max_alignment_error": max_alignment_error}
     request = Request(

@@ -18,10 +18,11 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Final
 
 from graphquilt.errors import UsageError
-from graphquilt.home.config import Config, read_toml
+from graphquilt.home.config import Config
 from graphquilt.home.credentials import Credentials
 from graphquilt.home.description import ClusterDescription, Node, Port, Role
 from graphquilt.paths import local_path
+from graphquilt.settings import read_toml
 from graphquilt.storage import ownership
 from graphquilt.storage.catalog import Catalog
 from graphquilt.storage.durable import sync_folder

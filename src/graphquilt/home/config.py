@@ -1,16 +1,11 @@
-"""The settings in graphquilt.toml, and a TOML reader whose errors name the setting that is wrong."""
+"""The settings in graphquilt.toml."""
 
-import tomllib
 from collections.abc import Mapping
-from pathlib import Path
-from typing import TypeVar
 
 from pydantic import Field, ValidationError
 
 from graphquilt.errors import UsageError
-from graphquilt.settings import CheckSettings, Frozen, InputSettings, RunSettings, Seconds
-
-Model = TypeVar("Model", bound=Frozen)
+from graphquilt.settings import CheckSettings, Frozen, InputSettings, RunSettings, Seconds, describe_mistakes
 
 
 class Config(Frozen):
@@ -34,26 +29,3 @@ class Config(Frozen):
             return RunSettings.model_validate({**self.run.model_dump(), **flags}, extra="forbid")
         except ValidationError as error:
             raise UsageError(describe_mistakes(error)) from error
-
-
-def read_toml(path: Path, model: type[Model]) -> Model:
-    try:
-        return model.model_validate(tomllib.loads(path.read_text(encoding="utf-8")), extra="forbid")
-    except ValidationError as error:
-        raise UsageError(f"{path}: {describe_mistakes(error)}") from error
-    except (OSError, UnicodeDecodeError, tomllib.TOMLDecodeError) as error:
-        raise UsageError(f"{path}: {error}") from error
-
-
-def describe_mistakes(error: ValidationError) -> str:
-    mistakes = []
-    for mistake in error.errors():
-        where = ".".join(map(str, mistake["loc"]))
-        if mistake["type"] == "extra_forbidden":
-            what = "there is no such setting"
-        elif mistake["type"] in ("value_error", "missing"):
-            what = mistake["msg"].removeprefix("Value error, ")
-        else:
-            what = f"{mistake['msg']}, found {mistake['input']!r}"
-        mistakes.append(f"{where}: {what}" if where else what)
-    return "; ".join(mistakes)

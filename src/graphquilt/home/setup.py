@@ -8,7 +8,7 @@ from pydantic import ValidationError
 from graphquilt.errors import UsageError
 from graphquilt.home import ClusterDescription, Home
 from graphquilt.home.authority import create_credentials
-from graphquilt.home.config import describe_mistakes
+from graphquilt.settings import describe_mistakes
 from graphquilt.storage.durable import replace_file
 
 

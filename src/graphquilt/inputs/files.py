@@ -1,10 +1,15 @@
-"""The description of one input file, and how to read a range of its bytes from blobs or from S3."""
+"""The description of one input file, and how to read a range of its bytes from blobs or from a bucket."""
 
 import io
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from functools import partial
 from pathlib import PurePosixPath
 from typing import Literal, NamedTuple, TypeAlias
 
+from pydantic import Field
+
+from graphquilt.inputs import objects
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 
@@ -14,6 +19,8 @@ SECTION_BYTES = 1 << 18
 PARQUET_SUFFIXES = (".parquet", ".pq", ".parq")
 TEXT_SUFFIXES = (".csv", ".tsv", ".txt", ".edges", ".edgelist")
 DATA_SUFFIXES = PARQUET_SUFFIXES + TEXT_SUFFIXES
+CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
+"""How text may be compressed, by the last suffix of its name."""
 
 ReadRange: TypeAlias = Callable[[int, int], memoryview]
 """A function that returns the bytes `start:stop` of one file. `stop` must not lie past the file's end."""
@@ -38,10 +45,10 @@ class InputFile(Frozen):
     holds: FileKind
     size: int
     checksum: str
-    """This is our own hash for a file that was copied, and the ETag for an object in S3."""
+    """This is our own hash for a file that was copied, and the ETag for an object in a bucket."""
     extents: tuple[Extent, ...] = ()
     url: str | None = None
-    """This is set only for an object that was not copied, and is read straight from S3."""
+    """This is set only for an object that was not copied, and is read straight from its bucket."""
 
     def within(self, spans: Sequence[tuple[int, int]]) -> "InputFile":
         """Keep only the extents that overlap these spans of bytes, so that a split's record is small."""
@@ -51,16 +58,9 @@ class InputFile(Frozen):
         return self.model_copy(update={"extents": tuple(needed)})
 
     def reader(self, blobs: Blobs) -> ReadRange:
-        def read(start: int, stop: int) -> memoryview:
-            if start >= stop:
-                return memoryview(b"")
-            if self.url is None:
-                return _read_extents(blobs, self.extents, start, stop)
-            from graphquilt.inputs import s3  # Most runs do not use S3, and need not load its library.
-
-            return s3.read(self.url, self.checksum, start, stop)
-
-        return read
+        if self.url is None:
+            return partial(_read_extents, blobs, self.extents)
+        return partial(objects.read, self.url, self.checksum)
 
 
 class Block(NamedTuple):
@@ -71,12 +71,19 @@ class Block(NamedTuple):
     stop: int
 
 
+def span_of(blocks: Mapping[int, Block]) -> tuple[int, int]:
+    """The range of bytes that these blocks occupy."""
+    return min(block.start for block in blocks.values()), max(block.stop for block in blocks.values())
+
+
 class Metadata(Frozen):
     """A file's columns and blocks of rows, taken from its Parquet footer or from a scan of its text."""
 
     columns: dict[str, str]
-    """The kind of each column: "integer", "string", "float", or the name of a type that we cannot use."""
+    """The kind of each column: "integer", "string", "float", "timestamp", or a type that we cannot use."""
     blocks: tuple[Block, ...]
+    field_ids: dict[str, int] = Field(default_factory=dict)
+    """The numbers by which Delta and Iceberg know the columns, whatever they are called later."""
     tail_bytes: int = 0
     """How many bytes at the file's end every reader needs in order to load the Parquet footer."""
     delimiter: str | None = None
@@ -89,8 +96,36 @@ class Metadata(Frozen):
         return sum(block.rows for block in self.blocks)
 
 
+@dataclass(frozen=True)
+class SourceFile:
+    """A file that has been listed, and not yet read."""
+
+    name: str
+    holds: FileKind
+    size: int
+    read: ReadRange
+    pinned: InputFile | None = None
+    """This is set for a file that needs no copy: an object with an ETag, or a file of a stored graph."""
+    metadata: Metadata | None = None
+    """This is set if it is known without reading the file."""
+    constants: Mapping[str, str | None] = field(default_factory=dict)
+    """In a table with a log, the value that all the file's rows have in each column that it lacks."""
+    names_by_id: Mapping[int, str] = field(default_factory=dict)
+    """What its table calls each of the `Metadata.field_ids` now."""
+
+    @classmethod
+    def of_bytes(cls, name: str, holds: FileKind, data: memoryview) -> "SourceFile":
+        return cls(name, holds, len(data), lambda start, stop: data[start:stop])
+
+
+def format_suffix(name: str) -> str:
+    """The suffix that tells a file's format, which is ".csv" for "orders.CSV.gz"."""
+    path = PurePosixPath(name.lower())
+    return PurePosixPath(path.stem).suffix if path.suffix in CODECS else path.suffix
+
+
 def is_text(name: str) -> bool:
-    return PurePosixPath(name).suffix.lower() in TEXT_SUFFIXES
+    return format_suffix(name) in TEXT_SUFFIXES
 
 
 def _read_extents(blobs: Blobs, extents: Sequence[Extent], start: int, stop: int) -> memoryview:

@@ -11,7 +11,7 @@ from typing import Final
 from urllib.parse import unquote
 
 from graphquilt.errors import BadInputError
-from graphquilt.inputs.files import DATA_SUFFIXES, FileKind
+from graphquilt.inputs.files import DATA_SUFFIXES, FileKind, format_suffix
 
 _TABLE_FORMATS: Final = {
     "a Delta table": re.compile(r"(^|/)_delta_log/"),
@@ -25,6 +25,10 @@ _TABLE_FORMATS: Final = {
 """In each of these a log says which files count. The others hold deleted, replaced or uncommitted rows."""
 LOG_FOLDERS: Final = ("_delta_log", "metadata", ".hoodie", "snapshot", "_versions", "_spark_metadata")
 """Where those formats keep their logs, at the top of a table."""
+_ADVICE: Final = {
+    "a Delta table": "Give the table's own folder as a source of the run",
+    "an Iceberg table": "Give its current .metadata.json file, or iceberg://CATALOG/NAME, as a source",
+}
 
 _UNFINISHED: Final = re.compile(r"(^|/)_temporary/|\.(_COPYING_|inprogress|partial|part|tmp)$")
 _BACKUP: Final = re.compile(r"(\.(bak|old|orig)|~)$")
@@ -35,67 +39,78 @@ def refuse_table_formats(source: str, names: Iterable[str]) -> None:
     for name in names:
         for table, pattern in _TABLE_FORMATS.items():
             if pattern.search(name):
+                advice = _ADVICE.get(table, "Write the table's current rows as plain Parquet files")
                 raise BadInputError(
-                    f"{source}: {name} shows that this is {table}, which cannot be read yet: its files may "
-                    "hold rows that were deleted. Write the table's current rows to edges/ or nodes/ as "
-                    "plain Parquet files"
+                    f"{source}: {name} shows that this is {table}, whose files may hold rows that were "
+                    f"deleted. {advice}"
                 )
 
 
 def data_files(source: str, names: Collection[str]) -> set[str]:
-    """Which of all the files under edges/ and nodes/ are read.
+    """Which of all the files in a table's folder are read.
 
     Only markers such as _SUCCESS and names that begin with a dot are left out.
     """
     refuse_table_formats(source, sorted(names))
-    chosen = {name for name in sorted(names) if _is_data(name)}
-    _refuse_converted_copies(chosen)
+    chosen = {name for name in sorted(names) if _is_data(source, name)}
+    _refuse_converted_copies(source, chosen)
     return chosen
 
 
-def _is_data(name: str) -> bool:
+def _is_data(source: str, name: str) -> bool:
     path = PurePosixPath(name)
     if any(part.startswith(".") for part in path.parts):
         return False
     if _UNFINISHED.search(name):
         raise BadInputError(
-            f"{name}: its name shows that a writer has not finished. Wait for it, or remove what it left"
+            f"{source}/{name}: its name shows that a writer has not finished. Wait, or remove what it left"
         )
     if any(part.startswith("_") for part in path.parts):
-        if path.suffix.lower() in DATA_SUFFIXES:
+        if format_suffix(name) in DATA_SUFFIXES:
             raise BadInputError(
-                f"{name}: it looks like data, but a name that begins with '_' is a marker. Remove the '_' "
-                "to have it read, or begin the name with '.' to have it left out"
+                f"{source}/{name}: it looks like data, but a name that begins with '_' is a marker. Remove "
+                "the '_' to have it read, or begin the name with '.' to have it left out"
             )
         return False
     if _BACKUP.search(name):
-        raise BadInputError(f"{name}: it looks like a backup, whose rows would be read too; move it away")
+        raise BadInputError(
+            f"{source}/{name}: it looks like a backup, whose rows would be read too; move it away"
+        )
     return True
 
 
-def _refuse_converted_copies(names: Iterable[str]) -> None:
-    by_stem: dict[PurePosixPath, PurePosixPath] = {}
-    for path in map(PurePosixPath, sorted(names)):
-        if path.suffix.lower() not in DATA_SUFFIXES:
+def _refuse_converted_copies(source: str, names: Iterable[str]) -> None:
+    by_stem: dict[str, str] = {}
+    for name in sorted(names):
+        suffix = format_suffix(name)
+        if suffix not in DATA_SUFFIXES:
             continue
-        if (other := by_stem.setdefault(path.with_suffix(""), path)) != path:
+        if (other := by_stem.setdefault(name[: name.lower().rindex(suffix)], name)) != name:
             raise BadInputError(
-                f"{other} and {path} look like the same rows in two formats, which would be read twice; "
-                "remove one, or rename it if they differ"
+                f"{source}: {other} and {name} look like the same rows in two formats, which would be read "
+                "twice; remove one, or rename it if they differ"
             )
+
+
+def resembles(holds: FileKind, entry: str) -> bool:
+    return bool(re.match(rf"{holds}($|[./])", entry, re.IGNORECASE))
 
 
 def refuse_misnamed(source: str, holds: FileKind, entries: Iterable[str]) -> None:
     """For a graph with no file under `holds`/. `entries` are at its top, and folders end in a slash."""
     for entry in entries:
-        if entry != f"{holds}/" and re.match(rf"{holds}($|[./])", entry, re.IGNORECASE):
+        if entry != f"{holds}/" and resembles(holds, entry):
             raise BadInputError(
                 f"{source}: {entry} would not be read, because a graph's {holds} must be in a folder named "
                 f"{holds}/. Move them there, or out of the graph"
             )
 
 
-def partition_keys(name: str) -> dict[str, str]:
+def partition_keys(name: str) -> dict[str, str | None]:
     """The columns that a file's folders give in Hive's style, as in edges/relation=bought/part-0.parquet."""
-    pairs = (folder.partition("=") for folder in PurePosixPath(name).parent.parts)
-    return {unquote(key): unquote(value) for key, equals, value in pairs if equals}
+    keys = {}
+    for folder in name.split("/")[:-1]:
+        key, equals, value = folder.partition("=")
+        if equals:
+            keys[unquote(key)] = None if value == "__HIVE_DEFAULT_PARTITION__" else unquote(value)
+    return keys

@@ -1,18 +1,20 @@
 """Reading Parquet files. The snapshot reads each file's footer, and a task reads some of its rows."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from graphquilt.inputs.files import Block, Metadata, RangeFile, ReadRange
+from graphquilt.inputs.files import Block, Metadata, RangeFile, ReadRange, SourceFile, span_of
 from graphquilt.inputs.schema import as_bad_input
+from graphquilt.settings import InputSettings
 
 FOOTER_PROBE_BYTES = 1 << 16
 """Arrow reads this much of a file's end, however short the footer is."""
 PREFETCH_BYTES = 1 << 27
 """Row groups up to this size are fetched in one request. Larger ones are streamed."""
+_FIELD_ID = b"PARQUET:field_id"
 
 
 def read_metadata(name: str, size: int, read: ReadRange) -> Metadata:
@@ -28,6 +30,7 @@ def read_metadata(name: str, size: int, read: ReadRange) -> Metadata:
     return Metadata(
         columns={field.name: _kind(field.type) for field in schema},
         blocks=blocks,
+        field_ids={f.name: int(f.metadata[_FIELD_ID]) for f in schema if _FIELD_ID in (f.metadata or ())},
         tail_bytes=min(max(footer.serialized_size + 8, FOOTER_PROBE_BYTES), size),
     )
 
@@ -75,25 +78,43 @@ def _kind(type_: pa.DataType) -> str:
     return "float" if pa.types.is_floating(type_) or pa.types.is_decimal(type_) else str(type_)
 
 
+def groups_in_window(file: SourceFile, column: str, settings: InputSettings) -> set[int]:
+    """The row groups that, by the statistics in the footer, may have rows within the window on time."""
+    import pyarrow.dataset as ds  # It is slow to load, and only a window needs it.
+
+    fragment = ds.ParquetFileFormat().make_fragment(pa.PythonFile(RangeFile(file.read, file.size), "r"))
+    time_type = fragment.physical_schema.field(column).type
+    may_be_wanted = ds.scalar(True)
+    if settings.since:
+        may_be_wanted &= ds.field(column) >= pa.scalar(settings.since).cast(time_type, safe=False)
+    if settings.until:
+        may_be_wanted &= ds.field(column) <= pa.scalar(settings.until).cast(time_type, safe=False)
+    # A null time must still be refused, or counted as a bad row.
+    return {group.id for group in fragment.subset(may_be_wanted | ds.field(column).is_null()).row_groups}
+
+
 def open_groups(
-    read: ReadRange, size: int, span: tuple[int, int], tail_bytes: int, dictionaries: Sequence[str]
+    read: ReadRange, size: int, groups: Mapping[int, Block], tail_bytes: int, dictionaries: Iterable[str]
 ) -> pq.ParquetFile:
-    """Open the file for reading the row groups that lie within a span of bytes."""
+    """Open the file for reading these row groups."""
+    span = span_of(groups)
     streamed = span[1] - span[0] > PREFETCH_BYTES
     prefetch = [(size - tail_bytes, size)] + ([] if streamed else [span])
     return pq.ParquetFile(
         RangeFile(read, size, prefetch),
-        read_dictionary=dictionaries,
+        read_dictionary=list(dictionaries),
         pre_buffer=False,
         buffer_size=1 << 22 if streamed else 0,
         page_checksum_verification=True,
     )
 
 
-def read_column(file: pq.ParquetFile, column: str, groups: range, skip: int, rows: int) -> pa.ChunkedArray:
+def read_column(
+    file: pq.ParquetFile, column: str, groups: Iterable[int], skip: int, rows: int
+) -> pa.ChunkedArray:
     """Arrow cannot seek within a row group, so the rows to skip are decoded and dropped as they come."""
     chunks, position = [], 0
-    for batch in file.iter_batches(rows, row_groups=groups, columns=[column], use_threads=False):
+    for batch in file.iter_batches(rows, row_groups=list(groups), columns=[column], use_threads=False):
         if position + len(batch) > skip:
             start = max(skip - position, 0)
             chunks.append(batch.column(0)[start : skip + rows - position])

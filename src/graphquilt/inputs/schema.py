@@ -1,44 +1,106 @@
-"""Matching a file's columns to the ones that a graph needs, and checking their values.
+"""Matching a file's columns to the ones that a graph needs.
 
 A *label* is a column that names a type or a relation.
 """
 
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from typing import Final
+from typing import Final, NamedTuple, TypeAlias
 
-import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
-from numpy.typing import NDArray
 
 from graphquilt.errors import BadInputError
-from graphquilt.inputs import naming
-from graphquilt.inputs.files import FileKind, Metadata
-from graphquilt.settings import Column, Frozen, InputSettings, Label, checked_name
+from graphquilt.inputs.files import FileKind, Metadata, SourceFile
+from graphquilt.inputs.naming import partition_keys
+from graphquilt.settings import IGNORED, Column, InputSettings, Label
 
 LABELS: Final[dict[FileKind, tuple[Label, ...]]] = {
     "edges": ("src_type", "relation", "dst_type"),
     "nodes": ("type",),
 }
-IDS: Final[dict[FileKind, tuple[Column, ...]]] = {"edges": ("src", "dst"), "nodes": ("id",)}
+ENDS: Final[dict[FileKind, dict[Column, Label]]] = {
+    "edges": {"src": "src_type", "dst": "dst_type"},
+    "nodes": {"id": "type"},
+}
+"""Each column of ids, and the label that gives their type."""
 UNTYPED: Final[dict[Label, str]] = {
     "src_type": "node",
     "relation": "edge",
     "dst_type": "node",
     "type": "node",
 }
+_CANONICAL_INTEGER: Final = re.compile(r"0|-?[1-9][0-9]{0,17}")
 
 
-class Binding(Frozen):
-    """For one file, the name of the column that supplies each value, or the constant that replaces it."""
+class Field(NamedTuple):
+    """One column of a table, and where one of the table's files keeps it."""
 
-    columns: dict[Column, str]
-    constants: dict[Label, str]
+    name: str
+    kind: str
+    """As in `Metadata.columns`."""
+    is_text: bool
+    """Whether the values are text that may be parsed as numbers, like those of a CSV file or a partition."""
+    stored_as: str | None = None
+    """The file's name for the column. If the file does not have it, every row has the value `constant`."""
+    constant: str | None = None
 
 
-def implied_labels(files: Sequence[tuple[FileKind, Metadata]], settings: InputSettings) -> dict[Label, str]:
+Binding: TypeAlias = dict[Column, Field]
+"""For one file, the field that supplies each value."""
+
+
+def fields_of(file: SourceFile, metadata: Metadata) -> dict[str, Field]:
+    """The file's own columns, and those whose values are in its folders' names or in its table's log."""
+    fields = {}
+    for name, value in (file.constants or partition_keys(file.name)).items():
+        is_integer = value is None or _CANONICAL_INTEGER.fullmatch(value)
+        fields[name] = Field(name, "integer" if is_integer else "string", is_text=True, constant=value)
+    for stored_as, kind in metadata.columns.items():
+        name = stored_as
+        if file.names_by_id and stored_as in metadata.field_ids:
+            # The column may have been renamed or dropped since this file was written.
+            name = file.names_by_id.get(metadata.field_ids[stored_as], "")
+        if name:
+            fields[name] = Field(name, kind, is_text=metadata.delimiter is not None, stored_as=stored_as)
+    return fields
+
+
+class Shape(NamedTuple):
+    """All that decides how a file is bound. A graph may have 100,000 files, but it has few shapes."""
+
+    file: str
+    """The name of one such file, for messages."""
+    holds: FileKind
+    fields: Mapping[str, Field]
+    positional: bool
+    settings: InputSettings
+
+
+def bind(shapes: Sequence[Shape]) -> list[Binding]:
+    """Decide which field supplies each value of each shape, and which ids in text are integers."""
+    implied = _implied_labels(shapes)
+    bindings = [_bind(shape, implied) for shape in shapes]
+    # The ids of one type must be all integers or all strings. None stands for types that vary by row.
+    textual_types = {
+        binding[label].constant
+        for shape, binding in zip(shapes, bindings, strict=True)
+        for ids, label in ENDS[shape.holds].items()
+        if binding[ids].kind != "integer"
+    }
+    for shape, binding in zip(shapes, bindings, strict=True):
+        for ids, label in ENDS[shape.holds].items():
+            if not binding[ids].is_text:
+                continue
+            own_type = binding[label].constant
+            meets_strings = textual_types & {own_type, None} if own_type else textual_types
+            choice = shape.settings.csv_ids
+            is_integer = not meets_strings if choice == "auto" else choice == "int"
+            binding[ids] = binding[ids]._replace(kind="integer" if is_integer else "string")
+    return bindings
+
+
+def _implied_labels(shapes: Sequence[Shape]) -> dict[Label, str]:
     """Return the labels that we assume for a plain edge list, which has no columns for them.
 
     If only some labels are missing, the user has made a mistake. In particular, once any node is given a
@@ -46,83 +108,80 @@ def implied_labels(files: Sequence[tuple[FileKind, Metadata]], settings: InputSe
     """
     present = {
         label
-        for holds, metadata in files
-        for label in LABELS[holds]
-        if settings.columns.get(label, label) in metadata.columns
+        for shape in shapes
+        for label in LABELS[shape.holds]
+        if shape.settings.columns.get(label, label) in shape.fields
     }
     if present & set(LABELS["edges"]):
         return {}
-    is_typed = (present | settings.defaults.keys()) - {"relation"}
+    given = {label for shape in shapes for label in shape.settings.defaults}
+    is_typed = (present | given) - {"relation"}
     return {"relation": UNTYPED["relation"]} if is_typed else UNTYPED
 
 
-def bind(
-    file: str, holds: FileKind, metadata: Metadata, settings: InputSettings, implied: dict[Label, str]
-) -> Binding:
-    """Decide which column or constant supplies each of a file's values."""
-    refuse_partition_columns(file, holds, metadata, settings)
-    defaults = implied | settings.defaults
-    names = dict(settings.columns)
-    if metadata.positional and len(metadata.columns) == len(IDS[holds]):
-        names = dict(zip(IDS[holds], metadata.columns, strict=True)) | names
-
-    def find(column: Column, *kinds: str) -> str:
-        name = names.get(column, column)
-        if name not in metadata.columns:
-            otherwise = f", or else --default {column}=VALUE" if column in LABELS[holds] else ""
-            raise BadInputError(
-                f"{file}: column '{name}' is missing; it has {', '.join(metadata.columns)}. "
-                f"If it goes by another name, say --column {column}=NAME{otherwise}"
-            )
-        if metadata.delimiter is None and metadata.columns[name] not in kinds:
-            raise BadInputError(
-                f"{file}: column '{name}' holds {metadata.columns[name]}; expected {' or '.join(kinds)}"
-            )
-        return name
-
-    def is_given(column: Column) -> bool:
-        if column in names or column in metadata.columns:
-            return True
-        if column not in settings.defaults:
-            _refuse_misspelling(file, column, metadata.columns.keys() - names.values())
-        return False
-
-    columns = {column: find(column, "integer", "string") for column in IDS[holds]}
-    constants = {}
-    for label in LABELS[holds]:
-        if not is_given(label) and label in defaults:
-            constants[label] = defaults[label]
+def _bind(shape: Shape, implied: dict[Label, str]) -> Binding:
+    own = [name for name, field in shape.fields.items() if field.stored_as]
+    if shape.positional and len(own) == len(ENDS[shape.holds]):
+        columns = dict(zip(ENDS[shape.holds], own, strict=True)) | shape.settings.columns
+        shape = shape._replace(settings=shape.settings.model_copy(update={"columns": columns}))
+    binding = {ids: _find(shape, ids, kinds=("integer", "string")) for ids in ENDS[shape.holds]}
+    defaults = implied | shape.settings.defaults
+    for label in LABELS[shape.holds]:
+        if not _is_given(shape, label) and label in defaults:
+            binding[label] = Field(label, "string", is_text=True, constant=defaults[label])
         else:
-            columns[label] = find(label, "string")
-    if holds == "edges" and is_given("weight"):
-        columns["weight"] = find("weight", "float", "integer")
-    if holds == "edges" and is_given("time"):
-        columns["time"] = find("time", "timestamp", "string")
-    return Binding(columns=columns, constants=constants)
+            binding[label] = _find(shape, label, kinds=("string",))
+    if shape.holds == "edges" and _is_given(shape, "weight"):
+        binding["weight"] = _find(shape, "weight", kinds=("float", "integer"))
+    if shape.holds == "edges" and _is_given(shape, "time"):
+        numbers = ("integer", "float") if shape.settings.time_unit else ()
+        binding["time"] = _find(shape, "time", kinds=("timestamp", "string", *numbers))
+    return binding
 
 
-def refuse_partition_columns(file: str, holds: FileKind, metadata: Metadata, settings: InputSettings) -> None:
-    """Spark and Hive move a partition's columns out of the files and into the names of their folders."""
-    keys = {_spelling(key): (key, value) for key, value in naming.partition_keys(file).items()}
-    optional: tuple[Column, ...] = ("weight", "time") if holds == "edges" else ()
-    for column in (*LABELS[holds], *IDS[holds], *optional):
-        name = settings.columns.get(column, column)
-        if name not in metadata.columns and _spelling(name) in keys:
-            key, value = keys[_spelling(name)]
+def _find(shape: Shape, column: Column, kinds: Sequence[str]) -> Field:
+    advice = shape.settings.advice
+    name = shape.settings.columns.get(column) or column
+    if (field := shape.fields.get(name)) is None:
+        renaming = advice(flag=f"--column {column}=NAME", key=_key(column, "NAME"))
+        if column in UNTYPED:
+            renaming += ", or else " + advice(flag=f"--default {column}=VALUE", key=f'{column}="VALUE"')
+        raise BadInputError(
+            f"{shape.file}: column '{name}' is missing; it has {', '.join(shape.fields)}. "
+            f"If it goes by another name, say {renaming}"
+        )
+    if field.is_text or field.kind in kinds:
+        return field
+    message = f"{shape.file}: column '{name}' holds {field.kind}; expected {' or '.join(kinds)}"
+    if column == "time":
+        unit = advice(flag="--time-unit s", key='time_unit="s"')
+        ignoring = advice(flag="--column time=", key='time=""')
+        message += f". If it counts seconds since 1970, say {unit} (or ms, us, ns); to ignore it, {ignoring}"
+    raise BadInputError(message)
+
+
+def _is_given(shape: Shape, column: Column) -> bool:
+    """A column such as `Weight` or `srcType` is refused, because a default would silently take its place."""
+    names = shape.settings.columns
+    if column in names:
+        return names[column] != IGNORED
+    if column in shape.fields:
+        return True
+    for name, field in shape.fields.items():
+        is_overruled = column in shape.settings.defaults and field.stored_as is not None
+        if _spelling(name) == _spelling(column) and name not in names.values() and not is_overruled:
+            meant = shape.settings.advice(flag=f"--column '{column}={name}'", key=_key(column, name))
+            ignoring = shape.settings.advice(flag=f"--column {column}=", key=_key(column, IGNORED))
             raise BadInputError(
-                f"{file}: column '{name}' is only in the name of the Hive partition {key}={value}/, which "
-                "cannot be read yet. Write the files without partitioning by it, or keep it in the files too"
+                f"{shape.file}: column '{column}' is missing, but there is '{name}'. "
+                f"If that is meant, say {meant}; if not, {ignoring}"
             )
+    return False
 
 
-def _refuse_misspelling(file: str, column: Column, unused: Iterable[str]) -> None:
-    """A column such as `Weight` or `srcType` would be ignored, and a default would take its place."""
-    for name in sorted(unused):
-        if _spelling(name) == _spelling(column):
-            raise BadInputError(
-                f"{file}: column '{column}' is missing, but there is '{name}'. "
-                f"If that is meant, say --column '{column}={name}'"
-            )
+def _key(column: Column, name: str) -> str:
+    """How a table's description names a column."""
+    return f'{column}={{"column": "{name}"}}' if column in UNTYPED else f'{column}="{name}"'
 
 
 def _spelling(name: str) -> str:
@@ -140,76 +199,3 @@ def as_bad_input(file: str, column: str | None = None) -> Iterator[None]:
         where = f"{file}: column '{column}'" if column else file
         reason = "".join(c if c.isprintable() else " " for c in str(error))
         raise BadInputError(f"{where}: {reason.strip()}") from error
-
-
-def _without_nulls(values: pa.ChunkedArray) -> pa.ChunkedArray:
-    if values.null_count:
-        raise ValueError(f"{values.null_count} of {len(values)} values are null")
-    return values
-
-
-def _single_chunk(values: pa.ChunkedArray) -> pa.Array:
-    return values.chunk(0) if values.num_chunks == 1 else values.combine_chunks()
-
-
-def _decoded(values: pa.ChunkedArray) -> pa.ChunkedArray:
-    return values.cast(values.type.value_type) if pa.types.is_dictionary(values.type) else values
-
-
-def checked_ids(values: pa.ChunkedArray) -> pa.Array:
-    """Return the ids as int64 or as large strings."""
-    values = _without_nulls(_decoded(values))
-    if pa.types.is_integer(values.type):
-        return _single_chunk(values.cast(pa.int64()))
-    ids = _single_chunk(values.cast(pa.large_string()))
-    ids.validate(full=True)  # Arrow does not check that the strings in a Parquet file are UTF-8.
-    return ids
-
-
-def checked_labels(values: pa.ChunkedArray) -> pa.DictionaryArray:
-    """Return the labels with int32 indices into a dictionary that holds only the names that occur."""
-    if not pa.types.is_dictionary(values.type):
-        values = pc.dictionary_encode(values.cast(pa.string()))
-    labels = _single_chunk(_without_nulls(values))
-    names = labels.dictionary.cast(pa.string())
-    names.validate(full=True)
-    indices = labels.indices.cast(pa.int32())
-    codes = indices.to_numpy()
-    if codes.min() < 0 or codes.max() >= len(names):  # Arrow would read out of bounds.
-        raise ValueError("its dictionary is damaged")
-    last_of_runs = np.append(codes[:-1][codes[:-1] != codes[1:]], codes[-1])  # Labels tend to come in runs.
-    used = np.flatnonzero(np.bincount(last_of_runs))
-    if len(used) < len(names):
-        names, indices = names.take(used), pc.index_in(indices, pa.array(used))
-    checked_name(names[pc.binary_length(names).to_numpy().argmax()].as_py())
-    return pa.DictionaryArray.from_arrays(indices, names, safe=False)
-
-
-def constant_label(name: str, rows: int) -> pa.DictionaryArray:
-    return pa.DictionaryArray.from_arrays(np.zeros(rows, np.int32), pa.array([name]), safe=False)
-
-
-def checked_weights(values: pa.ChunkedArray) -> NDArray[np.float32]:
-    given: NDArray[np.float64] = _without_nulls(_decoded(values)).cast(pa.float64(), safe=False).to_numpy()
-    usable = (given >= 0) & (given <= np.finfo(np.float32).max)
-    if not usable.all():
-        raise ValueError(f"found {given[usable.argmin()]}; a weight must be from 0 to 3.4e38")
-    return given.astype(np.float32)
-
-
-def checked_times(values: pa.ChunkedArray) -> NDArray[np.int64]:
-    """Return whole seconds since the epoch. Text must be ISO 8601, and a time with no zone is in UTC."""
-    values = _without_nulls(_decoded(values))
-    if not pa.types.is_temporal(values.type):
-        values = _parsed_times(values.cast(pa.large_string()))
-    seconds: NDArray[np.int64] = values.to_numpy().astype("datetime64[s]").view(np.int64)
-    return seconds
-
-
-def _parsed_times(text: pa.ChunkedArray) -> pa.ChunkedArray:
-    """Arrow parses times with a zone or times without one, but never both at once."""
-    text = pc.replace_substring_regex(text, pattern=r"(:\d\d)\.\d+", replacement=r"\1")
-    has_zone = pc.match_substring_regex(text, pattern=r"[T ]\d.*[Z+-]")
-    zoned = pc.if_else(has_zone, text, None).cast(pa.timestamp("s", tz="UTC"))
-    plain = pc.if_else(has_zone, None, text).cast(pa.timestamp("s"))
-    return pc.coalesce(zoned.cast(plain.type), plain)

@@ -6,18 +6,24 @@ We find the files, check their columns, copy them if they are local, and divide 
 import gc
 import hashlib
 import json
+import math
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
 
-from graphquilt.errors import BadInputError, UsageError
-from graphquilt.inputs import parquet, schema, sources, splitting, stored, text
-from graphquilt.inputs.files import InputFile, Metadata, is_text
-from graphquilt.inputs.sources import SourceFile
-from graphquilt.inputs.splits import Piece, Snapshot, Split, TextFormat
+from graphquilt.errors import brief
+from graphquilt.inputs import copying, sources, splitting
+from graphquilt.inputs.files import FileKind, InputFile, span_of
+from graphquilt.inputs.inspection import BoundFile, inspect
+from graphquilt.inputs.splits import Piece, Snapshot, Split, TextFormat, read_piece
+from graphquilt.inputs.tables import Graph
 from graphquilt.settings import InputSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import Catalog
+
+SAMPLED_SPLITS = 32
+"""How many splits are read to learn what share of the rows a window on time keeps."""
 
 
 @contextmanager
@@ -34,46 +40,42 @@ def _without_garbage_collection() -> Iterator[None]:
 
 @_without_garbage_collection()
 def take_snapshot(
-    source: str, blobs: Blobs, space: str, settings: InputSettings, catalog: Catalog | None = None
+    graph: Graph, blobs: Blobs, space: str, settings: InputSettings, catalog: Catalog | None = None
 ) -> Snapshot:
-    """`source` is a folder, a single file of edges, an s3:// URL of either, or store://NAME.
+    """Any mistake that shows in a footer or a header raises `BadInputError` before anything is copied.
 
-    Any mistake that shows in a footer or a header raises `BadInputError` before anything is copied.
     The values themselves are checked later, by `read_split`.
     """
-    found, all_metadata, files = _inspect(source, settings, blobs, catalog)
-    bindings = _bind(source, found, all_metadata, settings)
-    files = files or sources.pin_files(found, partial(blobs.put_sections, space))
-    splits = _splits(files, all_metadata, bindings, settings)
-    copies = list(dict.fromkeys(extent.blob for file in files for extent in file.extents))
+    files = inspect(graph, settings, blobs, catalog)
+    pinned = copying.pin_files([file.source for file in files], partial(blobs.put_sections, space))
+    splits = _splits(files, pinned)
+    copies = list(dict.fromkeys(extent.blob for file in pinned for extent in file.extents))
     sections = [split.model_dump_json().encode() for split in splits] + [json.dumps(copies).encode()]
-    edge_rows, node_rows = _rows(found, all_metadata)
     return Snapshot(
-        source=source,
-        fingerprint=_fingerprint(files, settings),
-        edge_rows=edge_rows,
-        node_rows=node_rows,
+        source=brief(", ".join(dict.fromkeys(file.table.origin for file in files))),
+        fingerprint=_fingerprint(files, pinned),
+        edge_rows=_rows(files, "edges") - _rows_outside_window(blobs, splits),
+        node_rows=_rows(files, "nodes"),
         splits=len(splits),
         listing=blobs.put_sections(space, sections),
-        has_times=any("time" in binding.columns for binding in bindings.values()),
+        has_times=any("time" in file.binding for file in files),
     )
 
 
 def fingerprint(
-    source: str, settings: InputSettings, blobs: Blobs | None = None, catalog: Catalog | None = None
+    graph: Graph, settings: InputSettings, blobs: Blobs | None = None, catalog: Catalog | None = None
 ) -> str:
     """Return the fingerprint that a snapshot would have now. Only a stored graph needs the storage."""
-    if stored.is_stored(source):
-        return _fingerprint([file for file, _ in _stored_files(source, blobs, catalog)], settings)
-    return _fingerprint(sources.pin_files(sources.find_files(source), put=None), settings)
+    files = inspect(graph, settings, blobs, catalog)
+    return _fingerprint(files, copying.pin_files([file.source for file in files], put=None))
 
 
 def count_rows(
-    source: str, settings: InputSettings, blobs: Blobs | None = None, catalog: Catalog | None = None
+    graph: Graph, settings: InputSettings, blobs: Blobs | None = None, catalog: Catalog | None = None
 ) -> tuple[int, int]:
     """Count the rows of edges and the rows of listed nodes, without copying anything."""
-    found, all_metadata, _ = _inspect(source, settings, blobs, catalog)
-    return _rows(found, all_metadata)
+    files = inspect(graph, settings, blobs, catalog)
+    return _rows(files, "edges"), _rows(files, "nodes")
 
 
 def snapshot_blobs(blobs: Blobs, snapshot: Snapshot) -> list[BlobRef]:
@@ -82,105 +84,58 @@ def snapshot_blobs(blobs: Blobs, snapshot: Snapshot) -> list[BlobRef]:
     return [snapshot.listing, *(BlobRef(*fields) for fields in json.loads(bytes(section)))]
 
 
-def _inspect(
-    source: str, settings: InputSettings, blobs: Blobs | None, catalog: Catalog | None
-) -> tuple[list[SourceFile], list[Metadata], list[InputFile]]:
-    """Return the graph's files, their metadata, and their pinned form.
-
-    Only a stored graph's files are pinned already, so for any other graph the third list is empty.
-    """
-    if not stored.is_stored(source):
-        found = sources.find_files(source)
-        return found, sources.in_threads(partial(_read_metadata, settings=settings), found), []
-    kept = _stored_files(source, blobs, catalog)
-    assert blobs is not None
-    found = [SourceFile(file.name, file.holds, file.size, file.reader(blobs)) for file, _ in kept]
-    unread = [file for file, (_, metadata) in zip(found, kept, strict=True) if metadata is None]
-    read = iter(sources.in_threads(partial(_read_metadata, settings=settings), unread))
-    all_metadata = [metadata or next(read) for _, metadata in kept]
-    return found, all_metadata, [file for file, _ in kept]
+def _rows(files: Sequence[BoundFile], holds: FileKind) -> int:
+    return sum(file.metadata.rows for file in files if file.source.holds == holds)
 
 
-def _rows(files: Sequence[SourceFile], all_metadata: Sequence[Metadata]) -> tuple[int, int]:
-    rows = {"edges": 0, "nodes": 0}
-    for file, metadata in zip(files, all_metadata, strict=True):
-        rows[file.holds] += metadata.rows
-    return rows["edges"], rows["nodes"]
+def _rows_outside_window(blobs: Blobs, splits: Sequence[Split]) -> int:
+    """The run's layout follows from its number of edges, so it must not count those that are left out."""
+    windowed = [
+        [piece for piece in split.pieces if piece.settings.has_window and "time" in piece.binding]
+        for split in splits
+    ]
+    windowed = [pieces for pieces in windowed if pieces]
+    if not windowed:
+        return 0
+    sample = windowed[:: math.ceil(len(windowed) / SAMPLED_SPLITS)]
+    pieces = [piece for some in sample for piece in some]
+    sampled_rows = sum(piece.rows for piece in pieces)
+    outside = sampled_rows - sum(
+        sources.in_threads(lambda piece: read_piece(blobs, piece).tally.rows, pieces)
+    )
+    if len(sample) < len(windowed):
+        # Sorted rows may hide a window between two sampled splits, and too few partitions would not fit.
+        outside = max(outside - sampled_rows // len(sample), 0)
+    return outside * sum(piece.rows for some in windowed for piece in some) // sampled_rows
 
 
-def _stored_files(source: str, blobs: Blobs | None, catalog: Catalog | None) -> list[stored.StoredFile]:
-    if blobs is None or catalog is None:
-        raise UsageError(f"{source} can be read only with the home that stores it")
-    return stored.StoredGraphs(catalog, blobs).files(source)
-
-
-def _fingerprint(files: Sequence[InputFile], settings: InputSettings) -> str:
-    facts = [settings.model_dump(), [(file.name, file.size, file.checksum) for file in files]]
+def _fingerprint(files: Sequence[BoundFile], pinned: Sequence[InputFile]) -> str:
+    facts: list[object] = [(file.name, file.size, file.checksum) for file in pinned]
+    for table, count in Counter(file.table for file in files).items():
+        facts.append([count, table.versions, table.settings.model_dump(mode="json")])
     return hashlib.sha256(json.dumps(facts, sort_keys=True).encode()).hexdigest()
 
 
-def _read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
-    if is_text(file.name):
-        return text.read_metadata(file.name, file.holds, file.size, file.read, settings)
-    return parquet.read_metadata(file.name, file.size, file.read)
+def _splits(files: Sequence[BoundFile], pinned: Sequence[InputFile]) -> list[Split]:
+    target = splitting.split_rows(sum(file.metadata.rows for file in files))
+    return [
+        Split(pieces=tuple(_piece(files[rows.file], pinned[rows.file], rows) for rows in ranges))
+        for ranges in splitting.divide([file.metadata.blocks for file in files], target)
+    ]
 
 
-def _bind(
-    source: str, files: Sequence[SourceFile], all_metadata: Sequence[Metadata], settings: InputSettings
-) -> dict[int, schema.Binding]:
-    """Bind the columns of each file that has rows.
-
-    Empty files are not checked, because writers give the columns of an empty table arbitrary types.
-    """
-    filled = [index for index, metadata in enumerate(all_metadata) if metadata.rows]
-    if not filled:
-        raise BadInputError(f"{source}: no rows in any of its {len(files)} file(s), such as {files[0].name}")
-    implied = schema.implied_labels([(files[at].holds, all_metadata[at]) for at in filled], settings)
-    bindings, by_shape = {}, dict[object, schema.Binding]()
-    for at in filled:
-        # A graph may have 100,000 files, but those in one folder with the same columns are bound alike.
-        file, metadata = files[at], all_metadata[at]
-        form = file.holds, metadata.delimiter, metadata.positional
-        shape = file.name.rpartition("/")[0], form, *metadata.columns.items()
-        if shape not in by_shape:
-            by_shape[shape] = schema.bind(file.name, file.holds, metadata, settings, implied)
-        bindings[at] = by_shape[shape]
-    return bindings
-
-
-def _splits(
-    files: Sequence[InputFile],
-    all_metadata: Sequence[Metadata],
-    bindings: dict[int, schema.Binding],
-    settings: InputSettings,
-) -> list[Split]:
-    all_integers = all(
-        all_metadata[at].columns[binding.columns[ids]] == "integer"
-        for at, binding in bindings.items()
-        for ids in schema.IDS[files[at].holds]
+def _piece(file: BoundFile, pinned: InputFile, rows: splitting.RowRange) -> Piece:
+    metadata = file.metadata
+    blocks = {at: metadata.blocks[at] for at in range(rows.first, rows.last) if metadata.blocks[at].rows}
+    delimiter = metadata.delimiter
+    return Piece(
+        table=file.table.name,
+        settings=file.table.settings,
+        file=pinned.within([span_of(blocks), (pinned.size - metadata.tail_bytes, pinned.size)]),
+        binding=file.binding,
+        blocks=blocks,
+        skip=rows.skip,
+        rows=rows.rows,
+        tail_bytes=metadata.tail_bytes,
+        text=TextFormat(delimiter=delimiter, header=tuple(metadata.columns)) if delimiter else None,
     )
-    integer_ids = all_integers if settings.csv_ids == "auto" else settings.csv_ids == "int"
-
-    def piece(part: splitting.RowRange) -> Piece:
-        file, metadata = files[part.file], all_metadata[part.file]
-        blocks = [block for block in metadata.blocks[part.first : part.last] if block.rows]
-        span = min(block.start for block in blocks), max(block.stop for block in blocks)
-        form = None
-        if metadata.delimiter:
-            form = TextFormat(
-                delimiter=metadata.delimiter, header=(*metadata.columns,), integer_ids=integer_ids
-            )
-        return Piece(
-            file=file.within([span, (file.size - metadata.tail_bytes, file.size)]),
-            binding=bindings[part.file],
-            blocks=(part.first, part.last),
-            span=span,
-            skip=part.skip,
-            rows=part.rows,
-            tail_bytes=metadata.tail_bytes,
-            text=form,
-        )
-
-    target = splitting.split_rows(sum(metadata.rows for metadata in all_metadata))
-    groups = splitting.divide([metadata.blocks for metadata in all_metadata], target)
-    return [Split(pieces=tuple(map(piece, ranges))) for ranges in groups]

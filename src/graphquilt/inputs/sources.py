@@ -1,40 +1,33 @@
-"""Finding a graph's files in a folder or in S3, and copying local ones into blobs."""
+"""Finding the files of a table or a graph, on a disk or in a bucket."""
 
 import os
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple, TypeAlias, TypeVar, get_args
 
-import xxhash
-
 from graphquilt.errors import BadInputError
-from graphquilt.inputs import naming
-from graphquilt.inputs.files import DATA_SUFFIXES, SECTION_BYTES, Extent, FileKind, InputFile, ReadRange
+from graphquilt.inputs import naming, objects, table_formats, text
+from graphquilt.inputs.files import DATA_SUFFIXES, FileKind, InputFile, SourceFile, format_suffix
 from graphquilt.paths import local_path
-from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.object_stores import is_object_url
 
-BLOB_BYTES = 64 * SECTION_BYTES
 THREADS = 12
-"""Copying mostly waits for disks and sockets, so this does not depend on the number of cores."""
+"""Listing and copying mostly wait for disks and sockets, so this does not depend on the number of cores."""
 
-Put: TypeAlias = Callable[[Sequence[memoryview]], BlobRef]
+_Listed: TypeAlias = Path | objects.Listed
 T = TypeVar("T")
 R = TypeVar("R")
 
 
-@dataclass(frozen=True)
-class SourceFile:
-    """A file that has been listed, and not yet read."""
-
-    name: str
-    holds: FileKind
-    size: int
-    read: ReadRange
-    in_s3: InputFile | None = None
-    """This is set for an object in S3, which is pinned by the ETag in its listing and needs no copy."""
+class Found(NamedTuple):
+    files: list[SourceFile]
+    """In the order of their names, which begin with the name of the table's own folder."""
+    versions: list[int]
+    """The version of each Delta or Iceberg table that they are from."""
 
 
 def in_threads(work: Callable[[T], R], items: Sequence[T]) -> list[R]:
@@ -43,59 +36,89 @@ def in_threads(work: Callable[[T], R], items: Sequence[T]) -> list[R]:
         return list(pool.map(work, items))
 
 
-def find_files(source: str) -> list[SourceFile]:
-    """List the graph's edge files and then its node files, each in the order of their names."""
+def find_files(source: str, holds: FileKind = "edges", version: int | None = None) -> Found:
+    """`source` is a file, a table of many files, or a graph with such tables named edges/ and nodes/."""
     try:
-        found = _in_s3(source) if source.startswith("s3://") else _on_disk(source)
+        files, versions = _find(source.rstrip("/"), holds, version)
     except OSError as error:
         raise BadInputError(f"{error.filename}: {error.strerror}") from error
-    if not found:
-        raise BadInputError(f"{source}: expected a file of edges, or a folder with files in edges/ or nodes/")
-    found.sort(key=lambda file: file.name)
-    for file in found:
+    if version is not None and not versions:
+        raise BadInputError(f"{source}: only a Delta or Iceberg table has a version")
+    if not files:
+        raise BadInputError(f"{source}: expected a file, a folder of them, or files in edges/ or nodes/")
+    for file in files:
         if file.size == 0:
             raise BadInputError(f"{file.name}: the file is empty (0 bytes)")
-    return found
+    return Found(in_threads(text.decompressed, sorted(files, key=lambda file: file.name)), versions)
 
 
-def _choose(
-    source: str, files_under: Callable[[str], Mapping[str, T]], entries: Callable[[], list[str]]
-) -> Iterator[tuple[T, str, FileKind]]:
-    """Yield each file that is to be read, with its name and kind. Disks and S3 share these rules.
+def _find(source: str, holds: FileKind, version: int | None) -> Found:
+    if source.startswith("iceberg://") or source.endswith(".metadata.json"):
+        return _logged(table_formats.read_iceberg(source, version), holds)
+    name = PurePosixPath(source).name
+    if not is_object_url(source):
+        path = local_path(source, "a graph must be on this machine, in an object store or at store://NAME")
+        if path.is_file():
+            return Found([_open(path, name, holds)], [])
+        if not path.is_dir():
+            raise BadInputError(f"{source}: no such file or folder")
+    elif format_suffix(source) in DATA_SUFFIXES:
+        with suppress(BadInputError):  # Spark gives such names to folders.
+            if (listed := objects.describe(source)).size:
+                return Found([_open(listed, name, holds)], [])
+    top = _entries(source)
+    if not any(naming.resembles(kind, entry) for kind in get_args(FileKind) for entry in top):
+        _refuse_enclosing_tables(source, _parents(source))
+        return _in_table(source, name, holds, version)
+    graph = Found([], [])
+    for kind in get_args(FileKind):
+        table = _in_table(f"{source}/{kind}", kind, kind, version) if f"{kind}/" in top else Found([], [])
+        if not table.files:
+            naming.refuse_misnamed(source, kind, top)
+        graph.files.extend(table.files)
+        graph.versions.extend(table.versions)
+    return graph
 
-    `files_under` lists one of the graph's folders in depth, and `entries` lists just the graph's top.
-    """
-    absent = []
-    for holds in get_args(FileKind):
-        files = files_under(holds)
-        names = naming.data_files(source, files)
-        yield from ((files[name], name, holds) for name in sorted(names))
-        absent += [] if names else [holds]
-    top = entries() if absent else []
-    for holds in absent:
-        naming.refuse_misnamed(source, holds, top)
-    if "edges" in absent:  # Perhaps the graph's folder is itself a table, which deserves a better message.
-        for log in naming.LOG_FOLDERS:
-            naming.refuse_table_formats(source, files_under(log) if f"{log}/" in top else ())
+
+def _in_table(folder: str, table: str, holds: FileKind, version: int | None) -> Found:
+    if _entries(f"{folder}/_delta_log"):
+        return _logged(table_formats.read_delta(folder, version), holds)
+    if "version-hint.text" in _entries(f"{folder}/metadata"):
+        return _logged(table_formats.read_iceberg(folder, version), holds)
+    listed = _files_under(folder)
+    names = sorted(naming.data_files(folder, listed))
+    if not is_object_url(folder):
+        _check_links(folder, names)
+    return Found([_open(listed[name], f"{table}/{name}".lstrip("/"), holds) for name in names], [])
 
 
-def _on_disk(source: str) -> list[SourceFile]:
-    root = local_path(source, "a graph must be a local file or folder, an s3:// URL or store://NAME")
-    if root.is_file():
-        return [_local(root, root.name, "edges")]
-    if not root.is_dir():
-        raise BadInputError(f"{source}: no such file or folder")
+def _logged(table: table_formats.LoggedTable, holds: FileKind) -> Found:
+    def open_logged(file: table_formats.LoggedFile) -> SourceFile:
+        where = file.location
+        listed = objects.describe(where) if is_object_url(where) else Path(where.removeprefix("file:"))
+        name = f"{PurePosixPath(table.root).name}/{where.removeprefix(table.root).lstrip('/')}"
+        # A column that was added after the file was written is null there.
+        constants = dict.fromkeys(table.columns) | file.partition
+        return replace(_open(listed, name, holds), constants=constants, names_by_id=table.names_by_id)
 
-    def files_under(folder: str) -> dict[str, Path]:
-        paths = _walk(root / folder, {}) if (root / folder).is_dir() else ()
-        return {path.relative_to(root).as_posix(): path for path in paths}
+    return Found(in_threads(open_logged, table.files), [table.version])
 
-    def entries() -> list[str]:
-        return [path.name + "/" * path.is_dir() for path in root.iterdir()]
 
-    chosen = list(_choose(source, files_under, entries))
-    _check_links(source, {name: path for path, name, _ in chosen})
-    return [_local(*file) for file in chosen]
+def _entries(folder: str) -> list[str]:
+    """The names directly in a folder, if there is one. Those of folders end in a slash."""
+    if is_object_url(folder):
+        return objects.entries(folder)
+    paths = Path(folder).iterdir() if Path(folder).is_dir() else ()
+    return [path.name + "/" * path.is_dir() for path in paths]
+
+
+def _files_under(folder: str) -> dict[str, _Listed]:
+    if not is_object_url(folder):
+        return {path.relative_to(folder).as_posix(): path for path in _walk(Path(folder), {})}
+    named = {listed.url.removeprefix(folder).lstrip("/"): listed for listed in objects.list_under(folder)}
+    # Some tools make an empty object to stand for each folder.
+    folders = {"", *(str(parent) for name in named for parent in PurePosixPath(name).parents)}
+    return {name: listed for name, listed in named.items() if listed.size or name not in folders}
 
 
 def _walk(folder: Path, seen: dict[Path, Path]) -> Iterator[Path]:
@@ -109,17 +132,39 @@ def _walk(folder: Path, seen: dict[Path, Path]) -> Iterator[Path]:
             yield from _walk(path, seen)
 
 
-def _check_links(source: str, paths: Mapping[str, Path]) -> None:
+def _check_links(folder: str, names: Iterable[str]) -> None:
     """A link may lead to a file that is read already, or into a table whose log lies outside the graph."""
-    names: dict[Path, str] = {}
-    for name, path in paths.items():
-        if (first := names.setdefault(path.resolve(), name)) != name:
-            raise BadInputError(f"{first} and {name} are one file, which would be read twice")
-    root = Path(source).resolve()
-    for folder in {folder for target in names for folder in target.parents} - {root, *root.parents}:
-        for log in naming.LOG_FOLDERS:
-            if os.access(folder / log, os.R_OK):
-                naming.refuse_table_formats(source, map(str, (folder / log).glob("*")))
+    targets: dict[Path, str] = {}
+    for name in names:
+        if (first := targets.setdefault(Path(folder, name).resolve(), name)) != name:
+            raise BadInputError(f"{folder}: {first} and {name} are one file, which would be read twice")
+    graph = Path(folder).parent.resolve()
+    elsewhere = {parent for target in targets for parent in target.parents} - {graph, *graph.parents}
+    _refuse_enclosing_tables(folder, map(str, elsewhere))
+
+
+def _parents(folder: str) -> list[str]:
+    if not is_object_url(folder):
+        return [str(parent) for parent in Path(folder).resolve().parents]
+    scheme, _, path = folder.partition("://")
+    return [f"{scheme}://{parent}" for parent in PurePosixPath(path).parents[:-1]]
+
+
+def _refuse_enclosing_tables(source: str, folders: Iterable[str]) -> None:
+    """One partition of a Delta table looks like a plain folder, but its files hold deleted rows too."""
+    for log in (f"{folder}/{name}" for folder in folders for name in naming.LOG_FOLDERS):
+        try:
+            entries = _entries(log)
+        except (OSError, BadInputError):  # We may have no access to what is around the source.
+            continue
+        naming.refuse_table_formats(source, (f"{log}/{entry}" for entry in entries))
+
+
+def _open(listed: _Listed, name: str, holds: FileKind) -> SourceFile:
+    if isinstance(listed, Path):
+        return _local(listed, name, holds)
+    pinned = InputFile(name=name, holds=holds, size=listed.size, checksum=listed.etag, url=listed.url)
+    return SourceFile(name, holds, listed.size, partial(objects.read, listed.url, listed.etag), pinned)
 
 
 def _local(path: Path, name: str, holds: FileKind) -> SourceFile:
@@ -139,76 +184,3 @@ def _local(path: Path, name: str, holds: FileKind) -> SourceFile:
         return memoryview(data)
 
     return SourceFile(name, holds, listed.st_size, read)
-
-
-def _in_s3(source: str) -> list[SourceFile]:
-    from graphquilt.inputs import s3  # Most runs do not use S3, and need not load its library.
-
-    def found(listed: s3.Listed, name: str, holds: FileKind) -> SourceFile:
-        file = InputFile(name=name, holds=holds, size=listed.size, checksum=listed.etag, url=listed.url)
-        return SourceFile(name, holds, listed.size, partial(s3.read, listed.url, listed.etag), file)
-
-    def files_under(folder: str) -> dict[str, s3.Listed]:
-        named = {listed.url.removeprefix(f"{root}/"): listed for listed in s3.list_under(f"{root}/{folder}")}
-        # Some tools make an empty object to stand for each folder.
-        folders = {folder, *(str(parent) for name in named for parent in PurePosixPath(name).parents)}
-        return {name: listed for name, listed in named.items() if listed.size or name not in folders}
-
-    root = source.rstrip("/")
-    if root.lower().endswith(DATA_SUFFIXES):
-        return [found(s3.describe(root), PurePosixPath(root).name, "edges")]
-    return [found(*file) for file in _choose(source, files_under, partial(s3.entries, root))]
-
-
-class _ByteRange(NamedTuple):
-    file: int
-    start: int
-    stop: int
-
-
-def _pack_into_blobs(files: Sequence[SourceFile]) -> list[list[_ByteRange]]:
-    """Decide which bytes go into each blob. A blob holds either part of a large file or many small ones."""
-    contents: list[list[_ByteRange]] = []
-    room = 0
-    for index, file in enumerate(files):
-        for start in range(0, file.size, BLOB_BYTES):
-            stop = min(start + BLOB_BYTES, file.size)
-            if stop - start > room:
-                contents.append([])
-                room = BLOB_BYTES
-            contents[-1].append(_ByteRange(index, start, stop))
-            room -= stop - start
-    return contents
-
-
-def copy_files(files: Sequence[SourceFile], put: Put | None) -> list[InputFile]:
-    """Checksum the files and put their bytes, undecoded, into blobs. With no `put`, only checksum them."""
-
-    def copy(ranges: list[_ByteRange]) -> list[tuple[int, bytes, Extent | None]]:
-        sections: list[memoryview] = []
-        placed = []
-        for file, start, stop in ranges:
-            data = files[file].read(start, stop)
-            placed.append((file, xxhash.xxh3_128_digest(data), start, stop, len(sections)))
-            sections += (data[at : at + SECTION_BYTES] for at in range(0, len(data), SECTION_BYTES))
-        blob = put(sections) if put else None
-        return [
-            (file, digest, Extent(start, stop, blob, first) if blob else None)
-            for file, digest, start, stop, first in placed
-        ]
-
-    hashes = [xxhash.xxh3_128() for _ in files]
-    extents: list[list[Extent]] = [[] for _ in files]
-    for copied in in_threads(copy, _pack_into_blobs(files)):
-        for file, digest, extent in copied:
-            hashes[file].update(digest)
-            extents[file] += [extent] if extent else []
-    return [
-        InputFile(name=f.name, holds=f.holds, size=f.size, checksum=hash_.hexdigest(), extents=tuple(placed))
-        for f, hash_, placed in zip(files, hashes, extents, strict=True)
-    ]
-
-
-def pin_files(files: Sequence[SourceFile], put: Put | None) -> list[InputFile]:
-    """Pin the files' contents: objects in S3 by their ETags, and local files by copying them."""
-    return [file.in_s3 for file in files if file.in_s3] or copy_files(files, put)

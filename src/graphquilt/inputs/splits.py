@@ -2,18 +2,18 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import TypeVar
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from graphquilt.inputs import parquet, schema, text
-from graphquilt.inputs.files import InputFile
-from graphquilt.settings import Column, Frozen, Label
+from graphquilt.errors import BadInputError
+from graphquilt.inputs import parquet, schema, text, values
+from graphquilt.inputs.files import Block, InputFile, ReadRange
+from graphquilt.inputs.tallies import Tally
+from graphquilt.settings import Column, Frozen, InputSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
-
-T = TypeVar("T")
 
 
 class Snapshot(Frozen):
@@ -23,6 +23,7 @@ class Snapshot(Frozen):
     fingerprint: str
     """A hash of the files' names, sizes and checksums, and of the settings for reading them."""
     edge_rows: int
+    """This counts bad rows too. With a window on time, that of a large graph is estimated from a sample."""
     node_rows: int
     splits: int
     listing: BlobRef
@@ -34,18 +35,17 @@ class Snapshot(Frozen):
 class TextFormat(Frozen):
     delimiter: str
     header: tuple[str, ...]
-    integer_ids: bool
 
 
 class Piece(Frozen):
     """Consecutive rows of one file, with all that is needed to read them."""
 
+    table: str
+    settings: InputSettings
     file: InputFile
     binding: schema.Binding
-    blocks: tuple[int, int]
-    """The index of the first block, and the index after that of the last."""
-    span: tuple[int, int]
-    """The range of bytes that those blocks occupy."""
+    blocks: dict[int, Block]
+    """By their positions in the file."""
     skip: int
     """How many rows at the start of the first block belong to an earlier split."""
     rows: int
@@ -59,7 +59,7 @@ class Split(Frozen):
 
 @dataclass(frozen=True)
 class Rows:
-    """Checked rows of one file. There is at least one, and nothing in them is null."""
+    """Checked rows of one file, in which nothing is null. If all were left out, there are none."""
 
     file: str
     ends: tuple[tuple[str, pa.DictionaryArray, pa.Array], ...]
@@ -74,54 +74,98 @@ class Rows:
     """Weights are finite and not negative. This is None if the file has no weights."""
     times: NDArray[np.int64] | None
     """Seconds since the epoch. This is None if the file has no times."""
+    tally: Tally
 
 
 def read_split(blobs: Blobs, snapshot: Snapshot, index: int) -> list[Rows]:
     """Read one split. Unusable or changed input raises a `BadInputError` that names its file and column."""
     [section] = blobs.read_sections([(snapshot.listing, index)])
-    return [_read_piece(blobs, piece) for piece in Split.model_validate_json(bytes(section)).pieces]
+    return [read_piece(blobs, piece) for piece in Split.model_validate_json(bytes(section)).pieces]
 
 
-def _read_piece(blobs: Blobs, piece: Piece) -> Rows:
-    name, binding = piece.file.name, piece.binding
-    decode = _text_decoder(blobs, piece, piece.text) if piece.text else _parquet_decoder(blobs, piece)
-
-    def read(column: Column, check: Callable[[pa.ChunkedArray], T]) -> T:
-        with schema.as_bad_input(name, binding.columns[column]):
-            return check(decode(column))
-
-    def labels(label: Label) -> pa.DictionaryArray:
-        if label in binding.constants:
-            return schema.constant_label(binding.constants[label], piece.rows)
-        return read(label, schema.checked_labels)
-
-    def end(types: Label, ids: Column) -> tuple[str, pa.DictionaryArray, pa.Array]:
-        return binding.columns[ids], labels(types), read(ids, schema.checked_ids)
-
-    if piece.file.holds == "nodes":
-        return Rows(name, (end("type", "id"),), None, None, None)
-    weights = read("weight", schema.checked_weights) if "weight" in binding.columns else None
-    times = read("time", schema.checked_times) if "time" in binding.columns else None
-    return Rows(name, (end("src_type", "src"), end("dst_type", "dst")), labels("relation"), weights, times)
-
-
-def _parquet_decoder(blobs: Blobs, piece: Piece) -> Callable[[Column], pa.ChunkedArray]:
-    file, names = piece.file, piece.binding.columns
-    labels = [names[label] for label in schema.LABELS[file.holds] if label in names]
-    with schema.as_bad_input(file.name):
-        groups = parquet.open_groups(file.reader(blobs), file.size, piece.span, piece.tail_bytes, labels)
-    return lambda column: parquet.read_column(
-        groups, names[column], range(*piece.blocks), piece.skip, piece.rows
+def read_piece(blobs: Blobs, piece: Piece) -> Rows:
+    name = piece.file.name
+    given = _decode(blobs, piece)
+    usable = {}
+    for column, field in piece.binding.items():
+        with schema.as_bad_input(name, field.name):
+            usable[column] = values.usable(
+                column, given[column], integer_ids=field.kind == "integer", unit=piece.settings.time_unit
+            )
+    kept, tally = _choose_rows(piece, given, usable)
+    columns = {}
+    for column, field in piece.binding.items():
+        with schema.as_bad_input(name, field.name):
+            columns[column] = values.finished(usable[column] if kept.all() else usable[column].filter(kept))
+    ends = schema.ENDS[piece.file.holds].items()
+    return Rows(
+        file=name,
+        ends=tuple((piece.binding[ids].name, columns[types], columns[ids]) for ids, types in ends),
+        relations=columns.get("relation"),
+        weights=np.asarray(columns["weight"], np.float32) if "weight" in columns else None,
+        times=np.asarray(columns["time"], np.int64) if "time" in columns else None,
+        tally=tally,
     )
 
 
-def _text_decoder(blobs: Blobs, piece: Piece, form: TextFormat) -> Callable[[Column], pa.ChunkedArray]:
-    lines = piece.file.reader(blobs)(*piece.span)
-    table = text.parse(piece.file.name, lines, form.delimiter, form.header).slice(piece.skip, piece.rows)
+def _decode(blobs: Blobs, piece: Piece) -> dict[Column, pa.ChunkedArray]:
+    read = piece.file.reader(blobs)
+    read_column = _text_decoder(read, piece, piece.text) if piece.text else _parquet_decoder(read, piece)
+    given = {}
+    for column, field in piece.binding.items():
+        if field.stored_as is None:
+            given[column] = pa.chunked_array([values.repeated(field.constant, piece.rows)])
+        else:
+            with schema.as_bad_input(piece.file.name, field.name):
+                given[column] = read_column(field.stored_as)
+    return given
 
-    def decode(column: Column) -> pa.ChunkedArray:
-        values = table[piece.binding.columns[column]].cast(pa.large_string())
-        is_id = column in schema.IDS[piece.file.holds]
-        return values.cast(pa.int64()) if is_id and form.integer_ids else values
 
-    return decode
+def _parquet_decoder(read: ReadRange, piece: Piece) -> Callable[[str], pa.ChunkedArray]:
+    file = piece.file
+    labels = filter(None, (piece.binding[label].stored_as for label in schema.LABELS[file.holds]))
+    with schema.as_bad_input(file.name):
+        groups = parquet.open_groups(read, file.size, piece.blocks, piece.tail_bytes, dictionaries=labels)
+    return partial(parquet.read_column, groups, groups=piece.blocks, skip=piece.skip, rows=piece.rows)
+
+
+def _text_decoder(read: ReadRange, piece: Piece, form: TextFormat) -> Callable[[str], pa.ChunkedArray]:
+    blocks = [
+        text.parse(
+            piece.file.name, read(block.start, block.stop), form.delimiter, form.header, piece.settings
+        )
+        for block in piece.blocks.values()
+    ]
+    table = pa.concat_tables(blocks).slice(piece.skip, piece.rows)
+    return lambda name: table[name]
+
+
+def _choose_rows(
+    piece: Piece, given: dict[Column, pa.ChunkedArray], usable: dict[Column, pa.ChunkedArray]
+) -> tuple[NDArray[np.bool_], Tally]:
+    """Leave out the rows outside the window, and refuse or skip the bad ones within it."""
+    wanted = np.ones(piece.rows, bool)
+    if "time" in usable and piece.settings.has_window:
+        wanted = ~values.outside_window(usable["time"], piece.settings)
+    rows = int(np.count_nonzero(wanted))
+    kept = wanted.copy()
+    example = None
+    for column, field in piece.binding.items():
+        if not usable[column].null_count:
+            continue
+        bad_rows = np.flatnonzero(usable[column].is_null().to_numpy() & wanted)
+        if len(bad_rows) and not example:
+            complaint = values.complaint(column, given[column], bad_rows, rows)
+            example = f"{piece.file.name}: column '{field.name}': {complaint}"
+        kept[bad_rows] = False
+    if example and not piece.settings.max_bad_rows:
+        raise BadInputError(f"{example}. To skip such rows, set a limit with --max-bad-rows or max_bad_rows")
+    good_rows = int(np.count_nonzero(kept))
+    return kept, Tally(
+        table=piece.table,
+        rows=rows,
+        skipped=rows - good_rows,
+        edges=good_rows if piece.file.holds == "edges" else 0,
+        limit=piece.settings.max_bad_rows,
+        example=example,
+    )

@@ -16,10 +16,9 @@ from typing import NamedTuple, TypeAlias
 from pydantic import TypeAdapter
 
 from graphquilt.errors import BadInputError, BlobLostError, GraphquiltError, OutcomeUnknownError, UsageError
-from graphquilt.inputs import parquet, schema, sources
-from graphquilt.inputs.files import InputFile, Metadata, is_text
-from graphquilt.inputs.sources import SourceFile
-from graphquilt.settings import Frozen, InputSettings
+from graphquilt.inputs import copying, parquet, sources
+from graphquilt.inputs.files import InputFile, Metadata, SourceFile, is_text
+from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import ABSENT, Catalog
 from graphquilt.storage.holds import Holds, hold_key, space_key
@@ -70,12 +69,9 @@ def _space_prefix(url: str) -> str:
     return f"{SPACE_PREFIX}{len(name)}-{name}-"
 
 
-def _copy(files: Sequence[SourceFile], put: sources.Put | None) -> list[StoredFile]:
+def _copy(files: Sequence[SourceFile], put: copying.Put | None) -> list[StoredFile]:
     all_metadata = [None if is_text(f.name) else parquet.read_metadata(f.name, f.size, f.read) for f in files]
-    for file, metadata in zip(files, all_metadata, strict=True):
-        if metadata and metadata.rows:
-            schema.refuse_partition_columns(file.name, file.holds, metadata, InputSettings.model_validate({}))
-    return [StoredFile(*pair) for pair in zip(sources.copy_files(files, put), all_metadata, strict=True)]
+    return [StoredFile(*pair) for pair in zip(copying.copy_files(files, put), all_metadata, strict=True)]
 
 
 def _contents(files: Sequence[StoredFile]) -> list[tuple[str, int, str]]:
@@ -87,7 +83,9 @@ class StoredGraphs:
         self._catalog, self._blobs, self._holds = catalog, blobs, Holds(catalog)
 
     def upload(self, source: str, url: str) -> None:
-        files = sources.find_files(source)
+        files, versions = sources.find_files(source)
+        if versions:
+            raise UsageError(f"{source}: a Delta or Iceberg table cannot be stored; run it where it is")
         self.add_part(url, Part(), lambda copy: copy(files))
 
     def add_part(self, url: str, part: Part, produce: Callable[[Copy], list[StoredFile]]) -> None:

@@ -2,6 +2,8 @@
 
 import csv
 import re
+import shutil
+import tempfile
 from codecs import BOM_UTF8
 from collections.abc import Sequence
 from pathlib import PurePosixPath
@@ -12,8 +14,18 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from graphquilt.errors import BadInputError
-from graphquilt.inputs.files import Block, FileKind, Metadata, ReadRange
-from graphquilt.inputs.schema import IDS, as_bad_input
+from graphquilt.inputs.files import (
+    CODECS,
+    Block,
+    FileKind,
+    Metadata,
+    RangeFile,
+    ReadRange,
+    SourceFile,
+    format_suffix,
+    is_text,
+)
+from graphquilt.inputs.schema import ENDS, as_bad_input
 from graphquilt.settings import InputSettings
 
 BLOCK_BYTES = 1 << 21
@@ -72,7 +84,7 @@ def read_metadata(
             raise BadInputError(f"{name}: the line at byte {start} is over {BLOCK_BYTES} bytes long")
         if header and header in lines and header in lines.replace(BOM_UTF8, b"").splitlines():
             raise BadInputError(f"{name}: its header appears again among its rows, as if files were joined")
-        table = parse(name, lines, delimiter, columns)
+        table = parse(name, lines, delimiter, columns, settings)
         if b'"' in lines:
             _refuse_line_breaks(name, table)
         integers = {column for column in integers if _are_canonical_integers(table[column])}
@@ -87,7 +99,7 @@ def read_metadata(
 
 
 def _delimiter(name: str, first_line: str) -> str:
-    by_suffix = {".csv": ",", ".tsv": "\t"}.get(PurePosixPath(name).suffix.lower())
+    by_suffix = {".csv": ",", ".tsv": "\t"}.get(format_suffix(name))
     return by_suffix or next((mark for mark in "\t, " if mark in first_line), ",")
 
 
@@ -95,25 +107,41 @@ def _is_header(name: str, holds: FileKind, fields: Sequence[str], settings: Inpu
     """A wrong guess would drop an edge or invent one, so a doubtful first line is an error."""
     if settings.csv_header is not None:
         return settings.csv_header
-    ids = [settings.columns.get(column, column) for column in IDS[holds]]
+    ids = [settings.columns.get(column, column) for column in ENDS[holds]]
     by_position = [field for position, field in enumerate(fields, 1) if str(position) in ids]
     if all(map(_NUMBER.fullmatch, by_position if all(map(str.isdigit, ids)) else fields)):
         return False
     if any(column in fields for column in ids if not column.isdigit()):
         return True
+    column = next(iter(ENDS[holds]))
+    if_header = settings.advice(flag=f"--column {column}=NAME", key=f'{column}="NAME"')
+    if_data = settings.advice(flag="--no-csv-header", key="that csv_header is false")
     raise BadInputError(
         f"{name}: column '{ids[0]}' is not in the first line ({', '.join(fields)}). If that is a header, "
-        f"say --column {IDS[holds][0]}=NAME; if it is data, say --no-csv-header"
+        f"say {if_header}; if it is data, say {if_data}"
     )
 
 
-def parse(name: str, lines: bytes | memoryview, delimiter: str, columns: Sequence[str]) -> pa.Table:
-    """Parse every column as bytes. Only an empty, unquoted field is null, so "NA" is an ordinary id."""
+def parse(
+    name: str, lines: bytes | memoryview, delimiter: str, columns: Sequence[str], settings: InputSettings
+) -> pa.Table:
+    """Parse every column as bytes. Only an empty, unquoted field is null, so "NA" is an ordinary id.
+
+    If bad rows may be skipped, each line with the wrong number of fields becomes a row of nulls at the end.
+    """
+    malformed = []
+
+    def set_aside(row: pyarrow.csv.InvalidRow) -> str:
+        malformed.append(row.number)
+        return "error" if "\n" in row.text else "skip"  # A stray quote may have swallowed many rows.
+
     with as_bad_input(name):
-        return pyarrow.csv.read_csv(
+        table = pyarrow.csv.read_csv(
             pa.BufferReader(lines),
             pyarrow.csv.ReadOptions(column_names=columns, use_threads=False, block_size=len(lines) + 1),
-            pyarrow.csv.ParseOptions(delimiter=delimiter),
+            pyarrow.csv.ParseOptions(
+                delimiter=delimiter, invalid_row_handler=set_aside if settings.max_bad_rows else None
+            ),
             pyarrow.csv.ConvertOptions(
                 column_types=dict.fromkeys(columns, pa.large_binary()),
                 null_values=[""],
@@ -121,6 +149,24 @@ def parse(name: str, lines: bytes | memoryview, delimiter: str, columns: Sequenc
                 quoted_strings_can_be_null=False,
             ),
         )
+    nulls = pa.table(dict.fromkeys(columns, pa.nulls(len(malformed), pa.large_binary())))
+    return pa.concat_tables([table, nulls]) if malformed else table
+
+
+def decompressed(file: SourceFile) -> SourceFile:
+    """Compressed text can only be read from its start, so it is unpacked once, into a temporary file.
+
+    The file has no name, and its space is freed when nothing refers to the result.
+    """
+    codec = CODECS.get(PurePosixPath(file.name).suffix.lower())
+    if codec is None or not is_text(file.name):
+        return file
+    packed = pa.PythonFile(RangeFile(file.read, file.size), "r")
+    with as_bad_input(f"{file.name}: cannot unpack it"), tempfile.NamedTemporaryFile() as unpacked:
+        shutil.copyfileobj(pa.input_stream(packed, compression=codec, buffer_size=8 * BLOCK_BYTES), unpacked)
+        unpacked.flush()
+        with pa.memory_map(unpacked.name) as mapped:
+            return SourceFile.of_bytes(file.name, file.holds, memoryview(mapped.read_buffer()))
 
 
 def _refuse_line_breaks(name: str, table: pa.Table) -> None:

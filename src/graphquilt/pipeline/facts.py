@@ -5,6 +5,7 @@ import math
 from pydantic import Field
 
 from graphquilt.dataflow.tasks import Facts
+from graphquilt.inputs.tallies import Tally
 from graphquilt.settings import Frozen
 
 
@@ -48,6 +49,13 @@ class Census(Facts):
     at_hubs: dict[str, int] = Field(default_factory=dict)
     """For the same relations, the sum of the edges that each node has beyond 1% of all of that relation's."""
     distinct: DistinctEdges | None = None
+    tables: list[Tally] = Field(default_factory=list)
+    """How many rows each table of the input gave, and how many of them were skipped as bad."""
+
+    @property
+    def skipped(self) -> list[str]:
+        """A line for each table that had bad rows."""
+        return [f"skipped {tally.describe()}" for tally in self.tables if tally.skipped]
 
 
 class Recall(Frozen):

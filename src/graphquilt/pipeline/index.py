@@ -155,6 +155,7 @@ def census(task: Task, labels: Labels, counts: NodeCounts) -> Census | Replan:
         connected=counts.connected,
         at_hubs=counts.at_hubs,
         distinct=labels.distinct,
+        tables=labels.tables,
     )
 
 

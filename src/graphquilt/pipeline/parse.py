@@ -10,6 +10,7 @@ import pyarrow as pa
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.errors import BadInputError
 from graphquilt.inputs.splits import Rows, read_split
+from graphquilt.inputs.tallies import Tally, by_table, check_tallies
 from graphquilt.kernels.columns import F32, I32, I64, Columns, RaggedBy, Weights
 from graphquilt.kernels.grouping import take
 from graphquilt.kernels.keys import Keys, place
@@ -43,6 +44,7 @@ class SplitLabels(Frozen):
     types: list[TypeUse]
     relations: dict[str, Moments]
     fingerprints: Fingerprints
+    tables: list[Tally]
 
 
 class SplitKeys(Keys):
@@ -108,6 +110,7 @@ def parse(task: Task) -> Parsed:
             types=types,
             relations=dict(zip(relation_names, sums, strict=True)),
             fingerprints=sample_fingerprints(task.spec, hashes, relations, relation_names),
+            tables=by_table(rows.tally for rows in split),
         ),
         keys=Shuffle(sent, bounds),
         edges=kept,
@@ -128,6 +131,7 @@ class Labels(Frozen):
     """For each type, whether its ids are strings."""
     relations: dict[str, Moments]
     distinct: DistinctEdges
+    tables: list[Tally]
 
     @property
     def relations_with_edges(self) -> list[str]:
@@ -153,6 +157,8 @@ class Listed(Outputs):
 @step("index", per="run")
 def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
     """Merge the splits' types and relations into one list of each."""
+    tables = by_table(tally for split in splits for tally in split.tables)
+    check_tallies(tables)
     types, edges = (
         _reconcile(use for split in splits for use in split.types),
         defaultdict[str, Moments](Moments),
@@ -165,6 +171,7 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
         types={use.name: use.textual for use in types},
         relations=dict(sorted(edges.items())),
         distinct=count_distinct(task.spec, [split.fingerprints for split in splits]),
+        tables=tables,
     )
     codes = LabelCodes(
         *_codes(labels.types, [[use.name for use in split.types] for split in splits]),

@@ -17,6 +17,7 @@ from graphquilt.home.config import Config
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import is_stored
+from graphquilt.inputs.tables import Graph, name_of
 from graphquilt.runs import promotion
 from graphquilt.runs.ledger import LEADER, Ledger, clock_key, past_key, queue_key, run_key
 from graphquilt.runs.maintenance.retention import make_room
@@ -46,7 +47,7 @@ def new_run_id() -> str:
 class Request:
     """What the user asked for."""
 
-    source: str
+    source: Graph
     run_id: str = field(default_factory=new_run_id)
     overrides: Mapping[str, object] = field(default_factory=dict)
     """The settings that were given as flags."""
@@ -125,7 +126,7 @@ class Submitter:
     def _submit(self, request: Request, settings: RunSettings, holds: ExitStack) -> RunRecord | None:
         """Queue a new run. Returns None if another client used this ID first."""
         self._with_retries(lambda: self._refuse_spent_id(request.run_id))
-        order = self._with_retries(lambda: self._ledger.take_order(request.run_id, request.source))
+        order = self._with_retries(lambda: self._ledger.take_order(request.run_id, name_of(request.source)))
         for _ in range(SNAPSHOT_TRIES):
             try:
                 return self._snapshot_and_queue(request, settings, order, holds)
@@ -168,7 +169,7 @@ class Submitter:
         make_room(self._ledger, self._blobs)
         return self._snapshot(request.source, space)
 
-    def _snapshot(self, source: str, space: str) -> Snapshot:
+    def _snapshot(self, source: Graph, space: str) -> Snapshot:
         return take_snapshot(source, self._blobs, space, self._config.input, self._ledger.catalog)
 
     def _try_to_queue(
@@ -210,9 +211,11 @@ class Submitter:
         _check_settings(request, record)
         found = fingerprint(request.source, self._config.input, self._blobs, self._ledger.catalog)
         if found != record.spec.snapshot.fingerprint:
-            raise UsageError(f"{request.source} has changed since run {record.id} began: use a new run ID")
+            raise UsageError(
+                f"{name_of(request.source)} has changed since run {record.id} began: use a new run ID"
+            )
         while (stored := self._ledger.find(request.run_id)).record.is_resumable:
-            self._restore_snapshot(stored.record)
+            self._restore_snapshot(stored.record, request.source)
             # We write even if it is running, so that a process that took it for abandoned cannot fail it.
             terms = _amended(stored.record.terms, request)
             if self._ledger.change(
@@ -228,7 +231,7 @@ class Submitter:
                 return self._ledger.run(request.run_id)
         return stored.record
 
-    def _restore_snapshot(self, record: RunRecord) -> None:
+    def _restore_snapshot(self, record: RunRecord, source: Graph) -> None:
         """If the snapshot's blobs are lost, take it again from the unchanged input."""
         snapshot = record.spec.snapshot
         try:
@@ -238,7 +241,7 @@ class Submitter:
                 return
         except BlobLostError:
             log.warning("the snapshot's listing is lost")
-        if self._snapshot(snapshot.source, record.space) != snapshot:
+        if self._snapshot(source, record.space).listing != snapshot.listing:
             raise GraphquiltError(f"the snapshot of run {record.id} is lost: use a new run ID")
         refs = snapshot_blobs(self._blobs, snapshot)
         if is_stored(snapshot.source) and not all(self._blobs.audit(refs, deep=True)):

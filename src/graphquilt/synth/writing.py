@@ -11,10 +11,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphquilt.errors import UsageError
-from graphquilt.inputs.files import FileKind
-from graphquilt.inputs.schema import constant_label
-from graphquilt.inputs.sources import SourceFile
+from graphquilt.inputs.files import FileKind, SourceFile
 from graphquilt.inputs.stored import Copy, Part, StoredFile, StoredGraphs
+from graphquilt.inputs.values import repeated
 from graphquilt.paths import local_path
 from graphquilt.synth.edges import Edges, Shard, draw, shards
 from graphquilt.synth.population import RING_SLOTS, Market
@@ -66,7 +65,7 @@ def store_part(
         files: list[StoredFile] = []
 
         def save(holds: FileKind, name: str, data: memoryview) -> None:
-            found = SourceFile(f"{holds}/{name}", holds, len(data), lambda start, stop: data[start:stop])
+            found = SourceFile.of_bytes(f"{holds}/{name}", holds, data)
             files.extend(copy([found]))
 
         own = shards(market)[index::of]
@@ -141,10 +140,10 @@ def _edge_table(batches: Sequence[Edges], *, weights: bool) -> pa.Table:
     def table(edges: Edges) -> pa.Table:
         rows = len(edges.src)
         columns = {
-            "src_type": constant_label(edges.source.type, rows),
+            "src_type": repeated(edges.source.type, rows),
             "src": edges.source.ids(edges.src),
-            "relation": constant_label(edges.relation, rows),
-            "dst_type": constant_label(edges.target.type, rows),
+            "relation": repeated(edges.relation, rows),
+            "dst_type": repeated(edges.target.type, rows),
             "dst": edges.target.ids(edges.dst),
         }
         return pa.table(columns | ({"weight": edges.weight} if weights else {}))
@@ -159,7 +158,7 @@ def _labels(market: Market, shard: Shard) -> pa.Table:
         history = population.history(slots)
         community = population.community(history.taste_slots).astype(np.int32)
         columns = {
-            "type": constant_label(population.type, len(slots)),
+            "type": repeated(population.type, len(slots)),
             "id": population.ids(slots),
             "community": community,
             "department": community // market.department_size,
@@ -175,6 +174,6 @@ def _rings(market: Market) -> pa.Table:
     for population in market.populations.values():
         slots = np.arange(population.members, population.first_extra)
         ring = np.repeat(np.arange(market.rings, dtype=np.int32), RING_SLOTS[population.type])
-        types = constant_label(population.type, len(slots))
+        types = repeated(population.type, len(slots))
         tables.append(pa.table({"type": types, "id": population.ids(slots), "ring": ring}))
     return _concatenated(tables)

@@ -1,11 +1,9 @@
-"""Reading and writing S3. The endpoint and credentials come from the usual AWS_* environment variables."""
+"""Listing and reading the objects of a bucket, with errors that tell a mistake from an outage."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from pathlib import Path, PurePosixPath
+from pathlib import PurePosixPath
 from typing import NamedTuple
-
-from obstore import exceptions
 
 from graphquilt.errors import BadInputError, UnavailableError
 from graphquilt.storage.object_stores import locate
@@ -19,6 +17,8 @@ class Listed(NamedTuple):
 
 @contextmanager
 def _our_errors(url: str) -> Iterator[None]:
+    from obstore import exceptions  # Most runs read no bucket, and need not load the library.
+
     try:
         yield
     except exceptions.PreconditionError as error:
@@ -26,7 +26,7 @@ def _our_errors(url: str) -> Iterator[None]:
     except FileNotFoundError as error:
         raise BadInputError(f"{url}: no such object") from error
     except (exceptions.PermissionDeniedError, exceptions.UnauthenticatedError) as error:
-        raise BadInputError(f"{url}: access is denied; check the AWS_* environment variables") from error
+        raise BadInputError(f"{url}: access is denied; check the credentials in the environment") from error
     except exceptions.BaseError as error:
         reason = str(error).splitlines()[0]
         # The library has no error class for a refused listing, so we look at the message.
@@ -60,18 +60,8 @@ def describe(url: str) -> Listed:
 
 
 def read(url: str, etag: str, start: int, stop: int) -> memoryview:
+    if start >= stop:  # A store refuses an empty range.
+        return memoryview(b"")
     store, key = locate(url)
     with _our_errors(url):
         return memoryview(store.get(key, options={"if_match": etag, "range": (start, stop)}).bytes())
-
-
-def upload(url: str, file: Path) -> None:
-    store, key = locate(url)
-    with _our_errors(url):
-        store.put(key, file)
-
-
-def delete(url: str) -> None:
-    store, key = locate(url)
-    with _our_errors(url):
-        store.delete(key)

@@ -1,0 +1,166 @@
+"""What may be given as a graph: a path, a table in memory, or tables that are described one by one."""
+
+import os
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import KW_ONLY, dataclass, replace
+from datetime import date
+from pathlib import Path
+from typing import Any, Literal, Protocol, TypeAlias, get_args
+
+from pydantic import Field, ValidationError
+
+from graphquilt.errors import UsageError
+from graphquilt.paths import local_path
+from graphquilt.settings import (
+    IGNORED,
+    Column,
+    Frozen,
+    InputSettings,
+    Label,
+    TimeUnit,
+    describe_mistakes,
+    read_toml,
+)
+
+LabelSource: TypeAlias = str | dict[Literal["column"], str]
+"""The name of a type or a relation, or `{"column": NAME}` if each row gives its own."""
+
+
+class InMemory(Protocol):
+    """A pandas, Polars or Arrow table, or anything else that Arrow can read."""
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> object: ...
+
+
+class _TableSettings(InputSettings):
+    def advice(self, flag: str, key: str) -> str:
+        return key
+
+
+@dataclass(frozen=True, eq=False)
+class Table:
+    """A table of edges as you have it, and what its columns mean.
+
+        Table("orders.csv.gz", src="household_id", dst="product_id", time="ordered_at",
+              src_type="shopper", relation="bought", dst_type="product")
+
+    A column that you do not name is looked for under its standard name. With `id` or `type`, the table
+    lists nodes instead of edges.
+
+    Attributes:
+        source: A file, a folder, a URL, or a pandas, Polars or Arrow table.
+        src: The column of the sources' ids.
+        dst: The column of the targets' ids.
+        weight: The column of weights. With "", a column named `weight` is ignored.
+        time: The column of times. With "", a column named `time` is ignored.
+        src_type: The sources' type, or `{"column": NAME}` if each row gives its own.
+        relation: The edges' relation, in either of those forms.
+        dst_type: The targets' type, in either of those forms.
+        id: The column of ids, in a table of nodes.
+        type: The type of those nodes, in either of those forms.
+        since: Edges before this time are left out.
+        until: Edges at this time or later are left out.
+        time_unit: What the times count since 1970, if they are numbers.
+        max_bad_rows: How many bad rows may be skipped or, if it is below 1, what share of the rows.
+        version: The version of a Delta table, or the snapshot ID of an Iceberg table. By default, the latest.
+        csv_ids: Whether the ids in text files are integers or strings.
+        csv_header: Whether text files have a header.
+        csv_delimiter: The character between the fields of text files.
+    """
+
+    source: Any
+    _: KW_ONLY
+    src: str | None = None
+    dst: str | None = None
+    weight: str | None = None
+    time: str | None = None
+    src_type: LabelSource | None = None
+    relation: LabelSource | None = None
+    dst_type: LabelSource | None = None
+    id: str | None = None
+    type: LabelSource | None = None
+    since: str | date | None = None
+    until: str | date | None = None
+    time_unit: TimeUnit | None = None
+    max_bad_rows: float | None = None
+    version: int | None = None
+    csv_ids: Literal["auto", "int", "string"] | None = None
+    csv_header: bool | None = None
+    csv_delimiter: str | None = None
+
+    @property
+    def lists_nodes(self) -> bool:
+        return self.id is not None or self.type is not None
+
+    def __post_init__(self) -> None:
+        if self.lists_nodes and (self.src or self.dst or self.src_type or self.relation or self.dst_type):
+            raise UsageError(
+                "a table lists either nodes (id, type) or edges (src, dst and the rest), not both"
+            )
+
+
+Source: TypeAlias = str | os.PathLike[str] | InMemory | Table
+Graph: TypeAlias = Source | Sequence[Source]
+
+
+class _TablesFile(Frozen):
+    table: list[Table] = Field(min_length=1)
+
+
+def location(table: Table) -> str | None:
+    """The table's path or URL. A table in memory has none."""
+    return str(os.fspath(table.source)) if isinstance(table.source, str | os.PathLike) else None
+
+
+def name_of(graph: Graph) -> str:
+    """What to call a graph before it has been read."""
+    return str(graph) if isinstance(graph, str | os.PathLike) else "the input given in Python"
+
+
+def tables_of(graph: Graph, settings: InputSettings) -> list[tuple[Table, InputSettings]]:
+    """List a graph's tables, each with `settings` as its own description amends them."""
+    if not isinstance(graph, str | os.PathLike):
+        sources = graph if isinstance(graph, list | tuple) else [graph]
+        tables = [source if isinstance(source, Table) else Table(source) for source in sources]
+    elif str(graph).endswith(".toml"):
+        tables = _read_tables(local_path(graph, "a file that describes tables must be on this machine"))
+    else:
+        return [(Table(graph), settings)]
+    if not tables:
+        raise UsageError("expected at least one table, found an empty list")
+    described = [(table, _amended(settings, table)) for table in tables]
+    readings = Counter((location(table), table.version, repr(own)) for table, own in described)
+    for (place, _, _), count in readings.items():
+        if place and count > 1:
+            raise UsageError(f"{place} is listed twice in the same way, and its rows would be read twice")
+    return described
+
+
+def _read_tables(path: Path) -> list[Table]:
+    """A relative path in the file starts from the file's own folder."""
+    tables = []
+    for table in read_toml(path, _TablesFile).table:
+        source = str(table.source)
+        tables.append(replace(table, source=source if "://" in source else path.parent / source))
+    return tables
+
+
+def _amended(settings: InputSettings, table: Table) -> InputSettings:
+    chosen = settings.model_dump()
+    for key, value in vars(table).items():
+        if value is None or key in ("source", "version"):
+            continue
+        if key not in get_args(Column):
+            chosen[key] = value
+        elif key not in get_args(Label):
+            chosen["columns"][key] = value
+        elif isinstance(value, dict) and value.keys() == {"column"}:
+            chosen["columns"][key] = value["column"]
+        else:
+            chosen["columns"][key] = IGNORED
+            chosen["defaults"][key] = value
+    try:
+        return _TableSettings.model_validate(chosen)
+    except ValidationError as error:
+        raise UsageError(f"{location(table) or 'a table'}: {describe_mistakes(error)}") from error

@@ -1,0 +1,142 @@
+"""Turning the columns of a file into ids, labels, weights and times.
+
+A value that cannot be used becomes null, and the caller either refuses its row or skips it. Damage to the
+file itself raises a `ValueError`.
+"""
+
+from typing import Final, get_args
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from graphquilt.settings import Column, InputSettings, Label, TimeUnit, checked_name
+
+_INTEGER: Final = r"^-?\d+$"
+_NUMBER: Final = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
+_DATE: Final = r"\d{4}-(0[1-9]|1[0-2])-(0[1-9]|[12]\d|3[01])"
+_CLOCK: Final = r"[T ]([01]\d|2[0-3])(:[0-5]\d){0,2}"
+_ZONE: Final = r"(Z|[+-]\d\d(:?\d\d)?)"
+_TICKS_PER_SECOND: Final[dict[TimeUnit, float]] = {"s": 1, "ms": 1e3, "us": 1e6, "ns": 1e9}
+_YEAR_1: Final = -62_135_596_800
+_YEAR_10000: Final = 253_402_300_800
+_RULES: Final[dict[Column, str]] = {
+    "weight": "a weight must be from 0 to 3.4e38",
+    "time": "a time must be like 2027-01-05 or 2027-01-05T09:30:00Z, or a number of the time_unit since 1970",
+}
+
+
+def usable(
+    column: Column, given: pa.ChunkedArray, integer_ids: bool, unit: TimeUnit | None
+) -> pa.ChunkedArray:
+    """Return labels with a dictionary, ids as int64 or large_string, and weights and times as float64."""
+    is_encoded = pa.types.is_dictionary(given.type)
+    if column in get_args(Label):
+        return given if is_encoded else pc.dictionary_encode(given.cast(pa.string()))
+    if is_encoded:
+        encoded = _single_chunk(given)
+        return usable(column, pa.chunked_array([encoded.dictionary]), integer_ids, unit).take(encoded.indices)
+    if not pa.types.is_primitive(given.type) and not pa.types.is_decimal(given.type):
+        given = given.cast(pa.large_string())
+        given.validate(full=True)  # Arrow does not check that the strings in a Parquet file are UTF-8.
+    if column == "weight":
+        return _within(_numbers(given), least=0, most=float(np.finfo(np.float32).max))
+    if column == "time":
+        return _within(_seconds(given, unit), least=_YEAR_1, most=_YEAR_10000)
+    if pa.types.is_integer(given.type):
+        return given.cast(pa.int64())
+    return _parsed(given, pa.int64(), _INTEGER) if integer_ids else given
+
+
+def outside_window(seconds: pa.ChunkedArray, settings: InputSettings) -> NDArray[np.bool_]:
+    """A null is not known to be outside."""
+    times: NDArray[np.float64] = seconds.to_numpy()
+    since = settings.since.timestamp() if settings.since else -np.inf
+    until = settings.until.timestamp() if settings.until else np.inf
+    return (times < since) | (times >= until)
+
+
+def complaint(column: Column, given: pa.ChunkedArray, bad_rows: NDArray[np.intp], rows: int) -> str:
+    """Say what is wrong with the values at these positions, of which there is at least one."""
+    found = given[bad_rows[0]].as_py()
+    if found is None:
+        return f"{min(given.null_count, len(bad_rows))} of {rows} values are null"
+    shown = repr(found.decode() if isinstance(found, bytes) else found)
+    return f"found {shown[:60]}; {_RULES.get(column, 'an id must be an integer')}"
+
+
+def _parsed(text: pa.ChunkedArray, to: pa.DataType, pattern: str) -> pa.ChunkedArray:
+    try:
+        return text.cast(to)
+    except pa.ArrowInvalid:
+        return _matching(text, pattern).cast(to)
+
+
+def _matching(text: pa.ChunkedArray, pattern: str) -> pa.ChunkedArray:
+    return pc.if_else(pc.match_substring_regex(text, pattern), text, None)
+
+
+def _numbers(given: pa.ChunkedArray) -> pa.ChunkedArray:
+    if pa.types.is_large_string(given.type):
+        return _parsed(given, pa.float64(), _NUMBER)
+    return given.cast(pa.float64(), safe=False)
+
+
+def _within(numbers: pa.ChunkedArray, least: float, most: float) -> pa.ChunkedArray:
+    is_within = pc.and_(pc.greater_equal(numbers, least), pc.less_equal(numbers, most))
+    return numbers if pc.all(is_within).as_py() else pc.if_else(is_within, numbers, None)
+
+
+def _seconds(given: pa.ChunkedArray, unit: TimeUnit | None) -> pa.ChunkedArray:
+    """Whole seconds since the epoch. A time with no zone is taken to be in UTC."""
+    if pa.types.is_temporal(given.type):
+        times = given.cast(pa.timestamp("s"), safe=False)
+    elif unit:
+        return pc.floor(pc.divide(_numbers(given), float(_TICKS_PER_SECOND[unit])))
+    else:
+        times = _iso_times(given)
+    return _numbers(times.cast(pa.int64()))
+
+
+def _iso_times(text: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Arrow parses times with a zone or times without one, but never both at once."""
+    try:
+        return text.cast(pa.timestamp("s"))
+    except pa.ArrowInvalid:
+        text = pc.replace_substring_regex(text, pattern=r"(:\d\d:\d\d)\.\d+", replacement=r"\1")
+    plain = _matching(text, f"^{_DATE}({_CLOCK})?$").cast(pa.timestamp("s"))
+    zoned = _matching(text, f"^{_DATE}{_CLOCK}{_ZONE}$").cast(pa.timestamp("s", tz="UTC"))
+    return pc.coalesce(plain, zoned.cast(plain.type))
+
+
+def _single_chunk(values: pa.ChunkedArray) -> pa.Array:
+    return values.chunk(0) if values.num_chunks == 1 else values.combine_chunks()
+
+
+def finished(values: pa.ChunkedArray) -> pa.Array:
+    """Join the chunks of usable values. Labels get int32 indices into only the names that occur."""
+    array = _single_chunk(values)
+    if not pa.types.is_dictionary(array.type):
+        return array
+    names = array.dictionary.cast(pa.string())
+    names.validate(full=True)
+    indices = array.indices.cast(pa.int32())
+    codes = indices.to_numpy()
+    # Labels tend to come in runs, so it is quicker to look only at the last of each.
+    last_of_runs = np.append(codes[:-1][codes[:-1] != codes[1:]], codes[-1:])
+    if np.any((last_of_runs < 0) | (last_of_runs >= len(names))):  # Arrow would read out of bounds.
+        raise ValueError("its dictionary is damaged")
+    used = np.flatnonzero(np.bincount(last_of_runs))
+    if len(used) < len(names):
+        names = names.take(used)
+        indices = pc.index_in(indices, pa.array(used))
+    if len(names):
+        checked_name(names[pc.binary_length(names).to_numpy().argmax()].as_py())
+    return pa.DictionaryArray.from_arrays(indices, names, safe=False)
+
+
+def repeated(text: str | None, rows: int) -> pa.DictionaryArray:
+    """A column in which every row has the same value."""
+    indices = pa.nulls(rows, pa.int32()) if text is None else np.zeros(rows, np.int32)
+    return pa.DictionaryArray.from_arrays(indices, pa.array([text or ""]), safe=False)

@@ -1,0 +1,160 @@
+"""Delta and Iceberg tables give the rows of one version, or are refused."""
+
+import json
+import os
+import struct
+import sys
+import uuid
+import zlib
+
+import pytest
+from deltalake import DeltaTable, write_deltalake
+from pyiceberg.catalog import load_catalog
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
+from pyiceberg.table import DataScan
+from pyroaring import BitMap64
+
+from graphquilt import Table
+from graphquilt.errors import BadInputError, UsageError
+from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
+from graphquilt.inputs.stored import StoredGraphs
+from graphquilt.settings import InputSettings
+from tests.inputs.reading import all_rows, edges, write
+
+PLAIN = InputSettings()
+ORDERS = edges(relation=["a b/%", "saw", "saw"])
+ROWS = [("shopper", src, "product", 7, relation) for src, relation in enumerate(["a b/%", "saw", "saw"])]
+
+
+@pytest.fixture(params=["folder", "s3"])
+def place(request, graph, monkeypatch):
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    return request.getfixturevalue("s3_url") if request.param == "s3" else str(graph)
+
+
+@pytest.fixture
+def rows_of(blobs):
+    return lambda graph: sorted(all_rows(blobs, take_snapshot(graph, blobs, "run", PLAIN)))
+
+
+@pytest.mark.parametrize("mapping", ["none", "name"])
+def test_a_delta_table_is_read_at_a_version_without_its_deleted_rows(place, blobs, rows_of, mapping):
+    folder = f"{place}/edges"
+    write_deltalake(
+        folder, ORDERS, partition_by="relation", configuration={"delta.columnMapping.mode": mapping}
+    )
+    pinned = take_snapshot(folder, blobs, "first", PLAIN)
+    DeltaTable(folder).delete("src = 1")
+    assert rows_of(place) == rows_of(folder) == [ROWS[0], ROWS[2]]
+    assert rows_of(Table(folder, version=0)) == sorted(all_rows(blobs, pinned)) == ROWS
+    assert fingerprint(Table(folder, version=0), PLAIN) == pinned.fingerprint != fingerprint(folder, PLAIN)
+    assert pinned.source == f"{folder} at version 0"
+    assert (len(snapshot_blobs(blobs, pinned)) == 1) == place.startswith("s3://")
+    with pytest.raises(BadInputError, match="Delta table"):
+        rows_of(Table(folder, version=2))
+
+
+def test_one_partition_of_a_delta_table_is_refused(place, rows_of):
+    write_deltalake(place, ORDERS, partition_by="relation")
+    with pytest.raises(BadInputError, match=r"a Delta table.*own folder"):
+        rows_of(f"{place}/relation=saw")
+
+
+def test_a_column_that_older_files_lack_is_null_there(graph, rows_of):
+    write_deltalake(graph, edges())
+    write_deltalake(graph, edges(weight=[2, 2, 2]), mode="append", schema_mode="merge")
+    with pytest.raises(BadInputError, match="column 'weight': 3 of 3 values are null"):
+        rows_of(graph)
+
+
+def commit(graph, version, *actions):
+    write(graph / f"_delta_log/{version:020}.json", "\n".join(map(json.dumps, actions)))
+
+
+def test_deletion_vectors_are_refused_once_they_are_used(graph, rows_of):
+    write_deltalake(graph, ORDERS, configuration={"delta.enableDeletionVectors": "true"})
+    assert rows_of(graph) == ROWS
+    # The library cannot write one, so this follows the protocol: a version, a length, a bitmap, a checksum.
+    bitmap = struct.pack("<I", 1681511377) + BitMap64([1]).serialize()
+    framed = struct.pack(">BI", 1, len(bitmap)) + bitmap + struct.pack(">I", zlib.crc32(bitmap))
+    path = write(graph / f"deletion_vector_{uuid.uuid4()}.bin", framed)
+    vector = {"storageType": "p", "pathOrInlineDv": path.as_uri(), "offset": 1}
+    vector |= {"sizeInBytes": len(bitmap), "cardinality": 1}
+    first = map(json.loads, (graph / f"_delta_log/{0:020}.json").read_text().splitlines())
+    [added] = [action["add"] for action in first if "add" in action]
+    removed = {"path": added["path"], "dataChange": True}
+    commit(graph, 1, {"remove": removed}, {"add": added | {"deletionVector": vector}})
+    with pytest.raises(BadInputError, match=r"deletion vectors.*PURGE"):
+        rows_of(graph)
+
+
+def test_a_delta_feature_of_the_future_is_refused(graph, rows_of):
+    write_deltalake(graph, ORDERS)
+    protocol = {
+        "minReaderVersion": 3,
+        "minWriterVersion": 7,
+        "readerFeatures": ["x"],
+        "writerFeatures": ["x"],
+    }
+    commit(graph, 1, {"protocol": protocol})
+    with pytest.raises(BadInputError, match="Delta table"):
+        rows_of(graph)
+
+
+def test_a_table_is_not_uploaded_and_a_missing_library_is_named(graph, blobs, rows_of, monkeypatch):
+    write_deltalake(graph, ORDERS)
+    with pytest.raises(UsageError, match="cannot be stored"):
+        StoredGraphs(None, blobs).upload(str(graph), "store://g")
+    monkeypatch.setitem(sys.modules, "deltalake", None)
+    with pytest.raises(UsageError, match=r"pip install 'graphquilt\[delta\]'"):
+        rows_of(graph)
+
+
+@pytest.fixture
+def iceberg(place, tmp_path, monkeypatch):
+    """The table iceberg://shop/sales.orders, which is partitioned by relation."""
+    properties = {"uri": f"sqlite:///{tmp_path}/iceberg.db", "warehouse": place}
+    if place.startswith("s3://"):
+        properties |= {"s3.endpoint": os.environ["AWS_ENDPOINT_URL"], "s3.region": os.environ["AWS_REGION"]}
+    with load_catalog("shop", **properties) as catalog:
+        monkeypatch.setattr("pyiceberg.catalog.load_catalog", {"shop": catalog}.get)
+        catalog.create_namespace("sales")
+        table = catalog.create_table("sales.orders", ORDERS.schema)
+        table.update_spec().add_identity("relation").commit()
+        table.append(ORDERS)
+        yield table
+
+
+def test_an_iceberg_table_is_read_at_a_snapshot_without_its_deleted_rows(iceberg, rows_of):
+    first = iceberg.current_snapshot().snapshot_id
+    iceberg.delete("src = 1")
+    for source in ("iceberg://shop/sales.orders", iceberg.metadata_location):
+        assert rows_of(source) == [ROWS[0], ROWS[2]]
+        assert rows_of(Table(source, version=first)) == ROWS
+        with pytest.raises(BadInputError, match="Iceberg table"):
+            rows_of(Table(source, version=17))
+
+
+def test_an_iceberg_folder_is_read_only_if_it_says_which_metadata_is_current(iceberg, rows_of):
+    for folder in (iceberg.location(), f"{iceberg.location()}/data"):
+        with pytest.raises(BadInputError, match=r"an Iceberg table.*iceberg://"):
+            rows_of(folder)
+    with iceberg.io.new_output(f"{iceberg.location()}/metadata/version-hint.text").create() as hint:
+        hint.write(iceberg.metadata_location.rpartition("/")[2].encode())
+    assert rows_of(iceberg.location()) == ROWS
+
+
+def test_renamed_iceberg_columns_are_followed(iceberg, rows_of):
+    for old, new in (("src", "spare"), ("dst", "src"), ("spare", "dst")):
+        iceberg.update_schema().rename_column(old, new).commit()
+    assert [(row[1], row[3]) for row in rows_of(iceberg.metadata_location)] == [(7, 0), (7, 1), (7, 2)]
+
+
+def test_iceberg_delete_files_are_refused(iceberg, rows_of, monkeypatch):
+    tasks = list(iceberg.scan().plan_files())
+    # The library cannot write delete files, so one is added to what it plans.
+    deletes = {"content": DataFileContent.POSITION_DELETES, "file_format": FileFormat.PARQUET}
+    tasks[0].delete_files = {DataFile.from_args(file_path="deletes.parquet", **deletes)}
+    monkeypatch.setattr(DataScan, "plan_files", lambda _: tasks)
+    with pytest.raises(BadInputError, match="delete files"):
+        rows_of(iceberg.metadata_location)
