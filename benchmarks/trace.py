@@ -82,9 +82,8 @@ def uses(attempt: Line) -> dict[str, float]:
     wall, _, queued = attempt["whole"]
     reading, putting = attempt["reading"], attempt["putting"]
     storage_cpu = reading[1] + putting[1]
-    background = attempt.get("background", 0)  # The threads that send blobs hold no slot of their own.
     known = {
-        "computing": attempt["user"] + attempt["system"] - storage_cpu - background,
+        "computing": attempt["user"] + attempt["system"] - storage_cpu,
         "storage calls' CPU": storage_cpu,
         "queued for a core": queued,
         "awaiting reads": reading[0] - reading[1] - reading[2],

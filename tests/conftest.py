@@ -10,14 +10,18 @@ import sysconfig
 import time
 import uuid
 from collections.abc import Iterator
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
+from tests.bucket_proxy import BucketProxy
 from tests.local_cluster import LocalCluster
 
 S3_BUCKET = "graphs"
 S3_KEY, S3_SECRET = "tester", "not-a-secret"
+S3_READER_KEY = "reader"
+"""With the same secret, this may only read and list."""
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
@@ -40,7 +44,7 @@ def _free_ports(count: int) -> list[int]:
     return list(ports)
 
 
-def _s3_environment(endpoint: str) -> dict[str, str]:
+def s3_environment(endpoint: str) -> dict[str, str]:
     return {
         "AWS_ENDPOINT_URL": endpoint,
         "AWS_ALLOW_HTTP": "true",
@@ -74,7 +78,9 @@ def s3_server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
     folder = tmp_path_factory.mktemp("s3")
     credentials = [{"accessKey": S3_KEY, "secretKey": S3_SECRET}]
     identity = {"name": S3_KEY, "credentials": credentials, "actions": ["Admin", "Read", "Write", "List"]}
-    (folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
+    reader_credentials = [{"accessKey": S3_READER_KEY, "secretKey": S3_SECRET}]
+    reader = {"name": S3_READER_KEY, "credentials": reader_credentials, "actions": ["Read", "List"]}
+    (folder / "s3.json").write_text(json.dumps({"identities": [identity, reader]}))
     names = [f"{part}.port{kind}" for part in ("master", "volume", "filer", "s3") for kind in ("", ".grpc")]
     ports = dict(zip(names, _free_ports(len(names)), strict=True))
     command = [
@@ -96,11 +102,20 @@ def s3_server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
 
 
 @pytest.fixture
-def s3_url(s3_server: str, monkeypatch: pytest.MonkeyPatch) -> str:
+def s3_url(s3_server: str, tmp_path_factory: pytest.TempPathFactory, monkeypatch: pytest.MonkeyPatch) -> str:
     """An empty s3:// prefix of the test's own, with the AWS_* environment set to reach it."""
-    for name, value in _s3_environment(s3_server).items():
+    for name, value in s3_environment(s3_server).items():
         monkeypatch.setenv(name, value)
+    monkeypatch.setenv("TMPDIR", str(tmp_path_factory.mktemp("local")))  # A bucket home keeps its log there.
     return f"s3://{S3_BUCKET}/{uuid.uuid4().hex}"
+
+
+@pytest.fixture
+def bucket_proxy(s3_server: str, s3_url: str, monkeypatch: pytest.MonkeyPatch) -> Iterator[BucketProxy]:
+    """Stands between `s3_url` and this process, and those that it starts."""
+    with closing(BucketProxy(s3_server)) as proxy:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", proxy.endpoint)
+        yield proxy
 
 
 @pytest.fixture

@@ -51,7 +51,7 @@ def carried_out(
         ledger = Ledger(stack.enter_context(closing(home.catalog())))
         blobs = stack.enter_context(closing(home.blobs()))
         # The pool starts first, so that the pipeline loads there and here at the same time.
-        pool = None if home.cluster else stack.enter_context(closing(ProcessPool(home.path, "local")))
+        pool = None if home.cluster else stack.enter_context(closing(ProcessPool(home.location, "local")))
         load_pipeline()
         if home.log_file:
             stack.enter_context(logs.diverted_to(home.log_file))
@@ -63,7 +63,7 @@ def carried_out(
             exported = exports.request_with(record, export)
 
         fate = (_STOPPED if pool else _GOES_ON) + _HOW_TO_CANCEL
-        stack.enter_context(_on_ctrl_c(fate.format(run_id=record.id, home=home.path)))
+        stack.enter_context(_on_ctrl_c(fate.format(run_id=record.id, home=home.location)))
         with showing_progress(ledger, record) if progress else ExitStack():
             if pool:
                 Embedded(home, ledger, blobs, pool).carry_out(record, workers or default_workers(record), say)
@@ -82,7 +82,7 @@ def raise_unless_usable(record: RunRecord, home: Home) -> None:
     if record.state == "held":
         raise HeldError(
             f"run {record.id} was {record.reason}. To make it current: graphquilt promote {record.id} "
-            f"--home {home.path}. If this is another graph, pass fresh=True"
+            f"--home {home.location}. If this is another graph, pass fresh=True"
         )
     errors = {error.exit_code: error for error in (BadInputError, RefusedError)}
     raise errors.get(record.exit_code, GraphquiltError)(f"run {record.id} {record.state}: {record.reason}")

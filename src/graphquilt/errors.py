@@ -2,6 +2,7 @@
 
 GraphquiltError                 exit code 1
 ├── UsageError                  exit code 2: the caller can fix it, and a retry cannot
+│   ├── AccessDeniedError
 │   ├── BadInputError
 │   └── UnknownNodeError
 ├── RefusedError                exit code 3: a partition would not align
@@ -51,6 +52,10 @@ class UsageError(GraphquiltError):
         if len(text) > 2 * _KEPT_AT_EACH_END:  # The start says where the mistake is, and the end what to do.
             text = f"{text[: _KEPT_AT_EACH_END - 5]} ... {text[-_KEPT_AT_EACH_END:]}"
         super().__init__(text)
+
+
+class AccessDeniedError(UsageError):
+    """An object store does not let these credentials do this."""
 
 
 class BadInputError(UsageError):

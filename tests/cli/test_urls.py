@@ -8,6 +8,8 @@ import graphquilt
 from graphquilt.cli import app
 
 URL = "s3://retail/home"
+UNKNOWN_URL = "ftp://retail/home"
+"""A home may be in a bucket, unless it is a cluster's."""
 SAMPLES = {"graph": "edges.csv", "part": "0/1", "url": "store://g"}
 """Any other parameter that a command requires is given a name that suits a path, a run or a host."""
 
@@ -17,7 +19,11 @@ def commands_with_a_home(group, words=()):
         if hasattr(command, "commands"):
             yield from commands_with_a_home(command, (*words, name))
         elif any(parameter.name == "home" for parameter in command.params):
-            arguments = [*words, name, f"--home={URL}"]
+            arguments = [
+                *words,
+                name,
+                f"--home={URL if {name, *words} & {'cluster', 'node'} else UNKNOWN_URL}",
+            ]
             for parameter in command.params:
                 if parameter.required and parameter.name != "home":
                     flag = [] if parameter.param_type_name == "argument" else [parameter.opts[0]]
@@ -39,11 +45,11 @@ def commands_with_a_home(group, words=()):
 )
 def test_every_command_refuses_a_url_where_it_needs_a_folder(tmp_path, monkeypatch, arguments):
     monkeypatch.chdir(tmp_path)
-    with pytest.raises(graphquilt.UsageError, match=r"URL \(s3://\)"):
+    with pytest.raises(graphquilt.UsageError, match=r"URL \((s3|ftp)://\)"):
         CliRunner().invoke(app, arguments, catch_exceptions=False)
     assert not any(tmp_path.iterdir())
 
 
 def test_open_refuses_a_url():
     with pytest.raises(graphquilt.UsageError, match="a home must be a folder"):
-        graphquilt.open(URL)
+        graphquilt.open(UNKNOWN_URL)

@@ -25,6 +25,7 @@ from graphquilt.runs.execution.executor import Executor
 from graphquilt.runs.records import TaskId
 from graphquilt.runs.task_requests import LATE, OUTCOME, TaskRequest
 from graphquilt.storage import connections
+from graphquilt.storage.formats import seal_sections
 from tests.local_cluster import eventually
 from tests.runs import toy
 from tests.runs.calm_run import DIGEST
@@ -132,12 +133,13 @@ def test_a_result_that_the_catalog_could_not_hold_is_a_failure_of_its_task(tmp_p
     assert OUTCOME.validate_json(executor.answer(request("x"), expires=0)).kind == "crash"
 
 
-def test_a_task_whose_put_fails_after_it_has_returned_is_not_reported_as_done(tmp_path):
+def test_a_task_whose_put_fails_is_not_reported_as_done(tmp_path):
     def work(task):
         return toy.Result(blobs={"out": task.blobs.put_sections("run", [b"out"])})
 
     pipeline = Mock(CODE_VERSION="toy", plan=lambda _: [toy.Step("x", "index", 1, work)])
-    blobs = Mock(put=Mock(side_effect=[UnavailableError("no room"), None]), take_waits=dict)
+    ref = seal_sections("run", [b"out"]).ref
+    blobs = Mock(put_sections=Mock(side_effect=[UnavailableError("no room"), ref]))
     executor = Executor(pipeline, blobs, tmp_path)
     assert OUTCOME.validate_json(executor.answer(request("x"), expires=0)).kind == "unavailable"
     assert OUTCOME.validate_json(executor.answer(request("x"), expires=0)).result.blobs

@@ -27,7 +27,7 @@ class Commands:
 
     def start(self, *words: object, **env: object) -> subprocess.Popen[str]:
         return subprocess.Popen(
-            [sys.executable, "-m", "graphquilt", *map(str, words), "--home", str(self.home.path)],
+            [sys.executable, "-m", "graphquilt", *map(str, words), "--home", self.home.location],
             env=os.environ | toy_environment() | {name: str(value) for name, value in env.items()},
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,

@@ -28,13 +28,15 @@ NODE = """
 import json, ssl, sys
 from graphquilt.storage.node import serve
 from graphquilt.storage.relay import Relay
+from graphquilt.storage.wire import listen
 name, folder, port, ca, identity, *urls = sys.argv[1:]
 tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=ca)
 tls.load_cert_chain(identity)
 onward = ssl.create_default_context(cafile=ca)
 onward.verify_flags &= ~ssl.VERIFY_X509_STRICT
 onward.load_cert_chain(identity)
-serve(name, folder, "127.0.0.1", int(port), tls, relay=Relay(json.loads(*urls), onward) if urls else None)
+listener = listen("127.0.0.1", int(port))
+serve(name, folder, listener, tls, relay=Relay(json.loads(*urls), onward) if urls else None)
 """
 PUT = """
 import json, ssl, sys

@@ -70,18 +70,6 @@ def test_only_a_node_may_use_a_relay(shared_stores: Stores, role: str, relayed: 
     assert call.succeeded == relayed
 
 
-def test_a_client_names_the_store_that_it_waited_for(stores: Stores) -> None:
-    refs = put_some(stores.client(), count=40)
-    blobs = stores.client(timing=Timing(2, FOREVER, FOREVER))
-    assert read_back(blobs, refs)
-    blobs.take_waits()
-    stores.nodes[1].pause()
-    assert read_back(blobs, refs)
-    waits = blobs.take_waits()
-    assert max(waits, key=waits.__getitem__) == "store1"
-    assert not blobs.take_waits()
-
-
 def test_an_avoided_store_is_used_only_when_no_other_will_do(stores: Stores) -> None:
     refs = put_some(stores.client())
     blobs = stores.client(timing=Timing(FOREVER, FOREVER, FOREVER))

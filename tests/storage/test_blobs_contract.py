@@ -1,6 +1,5 @@
-"""What both blob stores must do."""
+"""What every blob store must do."""
 
-import shutil
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -10,24 +9,44 @@ import numpy as np
 import pytest
 
 from graphquilt.errors import BlobLostError, UsageError
+from graphquilt.home import Home
 from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.folder import FolderBlobs
 from tests.storage.services import flip_byte
+
+
+class InBucket(NamedTuple):
+    """An object that a test can damage as it would a file."""
+
+    bucket: Bucket
+    name: str
+
+    def read_bytes(self) -> bytes:
+        return bytes(self.bucket.get(self.name))
+
+    def write_bytes(self, data: bytes) -> None:
+        self.bucket.put(self.name, bytes(data))
 
 
 class Subject(NamedTuple):
     blobs: Blobs
     space: str
-    folders: list[Path]
+    place: list[Path] | Bucket
 
-    def files(self, ref: BlobRef) -> list[Path]:
-        return [path for folder in self.folders if (path := folder / ref.space / ref.digest).exists()]
+    def files(self, ref: BlobRef) -> list[Path] | list[InBucket]:
+        if isinstance(self.place, Bucket):
+            return [InBucket(self.place, f"blobs/{ref.space}/{ref.digest}")]
+        return [path for folder in self.place if (path := folder / ref.space / ref.digest).exists()]
 
 
-@pytest.fixture(params=["folder", "replicated"])
+@pytest.fixture(params=["folder", "replicated", "bucket"])
 def subject(request: pytest.FixtureRequest, tmp_path: Path) -> Subject:
     if request.param == "folder":
         return Subject(FolderBlobs(tmp_path / "blobs"), uuid.uuid4().hex, [tmp_path / "blobs"])
+    if request.param == "bucket":
+        url = request.getfixturevalue("s3_url")
+        return Subject(Home(url).blobs(), uuid.uuid4().hex, Bucket(url))
     stores = request.getfixturevalue("shared_stores")
     return Subject(stores.client(), uuid.uuid4().hex, [node.folder for node in stores.nodes])
 
@@ -125,7 +144,7 @@ def test_sound_parts_in_the_wrong_place_are_refused(subject: Subject) -> None:
     twin[1] = 0
     ref, other = blobs.put_table(space, table(2, 8)), blobs.put_table(space, twin)
     for path in subject.files(ref):
-        shutil.copy(subject.files(other)[0], path)
+        path.write_bytes(subject.files(other)[0].read_bytes())
     for path in subject.files(other):
         data = path.read_bytes()
         path.write_bytes(data[:24] + data[36:] + data[24:36])

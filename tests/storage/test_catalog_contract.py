@@ -1,4 +1,4 @@
-"""What both catalogs must do."""
+"""What every catalog must do."""
 
 import time
 import uuid
@@ -8,13 +8,17 @@ from contextlib import closing
 
 import pytest
 
+from graphquilt.storage.bucket import Bucket
+from graphquilt.storage.bucket_catalog import BucketCatalog
 from graphquilt.storage.catalog import ABSENT, Catalog, Entry
 from graphquilt.storage.etcd import EtcdCatalog
 from graphquilt.storage.sqlite import SqliteCatalog
+from tests.bucket_proxy import BucketProxy, Trouble
+from tests.conftest import S3_BUCKET, s3_environment
 from tests.storage.services import Authority, Etcd, eventually
 
 
-@pytest.fixture(scope="module", params=["sqlite", "etcd"])
+@pytest.fixture(scope="module", params=["sqlite", "etcd", "bucket", "flaky bucket"])
 def catalog(
     request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory, authority: Authority
 ) -> Iterator[Catalog]:
@@ -22,6 +26,16 @@ def catalog(
     if request.param == "sqlite":
         with closing(SqliteCatalog(folder / "catalog.db")) as sqlite:
             yield sqlite
+    elif "bucket" in request.param:
+        with (
+            closing(BucketProxy(request.getfixturevalue("s3_server"))) as proxy,
+            pytest.MonkeyPatch.context() as patch,
+        ):
+            for name, value in s3_environment(proxy.endpoint).items():
+                patch.setenv(name, value)
+            if "flaky" in request.param:
+                proxy.trouble = Trouble(throttled=0.02, dropped=0.02)
+            yield BucketCatalog(Bucket(f"s3://{S3_BUCKET}/{uuid.uuid4().hex}"))
     else:
         with (
             closing(Etcd(folder, authority, 1)) as etcd,

@@ -1,6 +1,7 @@
 """`graphquilt adopt`."""
 
 from contextlib import closing
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -21,8 +22,8 @@ def adopt(
     from graphquilt.runs.maintenance.retention import sweeper, unknown_spaces
 
     place = Home(home)
-    if not place.path.is_dir():
-        raise UsageError(f"there is no home at {place.path}")
+    if not (place.exists() or Path(place.location).is_dir()):
+        raise UsageError(f"there is no home at {place.location}")
     with closing(place.catalog(start_over=True)) as catalog, closing(place.blobs()) as blobs:
         missed = blobs.adopt()
         sweep = sweeper(Ledger(catalog), blobs)

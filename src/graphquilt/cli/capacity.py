@@ -5,7 +5,6 @@ import math
 from contextlib import closing
 from datetime import timedelta
 from itertools import groupby
-from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, get_args
 
 from typer import Argument, Option
@@ -33,7 +32,7 @@ def plan(
     partitions: Annotated[int | None, Option(help="By default, chosen from the graph's size.")] = None,
     precision: PrecisionOption = "float32",
     export_gbit: Annotated[float | None, Option(min=0.001, help="What the export's place can take.")] = None,
-    home: Annotated[Path | None, Option(envvar="GRAPHQUILT_HOME", help="For its settings.")] = None,
+    home: Annotated[str | None, Option(envvar="GRAPHQUILT_HOME", help="For its settings.")] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Estimate the time, memory, disk and network of a fresh and of a continued night."""

@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from graphquilt import logs
-from graphquilt.cli.options import HomeOption, JsonOption
+from graphquilt.cli.options import ClusterHomeOption, JsonOption
 from graphquilt.errors import UsageError
 from graphquilt.home import Home, Role
 from graphquilt.home.description import DEFAULT_PORT, expand
@@ -17,7 +17,7 @@ app = typer.Typer(help="Describe, start, inspect and stop a cluster.", no_args_i
 
 @app.command()
 def init(
-    home: HomeOption,
+    home: ClusterHomeOption,
     catalog: Annotated[str, typer.Option(help="Three or five hosts, such as 'm[0-2]' or 'a,b,c'.")],
     stores: Annotated[str, typer.Option(help="The hosts that keep data.")],
     workers: Annotated[str, typer.Option(help="The hosts that compute.")],
@@ -50,7 +50,7 @@ def init(
 
 
 @app.command()
-def found(home: HomeOption) -> None:
+def found(home: ClusterHomeOption) -> None:
     """Start a new catalog, with no runs, on running members whose disks are all empty."""
     from graphquilt.cluster.membership import requests
 
@@ -59,7 +59,7 @@ def found(home: HomeOption) -> None:
 
 
 @app.command()
-def resume(home: HomeOption) -> None:
+def resume(home: ClusterHomeOption) -> None:
     """Restart the catalog without the members that do not answer. Whatever only they know is lost."""
     from graphquilt.cluster.membership import requests
 
@@ -68,7 +68,7 @@ def resume(home: HomeOption) -> None:
 
 
 @app.command()
-def renew(home: HomeOption) -> None:
+def renew(home: ClusterHomeOption) -> None:
     """Give this home's credentials ten more years. Old and new ones work together until the old expire."""
     from graphquilt.home.authority import renew_credentials
 
@@ -81,7 +81,7 @@ def renew(home: HomeOption) -> None:
 
 
 @app.command()
-def reader(out: Annotated[Path, typer.Argument(help="A new folder.")], home: HomeOption) -> None:
+def reader(out: Annotated[Path, typer.Argument(help="A new folder.")], home: ClusterHomeOption) -> None:
     """Write a home for a team that reads vectors: its credentials cannot write or run code."""
     from graphquilt.home.setup import create_reader
 
@@ -91,7 +91,7 @@ def reader(out: Annotated[Path, typer.Argument(help="A new folder.")], home: Hom
 
 @app.command()
 def up(
-    home: HomeOption,
+    home: ClusterHomeOption,
     workers: Annotated[int | None, typer.Option(min=1, help="In a new cluster, 4 by default.")] = None,
     stores: Annotated[int | None, typer.Option(min=2, help="In a new cluster, 3 by default.")] = None,
 ) -> None:
@@ -106,7 +106,7 @@ def up(
 
 
 @app.command()
-def down(home: HomeOption) -> None:
+def down(home: ClusterHomeOption) -> None:
     """Stop the cluster's nodes on this machine. Their data stays."""
     from graphquilt.cluster import local
 
@@ -114,7 +114,7 @@ def down(home: HomeOption) -> None:
 
 
 @app.command()
-def status(home: HomeOption, json: JsonOption = False) -> None:
+def status(home: ClusterHomeOption, json: JsonOption = False) -> None:
     """Show which nodes are up, what they wait for, and which coordinator leads."""
     from graphquilt.cluster.health import cluster_status
 
@@ -131,7 +131,7 @@ def status(home: HomeOption, json: JsonOption = False) -> None:
 
 
 def node(
-    home: HomeOption,
+    home: ClusterHomeOption,
     name: Annotated[str, typer.Option(help="This machine's name in cluster.toml.")],
     data_dir: Annotated[Path | None, typer.Option(help="For its state; by default HOME/nodes/NAME.")] = None,
 ) -> None:

@@ -28,15 +28,15 @@ def demo(
         _heading("1. Generate a shop's graph, with planted communities, a hub and fraud rings")
         graphs.synth(str(graph), edges)
         _heading(f"2. Cut it into {PARTITIONS} partitions, train each alone, align, stitch and publish")
-        run_commands.run(str(graph), home, run_id="demo", partitions=PARTITIONS)
+        run_commands.run(str(graph), str(home), run_id="demo", partitions=PARTITIONS)
         _heading("3. Score the vectors against what was planted")
-        evaluate.evaluate(graph, home)
+        evaluate.evaluate(graph, str(home))
         _heading("4. Look at some neighbours. The run never saw the communities or the rings")
         with graphquilt.open(home) as run:
             _show_neighbours(run, graph / "truth")
         if keep:
             _heading("5. Write the report")
-            report.report(home, folder / "report.html", truth=str(graph))
+            report.report(str(home), folder / "report.html", truth=str(graph))
         else:
             typer.echo("\nTo explore the run and see its report, repeat this with --keep FOLDER.")
 

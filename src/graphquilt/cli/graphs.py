@@ -3,7 +3,6 @@
 import re
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
-from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 from pydantic import ValidationError
@@ -33,7 +32,7 @@ def synth(
         bool, Option("--only-truth", help="Write truth/ alone, for a stored graph.")
     ] = False,
     home: Annotated[
-        Path | None,
+        str | None,
         Option(envvar="GRAPHQUILT_HOME", help="With store://NAME: the installation to store it in."),
     ] = None,
     part: Annotated[str, Option(help="With store://NAME: make only part I/N, counting from 0.")] = "0/1",

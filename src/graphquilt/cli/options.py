@@ -7,7 +7,12 @@ import typer
 
 from graphquilt.export.options import Precision
 
-HomeOption = Annotated[Path, typer.Option("--home", envvar="GRAPHQUILT_HOME", help="The installation.")]
+HomeOption = Annotated[
+    str, typer.Option("--home", envvar="GRAPHQUILT_HOME", help="A folder, or an s3:// URL.")
+]
+ClusterHomeOption = Annotated[
+    Path, typer.Option("--home", envvar="GRAPHQUILT_HOME", help="The cluster's folder.")
+]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 PrecisionOption = Annotated[Precision, typer.Option(help="Of the exported vectors.")]
 RunOption = Annotated[str | None, typer.Option("--run", help="By default, the current run.")]

@@ -3,8 +3,7 @@
 import json
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, closing, contextmanager
-from pathlib import Path
+from contextlib import ExitStack, closing, contextmanager, suppress
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -12,7 +11,7 @@ import typer
 from graphquilt.cli import input_options
 from graphquilt.cli.export import announce, checked_options
 from graphquilt.cli.options import HomeOption, JsonOption, PrecisionOption, RunOption
-from graphquilt.errors import GraphquiltError, UnavailableError
+from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError
 
 if TYPE_CHECKING:
     from graphquilt.runs.ledger import Ledger
@@ -194,7 +193,8 @@ def verify(home: HomeOption, run_id: RunOption = None) -> None:
 
     with _ledger(home) as ledger, closing(Home(home).blobs()) as blobs, ExitStack() as stack:
         record = chosen_run(ledger, run_id)
-        stack.callback(ledger.hold(record.id).release)
+        with suppress(AccessDeniedError):
+            stack.callback(ledger.hold(record.id).release)
         absent = copies.absent_stores(blobs, say)
         refs, problems = copies.verify(ledger, blobs, record, absent)
         each = "one copy" if blobs.copies == 1 else f"{blobs.copies} copies"
@@ -209,7 +209,7 @@ def verify(home: HomeOption, run_id: RunOption = None) -> None:
 
 
 @contextmanager
-def _ledger(path: Path) -> "Iterator[Ledger]":
+def _ledger(path: str) -> "Iterator[Ledger]":
     from graphquilt.home import Home
     from graphquilt.runs.ledger import Ledger
 
@@ -217,7 +217,7 @@ def _ledger(path: Path) -> "Iterator[Ledger]":
         yield Ledger(catalog)
 
 
-def _announce(record: "RunRecord", current: "RunRecord | None", home: Path) -> None:
+def _announce(record: "RunRecord", current: "RunRecord | None", home: str) -> None:
     if record.facts is None:
         typer.echo(f"error: run {record.id} {record.state}: {record.reason}", err=True)
         return

@@ -4,6 +4,7 @@ opened.
 
 import asyncio
 import os
+import socket
 import time
 from collections.abc import Callable
 from typing import Final
@@ -50,7 +51,11 @@ class Embedded:
         told, exports = False, ExportClient(self._ledger, self._blobs, say, has_fleet=False)
         while self._ledger.run(run.id).state == "running" or exports.due():
             term = election.campaign(
-                self._ledger.catalog, str(os.getpid()), "", seconds=LEASE_SECONDS, is_dead=_has_exited
+                self._ledger.catalog,
+                str(os.getpid()),
+                socket.gethostname(),
+                seconds=LEASE_SECONDS,
+                is_dead=_has_exited,
             )
             if term is None:
                 if not told:
@@ -97,6 +102,8 @@ async def _watch(term: election.Term, engine: DaskEngine) -> None:
 
 
 def _has_exited(leader: election.Leader) -> bool:
+    if leader.address != socket.gethostname():
+        return False  # Machines can share a home.
     try:
         return bool(psutil.Process(int(leader.name)).status() == psutil.STATUS_ZOMBIE)
     except psutil.NoSuchProcess:

@@ -1,4 +1,4 @@
-"""A home is the folder that says which installation a command is for. It may hold the following.
+"""A home is the folder or the bucket that says which installation a command is for. A folder may hold these:
 
 graphquilt.toml     settings; optional
 cluster.toml        present only if the installation is a cluster
@@ -8,8 +8,12 @@ nodes/NAME/         all of a node's state, unless `node --data-dir` puts it else
 catalog.sqlite      the embedded default's catalog
 blobs/              its blobs
 log.jsonl           and its log
+
+A bucket holds graphquilt.toml, catalog/ and blobs/. Its log, and the scratch of embedded runs, stay on this
+machine.
 """
 
+import hashlib
 import os
 from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
@@ -22,45 +26,68 @@ from graphquilt.home.config import Config
 from graphquilt.home.credentials import Credentials
 from graphquilt.home.description import ClusterDescription, Node, Port, Role
 from graphquilt.paths import local_path
-from graphquilt.settings import read_toml
+from graphquilt.settings import parse_toml, read_toml
 from graphquilt.storage import ownership
 from graphquilt.storage.catalog import Catalog
 from graphquilt.storage.durable import sync_folder
+from graphquilt.storage.object_stores import is_object_url
 
 if TYPE_CHECKING:
     from graphquilt.storage.blobs import Blobs  # It would bring NumPy into every supervisor.
+    from graphquilt.storage.bucket import Bucket
+    from graphquilt.storage.bucket_catalog import BucketCatalog
+    from graphquilt.storage.folder import SingleCopyBlobs
 
 __all__ = ["ClusterDescription", "Config", "Credentials", "Home", "Node", "Port", "Role"]
 
 DATA_DIR_VARIABLE: Final = "GRAPHQUILT_DATA_DIR"
 """How a supervisor tells its children where their node's state is."""
+_SETTINGS: Final = "graphquilt.toml"
 
 
 class Home:
-    def __init__(self, path: str | os.PathLike[str]) -> None:
-        self.path = local_path(path, "a home must be a folder on this machine").expanduser().resolve()
+    def __init__(self, location: str | os.PathLike[str]) -> None:
+        self._bucket: Bucket | None = None
+        if isinstance(location, str) and is_object_url(location):
+            from graphquilt.storage import bucket
+
+            self._bucket = bucket.Bucket(location)
+            name = hashlib.sha256(self._bucket.url.encode()).hexdigest()[:16]
+            self.path = Path(os.environ.get("TMPDIR") or "/tmp", f"graphquilt-{os.getuid()}-{name}")
+            """The home itself if it is a folder, and otherwise what this machine keeps for it."""
+            with suppress(OSError):  # A reader needs no disk.
+                self.path.mkdir(mode=0o700)
+        else:
+            expected = "a home must be a folder or, unless it is a cluster's, in s3://, gs:// or az://"
+            self.path = local_path(location, expected).expanduser().resolve()
         if self.path.is_file():
             raise UsageError(f"{self.path} is a file, and a home is a folder")
+        self.location = self._bucket.url if self._bucket else str(self.path)
+        """How another process, or another machine, names this home."""
         self.description_file = self.path / "cluster.toml"
         self.embedded_catalog_file = self.path / "catalog.sqlite"
         self.founding_token = self.path / "may-found-catalog"
-        self._blobs_folder = self.path / "blobs"
         self.credentials = Credentials(self.path / "credentials")
 
     @cached_property
     def config(self) -> Config:
-        file = self.path / "graphquilt.toml"
+        if self._bucket:
+            content = bytes(self._bucket.get(_SETTINGS) or b"")
+            return parse_toml(content, Config, source=f"{self.location}/{_SETTINGS}")
+        file = self.path / _SETTINGS
         return read_toml(file, Config) if file.exists() else Config()
 
     @cached_property
     def cluster(self) -> ClusterDescription | None:
         """The cluster's description, or None if this home is for embedded runs."""
         file = self.description_file
-        return read_toml(file, ClusterDescription) if file.exists() else None
+        return read_toml(file, ClusterDescription) if file.exists() and not self._bucket else None
 
     def require_cluster(self) -> ClusterDescription:
         if self.cluster is None:
-            raise UsageError(f"{self.path} holds no cluster: make one with `cluster up` or `cluster init`")
+            raise UsageError(
+                f"{self.location} holds no cluster: make one with `cluster up` or `cluster init`"
+            )
         return self.cluster
 
     def spend_founding_token(self) -> None:
@@ -86,23 +113,41 @@ class Home:
 
         If there are blobs but the catalog is missing, a new one is created only with `start_over`.
         """
-        if self.cluster is None:
-            from graphquilt.storage.sqlite import SqliteCatalog
+        if self.cluster:
+            return self.catalog_through(self.cluster.having("catalog"))
+        if not (start_over or self._has_catalog()) and self.precious_blobs().spaces():
+            catalog = "catalog/" if self._bucket else self.embedded_catalog_file.name
+            raise UsageError(
+                f"{self.location} has blobs, but {catalog} is missing: "
+                "put it back, or start over with `graphquilt adopt`"
+            )
+        if self._bucket:
+            if start_over:
+                ownership.catalog_identity(self._bucket_catalog)  # Its first commit creates it.
+            return self._bucket_catalog
+        from graphquilt.storage.sqlite import SqliteCatalog
 
-            if any(self._blobs_folder.glob("*")) and not (self.embedded_catalog_file.exists() or start_over):
-                raise UsageError(
-                    f"{self.path} has blobs, but {self.embedded_catalog_file.name} is missing: "
-                    "put it back, or start over with `graphquilt adopt`"
-                )
-            self.path.mkdir(parents=True, exist_ok=True)
-            return SqliteCatalog(self.embedded_catalog_file)
-        return self.catalog_through(self.cluster.having("catalog"))
+        return SqliteCatalog(self.embedded_catalog_file)
+
+    def exists(self) -> bool:
+        return bool(self.cluster or self._has_catalog() or self.precious_blobs().spaces())
 
     def existing_catalog(self) -> Catalog:
         """Like `catalog`, but for commands that must not create a home out of a mistyped path."""
-        if self.cluster is None and not (self.embedded_catalog_file.exists() or self._blobs_folder.exists()):
-            raise UsageError(f"{self.path} holds no run yet; start one with `graphquilt run`")
+        if not self.exists():
+            raise UsageError(f"{self.location} holds no run yet; start one with `graphquilt run`")
         return self.catalog()
+
+    def _has_catalog(self) -> bool:
+        return self._bucket_catalog.exists() if self._bucket else self.embedded_catalog_file.exists()
+
+    @cached_property
+    def _bucket_catalog(self) -> "BucketCatalog":
+        """It is shared, because each one replays the log. Closing it does nothing."""
+        from graphquilt.storage.bucket_catalog import BucketCatalog
+
+        assert self._bucket
+        return BucketCatalog(self._bucket)
 
     def catalog_through(self, members: Sequence[Node]) -> Catalog:
         from graphquilt.storage.etcd import EtcdCatalog
@@ -124,10 +169,10 @@ class Home:
         A writer asks the catalog for its identity, unless `catalog_identity` has another way to learn it.
         """
         catalog_identity = catalog_identity or self.catalog_identity
+        if self._bucket:
+            return self._with_local_scratch(self.precious_blobs(catalog_identity), for_tasks=here is not None)
         if self.cluster is None:
-            from graphquilt.storage.folder import FolderBlobs
-
-            return FolderBlobs(self._blobs_folder, catalog_identity)
+            return self.precious_blobs(catalog_identity)
         from graphquilt.storage.connections import Timing
         from graphquilt.storage.own_disk import OwnDisk
         from graphquilt.storage.replicated import ReplicatedBlobs
@@ -140,6 +185,25 @@ class Home:
             workers={node.name: node.url(Port.STORE) for node in self.cluster.having("worker")},
             here=OwnDisk(here, self.data_dir(here) / "store") if here else None,
         )
+
+    def precious_blobs(self, catalog_identity: Callable[[], str] = str) -> "SingleCopyBlobs":
+        """The blobs that lie in the home itself. A cluster's home has none."""
+        if self._bucket:
+            from graphquilt.storage.bucket_blobs import BucketBlobs
+
+            return BucketBlobs(self._bucket, catalog_identity)
+        from graphquilt.storage.folder import FolderBlobs
+
+        return FolderBlobs(self.path / "blobs", catalog_identity)
+
+    def _with_local_scratch(self, precious: "SingleCopyBlobs", *, for_tasks: bool) -> "Blobs":
+        from graphquilt.storage.disk import Disk
+        from graphquilt.storage.folder import FolderBlobs
+        from graphquilt.storage.split import SplitBlobs, fill_from
+
+        folder = (self.config.scratch.folder or self.path.parent) / self.path.name / "scratch"
+        fill = fill_from(precious, Disk(folder)) if for_tasks else None
+        return SplitBlobs(home=precious, scratch=FolderBlobs(folder), fill=fill)
 
     def catalog_identity(self) -> str:
         with closing(self.catalog()) as catalog:

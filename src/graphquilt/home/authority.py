@@ -35,10 +35,15 @@ class _Identity(NamedTuple):
     def pem(self) -> bytes:
         return self.certificate.public_bytes(serialization.Encoding.PEM)
 
+    @property
+    def key_pem(self) -> bytes:
+        return self.key.private_bytes(
+            serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+        )
+
     def write(self, certificate: Path, key: Path) -> None:
         replace_file(certificate, self.pem)
-        form = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-        replace_file(key, self.key.private_bytes(*form))
+        replace_file(key, self.key_pem)
 
 
 def create_credentials(credentials: Credentials) -> None:
@@ -87,6 +92,12 @@ def issue_for_host(credentials: Credentials, host: str, certificate: Path, key: 
         name = x509.DNSName(host)
     names = x509.SubjectAlternativeName([name])
     _issue(NODE, _new_key(), node_ca, _CLIENT_AND_SERVER, names).write(certificate, key)
+
+
+def self_signed() -> tuple[str, str]:
+    """A new node's certificate and its key, for peers that trust this one certificate and no CA."""
+    identity = _issue(NODE, _new_key(), None, _CLIENT_AND_SERVER)
+    return identity.pem.decode(), identity.key_pem.decode()
 
 
 def _new_key() -> ec.EllipticCurvePrivateKey:

@@ -1,11 +1,34 @@
 """The settings in graphquilt.toml."""
 
 from collections.abc import Mapping
+from pathlib import Path
+from typing import Annotated
 
-from pydantic import Field, ValidationError
+from pydantic import Field, ValidationError, field_validator
 
 from graphquilt.errors import UsageError
 from graphquilt.settings import CheckSettings, Frozen, InputSettings, RunSettings, Seconds, describe_mistakes
+
+_Port = Annotated[int, Field(ge=0, le=65_535)]
+
+
+class ScratchSettings(Frozen):
+    """Where the workers of a Dask or Ray cluster keep scratch, and serve it to each other."""
+
+    folder: Path | None = Field(default=None, description="On each worker's own disk.")
+    ports: _Port | tuple[_Port, _Port] = Field(default=0, description="One, or the first and last. 0 is any.")
+
+    @field_validator("ports")
+    @classmethod
+    def _run_forwards(cls, ports: int | tuple[int, int]) -> int | tuple[int, int]:
+        if isinstance(ports, tuple) and ports[0] > ports[1]:
+            raise ValueError("the range runs backwards")
+        return ports
+
+    @property
+    def port_range(self) -> range:
+        first, last = self.ports if isinstance(self.ports, tuple) else (self.ports, self.ports)
+        return range(first, last + 1)
 
 
 class Config(Frozen):
@@ -16,6 +39,7 @@ class Config(Frozen):
     keep_runs: int = Field(default=3, ge=1, description="Published runs that retention keeps.")
     catalog_quota_mib: int = Field(default=8192, ge=1, description="The most that etcd may hold.")
     checks: CheckSettings = Field(default_factory=CheckSettings.model_construct)
+    scratch: ScratchSettings = Field(default_factory=ScratchSettings.model_construct)
     deadline: Seconds | None = Field(default=None, description="How long a run may take before it fails.")
 
     def deadline_seconds(self, flag: str | None) -> float | None:

@@ -5,7 +5,7 @@ import threading
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 
-from graphquilt.errors import UnavailableError, UsageError
+from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
@@ -63,7 +63,7 @@ def _hold_published(ledger: Ledger, run_id: str | None) -> tuple[RunRecord, Leas
             raise UsageError(f"run {record.id} is {record.state}: only a published or held run has vectors")
         try:
             return record, ledger.hold(record.id)
+        except (AccessDeniedError, UnavailableError):  # We may only read, or the catalog is full.
+            return record, None
         except UsageError:  # Retention deleted it between the two calls, so look again.
             continue
-        except UnavailableError:  # A catalog that is full can still be read, and so can the run.
-            return record, None

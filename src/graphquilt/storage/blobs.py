@@ -12,44 +12,30 @@ The name of a blob's space says how well the blob must be kept. *Scratch* can be
 on a worker and is never synced to the disk. Every other blob is *precious*.
 """
 
-from collections.abc import Collection, Sequence
-from typing import Any, Final, NamedTuple, Protocol, TypeAlias
+from collections.abc import Collection, Mapping, Sequence
+from typing import Final, NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
-Bytes: TypeAlias = bytes | bytearray | memoryview | NDArray[Any]
+from graphquilt.storage import formats
+from graphquilt.storage.formats import BlobRef, Bytes, Sealed
+
+__all__ = ["CACHED", "SCRATCH", "BlobRef", "Blobs", "Bytes", "Copies", "Sealed", "is_scratch", "step_space"]
 
 SCRATCH: Final = ".scratch"
 """The end of the name of every space that holds scratch."""
+CACHED: Final = f"-cached{SCRATCH}"
+"""Added to the name of a precious space, this names the scratch space that holds copies of its blobs."""
 
 
 def is_scratch(space: str) -> bool:
     return space.endswith(SCRATCH)
 
 
-class BlobRef(NamedTuple):
-    """Names a blob. It does not say where the copies are, so it stays valid when a repair moves them."""
-
-    space: str
-    """The group that it belongs to, like a folder. Spaces share nothing, so each can be freed alone."""
-    digest: str
-    size: int
-    salt: int
-    """A hash of the content, which seeds the checksums of its sections or rows."""
-    count: int  # type: ignore[assignment]  # Hides tuple.count, which a ref has no use for.
-    """How many sections or rows it has."""
-    width: int
-    """The bytes in each row of a table, or 0 for a blob of sections."""
-    place: int | None = None
-    """The number of the task that wrote it, which decides the machine that holds its first copy."""
-
-
-class Sealed(NamedTuple):
-    """A blob that is ready to be stored."""
-
-    ref: BlobRef
-    data: memoryview
+def step_space(space: str) -> str:
+    """The name that a step's precious, cached and scratch spaces have in common."""
+    return space.removesuffix(CACHED).removesuffix(SCRATCH)
 
 
 class Copies(NamedTuple):
@@ -65,12 +51,16 @@ class Blobs(Protocol):
     A put returns once the blob has all its copies, which are durable unless it is scratch, and raises
     `UnavailableError` if they cannot be made. A read returns sound bytes, or raises `BlobLostError` or
     `UnavailableError`. Reads take lists so that thousands of small parts cost one request for each node.
+
+    The bodies that are given here suit a store that has no nodes.
     """
 
-    def put_sections(self, space: str, sections: Sequence[Bytes], place: int | None = None) -> BlobRef: ...
+    def put_sections(self, space: str, sections: Sequence[Bytes], place: int | None = None) -> BlobRef:
+        return self.put(formats.seal_sections(space, sections, place))
 
     def put_table(self, space: str, rows: NDArray[np.uint8], place: int | None = None) -> BlobRef:
         """`rows` is (count, width), with a width that is a multiple of 4."""
+        return self.put(formats.seal_table(space, rows, place))
 
     def put(self, blob: Sealed) -> BlobRef:
         """Store a blob that `formats` has already sealed."""
@@ -97,12 +87,11 @@ class Blobs(Protocol):
 
     def unreachable(self, seconds: float) -> list[str]:
         """The nodes that do not answer within this time."""
+        return []
 
     def avoid(self, nodes: Collection[str]) -> None:
         """Until the next call, read from and write to these nodes only when no others will do."""
-
-    def take_waits(self) -> dict[str, float]:
-        """The seconds for which each node has held up reads and puts since the last call."""
+        return
 
     def audit(self, refs: Sequence[BlobRef], *, deep: bool, quick: bool = False) -> list[int]:
         """Count each blob's sound copies. Only a `deep` audit reads the bytes.
@@ -116,19 +105,35 @@ class Blobs(Protocol):
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
         """Bring each blob back to `copies` sound copies if possible, and return those that have none."""
 
+    def note_stores(self, urls: Mapping[str, str]) -> None:
+        """On the driver: these are now the workers' stores, by name. A fixed cluster already knows."""
+        return
+
+    def homes_of(self, space: str) -> Sequence[str]:
+        """On the driver, before a space's first task: fix its *roster* of workers for good, and return it.
+
+        A blob with place p prefers worker number p, modulo their number. So that is the best machine for task
+        number p, if it is still there. This is empty if no machine is better than another.
+        """
+        return ()
+
+    def directions(self) -> str:
+        """On the driver: a short text from which a task learns the present stores and rosters."""
+        return ""
+
+    def follow(self, directions: str) -> None:
+        """In a task process, before each task."""
+        return
+
     @property
     def nodes(self) -> Sequence[str]:
-        """The storage nodes, which alone hold precious blobs."""
-
-    @property
-    def homes(self) -> Sequence[str]:
-        """The workers, in order. A blob with place p prefers worker number p, modulo their number.
-
-        So that is the best machine for task number p. This is empty if no machine is better than another.
-        """
+        """The storage nodes that hold precious blobs, unless the home holds those itself."""
+        return ()
 
     @property
     def copies(self) -> int:
         """How many copies a put makes."""
+        return 1
 
-    def close(self) -> None: ...
+    def close(self) -> None:
+        return

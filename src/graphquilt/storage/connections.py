@@ -37,8 +37,6 @@ _FIRST_PENALTY = 1.0
 _LONGEST_PENALTY = 32.0
 _FORGIVEN_SECONDS = 60.0
 _RELAYS_TRIED = 2
-_STRAGGLERS = 4
-"""Once a group has only this many calls left, the time that passes counts as waiting for their nodes."""
 _PING = Request("POST", "/audit", wire.request_body([]))
 
 
@@ -60,30 +58,36 @@ class _Penalty(NamedTuple):
 class StoreConnections:
     """One client's connections, and what it has learnt about each node. Threads may share it."""
 
-    def __init__(
-        self, stores: Mapping[str, str], tls: ssl.SSLContext, timing: Timing, relays: Collection[str] = ()
-    ) -> None:
-        """`relays` are the nodes that may be asked to pass a connection on."""
+    def __init__(self, urls: Mapping[str, str], tls: ssl.SSLContext, timing: Timing) -> None:
         wire.allow_many_sockets()
-        self.urls = dict(stores)
+        self._urls = dict(urls)
         self.timing = timing
         self.avoided: Collection[str] = ()
         """The nodes that other clients have found to be slow."""
         self.routes: dict[str, str] = {}
         """The relay for each node that cannot be reached directly."""
-        self._relays = set(relays)
+        self._relays: set[str] = set()
         self._unrouted: set[str] = set()
         """The nodes that a request has missed since a route to them was last looked for."""
-        self._waited: defaultdict[str, float] = defaultdict(float)
-        self._waited_until = 0.0
         self._tls = tls
-        self._idle: dict[str, list[Link]] = {name: [] for name in stores}
+        self._idle: defaultdict[str, list[Link]] = defaultdict(list)
         self._silent: set[str] = set()
         self._penalties: dict[str, _Penalty] = {}
         self._lock = threading.Lock()
         self._closed = threading.Event()
         self._probing = False
         self._probe_until = 0.0
+
+    def use(self, urls: Mapping[str, str], relays: Collection[str]) -> None:
+        """Forget the nodes that have left or moved. The `relays` may be asked to pass a connection on."""
+        with self._lock:
+            for node, _ in self._urls.items() - urls.items():
+                self._silent.discard(node)
+                for link in self._idle.pop(node, ()):
+                    link.close()
+            # The old addresses stay, since a request that is under way may still turn to them.
+            self._urls |= urls
+            self._relays = set(relays)
 
     def silent(self) -> set[str]:
         """Nodes that failed or were late, and have not answered a probe since."""
@@ -98,19 +102,6 @@ class StoreConnections:
             self._keep_probing()
             penalised = (node for node, penalty in self._penalties.items() if now < penalty.ends)
             return self._silent.union(penalised, self.avoided)
-
-    def note_wait(self, nodes: Collection[str], since: float) -> None:
-        """Share the time until now among the nodes. Time in which several threads waited counts only once."""
-        with self._lock:
-            now = time.monotonic()
-            seconds, self._waited_until = now - max(since, self._waited_until), now
-            for node in nodes:
-                self._waited[node] += seconds / len(nodes)
-
-    def take_waits(self) -> dict[str, float]:
-        with self._lock:
-            waited, self._waited = self._waited, defaultdict(float)
-        return waited
 
     def penalise(self, node: str) -> None:
         """Avoid a slow or full node for a time that doubles with each offence. Probes cannot detect these."""
@@ -158,9 +149,10 @@ class StoreConnections:
     def borrow(self, node: str, via: str | None) -> Link:
         with self._lock:
             idle = self._idle[node]
-            if link := next((link for link in reversed(idle) if link.via == via), None):
+            url = self._urls[via or node]
+            if link := next((link for link in reversed(idle) if link.url == url), None):
                 idle.remove(link)
-            return link or Link(node, self.urls[via or node], self._tls, via)
+            return link or Link(node, url, self._tls, via)
 
     def give_back(self, node: str, link: Link) -> None:
         with self._lock:
@@ -259,8 +251,6 @@ class RequestGroup:
         """How many bytes the requests must move in all to count as progress, so that a trickle is late
         too.
         """
-        self.notes_waits = False
-        """Whether the time spent on the last few calls is held against their nodes."""
         self._stores = stores
         self._patience = patience
         self._selector = selectors.PollSelector()
@@ -289,8 +279,6 @@ class RequestGroup:
                 # Timeouts are judged by the time before the poll, so no node is blamed for our own slowness.
                 now = time.monotonic()
                 ready = self._selector.select(_TICK_SECONDS)
-                if self.notes_waits and len(self._active) <= _STRAGGLERS:
-                    self._stores.note_wait([call.node for call in self._active], since=now)
                 for key, _ in ready:
                     self._advance(key.data)
                 self._check_clocks(now)

@@ -2,6 +2,7 @@
 
 import enum
 import errno
+import fcntl
 import hashlib
 import itertools
 import os
@@ -10,16 +11,17 @@ import shutil
 import struct
 import time
 import uuid
-from collections.abc import Collection, Iterable
-from contextlib import suppress
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UsageError
-from graphquilt.storage.blobs import is_scratch
+from graphquilt.storage.blobs import BlobRef, is_scratch
 from graphquilt.storage.durable import make_folder, sync_folder
 from graphquilt.storage.formats import HEADER, OFFSET
 from graphquilt.storage.mapped_tables import TableCache, map_table
@@ -44,9 +46,19 @@ class Copy(enum.IntEnum):
     ROTTEN = 2
 
 
+class Fill(Protocol):
+    def __call__(self, refs: Sequence[BlobRef], *, deep: bool) -> None:
+        """Fetch from the home those of these cached copies that are missing or, if `deep`, corrupt."""
+
+
 def check_space(space: str) -> None:
     if not _SPACE.fullmatch(space):
         raise UsageError(f"a space's name must match {_SPACE.pattern}, and {space[:200]!r} does not")
+
+
+def _check_digest(digest: str) -> None:
+    if not _DIGEST.fullmatch(digest):
+        raise UsageError(f"{digest[:200]!r} is not a SHA-256 digest")
 
 
 class Disk:
@@ -56,8 +68,8 @@ class Disk:
     """
 
     def __init__(self, root: Path, *, cache_tables: bool = False) -> None:
-        self._root = root.absolute()
-        self._incoming = self._root / ".incoming"
+        self.root = root.absolute()
+        self._incoming = self.root / ".incoming"
         self._open_table = TableCache().table if cache_tables else map_table
 
     def write(self, space: str, digest: str, chunks: Iterable[memoryview]) -> None:
@@ -89,7 +101,7 @@ class Disk:
         if durable:
             sync_folder(target.parent)
             # The root is always synced, because whoever made the space's folder may not have done so yet.
-            sync_folder(self._root)
+            sync_folder(self.root)
 
     def section(self, space: str, digest: str, index: int) -> memoryview:
         try:
@@ -153,14 +165,23 @@ class Disk:
     def sweep(self, space: str, keep: Collection[str]) -> None:
         check_space(space)
         with suppress(OSError):
-            for path in (self._root / space).iterdir():
+            for path in (self.root / space).iterdir():
                 if path.name not in keep:
                     path.unlink(missing_ok=True)
-            (self._root / space).rmdir()
+            (self.root / space).rmdir()
         self.drop_drafts(older_than=_ABANDONED_SECONDS)
 
     def spaces(self) -> set[str]:
-        return {path.name for path in self._root.glob("*/") if _SPACE.fullmatch(path.name)}
+        return {path.name for path in self.root.glob("*/") if _SPACE.fullmatch(path.name)}
+
+    @contextmanager
+    def locked(self, digest: str) -> Iterator[None]:
+        """Take turns at a blob with other threads and processes. The lock's file goes with the drafts."""
+        _check_digest(digest)
+        make_folder(self._incoming)
+        with (self._incoming / digest).open("a") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            yield
 
     def drop_drafts(self, *, older_than: float) -> None:
         """Remove what writers that crashed have left behind."""
@@ -176,10 +197,9 @@ class Disk:
 
     def _path(self, space: str, digest: str) -> str:
         check_space(space)
-        if not _DIGEST.fullmatch(digest):
-            raise UsageError(f"{digest[:200]!r} is not a SHA-256 digest")
+        _check_digest(digest)
         # A string, because joining Paths would take longer than reading a small section.
-        return f"{self._root}/{space}/{digest}"
+        return f"{self.root}/{space}/{digest}"
 
 
 def _read(fd: int, start: int, end: int) -> memoryview:

@@ -16,8 +16,6 @@ from graphquilt.storage.placement import Ring
 _ITEMS_PER_REQUEST = 4096
 _ROWS_PER_REQUEST = 2 << 20
 _FEW_FOR_EACH_NODE = 4
-_BLOBS_TO_COMPARE = 8
-"""Waiting for fewer blobs says little about their nodes, since every task may want those same blobs."""
 
 
 class Fetch:
@@ -56,7 +54,6 @@ class Fetch:
         choose = partial(_choose, ring, stores.suspects(), swap)
         failures: dict[str, str] = {}
         with RequestGroup(stores, stores.timing.patience) as group:
-            group.notes_waits = len(self._refs) >= _BLOBS_TO_COMPARE
             self._ask_next(group, choose, range(len(self._refs)))
             for call in group:
                 self._anyone_answered |= call.succeeded

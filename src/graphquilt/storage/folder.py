@@ -1,7 +1,8 @@
-"""The embedded blob store: a folder, which keeps one copy."""
+"""The embedded blob store, which is a folder, and what it shares with a bucket: both keep one copy."""
 
 import functools
-from collections.abc import Callable, Collection, Sequence
+from abc import abstractmethod
+from collections.abc import Callable, Collection, Iterable, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -9,7 +10,7 @@ from numpy.typing import NDArray
 
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage import formats
-from graphquilt.storage.blobs import BlobRef, Bytes, Copies, Sealed
+from graphquilt.storage.blobs import BlobRef, Blobs, Copies, Sealed
 from graphquilt.storage.disk import Copy, Disk
 from graphquilt.storage.gather import Gather
 from graphquilt.storage.ownership import Stamp, check_same_catalog
@@ -17,32 +18,8 @@ from graphquilt.storage.ownership import Stamp, check_same_catalog
 _MANY_SECTIONS = 16
 
 
-class FolderBlobs:
-    """Implements `Blobs`. Many processes may share the folder."""
-
-    copies = 1
-    nodes = homes = ()
-
-    def __init__(self, path: Path | str, catalog_identity: Callable[[], str] = str) -> None:
-        """Without `catalog_identity` it is a temporary folder, which no catalog owns."""
-        self._catalog_identity = functools.cache(catalog_identity)
-        self._path = Path(path)
-        self._disk = Disk(self._path)
-        self._stamp = Stamp(self._path, "embedded")
-
-    def put_sections(self, space: str, sections: Sequence[Bytes], place: int | None = None) -> BlobRef:
-        return self.put(formats.seal_sections(space, sections, place))
-
-    def put_table(self, space: str, rows: NDArray[np.uint8], place: int | None = None) -> BlobRef:
-        return self.put(formats.seal_table(space, rows, place))
-
-    def put(self, blob: Sealed) -> BlobRef:
-        try:
-            self._stamp.claim(self._catalog_identity())
-            self._disk.write(blob.ref.space, blob.ref.digest, [blob.data])
-        except OSError as error:
-            raise UnavailableError(f"waiting until {self._path} can be written: {error.strerror}") from error
-        return blob.ref
+class SingleCopyBlobs(Blobs):
+    """A subclass fetches the stored bytes, and this class checks them."""
 
     def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
         formats.check_sections(wanted)
@@ -59,10 +36,56 @@ class FolderBlobs:
 
     def gather_rows(self, wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]]) -> NDArray[np.uint8]:
         gather = Gather(wanted)
-        runs = enumerate(gather.refs)
-        if lost := {ref.digest for run, ref in runs if not gather.accept(run, gather.read(self._disk, run))}:
+        runs = enumerate(self._stored_rows(gather))
+        if lost := {gather.refs[run].digest for run, stored in runs if not gather.accept(run, stored)}:
             raise BlobLostError(sorted(lost))
         return gather.rows
+
+    def audit(self, refs: Sequence[BlobRef], *, deep: bool, quick: bool = False) -> list[int]:
+        return [int(copy is Copy.SOUND) for copy in self._inspect(refs, deep=deep)]
+
+    def examine(self, refs: Sequence[BlobRef], *, without: Collection[str] = ()) -> list[Copies]:
+        found = self._inspect(refs, deep=True)
+        return [Copies(sound=copy is Copy.SOUND, corrupt=copy is Copy.ROTTEN) for copy in found]
+
+    def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
+        return [ref for ref, sound in zip(refs, self.audit(refs, deep=deep), strict=True) if not sound]
+
+    @abstractmethod
+    def read_whole(self, ref: BlobRef) -> memoryview:
+        """The stored bytes, unchecked. They are empty if the blob is missing."""
+
+    @abstractmethod
+    def _stored_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]: ...
+
+    @abstractmethod
+    def _stored_rows(self, gather: Gather) -> Iterable[memoryview]:
+        """The stored bytes of each of the gather's runs."""
+
+    @abstractmethod
+    def _inspect(self, refs: Sequence[BlobRef], *, deep: bool) -> list[Copy]: ...
+
+
+class FolderBlobs(SingleCopyBlobs):
+    """Many processes may share the folder."""
+
+    def __init__(self, path: Path | str, catalog_identity: Callable[[], str] = str) -> None:
+        """Without `catalog_identity` it is a temporary folder, which no catalog owns."""
+        self._catalog_identity = functools.cache(catalog_identity)
+        self._path = Path(path)
+        self._disk = Disk(self._path)
+        self._stamp = Stamp(self._path, "embedded")
+
+    def put(self, blob: Sealed) -> BlobRef:
+        try:
+            self._stamp.claim(self._catalog_identity())
+            self._disk.write(blob.ref.space, blob.ref.digest, [blob.data])
+        except OSError as error:
+            raise UnavailableError(f"waiting until {self._path} can be written: {error.strerror}") from error
+        return blob.ref
+
+    def read_whole(self, ref: BlobRef) -> memoryview:
+        return self._disk.whole(ref.space, ref.digest)
 
     def delete(self, refs: Sequence[BlobRef]) -> set[BlobRef]:
         self._stamp.check(self._catalog_identity())
@@ -84,28 +107,6 @@ class FolderBlobs:
     def spaces(self) -> set[str]:
         return self._disk.spaces()
 
-    def unreachable(self, seconds: float) -> list[str]:
-        return []
-
-    def avoid(self, nodes: Collection[str]) -> None:
-        """There are no nodes to choose between."""
-
-    def take_waits(self) -> dict[str, float]:
-        return {}
-
-    def audit(self, refs: Sequence[BlobRef], *, deep: bool, quick: bool = False) -> list[int]:
-        return [int(self._inspect(ref, deep=deep) is Copy.SOUND) for ref in refs]
-
-    def examine(self, refs: Sequence[BlobRef], *, without: Collection[str] = ()) -> list[Copies]:
-        found = (self._inspect(ref, deep=True) for ref in refs)
-        return [Copies(sound=copy is Copy.SOUND, corrupt=copy is Copy.ROTTEN) for copy in found]
-
-    def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
-        return [ref for ref in refs if self._inspect(ref, deep=deep) is not Copy.SOUND]
-
-    def close(self) -> None:
-        """Nothing stays open between calls."""
-
     def _stored_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
         if len(wanted) >= _MANY_SECTIONS:
             ref, _ = wanted[0]
@@ -114,5 +115,8 @@ class FolderBlobs:
                 return [every[index] for _, index in wanted]
         return [self._disk.section(ref.space, ref.digest, index) for ref, index in wanted]
 
-    def _inspect(self, ref: BlobRef, *, deep: bool) -> Copy:
-        return self._disk.inspect(ref.space, ref.digest, ref.size, deep=deep)
+    def _stored_rows(self, gather: Gather) -> Iterable[memoryview]:
+        return (gather.read(self._disk, run) for run in range(len(gather.refs)))
+
+    def _inspect(self, refs: Sequence[BlobRef], *, deep: bool) -> list[Copy]:
+        return [self._disk.inspect(ref.space, ref.digest, ref.size, deep=deep) for ref in refs]

@@ -3,13 +3,15 @@
 import hashlib
 import struct
 from collections.abc import Sequence
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from graphquilt.errors import UsageError
-from graphquilt.storage.blobs import BlobRef, Bytes, Sealed
+
+Bytes: TypeAlias = bytes | bytearray | memoryview | NDArray[Any]
 
 MAGIC = b"GQB1"
 HEADER = struct.Struct("<4sIQQ")
@@ -19,6 +21,30 @@ SECTION_CHECKSUM = struct.Struct("<Q")
 ROW_CHECKSUM_BYTES = 4
 
 _GOLDEN = 0x9E3779B97F4A7C15
+
+
+class BlobRef(NamedTuple):
+    """Names a blob. It does not say where the copies are, so it stays valid when a repair moves them."""
+
+    space: str
+    """The group that it belongs to, like a folder. Spaces share nothing, so each can be freed alone."""
+    digest: str
+    size: int
+    salt: int
+    """A hash of the content, which seeds the checksums of its sections or rows."""
+    count: int  # type: ignore[assignment]  # Hides tuple.count, which a ref has no use for.
+    """How many sections or rows it has."""
+    width: int
+    """The bytes in each row of a table, or 0 for a blob of sections."""
+    place: int | None = None
+    """The number of the task that wrote it, which decides the machine that holds its first copy."""
+
+
+class Sealed(NamedTuple):
+    """A blob that is ready to be stored."""
+
+    ref: BlobRef
+    data: memoryview
 
 
 def seal_sections(space: str, sections: Sequence[Bytes], place: int | None = None) -> Sealed:

@@ -47,6 +47,7 @@ class Link:
     def __init__(self, name: str, url: str, tls: ssl.SSLContext, via: str | None = None) -> None:
         """With `via`, the URL is that of this other node, which relays the connection."""
         self._name, self.via = name, via
+        self.url = url
         self._url = urlsplit(url)
         self._tls = tls
         self._socket: socket.socket | None = None

@@ -8,6 +8,7 @@ import socket
 import ssl
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
@@ -19,10 +20,10 @@ from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, generate_latest
 from pydantic import Field, TypeAdapter, ValidationError
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.errors import UsageError
+from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.storage import wire
-from graphquilt.storage.blobs import is_scratch
-from graphquilt.storage.disk import NOTHING, Copy, Disk
+from graphquilt.storage.blobs import BlobRef, is_scratch
+from graphquilt.storage.disk import NOTHING, Copy, Disk, Fill
 from graphquilt.storage.ownership import Stamp, WrongOwnerError
 from graphquilt.storage.prefork import accept_forever, fork_together
 from graphquilt.storage.relay import Relay, splice
@@ -39,10 +40,11 @@ _CHUNK_SECONDS = 0.25
 """A chunk is sent at least this often, so that the client can tell a slow disk from a dead node."""
 _MAX_PART_OF_ROWS = 2 * wire.MAX_WIDTH
 _DISK_FULL = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
-_CHANGING_ROUTES = ("put", "delete", "sweep", "adopt")
+_CHANGING_ROUTES = ("put", "delete", "sweep", "adopt", "fill", "refill")
 
 _Number = Annotated[int, Field(ge=0, le=wire.MAX_BLOB_BYTES)]
 _NAMES = TypeAdapter(list[str])
+_REFS = TypeAdapter(list[BlobRef])
 _BLOBS = TypeAdapter(list[tuple[str, str]])
 _NUMBERED = TypeAdapter(list[tuple[str, str, _Number]])
 _ROW_RUNS = TypeAdapter(list[tuple[str, str, _Number, _Number]])
@@ -59,11 +61,11 @@ class _RefusalError(Exception):
 def serve(
     name: str,
     data_dir: Path | str,
-    host: str,
-    port: int,
+    listener: socket.socket,
     tls: ssl.SSLContext,
     cores: int | None = None,
     relay: Relay | None = None,
+    fill: Fill | None = None,
 ) -> None:
     """Serve until killed, as there is nothing to flush.
 
@@ -72,8 +74,7 @@ def serve(
     wire.allow_many_sockets()
     tls.verify_mode = ssl.CERT_REQUIRED
     tls.num_tickets = 0  # Clients keep their connections and never resume a session.
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    with socket.create_server((host, port), family=family, backlog=4096) as listener:
+    with listener:
         disk, stamp = Disk(Path(data_dir), cache_tables=True), Stamp(Path(data_dir), name)
         with suppress(OSError):  # A disk too full for a stamp can still be read.
             stamp.claim()
@@ -89,7 +90,7 @@ def serve(
                 plain.settimeout(_HANDSHAKE_SECONDS)
                 plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 with tls.wrap_socket(plain, server_side=True) as connection:
-                    _Handler(connection, disk, stamp, metrics, relay)
+                    _Handler(connection, disk, stamp, metrics, relay, fill)
 
         accept_forever(listener, handle)
 
@@ -99,8 +100,15 @@ class _Handler(BaseHTTPRequestHandler):
     connection: ssl.SSLSocket
 
     def __init__(
-        self, connection: ssl.SSLSocket, disk: Disk, stamp: Stamp, metrics: StoreMetrics, relay: Relay | None
+        self,
+        connection: ssl.SSLSocket,
+        disk: Disk,
+        stamp: Stamp,
+        metrics: StoreMetrics,
+        relay: Relay | None,
+        fill: Fill | None,
     ) -> None:
+        self._fill = fill
         self._disk, self._stamp, self._metrics, self._relay = disk, stamp, metrics, relay
         self._role = wire.common_name(connection)
         self._unread = 0
@@ -269,6 +277,24 @@ class _Handler(BaseHTTPRequestHandler):
         self._disk.sweep(space, set(keep))
         yield NOTHING
 
+    def _fill_missing(self, listing: bytes, _: memoryview) -> _Parts:
+        return self._fill_from_home(listing, deep=False)
+
+    def _fill_corrupt(self, listing: bytes, _: memoryview) -> _Parts:
+        return self._fill_from_home(listing, deep=True)
+
+    def _fill_from_home(self, listing: bytes, *, deep: bool) -> _Parts:
+        if self._fill is None:
+            raise _RefusalError(HTTPStatus.NOT_FOUND, "this store caches no home")
+        with ThreadPoolExecutor(1) as thread:
+            filling = thread.submit(self._fill, _REFS.validate_json(listing), deep=deep)
+            while wait([filling], timeout=_CHUNK_SECONDS).not_done:
+                yield NOTHING  # A sign of life, or the client would ask another store as well.
+        try:
+            filling.result()
+        except (GraphquiltError, OSError) as error:
+            raise _RefusalError(HTTPStatus.BAD_GATEWAY, str(error)) from error
+
     def _adopt(self, _listing: bytes, _: memoryview) -> _Parts:
         """Nothing is left to do, because `_check_identities` has already recorded the new owner."""
         yield NOTHING
@@ -283,6 +309,8 @@ class _Handler(BaseHTTPRequestHandler):
         "delete": _delete,
         "sweep": _sweep,
         "adopt": _adopt,
+        "fill": _fill_missing,
+        "refill": _fill_corrupt,
     }
 
     def _body(self) -> _Parts:

@@ -18,16 +18,22 @@ def is_object_url(place: str) -> bool:
     return place.startswith(_SCHEMES)
 
 
-def locate(url: str) -> tuple["ObjectStore", str]:
-    """Split a URL into a client for its whole bucket, and a key or prefix with no slash at either end."""
+def locate(url: str, *, timeout: int = 30) -> tuple["ObjectStore", str]:
+    """Split a URL into a client for its whole bucket, and a key or prefix with no slash at either end.
+
+    The client repeats a request that fails or is throttled, but gives it up after `timeout` seconds.
+    """
     scheme, _, path = url.partition("://")
     bucket, _, key = path.partition("/")
     environment = frozenset(item for item in os.environ.items() if item[0].startswith(_VARIABLES))
-    return _connect(f"{scheme}://{bucket}", environment), key.strip("/")
+    return _connect(f"{scheme}://{bucket}", timeout, environment, os.getpid()), key.strip("/")
 
 
 @functools.cache
-def _connect(bucket_url: str, environment: frozenset[tuple[str, str]]) -> "ObjectStore":
+def _connect(
+    bucket_url: str, timeout: int, environment: frozenset[tuple[str, str]], _pid: int
+) -> "ObjectStore":
+    """A forked process needs clients of its own, since connections cannot be shared."""
     # Most processes never open an object store, and need not load the library.
     from obstore.exceptions import BaseError
     from obstore.store import from_url
@@ -36,8 +42,8 @@ def _connect(bucket_url: str, environment: frozenset[tuple[str, str]]) -> "Objec
     try:
         return from_url(
             bucket_url,
-            client_options={"allow_http": plain_http},
-            retry_config={"max_retries": 5, "retry_timeout": timedelta(seconds=30)},
+            client_options={"allow_http": plain_http, "timeout": timedelta(seconds=timeout)},
+            retry_config={"max_retries": 5, "retry_timeout": timedelta(seconds=timeout)},
         )
     except (BaseError, ValueError) as error:
         raise UsageError(f"{bucket_url}: {str(error).splitlines()[0]}") from error

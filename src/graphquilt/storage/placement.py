@@ -1,20 +1,22 @@
 """Decides which nodes a blob prefers. Every client computes the same answer, so no directory is needed."""
 
+import functools
 import hashlib
 import itertools
 import zlib
 from bisect import bisect
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 
 import numpy as np
 
-from graphquilt.storage.blobs import BlobRef, is_scratch
+from graphquilt.storage.blobs import BlobRef, is_scratch, step_space
 
 COPIES = 2
 LIKELY_HOLDERS = 4
 """Both copies are among this many of a blob's preferred nodes, unless three of those were down at once."""
 _POINTS_PER_NODE = 256
 _REMEMBERED = 100_000
+_ROSTERS_REMEMBERED = 16
 
 
 class Ring:
@@ -31,6 +33,7 @@ class Ring:
     def __init__(self, stores: Iterable[str], workers: Iterable[str] = ()) -> None:
         self.names = sorted(stores)
         self.homes = sorted(workers)
+        self.everyone = sorted({*self.names, *self.homes})
         self._numbers = {name: number for number, name in enumerate(self.names)}
         stream = b"".join(
             hashlib.shake_128(name.encode()).digest(8 * _POINTS_PER_NODE) for name in self.names
@@ -79,3 +82,27 @@ class Ring:
         # Each lap pairs the nodes differently, so that a lost node's load falls on many others.
         second = (first + 1 + zlib.crc32(f"{ref.space}/{lap}".encode()) % (count - 1)) % count
         return self.names[first], self.names[second]
+
+
+class Rosters(Ring):
+    """Placement on workers that come and go.
+
+    A blob prefers the workers of its space's *roster*, which never changes, as if they were the whole
+    cluster. Those that have left are skipped, and those that joined later come last, for repairs to use.
+    """
+
+    def __init__(self, present: Collection[str], rosters: Mapping[str, tuple[str, ...]]) -> None:
+        super().__init__(present)
+        self._rosters = rosters
+
+    def order(self, ref: BlobRef) -> Iterator[str]:
+        roster = self._rosters.get(step_space(ref.space), ())
+        yield from (name for name in _ring_of(roster).order(ref) if name in self._numbers)
+        # Hashing alone keeps these in the same order, whoever else comes or goes.
+        members = set(roster)
+        yield from (name for name in super().order(ref._replace(place=None)) if name not in members)
+
+
+@functools.lru_cache(_ROSTERS_REMEMBERED)
+def _ring_of(roster: tuple[str, ...]) -> Ring:
+    return Ring(roster, roster)

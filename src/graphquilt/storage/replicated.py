@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage import formats, wire
-from graphquilt.storage.blobs import BlobRef, Bytes, Copies, Sealed, is_scratch
+from graphquilt.storage.blobs import BlobRef, Blobs, Copies, Sealed, is_scratch
 from graphquilt.storage.connections import Call, RequestGroup, StoreConnections, Timing
 from graphquilt.storage.disk import Disk, check_space
 from graphquilt.storage.fetch import Fetch
@@ -24,7 +24,7 @@ from graphquilt.storage.gather import Gather
 from graphquilt.storage.links import Request
 from graphquilt.storage.own_disk import OwnDisk
 from graphquilt.storage.ownership import check_same_catalog
-from graphquilt.storage.placement import COPIES, Ring
+from graphquilt.storage.placement import COPIES, LIKELY_HOLDERS, Ring
 from graphquilt.storage.survey import Findings, survey
 
 log = logging.getLogger(__name__)
@@ -34,10 +34,8 @@ _FIRST_COPY_GRACE = 5
 """A put waits this many times longer for its first copy. If both nodes are slow, a third would be too."""
 
 
-class ReplicatedBlobs:
-    """Implements `Blobs`. `stores` and `workers` map names to URLs, and the names decide where blobs go."""
-
-    copies = COPIES
+class ReplicatedBlobs(Blobs):
+    """`stores` and `workers` map names to URLs, and the names decide where blobs go."""
 
     def __init__(
         self,
@@ -52,18 +50,22 @@ class ReplicatedBlobs:
         """`catalog_identity` is called only for writes. `here` is this machine's disk, if it is a worker."""
         workers = workers or {}
         self._catalog_identity = functools.cache(catalog_identity)
-        urls = {**workers, **stores}
-        relays = urls.keys() - {here.name} if here else ()
-        self._stores = StoreConnections(urls, tls, timing or Timing(), relays)
-        self._ring = Ring(stores, workers)
+        self._stores = StoreConnections({}, tls, timing or Timing())
         self._here = here
-        self.nodes, self.homes = self._ring.names, self._ring.homes
+        self.use({**workers, **stores}, Ring(stores, workers))
 
-    def put_sections(self, space: str, sections: Sequence[Bytes], place: int | None = None) -> BlobRef:
-        return self.put(formats.seal_sections(space, sections, place))
+    def use(self, urls: Mapping[str, str], ring: Ring) -> None:
+        """From now on, these are the stores."""
+        self._stores.use(urls, relays=urls.keys() - {self._here.name} if self._here else ())
+        self._ring = ring
 
-    def put_table(self, space: str, rows: NDArray[np.uint8], place: int | None = None) -> BlobRef:
-        return self.put(formats.seal_table(space, rows, place))
+    @property
+    def nodes(self) -> Sequence[str]:
+        return self._ring.names
+
+    @property
+    def copies(self) -> int:
+        return 1 if len(self.nodes) == 1 else COPIES
 
     def put(self, blob: Sealed) -> BlobRef:
         check_space(blob.ref.space)
@@ -111,6 +113,18 @@ class ReplicatedBlobs:
         fetch.run(self._stores, self._ring, self._here)
         return gather.rows
 
+    def fill(self, refs: Sequence[BlobRef], *, deep: bool) -> None:
+        """Have the first store that will fetch each of these cached blobs from the home, unless it has it."""
+        candidates = {ref: itertools.islice(self._writable(ref), LIKELY_HOLDERS) for ref in refs}
+        route = "/refill" if deep else "/fill"
+        while refs:
+            shares = defaultdict(list)
+            for ref in refs:
+                for node in itertools.islice(candidates[ref], 1):
+                    shares[node].append(ref)
+            unheard = self._stores.broadcast((node, self._change(route, shares[node])) for node in shares)
+            refs = [ref for node in unheard for ref in shares[node]]
+
     def delete(self, refs: Sequence[BlobRef]) -> set[BlobRef]:
         def request(some: Sequence[BlobRef]) -> Request:
             return self._change("/delete", [(ref.space, ref.digest) for ref in some])
@@ -135,18 +149,18 @@ class ReplicatedBlobs:
         self._catalog_identity.cache_clear()
         request = self._change("/sweep", [space, *{ref.digest for ref in keep}])
         check_same_catalog(decided_by, request.catalog)
-        self._tell((node, request) for node in (self._stores.urls if is_scratch(space) else self.nodes))
+        self._tell((node, request) for node in (self._ring.everyone if is_scratch(space) else self.nodes))
 
     def adopt(self) -> list[str]:
         request = self._change("/adopt", [])
-        return sorted(self._stores.broadcast(((node, request) for node in self._stores.urls), patient=True))
+        return sorted(self._stores.broadcast(((node, request) for node in self._ring.everyone), patient=True))
 
     def spaces(self) -> set[str]:
         found: set[str] = set()
         request = Request(
             "POST", "/spaces", wire.request_body([]), lambda name: found.add(str(name, "ascii"))
         )
-        self._tell((node, request) for node in self._stores.urls)
+        self._tell((node, request) for node in self._ring.everyone)
         return found
 
     def unreachable(self, seconds: float) -> list[str]:
@@ -155,8 +169,8 @@ class ReplicatedBlobs:
     def avoid(self, nodes: Collection[str]) -> None:
         self._stores.avoided = nodes
 
-    def take_waits(self) -> dict[str, float]:
-        return self._stores.take_waits()
+    def homes_of(self, space: str) -> Sequence[str]:
+        return self._ring.homes
 
     def audit(self, refs: Sequence[BlobRef], *, deep: bool, quick: bool = False) -> list[int]:
         surveyed = survey(self._stores, self._ring, refs, deep=deep, quick=quick)
@@ -196,7 +210,6 @@ class ReplicatedBlobs:
         began = time.monotonic()
         confirmed: set[str] = set()
         with RequestGroup(self._stores, self._stores.timing.disk_patience) as group:
-            group.notes_waits = True
             group.late_after = self._late_after(first_took)
             calls = [group.start(node, request) for node in itertools.islice(nodes, copies)]
             replaced: set[Call] = set()

@@ -67,6 +67,11 @@ def common_name(connection: ssl.SSLSocket) -> str | None:
     return dict(pair for group in subject for pair in group).get("commonName")
 
 
+def listen(host: str, port: int) -> socket.socket:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    return socket.create_server((host, port), family=family, backlog=4096)
+
+
 def allow_many_sockets() -> None:
     """Raise the limit on open files. Every worker connects to every store, so 1,024 is too few."""
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)

@@ -42,7 +42,7 @@ class _TaskProcess(NamedTuple):
 class ProcessPool:
     """Starts its fork server at once. Every method but `close` must be called from one event loop."""
 
-    def __init__(self, home: Path, name: str) -> None:
+    def __init__(self, home: Path | str, name: str) -> None:
         self.name = name
         self.code_version = ""
         """The version of the pipeline that the fork server loaded. It is known once `warm` has returned."""

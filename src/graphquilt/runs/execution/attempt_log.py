@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from graphquilt.runs.task_requests import TaskRequest
-from graphquilt.storage.background import BackgroundPuts
+from graphquilt.storage.blobs import Blobs
 
 _FILE_BYTES: Final = 64 << 20
 
@@ -25,10 +25,10 @@ _FILE_BYTES: Final = 64 << 20
 class AttemptLog:
     """Appends to `task-starts.jsonl` and `task-costs.jsonl` in a node's folder."""
 
-    def __init__(self, folder: Path, blobs: BackgroundPuts) -> None:
-        self._folder, self._background = folder, blobs
+    def __init__(self, folder: Path, blobs: Blobs) -> None:
+        self._folder = folder
         self._timed = _TimedBlobs(blobs)
-        self.blobs = cast("BackgroundPuts", self._timed)
+        self.blobs = cast("Blobs", self._timed)
         """Tasks use these blobs, so that their time in storage is counted."""
 
     @contextmanager
@@ -37,7 +37,6 @@ class AttemptLog:
         self._append("task-starts.jsonl", line)
         self._timed.reading[:] = self._timed.putting[:] = 0
         clocks, before = _clocks(), resource.getrusage(resource.RUSAGE_SELF)
-        background = self._background.cpu_seconds
         try:
             yield
         finally:
@@ -47,7 +46,6 @@ class AttemptLog:
                 "whole": (_clocks() - clocks).round(4).tolist(),
                 "reading": self._timed.reading.round(4).tolist(),
                 "putting": self._timed.putting.round(4).tolist(),
-                "background": round(self._background.cpu_seconds - background, 4),
                 "user": round(after.ru_utime - before.ru_utime, 4),
                 "system": round(after.ru_stime - before.ru_stime, 4),
                 "faults": after.ru_minflt - before.ru_minflt,
@@ -65,7 +63,7 @@ class AttemptLog:
 class _TimedBlobs:
     """Passes every call on to a blob store, and adds up the `_clocks` of its reads and of its puts."""
 
-    def __init__(self, blobs: BackgroundPuts) -> None:
+    def __init__(self, blobs: Blobs) -> None:
         self._blobs = blobs
         self.reading, self.putting = np.zeros(3), np.zeros(3)
 

@@ -188,7 +188,7 @@ class Driver:
         self._timeline_offset = self._timeline_so_far(tracker.progress(None).steps) - time.monotonic()
         patience = PATIENCE_SECONDS if self._blobs.copies > 1 else 0
         steps = {name: step for name, (_, step) in finished.items()}
-        now, homes = time.monotonic(), self._blobs.homes
+        now, homes = time.monotonic(), self._blobs.homes_of(self.run.space)
         schedule = Schedule(self.run, plan, receipts, now, patience, homes, self._health, catalog, steps)
         return schedule, tracker
 

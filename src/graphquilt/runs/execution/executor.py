@@ -1,6 +1,5 @@
 """The worker's side of a task request: it runs the task, measures it and reports the outcome."""
 
-import heapq
 import logging
 import os
 import resource
@@ -25,20 +24,18 @@ from graphquilt.runs.task_requests import (
     TaskRequest,
     TaskSuccess,
 )
-from graphquilt.storage.background import BackgroundPuts
 from graphquilt.storage.blobs import Blobs, is_scratch
 
 log = logging.getLogger(__name__)
 
 LONGEST_OUTCOME_BYTES: Final = 1 << 20
 """Outcomes are limited because a result goes into the catalog, which refuses large values."""
-_WAITS_REPORTED: Final = 3
 _STEP_INDEXES_CACHED: Final = 8
 
 
 class Executor:
     def __init__(self, pipeline: Pipeline, blobs: Blobs, data_dir: Path) -> None:
-        self._pipeline, self._log = pipeline, AttemptLog(data_dir, BackgroundPuts(blobs))
+        self._pipeline, self._log = pipeline, AttemptLog(data_dir, blobs)
         self._blobs = self._log.blobs
         self._step_index = lru_cache(_STEP_INDEXES_CACHED)(partial(read_step_index, self._blobs))
         self._spec: RunSpec | None = None
@@ -91,8 +88,7 @@ class Executor:
             cpu_seconds=round(time.process_time() - cpu, 4),
             peak_rss=resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024,
         )
-        waits = heapq.nlargest(_WAITS_REPORTED, self._blobs.take_waits().items(), key=lambda wait: wait[1])
-        return TaskSuccess(result=result, cost=cost, waited={node: round(took, 2) for node, took in waits})
+        return TaskSuccess(result=result, cost=cost)
 
     def _indexed_results(self, step: Step, request: TaskRequest) -> dict[str, list[Result]]:
         """The results of the large steps that this step reads in full."""
@@ -126,11 +122,7 @@ class Executor:
                 last_segment=request.last_segment,
                 threads=min(request.threads, len(os.sched_getaffinity(0))),  # Slots may outnumber cores.
             )
-            try:
-                result = step.work(task)
-                self._blobs.confirm_puts()
-            finally:
-                self._blobs.abandon_puts()
+            result = step.work(task)
         if any(is_scratch(ref.space) for name, ref in result.blobs.items() if name in step.keeps):
             raise BrokenPromiseError("it passed scratch on as an output to be kept, and must write it again")
         return result

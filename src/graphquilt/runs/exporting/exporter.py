@@ -65,7 +65,7 @@ class Exporter:
                 for name in jobs.keys() - wanted.keys():
                     jobs[name].cancel()
                 for name in wanted.keys() - jobs.keys():
-                    crew = Crew(self._workers, self._busy, self._blobs.homes)
+                    crew = Crew(self._workers, self._busy, self._blobs.homes_of(""))
                     job = _Job(wanted[name], self._ledger, self._blobs, crew, self._fence)
                     jobs[name] = group.create_task(job.carry_out(drop_because=name[1]))
                 await asyncio.sleep(POLL_SECONDS)

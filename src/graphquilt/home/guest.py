@@ -1,0 +1,187 @@
+"""Keeps a run's scratch on workers that are not ours, and that join and leave as they please.
+
+The driver makes an `Invitation`, and the engine takes it to every worker, where it starts a `WorkerStore`.
+The driver tells its `GuestBlobs` which stores there are, and each task follows the directions in its request.
+"""
+
+import os
+import re
+import shutil
+import socket
+import ssl
+import subprocess
+import sys
+import tempfile
+import threading
+import zlib
+from collections.abc import Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Final
+
+from pydantic import Field
+
+from graphquilt import logs
+from graphquilt.errors import UsageError
+from graphquilt.home import Home
+from graphquilt.home.config import ScratchSettings
+from graphquilt.settings import Frozen
+from graphquilt.storage import wire
+
+if TYPE_CHECKING:
+    from graphquilt.storage.blobs import Blobs
+
+_LONGEST_NAME: Final = 100
+_RESTART_SECONDS: Final = 1.0
+
+
+class Invitation(Frozen):
+    """It holds a secret, so it must travel only through the engine, and never be stored."""
+
+    home: str
+    catalog: str
+    """The identity of the home's catalog."""
+    scratch: ScratchSettings
+    certificate: str
+    """The only one that the stores and their clients trust."""
+    key: str = Field(repr=False)
+
+    def tls(self, protocol: int) -> ssl.SSLContext:
+        context = ssl.SSLContext(protocol)
+        context.check_hostname = False
+        context.verify_mode = ssl.CERT_REQUIRED
+        context.load_verify_locations(cadata=self.certificate)
+        # The library loads a key only from a file. This file is in memory.
+        with os.fdopen(os.memfd_create("key"), "w") as file:
+            file.write(self.certificate + self.key)
+            file.flush()
+            context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
+        return context
+
+
+def invite(home: Home) -> Invitation:
+    from graphquilt.home.authority import self_signed
+
+    certificate, key = self_signed()
+    return Invitation(
+        home=home.location,
+        catalog=home.catalog_identity(),
+        scratch=home.config.scratch,
+        certificate=certificate,
+        key=key,
+    )
+
+
+class WorkerStore:
+    """Serves one worker's scratch from a child process, which is started again if it dies, and ends with us.
+
+    A worker of the same name finds the scratch that an earlier store left in its folder.
+    """
+
+    def __init__(self, invitation: Invitation, *, name: str, host: str, default_folder: Path) -> None:
+        self.name = _safe(name)
+        root = invitation.scratch.folder or default_folder
+        self.folder = root.absolute() / f"graphquilt-{invitation.catalog}-{self.name}"
+        try:
+            self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+            with tempfile.TemporaryFile(dir=self.folder, buffering=0) as probe:
+                probe.write(b"room")
+        except OSError as error:
+            raise UsageError(
+                f"worker {name} cannot keep scratch in {root}: {error.strerror}. "
+                "Give it a disk, and name that as `folder` under [scratch] in graphquilt.toml"
+            ) from error
+        self._listener = _listen(name, host, invitation.scratch.port_range)
+        address = f"[{host}]" if ":" in host else host
+        self.url = f"https://{address}:{self._listener.getsockname()[1]}"
+        self._invitation = invitation
+        self._closing = threading.Event()
+        self._child = self._start()
+        self._keeper = threading.Thread(target=self._keep_running, name="store", daemon=True)
+        self._keeper.start()
+
+    def close(self, *, remove: bool) -> None:
+        self._closing.set()
+        self._keeper.join()
+        self._child.kill()
+        self._child.communicate()
+        self._listener.close()
+        if remove:
+            shutil.rmtree(self.folder, ignore_errors=True)
+
+    def _start(self) -> "subprocess.Popen[bytes]":
+        listener = self._listener.fileno()
+        command = [sys.executable, "-m", __name__, self.name, str(self.folder), str(listener)]
+        child = subprocess.Popen(
+            command, stdin=subprocess.PIPE, bufsize=0, pass_fds=[listener], process_group=0
+        )
+        assert child.stdin
+        child.stdin.write(self._invitation.model_dump_json().encode() + b"\n")
+        return child
+
+    def _keep_running(self) -> None:
+        while not self._closing.wait(_RESTART_SECONDS):
+            if self._child.poll() is not None:
+                self._child.communicate()
+                self._child = self._start()
+
+
+def guest_blobs(
+    invitation: Invitation, *, here: tuple[str, Path] | None, catalog_identity: Callable[[], str]
+) -> "Blobs":
+    """`here` is the name and folder of the store on this task's worker, or None on the driver."""
+    from graphquilt.storage.guest_blobs import GuestBlobs
+    from graphquilt.storage.own_disk import OwnDisk
+    from graphquilt.storage.replicated import ReplicatedBlobs
+
+    home = Home(invitation.home)
+    disk = OwnDisk(*here) if here else None
+    stores = ReplicatedBlobs(
+        {}, invitation.tls(ssl.PROTOCOL_TLS_CLIENT), lambda: invitation.catalog, here=disk
+    )
+    return GuestBlobs(
+        home=home.precious_blobs(catalog_identity), stores=stores, here=disk, catalog=home.catalog
+    )
+
+
+def _safe(name: str) -> str:
+    """A name that suits a folder and an HTTP header. Different names stay different."""
+    safe = re.sub(r"[^A-Za-z0-9._-]+", "-", name)[:_LONGEST_NAME]
+    return name if safe == name else f"{safe}-{zlib.crc32(name.encode()):08x}"
+
+
+def _listen(name: str, host: str, ports: range) -> socket.socket:
+    for port in ports:
+        try:
+            return wire.listen(host, port)
+        except OSError as error:
+            reason = error.strerror
+    raise UsageError(
+        f"worker {name} cannot serve its scratch on {host}: {reason}. "
+        "See `ports` under [scratch] in graphquilt.toml"
+    )
+
+
+def _serve(name: str, folder: str, listener: str) -> None:
+    from graphquilt.storage.disk import Disk
+    from graphquilt.storage.node import serve
+    from graphquilt.storage.split import fill_from
+
+    def end_with_parent() -> None:
+        os.read(sys.stdin.fileno(), 1)
+        os._exit(0)
+
+    invitation = Invitation.model_validate_json(sys.stdin.readline())
+    threading.Thread(target=end_with_parent, daemon=True).start()
+    logs.configure(node=name, role="store")
+    home = Home(invitation.home).precious_blobs(lambda: invitation.catalog)
+    serve(
+        name,
+        Path(folder),
+        socket.socket(fileno=int(listener)),
+        invitation.tls(ssl.PROTOCOL_TLS_SERVER),
+        fill=fill_from(home, Disk(Path(folder))),
+    )
+
+
+if __name__ == "__main__":
+    _serve(*sys.argv[1:])

@@ -1,0 +1,140 @@
+"""A prefix in an object store, reached by requests that may be slow, throttled or never answered."""
+
+import threading
+from collections.abc import Callable, Collection, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from itertools import compress
+from pathlib import PurePosixPath
+from typing import TYPE_CHECKING, Final, NamedTuple, TypeVar
+
+from obstore import exceptions
+
+from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
+from graphquilt.storage.object_stores import locate
+
+if TYPE_CHECKING:
+    from obstore import GetOptions
+    from obstore.store import ObjectStore
+
+T = TypeVar("T")
+Item = TypeVar("Item")
+
+FIRST_TIMEOUT_SECONDS: Final = 2
+"""A request that hangs is best sent again soon. Each further try waits twice as long as the one before."""
+_TRIES: Final = 5
+_REQUESTS_AT_ONCE: Final = 16
+_SLOW_BYTES_PER_SECOND: Final = 4 << 20
+_LARGEST_SINGLE_PUT: Final = 1 << 30
+
+
+class Listed(NamedTuple):
+    size: int
+    etag: str | None
+    written: float
+    """In seconds, by the object store's own clock."""
+
+
+class Bucket:
+    """Safe to share between threads. Any call may raise `UnavailableError` or `AccessDeniedError`."""
+
+    def __init__(self, url: str) -> None:
+        self.url = url.rstrip("/")
+        _, _, root = self.url.partition("://")[2].partition("/")
+        self._root = f"{root}/" if root else ""
+
+    def get(self, name: str, size: int = 0, *, etag: str | None = None) -> memoryview | None:
+        """The object, or None if there is none with this `etag`. Its expected `size` sets the timeout."""
+        options: GetOptions = {"if_match": etag} if etag else {}
+        try:
+            found = self._request(lambda store: store.get(self._root + name, options=options).bytes(), size)
+        except FileNotFoundError:
+            return None
+        return memoryview(found)
+
+    def get_range(self, name: str, start: int, end: int) -> memoryview:
+        """These bytes of the object, or fewer if it is shorter or missing."""
+        try:
+            found = self._request(
+                lambda store: store.get_range(self._root + name, start=start, end=end), end - start
+            )
+        except FileNotFoundError:
+            return memoryview(b"")
+        return memoryview(found)
+
+    def put(self, name: str, data: bytes | memoryview) -> None:
+        in_parts = len(data) > _LARGEST_SINGLE_PUT
+        self._request(lambda store: store.put(self._root + name, data, use_multipart=in_parts), len(data))
+
+    def create(self, name: str, data: bytes) -> bool:
+        """Write the object unless it exists. Even then, an unanswered try of ours may have written it."""
+        try:
+            self._request(lambda store: store.put(self._root + name, data, mode="create"), len(data))
+        except FileExistsError:
+            return False
+        return True
+
+    def list(self, folder: str, *, after: str = "") -> dict[str, Listed]:
+        """The objects in a folder whose names sort after the given one."""
+        prefix = self._root + folder
+        offset = f"{prefix}/{after}" if after else None
+        found = self._request(lambda store: store.list(prefix, offset=offset).collect())
+        return {
+            PurePosixPath(each["path"]).name: Listed(
+                each["size"], each["e_tag"], each["last_modified"].timestamp()
+            )
+            for each in found
+        }
+
+    def folders(self, folder: str) -> set[str]:
+        """The folders in this one that hold an object. Some stores go on listing those that were emptied."""
+
+        def is_used(prefix: str) -> bool:
+            return self._request(lambda store: any(store.list(prefix, chunk_size=1)))
+
+        found = self._request(lambda store: store.list_with_delimiter(self._root + folder))["common_prefixes"]
+        return {PurePosixPath(prefix).name for prefix in compress(found, in_parallel(is_used, found))}
+
+    def delete(self, names: Sequence[str]) -> None:
+        """S3 deletes a thousand objects in a request. Other stores stop at an object that is already gone."""
+        try:
+            self._request(lambda store: store.delete([self._root + name for name in names]))
+        except FileNotFoundError:
+            for name in names if len(names) > 1 else ():
+                self.delete([name])
+
+    def _request(self, send: Callable[["ObjectStore"], T], size: int = 0) -> T:
+        # Each timeout needs a client of its own, so timeouts are few: powers of two.
+        seconds = FIRST_TIMEOUT_SECONDS << (size // _SLOW_BYTES_PER_SECOND).bit_length()
+        for attempt in range(_TRIES):
+            store, _ = locate(self.url, timeout=seconds << attempt)
+            try:
+                return send(store)
+            except (exceptions.BaseError, NotImplementedError) as error:
+                failure = self._translate(error)
+                if not isinstance(failure, UnavailableError):
+                    raise failure from error
+        raise failure
+
+    def _translate(self, error: Exception) -> Exception:
+        """The library has no class for some answers, so we also look at its message."""
+        reason = str(error).splitlines()[0]
+        denials = (exceptions.PermissionDeniedError, exceptions.UnauthenticatedError)
+        if isinstance(error, exceptions.AlreadyExistsError):
+            return FileExistsError(reason)
+        if isinstance(error, exceptions.PreconditionError) or "416 Range Not Satisfiable" in reason:
+            return FileNotFoundError(reason)
+        if isinstance(error, denials) or "403 Forbidden" in reason:
+            return AccessDeniedError(f"{self.url}: access is denied: {reason}")
+        if "404 Not Found" in reason:
+            return UsageError(f"{self.url}: there is no such bucket")
+        if isinstance(error, exceptions.NotSupportedError | NotImplementedError) or "501 Not Impl" in reason:
+            return UsageError(f"{self.url} cannot be a home, which needs conditional writes: {reason}")
+        return UnavailableError(f"waiting for {self.url}: {reason}")
+
+
+def in_parallel(request: Callable[[Item], T], items: Collection[Item]) -> list[T]:
+    """Python starts no thread while it exits, which is when a reader that was left open gives up its hold."""
+    if len(items) < 2 or not threading.main_thread().is_alive():
+        return [request(item) for item in items]
+    with ThreadPoolExecutor(_REQUESTS_AT_ONCE) as pool:
+        return list(pool.map(request, items))

@@ -1,0 +1,80 @@
+"""Commands on a home that is a prefix in a real S3 server."""
+
+import json
+import shutil
+import signal
+
+import numpy as np
+import pytest
+
+import graphquilt
+from graphquilt.errors import UsageError
+from graphquilt.home import Home
+from graphquilt.storage.bucket import Bucket
+from tests.bucket_proxy import BAD_WEATHER
+from tests.conftest import S3_READER_KEY
+from tests.runs.calm_run import DIGEST
+from tests.runs.commands import Commands
+
+
+@pytest.fixture
+def cli(tmp_path, s3_url):
+    return Commands(tmp_path, Home(s3_url))
+
+
+def test_nights_are_kept_promoted_and_retired_as_the_buckets_settings_say(cli, s3_url):
+    Bucket(s3_url).put("graphquilt.toml", b"keep_runs = 2")
+    cli.run("a")
+    cli.call("upload", cli.graph, "store://g")
+    assert "store://g" in cli.call("graphs")
+    cli.run("b", "--no-promote")
+    cli.call("promote", "b")
+    shutil.rmtree(cli.home.path)
+    cli.run("c")
+    assert cli.status()["continues"] == "b"
+    assert [run["run_id"] for run in json.loads(cli.call("runs", "--json"))["runs"]] == ["b", "c"]
+    cli.call("rollback")
+    assert "run b (published) is sound" in cli.call("verify")
+    assert not [space for space in Bucket(s3_url).folders("blobs") if "scratch" in space]
+    assert not list(cli.home.path.glob("scratch/run-*"))
+
+
+def test_a_killed_run_resumes_on_another_machine_in_bad_weather(cli, bucket_proxy):
+    bucket_proxy.trouble = BAD_WEATHER
+    cli.run("a", expect=-signal.SIGKILL, GRAPHQUILT_CRASH_AT="before-publication")
+    shutil.rmtree(cli.home.path)
+    cli.run("a")
+    assert cli.status()["digest"] == DIGEST
+
+
+def test_a_bucket_that_has_lost_its_catalog_must_be_adopted(cli, s3_url):
+    assert "holds no run yet" in cli.call("status", expect=2)
+    cli.run("a")
+    bucket = Bucket(s3_url)
+    bucket.delete([f"catalog/{name}" for name in bucket.list("catalog")])
+    assert "catalog/ is missing" in cli.run("b", expect=2)
+    cli.call("adopt", "--delete-unknown")
+    assert not bucket.folders("blobs")
+
+
+def test_a_reader_with_only_read_access_gets_the_vectors_of_a_folders_run(tmp_path, s3_url, monkeypatch):
+    edges = tmp_path / "edges.csv"
+    edges.write_text(
+        "src,dst\n" + "".join(f"{n},{(n * 7 + 1) % 50}\n{n},{(n + 1) % 50}\n" for n in range(50))
+    )
+    with graphquilt.embed(edges, home=tmp_path / "home") as run:
+        [kind] = run.types
+        expected = run.vectors(kind, [3, 41])
+    graphquilt.embed(edges, home=s3_url).close()
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", S3_READER_KEY)
+    with graphquilt.open(s3_url) as run:
+        assert np.array_equal(run.vectors(kind, [3, 41]), expected)
+
+
+def test_mistakes_name_the_bucket(s3_url, monkeypatch):
+    Bucket(s3_url).put("graphquilt.toml", b"[scratch]\nports = [9, 1]")
+    with pytest.raises(UsageError, match=f"{s3_url}/graphquilt.toml: scratch.ports"):
+        _ = Home(s3_url).config
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+    with pytest.raises(UsageError, match="access is denied"):
+        graphquilt.open(s3_url)

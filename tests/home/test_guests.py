@@ -1,0 +1,254 @@
+"""Scratch on workers that come and go, and precious blobs in the home."""
+
+import itertools
+import os
+import signal
+import socket
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+
+import numpy as np
+import psutil
+import pytest
+
+from graphquilt.errors import BlobLostError, UsageError
+from graphquilt.home import Home
+from graphquilt.home.config import ScratchSettings
+from graphquilt.home.guest import WorkerStore, guest_blobs, invite
+from graphquilt.storage.blobs import CACHED
+from tests.storage.services import eventually, flip_byte
+
+STEP = "run-1-step"
+SCRATCH = f"{STEP}.scratch"
+
+
+class Fleet:
+    """One driver, and the stores that it has started."""
+
+    def __init__(self, home, folder):
+        self.home = home
+        self.folder = folder
+        self.invitation = invite(home)
+        self.stores = {}
+        self._clients = ExitStack()
+        self.driver = self._blobs(None)
+
+    def join(self, *names):
+        for name in names:
+            self.stores[name] = WorkerStore(
+                self.invitation, name=name, host="127.0.0.1", default_folder=self.folder
+            )
+        self._tell_driver()
+        assert self.driver.unreachable(60) == []
+
+    def leave(self, *names, remove=True):
+        for name in names:
+            self.stores.pop(name).close(remove=remove)
+        self._tell_driver()
+
+    def task_on(self, name):
+        blobs = self._blobs((self.stores[name].name, self.stores[name].folder))
+        blobs.follow(self.driver.directions())
+        return blobs
+
+    def files(self, ref):
+        paths = (store.folder.glob(f"run-*/{ref.digest}") for store in self.stores.values())
+        return list(itertools.chain.from_iterable(paths))
+
+    def close(self):
+        self._clients.close()
+        for store in self.stores.values():
+            store.close(remove=False)
+        self.stores.clear()
+
+    def _tell_driver(self):
+        self.driver.note_stores({store.name: store.url for store in self.stores.values()})
+
+    def _blobs(self, here):
+        blobs = guest_blobs(self.invitation, here=here, catalog_identity=lambda: self.invitation.catalog)
+        return self._clients.enter_context(closing(blobs))
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    with closing(Fleet(Home(tmp_path / "home"), tmp_path / "disks")) as fleet:
+        yield fleet
+
+
+@pytest.fixture
+def bucket_fleet(tmp_path, s3_url, bucket_proxy):
+    with closing(Fleet(Home(s3_url), tmp_path / "disks")) as fleet:
+        yield fleet
+
+
+def put_some(blobs, space):
+    return [blobs.put_sections(space, [b"%d" % place], place) for place in range(12)]
+
+
+def reads_back(blobs, refs):
+    return blobs.read_sections([(ref, 0) for ref in refs]) == [b"%d" % ref.place for ref in refs]
+
+
+def test_scratch_has_two_copies_of_which_one_is_on_its_tasks_worker(fleet):
+    fleet.join("tcp://10.0.0.1:4000", "tcp://10.0.0.1/4000", "c")
+    homes = fleet.driver.homes_of(SCRATCH)
+    refs = put_some(fleet.task_on("c"), SCRATCH)
+    for ref in refs:
+        disks = [path.parent.parent.name for path in fleet.files(ref)]
+        assert len(disks) == 2
+        assert any(disk.endswith(homes[ref.place % 3]) for disk in disks)
+    assert fleet.home.precious_blobs().spaces().isdisjoint({STEP, SCRATCH})
+
+
+def test_repairs_carry_scratch_to_later_workers_until_none_of_its_roster_is_left(fleet):
+    fleet.join("a", "b")
+    assert fleet.driver.homes_of(SCRATCH) == ["a", "b"]
+    refs = put_some(fleet.task_on("a"), SCRATCH)
+    fleet.join("c", "d", "e")
+    for name in "ab":
+        fleet.leave(name)
+        assert fleet.driver.repair(refs, deep=False) == []
+    assert fleet.driver.audit(refs, deep=False, quick=True) == [2] * len(refs)
+    assert reads_back(fleet.task_on("e"), refs)
+    assert fleet.driver.homes_of(SCRATCH) == ["a", "b"]
+    assert fleet.driver.homes_of("run-1-later") == ["c", "d", "e"]
+
+
+def test_one_worker_keeps_one_copy_and_its_loss_is_reported(fleet):
+    fleet.join("a")
+    fleet.driver.homes_of(SCRATCH)
+    refs = put_some(fleet.task_on("a"), SCRATCH)
+    assert fleet.driver.audit(refs, deep=True) == [fleet.driver.copies] * len(refs) == [1] * len(refs)
+    fleet.join("b")
+    fleet.leave("a")
+    with pytest.raises(BlobLostError):
+        reads_back(fleet.task_on("b"), refs)
+    assert fleet.driver.repair(refs, deep=True) == refs
+
+
+def test_a_resumed_run_has_new_keys_and_finds_its_scratch_and_rosters(fleet):
+    fleet.join("a", "b")
+    fleet.driver.homes_of(SCRATCH)
+    refs = put_some(fleet.task_on("a"), SCRATCH)
+    fleet.close()
+    with closing(Fleet(fleet.home, fleet.folder)) as resumed:
+        resumed.join("a", "b", "c")
+        assert resumed.driver.homes_of(SCRATCH) == ["a", "b"]
+        assert reads_back(resumed.task_on("c"), refs)
+        fleet.driver.note_stores({"a": resumed.stores["a"].url})
+        assert fleet.driver.unreachable(60) == ["a"]
+
+
+def test_many_tasks_fetch_each_of_last_nights_blobs_once(bucket_fleet, bucket_proxy):
+    refs = put_some(bucket_fleet.driver, "run-0-publish")
+    bucket_fleet.join("a", "b", "c")
+    tasks = [bucket_fleet.task_on(name) for name in "abc" * 4]
+    with ThreadPoolExecutor(len(tasks)) as pool:
+        assert all(pool.map(lambda task: reads_back(task, refs), tasks))
+    # A store that is slow to answer on a busy machine makes a task turn to another.
+    assert len(refs) <= bucket_proxy.count("run-0-publish")["GET"] <= 3 * len(refs)
+    assert bucket_proxy.count("directions")["GET"] == 3
+
+
+def test_precious_blobs_are_read_from_the_workers_and_outlast_them(bucket_fleet, bucket_proxy):
+    bucket_fleet.join("a", "b")
+    bucket_fleet.driver.homes_of(STEP)
+    rows = np.arange(64, dtype=np.uint8).reshape(8, 8)
+    ref = bucket_fleet.task_on("a").put_table(STEP, rows, 0)
+
+    def reads_rows(name):
+        return np.array_equal(
+            bucket_fleet.task_on(name).gather_rows([(ref, np.arange(8, dtype=np.uint32))]), rows
+        )
+
+    assert reads_rows("b")
+    assert bucket_proxy.count(ref.digest) == {"PUT": 1}
+    for path in bucket_fleet.files(ref):
+        flip_byte(path, 30)
+    assert reads_rows("b")
+    bucket_fleet.join("c", "d")
+    bucket_fleet.leave("a", "b")
+    assert reads_rows("c")
+    assert bucket_fleet.driver.audit([ref], deep=False) == [bucket_fleet.driver.copies]
+
+
+def test_a_blob_that_no_worker_can_cache_is_read_from_the_home(fleet):
+    fleet.join("a", "b")
+    for store in fleet.stores.values():
+        (store.folder / (STEP + CACHED)).write_text("a file is in the way")
+    refs = put_some(fleet.task_on("a"), STEP)
+    assert reads_back(fleet.task_on("b"), refs)
+
+
+def test_a_precious_blob_that_the_home_lacks_is_lost(fleet):
+    fleet.join("a", "b")
+    refs = put_some(fleet.task_on("a"), STEP)
+    fleet.driver.delete(refs[:1])
+    with pytest.raises(BlobLostError) as caught:
+        reads_back(fleet.task_on("b"), refs)
+    assert caught.value.digests == (refs[0].digest,)
+
+
+def test_sweeping_and_closing_leave_only_what_is_kept(fleet):
+    fleet.join("a", "b")
+    fleet.driver.homes_of(STEP)
+    kept, *_ = put_some(fleet.task_on("a"), STEP)
+    put_some(fleet.task_on("a"), SCRATCH)
+    fleet.driver.sweep(STEP, [kept])
+    fleet.driver.sweep(SCRATCH)
+    assert not list(fleet.folder.glob("*/run-*"))
+    fleet.leave("a", "b")
+    fleet.close()
+    assert not list(fleet.folder.iterdir())
+    assert [path.name for path in fleet.home.path.glob("blobs/*/*")] == [kept.digest]
+    with closing(fleet.home.catalog()) as catalog:
+        assert not catalog.scan("rosters/")
+
+
+def test_directions_are_short_for_600_workers(fleet):
+    fleet.driver.note_stores({f"worker-{n}": f"https://10.0.{n // 200}.{n % 200}:7401" for n in range(600)})
+    fleet.driver.homes_of(STEP)
+    assert len(fleet.driver.directions()) < 200
+
+
+def test_a_store_that_dies_is_started_again(fleet):
+    fleet.join("a")
+    os.killpg(fleet.stores["a"]._child.pid, signal.SIGKILL)
+    eventually(lambda: not fleet.driver.unreachable(5))
+
+
+def test_a_store_ends_with_its_worker_which_never_loads_the_compiler(fleet):
+    script = """
+import pathlib, sys
+from graphquilt.home.guest import Invitation, WorkerStore
+invitation = Invitation.model_validate_json(sys.argv[1])
+store = WorkerStore(invitation, name="a", host="127.0.0.1", default_folder=pathlib.Path(sys.argv[2]))
+assert "numba" not in sys.modules
+print(store.url, flush=True)
+input()
+"""
+    command = [sys.executable, "-c", script, fleet.invitation.model_dump_json(), fleet.folder]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as worker:
+        fleet.driver.note_stores({"a": worker.stdout.readline().strip()})
+        assert fleet.driver.unreachable(60) == []
+        children = psutil.Process(worker.pid).children(recursive=True)
+        worker.kill()
+
+    def have_ended():
+        return not any(child.is_running() and child.status() != psutil.STATUS_ZOMBIE for child in children)
+
+    eventually(have_ended)
+
+
+def test_a_worker_without_a_disk_or_a_port_is_named(fleet, tmp_path):
+    (tmp_path / "file").touch()
+    with pytest.raises(UsageError, match="worker w7 cannot keep scratch"):
+        WorkerStore(fleet.invitation, name="w7", host="127.0.0.1", default_folder=tmp_path / "file")
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        invitation = fleet.invitation.model_copy(
+            update={"scratch": ScratchSettings(ports=taken.getsockname()[1])}
+        )
+        with pytest.raises(UsageError, match="worker w7 cannot serve"):
+            WorkerStore(invitation, name="w7", host="127.0.0.1", default_folder=tmp_path)

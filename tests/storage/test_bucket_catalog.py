@@ -1,0 +1,156 @@
+"""What the contract leaves out: many clients, compaction, paused writers and a store that misbehaves."""
+
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, UnavailableError, UsageError
+from graphquilt.storage import bucket_catalog
+from graphquilt.storage.bucket import Bucket
+from graphquilt.storage.bucket_catalog import BucketCatalog
+from graphquilt.storage.catalog import ABSENT, Entry
+from tests.bucket_proxy import Trouble
+from tests.conftest import S3_READER_KEY
+from tests.storage.services import eventually
+
+SHORT_LOG = 4
+
+
+@pytest.fixture
+def client(s3_url, bucket_proxy):
+    yield lambda: BucketCatalog(Bucket(s3_url))
+    wait_for_compaction()
+
+
+@pytest.fixture
+def short_log(monkeypatch):
+    monkeypatch.setattr(bucket_catalog, "COMMITS_PER_CHECKPOINT", SHORT_LOG)
+
+
+def wait_for_compaction():
+    for thread in threading.enumerate():
+        if thread.name == "checkpoint":
+            thread.join()
+
+
+def write_much(catalog):
+    for number in range(5 * SHORT_LOG):
+        catalog.commit(expect={}, put={"filler": b"%d" % number})
+        wait_for_compaction()
+
+
+def test_clients_that_race_in_bad_weather_apply_each_commit_once(client, bucket_proxy):
+    bucket_proxy.trouble = Trouble(delay=0.003, throttled=0.03, dropped=0.05, hung=0.003, late=0.003)
+
+    def count_to_ten(catalog):
+        for _ in range(10):
+            while True:
+                value, revision = catalog.get("count") or Entry(b"0", ABSENT)
+                if catalog.commit(expect={"count": revision}, put={"count": b"%d" % (int(value) + 1)}):
+                    break
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(count_to_ten, [client() for _ in range(4)]))
+    assert client().get("count").value == b"40"
+
+
+def test_the_log_stays_short_and_a_checkpoint_keeps_revisions_and_leases(client, s3_url, short_log):
+    writer, idle = client(), client()
+    lease = writer.grant(600)
+    revision = writer.commit(expect={}, put={"leased": b"\xff"}, lease=lease)
+    assert idle.get("leased")
+    write_much(writer)
+    assert len(Bucket(s3_url).list("catalog")) <= 2 * SHORT_LOG + 2
+    assert client().scan("") == idle.scan("") == writer.scan("")
+    assert client().get("leased") == Entry(b"\xff", revision)
+    client().revoke(lease)
+    assert writer.get("leased") is None
+
+
+def test_a_writer_that_is_paused_across_a_compaction_cannot_fork_the_log(client, bucket_proxy, short_log):
+    paused, lagging, writer = client(), client(), client()
+    fence = paused.commit(expect={}, put={"leader": b"paused"})
+    assert lagging.get("leader")
+
+    def take_over_before_its_write_arrives(method, _):
+        if method == "PUT":
+            bucket_proxy.before = lambda *_: None
+            writer.commit(expect={"leader": fence}, put={"leader": b"writer"})
+            write_much(writer)
+
+    bucket_proxy.before = take_over_before_its_write_arrives
+    with pytest.raises(OutcomeUnknownError):
+        paused.commit(expect={"leader": fence}, put={"current": b"forked"})
+    for catalog in (paused, lagging, writer, client()):
+        assert catalog.get("current") is None
+        assert catalog.get("leader").value == b"writer"
+
+
+def test_a_reader_that_is_paused_after_its_listing_does_not_believe_a_commit_made_twice(
+    client, bucket_proxy, s3_url, short_log
+):
+    reader, writer = client(), client()
+    writer.commit(expect={}, put={"key": b"first"})
+    assert reader.get("key")
+    revision = writer.commit(expect={}, put={"key": b"second"})
+
+    def compact_and_forge(method, _):
+        if method == "GET":
+            bucket_proxy.before = lambda *_: None
+            write_much(writer)
+            forged = bucket_catalog._Commit(put={"key": b"forged"}).encode()
+            assert Bucket(s3_url).create(f"catalog/{revision:012}", forged)
+
+    bucket_proxy.before = compact_and_forge
+    assert reader.get("key").value == b"second"
+
+
+def test_a_lease_whose_holder_is_gone_is_ended_by_another_client_whatever_its_clock(client, monkeypatch):
+    holder, other = client(), client()
+    lease = holder.grant(2)
+    holder.commit(expect={}, put={"leader": b"x"}, lease=lease)
+    long_lease = holder.grant(600)
+    now = time.time()
+    monkeypatch.setattr(time, "time", lambda: now + 7200)
+    eventually(lambda: other.get("leader") is None)
+    assert not holder.renew(lease)
+    assert holder.renew(long_lease)
+
+
+def test_a_lease_that_ran_out_long_ago_is_not_waited_for_again(client, monkeypatch):
+    monkeypatch.setattr(bucket_catalog, "_CLOCK_SLACK_SECONDS", 0)
+    holder = client()
+    holder.commit(expect={}, put={"hold": b"x"}, lease=holder.grant(1))
+    time.sleep(2.1)
+    client().commit(expect={}, put={"later": b"x"})
+    assert client().get("hold") is None
+
+
+def test_a_reader_needs_no_right_to_write(client, monkeypatch):
+    writer = client()
+    writer.commit(expect={}, put={"key": b"x"}, lease=writer.grant(1))
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", S3_READER_KEY)
+    reader = client()
+    assert reader.get("key")
+    time.sleep(1.1)
+    assert reader.get("key"), "it cannot end the overdue lease, and goes on"
+    with pytest.raises(AccessDeniedError):
+        reader.grant(60)
+
+
+def test_a_store_that_ignores_conditional_writes_is_refused(client, bucket_proxy):
+    bucket_proxy.trouble = Trouble(ignores_conditions=True)
+    with pytest.raises(UsageError, match="conditional writes"):
+        client().commit(expect={}, put={"key": b"x"})
+    assert not client().exists()
+
+
+def test_a_hole_in_the_log_is_not_taken_for_its_end(client, s3_url):
+    writer = client()
+    for value in (b"1", b"2", b"3"):
+        writer.commit(expect={}, put={"key": value})
+    Bucket(s3_url).delete([f"catalog/{2:012}"])
+    with pytest.raises(UnavailableError, match="is gone"):
+        client().get("key")
