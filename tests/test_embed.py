@@ -13,6 +13,7 @@ import pandas as pd
 import pytest
 
 import graphquilt
+from graphquilt.runs.pipeline_loader import load_pipeline
 
 ORDERS = pd.DataFrame(
     {
@@ -67,6 +68,8 @@ def test_a_failure_raises_the_error_that_has_its_exit_code():
 
 
 def test_it_leaves_the_callers_logging_alone_and_can_be_silent(capfd, caplog):
+    load_pipeline()  # It may have to say that it is compiling.
+    caplog.clear()
     caplog.set_level(logging.INFO)
     handlers = list(logging.root.handlers)
     graphquilt.embed("orders.parquet", progress=False)
@@ -97,3 +100,12 @@ def test_a_notebook_shows_one_table_that_is_kept_up_to_date():
     [table] = [output.data["text/html"] for output in outputs if output.output_type == "display_data"]
     assert "publish" in table and "━" in table
     assert outputs[-1].text == "16\n"
+
+
+def test_commands_that_only_use_the_catalog_do_not_load_numba():
+    graphquilt.embed("orders.parquet", home="home", run_id="first")
+    graphquilt.embed("orders.parquet", home="home", run_id="second", promote=False)
+    for command in (["runs"], ["status"], ["promote", "second"], ["rollback"]):
+        python = [sys.executable, "-X", "importtime", "-m", "graphquilt"]
+        done = subprocess.run([*python, *command, "--home=home"], capture_output=True, text=True, check=True)
+        assert "numba" not in done.stderr, command

@@ -18,7 +18,7 @@ def double(number):
     return 2 * number
 
 assert double(21) == 42
-print("loaded" if double.stats.cache_hits else "compiled")
+print("loaded" if double.compiled.stats.cache_hits else "compiled")
 """
 
 
@@ -77,7 +77,7 @@ from graphquilt.kernels.compiling import kernel
 def compute(number):
     return scaled(number)
 
-print(compute(10), "loaded" if compute.stats.cache_hits else "compiled")
+print(compute(10), "loaded" if compute.compiled.stats.cache_hits else "compiled")
 """,
 }
 
@@ -95,3 +95,18 @@ def test_a_kernel_is_compiled_again_only_after_an_edit_that_can_reach_it(tmp_pat
     assert run_after_writing(**MODULES) == "40 compiled"
     assert run_after_writing(unrelated="OTHER = 1") == "40 loaded"
     assert run_after_writing(constant="FACTOR = 3") == "90 compiled"
+
+
+def test_the_first_start_says_that_it_is_compiling_and_shares_the_work(tmp_path):
+    program = """
+from graphquilt.kernels import compiling, grouping
+compiling.load_kernels()
+print(sum(bool(kernel.compiled.stats.cache_misses) for kernel in compiling._kernels))
+"""
+    environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path)}
+    command = [sys.executable, "-c", program]
+    first = subprocess.run(command, env=environment, text=True, capture_output=True, check=True)
+    second = subprocess.run(command, env=environment, text=True, capture_output=True, check=True)
+    assert first.stderr.count("compiling") == 1
+    assert first.stdout == "2\n", "it compiles two to learn that the cache is cold, and helpers do the rest"
+    assert (second.stdout, second.stderr) == ("0\n", "")

@@ -30,10 +30,14 @@ In place of its output, a step may return `Unfinished` to save its progress, `Re
 `Replan` to start the run again under another plan.
 """
 
-from graphquilt.dataflow.outputs import Kept, Outputs, Refused, Unfinished, resumed
-from graphquilt.dataflow.planning import build, every, joined, own, step, total
-from graphquilt.dataflow.tasks import Facts, Replan, Task
-from graphquilt.dataflow.transport import Shuffle, Table
+from importlib import import_module
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from graphquilt.dataflow.outputs import Kept, Outputs, Refused, Unfinished, resumed
+    from graphquilt.dataflow.planning import build, every, joined, own, step, total
+    from graphquilt.dataflow.tasks import Facts, Replan, Task
+    from graphquilt.dataflow.transport import Shuffle, Table
 
 __all__ = [
     "Facts",
@@ -53,3 +57,13 @@ __all__ = [
     "step",
     "total",
 ]
+
+
+if not TYPE_CHECKING:
+
+    def __getattr__(name):
+        """Import on demand: the catalog's records use `tasks`, and reading them must not load Numba."""
+        for module in ("tasks", "planning", "outputs", "transport") if name in __all__ else ():
+            if found := getattr(import_module(f"{__name__}.{module}"), name, None):
+                return found
+        raise AttributeError(name)

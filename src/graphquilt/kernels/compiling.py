@@ -5,36 +5,107 @@ on the processor, and a task that is retried on another machine must give the sa
 """
 
 import ast
+import fcntl
 import hashlib
+import importlib
+import logging
 import os
 import stat
+import subprocess
 import sys
 import tempfile
-from collections.abc import Callable
-from functools import cache
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack, suppress
+from functools import cache, cached_property
 from pathlib import Path
-from typing import TypeVar, cast
+from typing import Any, Final, TypeVar, cast
 
 import numba
+from numba.extending import typeof_impl
 
 Function = TypeVar("Function", bound=Callable[..., object])
 
+log = logging.getLogger(__name__)
 
-def kernel(*signatures: str) -> Callable[[Function], Function]:
-    """Compile on import for exactly these types, and keep the machine code on disk where that is possible."""
+_MOST_HELPERS: Final = 8
+"""The slowest kernel takes a tenth of the whole, so more processes would gain little."""
+_HELPER: Final = (
+    "import sys, graphquilt.kernels.compiling as it; it._compile_unclaimed(sys.argv[1], sys.argv[2:])"
+)
 
-    def compiled(function: Function) -> Function:
+
+class Kernel:
+    """A function that is compiled, or loaded from the disk, when Python or another kernel first calls it."""
+
+    def __init__(self, function: Callable[..., object], signatures: Sequence[str]) -> None:
+        self.function = function
+        self.signatures = signatures
         # Numba notices only edits to a kernel's own file, but it names the cached code after the function.
         function.__qualname__ += f"_{_digest_of_sources(function.__module__)}"
-        options = {"cache": _arrange_cache(function), "nogil": True, "error_model": "numpy"}
-        return cast("Function", numba.njit(list(signatures), **options)(function))
 
-    return compiled
+    @cached_property
+    def compiled(self) -> Any:
+        cache = _arrange_cache(self.function)
+        compiled = numba.njit(list(self.signatures), cache=cache, nogil=True, error_model="numpy")(
+            self.function
+        )
+        if compiled.stats.cache_misses:
+            _say_once("compiling for this machine, which happens once and takes up to a minute")
+        return compiled
+
+    def __call__(self, *arguments: object, **keywords: object) -> object:
+        return self.compiled(*arguments, **keywords)
+
+
+typeof_impl.register(Kernel, lambda kernel, _: numba.typeof(kernel.compiled))
+_kernels: list[Kernel] = []
+_say_once = cache(log.warning)
+
+
+def kernel(*signatures: str) -> Callable[[Function], Function]:
+    """Compile for exactly these types, and keep the machine code on disk where that is possible."""
+
+    def declare(function: Function) -> Function:
+        _kernels.append(Kernel(function, signatures))
+        return cast("Function", _kernels[-1])
+
+    return declare
 
 
 def inline(function: Function) -> Function:
     """Compile a helper into the kernels that call it. It counts no references, so it cannot allocate."""
     return cast("Function", numba.njit(function, forceinline=True, error_model="numpy", _nrt=False))
+
+
+def load_kernels() -> None:
+    """Load every kernel that has been imported. If the disk lacks them, compile them on several cores."""
+    stats = (kernel.compiled.stats for kernel in _kernels if "compiled" not in vars(kernel))
+    misses = (each for each in stats if each.cache_misses)
+    if (first := next(misses, None)) and first.cache_path:
+        with Path(first.cache_path, "compiling.lock").open("w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            if any(misses):  # Another process may have compiled the rest while we waited.
+                _compile_in_helpers()
+    list(misses)
+
+
+def _compile_in_helpers() -> None:
+    """Numba compiles on one thread, so other processes fill the cache. Whatever they miss is left to us."""
+    modules = {kernel.function.__module__ for kernel in _kernels} - {"__main__"}
+    with tempfile.TemporaryDirectory() as claims, ExitStack() as helpers:
+        for _ in range(min(len(os.sched_getaffinity(0)), _MOST_HELPERS)):
+            command = [sys.executable, "-c", _HELPER, claims, *sorted(modules)]
+            helpers.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+
+
+def _compile_unclaimed(claims: str, modules: Sequence[str]) -> None:
+    for module in modules:
+        importlib.import_module(module)
+    # The long ones go first, so that the helpers end together.
+    for kernel in sorted(_kernels, key=lambda kernel: -len(kernel.function.__code__.co_code)):
+        with suppress(FileExistsError):
+            Path(claims, f"{kernel.function.__module__}.{kernel.function.__name__}").touch(exist_ok=False)
+            _ = kernel.compiled
 
 
 @cache

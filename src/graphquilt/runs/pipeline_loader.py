@@ -26,5 +26,10 @@ class Pipeline(Protocol):
 
 
 def load_pipeline() -> Pipeline:
+    """Import it, and compile its kernels, so that no task has to."""
+    from graphquilt.kernels.compiling import load_kernels  # Commands that only read the catalog avoid Numba.
+
     name = os.environ.get(PIPELINE_VARIABLE, "graphquilt.pipeline.plan")
-    return cast(Pipeline, importlib.import_module(name))
+    pipeline = cast(Pipeline, importlib.import_module(name))
+    load_kernels()
+    return pipeline
