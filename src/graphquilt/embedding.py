@@ -14,6 +14,7 @@ from graphquilt.progress import say, showing_progress
 from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.records import ExportRecord
 from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.maintenance.retention import fail_abandoned
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
 from graphquilt.runs.submission import Request, Submitter
@@ -56,6 +57,8 @@ def carried_out(
         if home.log_file:
             stack.enter_context(logs.diverted_to(home.log_file))
 
+        if pool:  # An interrupted run may hold the space that our snapshot needs.
+            fail_abandoned(ledger, own_id=request.run_id)
         submitter = Submitter(ledger, blobs, home.config, say)
         exports = ExportClient(ledger, blobs, say, has_fleet=pool is None)
         with _on_ctrl_c(_NOT_SUBMITTED.format(run_id=request.run_id)):

@@ -65,10 +65,9 @@ class Embedded:
                 continue
             try:
                 if self._ledger.run(run.id).state == "running":
-                    retention.fail_abandoned(self._ledger, term.fence, own=run)
                     retention.make_room(self._ledger, self._blobs)
                     run_to_end(self._drive(run, term, workers))
-                retention.fail_abandoned(self._ledger, term.fence, own=run)
+                retention.fail_abandoned(self._ledger, own_id=run.id)
                 exports.end_due()
                 retention.clean_up(self._ledger, self._blobs, term.fence, self._home.config.keep_runs)
             except* DeposedError:

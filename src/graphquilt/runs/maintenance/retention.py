@@ -112,16 +112,14 @@ def _drop_remakeable(sweep: Sweep, record: RunRecord, spaces: set[str]) -> None:
             sweep(space, ())
 
 
-def fail_abandoned(ledger: Ledger, fence: int, own: RunRecord) -> None:
-    """Fail the embedded runs whose client has gone, since nobody else will drive them."""
+def fail_abandoned(ledger: Ledger, own_id: str) -> None:
+    """Fail the other embedded runs whose client has gone, since nobody else will drive them."""
     running = [stored for stored in ledger.all_stored() if stored.record.state == "running"]
-    held = ledger.holds.spaces() | {own.space}
+    held = ledger.holds.spaces()
     for stored in running:
-        if stored.record.space not in held:
+        if stored.record.space not in held and stored.record.id != own_id:
             reason = "interrupted: repeat the command with this run ID to resume it"
-            ledger.change(
-                stored, expect={LEADER: fence}, state="failed", reason=reason, exit_code=1, ended=time.time()
-            )
+            ledger.change(stored, expect={}, state="failed", reason=reason, exit_code=1, ended=time.time())
 
 
 def _retire(ledger: Ledger, fence: int, keep_runs: int) -> None:
