@@ -83,3 +83,13 @@ def test_a_run_can_be_read_while_the_catalog_is_full(tmp_path, monkeypatch):
     monkeypatch.setattr(SqliteCatalog, "grant", full)
     with graphquilt.open(tmp_path) as run:
         assert run.vectors("shopper", [3]).shape == (1, 128)
+
+
+def test_the_embedded_catalog_gives_up_its_ballast_when_the_disk_is_full(tmp_path, monkeypatch):
+    def bytes_after_opening():
+        SqliteCatalog(tmp_path / "catalog").close()
+        return sum(file.stat().st_size for file in tmp_path.iterdir())
+
+    usual = bytes_after_opening()
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(total=1 << 40, free=0))
+    assert bytes_after_opening() == usual - (1 << 20)

@@ -1,11 +1,13 @@
 """The embedded catalog: one SQLite file, which the processes of one machine may share."""
 
 import fcntl
+import random
+import shutil
 import sqlite3
 import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from graphquilt.errors import UnavailableError
@@ -27,7 +29,20 @@ _IS_LIVE = "(ends - monotonic() BETWEEN 0 AND seconds + 1)"
 """The processes of a machine share its monotonic clock, but the clock restarts at each boot. So a lease
 that seems to have more time left than its whole length must date from before a boot.
 """
+_BALLAST_BYTES = 1 << 20
 _LAST_CHARACTER = "\U0010ffff"
+
+
+def _adjust_ballast(ballast: Path) -> None:
+    """SQLite must write even to be read. So we keep a file, and give up its space when the disk is full."""
+    with suppress(OSError):
+        free = shutil.disk_usage(ballast.parent).free
+        if free < _BALLAST_BYTES:
+            ballast.unlink()
+        elif free > 4 * _BALLAST_BYTES and not ballast.exists():
+            ballast.write_bytes(
+                random.randbytes(_BALLAST_BYTES)
+            )  # A disk that compresses would not store zeros.
 
 
 class SqliteCatalog:
@@ -36,6 +51,7 @@ class SqliteCatalog:
     def __init__(self, path: Path | str) -> None:
         self._path = Path(path)
         self._path.parent.mkdir(parents=True, exist_ok=True)
+        _adjust_ballast(Path(f"{path}-ballast"))
         self._lock = threading.Lock()
         self._db = sqlite3.connect(path, timeout=60, isolation_level=None, check_same_thread=False)
         self._db.create_function("monotonic", 0, lambda: time.monotonic())
