@@ -50,14 +50,15 @@ def synth(
         raise UsageError(describe_mistakes(error)) from error
 
     index, of = _parse_part(part)
+    installation = Home(home) if home else None
     if not is_stored(out):
         if of > 1:
             raise UsageError("--part is for store://NAME; a folder is written whole")
         written = (write_truth if only_truth else write_graph)(out, recipe, threads)
-    elif home is None or only_truth:
+    elif installation is None or only_truth:
         raise UsageError(f"{out} needs --home, and holds no truth")
     else:
-        with _stored_graphs(Home(home)) as stored:
+        with _stored_graphs(installation) as stored:
             written = store_part(stored, out, recipe, index, of, threads)
     print(f"{out}: {written.nodes:,} nodes, {written.edges:,} edges" + (f" in part {part}" if of > 1 else ""))
 
