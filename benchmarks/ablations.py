@@ -39,7 +39,7 @@ def no_training_alone() -> AbstractContextManager[Any]:
 
 
 def steps_a_round(count: int) -> AbstractContextManager[Any]:
-    schedule = schedules.brief_night(count / len(schedules.brief_night(effort=1).steps))
+    schedule = schedules.incremental(count / len(schedules.incremental(effort=1).steps))
     return patch.multiple(schedules, early_stitch=lambda: schedule, last_stitch=lambda: schedule)
 
 

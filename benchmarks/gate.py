@@ -26,7 +26,7 @@ from graphquilt.dataflow import Table
 from graphquilt.dataflow.tasks import Result
 from graphquilt.dataflow.transport import read_shuffle
 from graphquilt.kernels import fixed_point, quantization
-from graphquilt.kernels.columns import F32, I8, I32
+from graphquilt.kernels.columns import F32, I32, U8
 from graphquilt.kernels.linalg import multiply, row_dots, svd, unit
 from graphquilt.method import gate, starts, training
 from graphquilt.method.model import Model
@@ -93,16 +93,16 @@ def _scramble() -> AbstractContextManager[Any]:
 
 
 def _from_spoiled_last_night(spoil: Callable[[F32], F32]) -> Damage:
-    start = starts.from_last_night
+    start = starts.from_frame
 
-    def spoiled(piece: Subgraph, known: tuple[F32, I8], **rest: Any) -> starts.Trainee:
-        return start(piece, (spoil(known[0]), known[1]), **rest)
+    def spoiled(piece: Subgraph, last_night: U8, seed: int, **rest: Any) -> starts.Trainee:
+        return start(piece, quantization.encode(spoil(quantization.decode(last_night))), seed, **rest)
 
-    return lambda: mock.patch.object(starts, "from_last_night", spoiled)
+    return lambda: mock.patch.object(starts, "from_frame", spoiled)
 
 
 DAMAGES: dict[str, Damage] = {
-    "effort 0": lambda: mock.patch.object(training, "train", lambda *_: None),
+    "effort 0": lambda: mock.patch.object(training, "train", mock.Mock()),
     "untrained": _skip_training,
     "noise": after_training(_noise),
     "noise but for anchors": after_training(_noise_but_for_anchors),
@@ -133,7 +133,7 @@ def first_error(packed: Run, partition: int) -> float:
 
 def _saved_vectors(done: Run, result: Result) -> F32:
     saved = result.blobs["vectors"]
-    if done.spec.is_brief:
+    if done.spec.is_incremental:
         parts = (read_shuffle(done.blobs, Embedding, [saved], shard) for shard in range(saved.count))
         return quantization.decode(np.concatenate([part.rows.codes for part in parts]))
     table, rows = fixed_point.empty_table(saved.count), np.arange(saved.count, dtype=np.int32)

@@ -20,7 +20,7 @@ import numpy as np
 
 from graphquilt.dataflow import Table, outputs
 from graphquilt.dataflow.planning import Call
-from graphquilt.dataflow.tasks import Output, Result, RunSpec, Step, Task
+from graphquilt.dataflow.tasks import Continuation, Output, Result, RunSpec, Step, Task
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.kernels.columns import F32, I32
 from graphquilt.kernels.keys import Keys
@@ -165,11 +165,16 @@ class Run:
 
 
 def prepare(
-    graph: Path | str, scratch: Path | str, previous: BlobRef | None = None, **settings: Any
+    graph: Path | str,
+    scratch: Path | str,
+    previous: BlobRef | None = None,
+    continuation: Continuation = "full",
+    **settings: Any,
 ) -> tuple[RunSpec, Blobs]:
     blobs = FolderBlobs(scratch)
     snapshot = take_snapshot(str(graph), blobs, "input", InputSettings())
-    return RunSpec(snapshot=snapshot, settings=RunSettings(**settings), previous=previous), blobs
+    chosen = RunSettings(**settings)
+    return RunSpec(snapshot=snapshot, settings=chosen, previous=previous, continuation=continuation), blobs
 
 
 def run(

@@ -82,13 +82,13 @@ def _own_recall(done: Run) -> float:
     return round(float(done.facts("score", "recall")[0] or 0), 3)
 
 
-def health(last: Run, tonight: Run) -> Row:
+def health(last: Run, tonight: Run, asked_for: str = "full") -> Row:
     arcs, errors = 2 * np.array(tonight.facts("train", "edges")), tonight.facts("train", "errors")
     work = arcs + WORK_OF_A_NODE * np.array(tonight.facts("train", "nodes"))
-    cut_step = "bid_for_stale" if tonight.spec.is_brief else "pack"
+    cut_step = "bid_for_stale" if tonight.spec.is_incremental else "pack"
     trained_arcs = sum(tonight.facts(cut_step, "arcs"))
     trouble = concerns(_figures(tonight), _figures(last), CheckSettings())
-    trouble += ["replanned"] * (tonight.spec.continuation != "brief")
+    trouble += ["replanned"] * (tonight.spec.continuation != asked_for)
     trouble += ["retrained"] * any(len(each) > 1 for each in errors)
     return {
         "cosine": round(cosine_of_returning_nodes(last.published(), tonight.published()), 3),
@@ -158,7 +158,9 @@ def main() -> None:
     parser.add_argument("--every", type=int, default=5, help="compare one night in so many with a fresh run")
     parser.add_argument("--sources", type=int, default=20_000, help="how many sources a night's recall asks")
     parser.add_argument("--processes", type=int, default=8)
+    parser.add_argument("--incremental", action="store_true", help="train only new and changed nodes")
     options = parser.parse_args()
+    kind = "incremental" if options.incremental else "full"
 
     nights, marks, found, last = [], [], [], None
     with tempfile.TemporaryDirectory() as scratch:
@@ -170,10 +172,10 @@ def main() -> None:
                 recipe = Recipe(edges=int(options.edges), seed=options.seed, night=night)
                 write_graph(graph, recipe, options.processes)
             spec, blobs = prepare(graph, Path(scratch, "blobs"), partitions=options.partitions)
-            continued = spec.model_copy(update={"previous": last and last.manifest})
+            continued = spec.model_copy(update={"previous": last and last.manifest, "continuation": kind})
             tonight = run(continued, blobs, options.processes, space=f"night-{night}")
             if last:
-                nights.append({"night": night, **health(last, tonight)})
+                nights.append({"night": night, **health(last, tonight, kind)})
                 print(nights[-1], file=sys.stderr)
             if last and night % options.every == 0:
                 runs = {"continued": tonight, "fresh": run(spec, blobs, options.processes, space="fresh")}

@@ -47,6 +47,7 @@ def embed(
     *,
     run_id: str | None = None,
     fresh: bool = False,
+    incremental: bool = False,
     promote: bool = True,
     deadline: str | None = None,
     workers: int | None = None,
@@ -66,6 +67,7 @@ def embed(
             folder `graphquilt-home`, in which every run is fresh, so that graphs can be tried in turn.
         run_id: Repeat an ID to resume its run, or to open it if it has ended.
         fresh: Ignore the previous run.
+        incremental: Train only the nodes that are new or changed, as a quick refresh between nights.
         promote: If false, the run is held, and readers do not get it until `graphquilt promote`.
         deadline: Fail the run after so long, such as "6h" or "90m".
         workers: How many processes work on this machine. By default, up to one for each core.
@@ -89,7 +91,8 @@ def embed(
         source=edges,
         run_id=new_run_id() if run_id is None else run_id,
         overrides=settings,
-        fresh=fresh or not named,
+        fresh=fresh or not (named or incremental),
+        incremental=incremental,
         promote=promote,
         deadline=place.config.deadline_seconds(deadline),
     )

@@ -23,7 +23,7 @@ PLACE = "delivered"
 
 class Deliveries(Operators):
     def chain(self) -> None:
-        """A wrong bit in any night would show in all that follow, since most nodes keep their vectors."""
+        """A wrong bit in any night would show in all that follow, since each starts from the last."""
         for recipe in self._menu.first, self._menu.next_night, *self._menu.later_nights:
             self._deliver(*self._next(recipe))
 

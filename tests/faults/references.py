@@ -34,6 +34,7 @@ class Recipe:
     threshold: float = THRESHOLD
     continues: str | None = None
     """The recipe of the run that must be current when this one starts."""
+    incremental: bool = False
     no_promote: bool = False
     looks_wrong: bool = False
     """Beside the run that it continues, so that it must be held."""
@@ -48,6 +49,7 @@ class Recipe:
         return [
             *("run", self.graph, "--run-id", run, "--seed", self.seed, "--partitions", self.partitions),
             *("--max-alignment-error", self.threshold, *([] if self.continues else ["--fresh"])),
+            *(["--incremental"] if self.incremental else []),
             *(["--no-promote"] if self.no_promote else []),
             *(["--export", self.export] if self.export else []),
         ]
@@ -63,7 +65,7 @@ class Menu:
     hopeless: Recipe
     shrunken: Recipe
     later_nights: list[Recipe]
-    """Each continues the one before it, and the first continues `next_night`."""
+    """Each continues the one before it, and the first continues `next_night`. They are incremental."""
     probes: list[Probe]
 
 
@@ -89,7 +91,8 @@ def prepare(
     nights = [next_night]
     for night in range(2, CHAIN_NIGHTS if "chain" in episodes else 2):
         graph = _synthesise(folder / f"night-{night}", edges, seed, night)
-        nights.append(replace(next_night, name=graph.name, graph=graph, continues=nights[-1].name))
+        last = nights[-1]
+        nights.append(replace(last, name=graph.name, graph=graph, continues=last.name, incremental=True))
         nodes[graph] = _input_nodes(graph)
     for recipe in first, *([shrunken] if shrinking else []), *nights, other:
         got = _calm_run(calm, recipe, probes) | {"input": _summarise_nodes(sorted(nodes[recipe.graph]))}

@@ -46,7 +46,8 @@ def test_every_promise_is_kept_through_chains_of_exported_nights(tmp_path: Path)
     assert any(adoption.was_running for adoption in adoption_rules.adoptions(History(events)))
     steps = {event.sent["recipe"]: event.got["steps"] for event in events if event.op == "reference"}
     assert "send_links" in steps["first"], "the frame was not made in pieces"
-    assert "bid_for_stale" in steps["night-3"], "the last night was not a brief one"
+    assert "place_newcomers" in steps["next-night"], "the second night was not a full, continued one"
+    assert "bid_for_stale" in steps["night-3"], "the last night was not an incremental one"
 
 
 def test_planted_bugs_are_caught(tmp_path: Path) -> None:

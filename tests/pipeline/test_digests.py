@@ -19,12 +19,14 @@ HOW_TO_PIN = (
 
 
 def digests(folder: Path) -> dict[str, str]:
-    """Of a fresh run and of the next night's, which has a few more edges and nodes."""
+    """Of a fresh run, the next night's, and an incremental one. Each has a few more edges and nodes."""
     edges = np.hstack([communities(2000), star(2100)])
     found, previous = {"code_version": CODE_VERSION}, None
-    for night, count in {"fresh": -150, "continued": None}.items():
+    for night, count in {"fresh": -150, "continued": -80, "incremental": None}.items():
         graph = write_graph(folder / night, edge_table(edges[0, :count], edges[1, :count]))
-        done = run(*prepare(graph, folder / "blobs", previous, partitions=4))
+        continuation = "incremental" if night == "incremental" else "full"
+        done = run(*prepare(graph, folder / "blobs", previous, continuation, partitions=4))
+        assert done.spec.continuation == continuation
         [found[night]] = done.facts("write_manifest", "digest")
         previous = done.manifest
     return found

@@ -1,5 +1,7 @@
 """In a market that drifts, continued runs recommend as well as fresh ones, and fraud rings stay together."""
 
+from itertools import pairwise
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -18,11 +20,11 @@ NIGHTS_A_RUN = 5
 """A month takes only six runs if each meets five nights' changes, which is also harder for them."""
 
 
-def embed(folder, night, last=None, partitions=4):
+def embed(folder, night, last=None, partitions=4, continuation="full"):
     graph = folder / f"graph-{night}"
     if not graph.exists():
         write_graph(graph, Recipe(edges=400_000, night=night, rings=20), threads=1)
-    return run(*prepare(graph, folder / "blobs", last and last.manifest, partitions=partitions))
+    return run(*prepare(graph, folder / "blobs", last and last.manifest, continuation, partitions=partitions))
 
 
 @pytest.fixture(scope="module")
@@ -30,16 +32,22 @@ def folder(tmp_path_factory):
     return tmp_path_factory.mktemp("drift")
 
 
+@pytest.fixture(scope="module", params=["full", "incremental"])
+def continuation(request):
+    return request.param
+
+
 @pytest.fixture(scope="module")
-def month(folder):
+def month(folder, continuation):
     runs = [embed(folder, 0)]
     for night in range(NIGHTS_A_RUN, 31, NIGHTS_A_RUN):
-        runs.append(embed(folder, night, runs[-1]))
+        runs.append(embed(folder, night, runs[-1], continuation=continuation))
     return runs
 
 
-def test_no_sound_night_is_held_replanned_or_retrained_and_the_space_stays_put(month):
-    for night in map(health, month, month[1:]):
+def test_no_sound_night_is_held_replanned_or_retrained_and_the_space_stays_put(month, continuation):
+    for last, tonight in pairwise(month):
+        night = health(last, tonight, continuation)
         assert night["trouble"] == ""
         assert night["cosine"] >= 0.9
 
@@ -59,7 +67,7 @@ def test_a_ring_member_is_nearest_to_its_fellows_fresh_and_after_a_month(folder,
         assert ring_recall(folder / "graph-0", done.published(), node_type) >= least
 
 
-def test_a_ring_that_arrives_whole_is_found_on_its_first_night(tmp_path):
+def test_a_ring_that_arrives_whole_is_found_on_its_first_night(tmp_path, continuation):
     """Its nodes have no vectors yet, so they can pull each other only if they share a partition."""
     write_graph(tmp_path / "graph-0", Recipe(edges=400_000, rings=20), threads=1)
     members = pq.read_table(tmp_path / "graph-0/truth/rings.parquet")["id"].combine_chunks()
@@ -70,8 +78,8 @@ def test_a_ring_that_arrives_whole_is_found_on_its_first_night(tmp_path):
             table = table.set_column(table.column_names.index(name), name, renamed)
         copy.parent.mkdir(parents=True, exist_ok=True)
         pq.write_table(table, copy)
-    tonight = embed(tmp_path, 1, embed(tmp_path, 0, partitions=12), partitions=12)
-    assert tonight.spec.continuation == "brief"
+    tonight = embed(tmp_path, 1, embed(tmp_path, 0, partitions=12), partitions=12, continuation=continuation)
+    assert tonight.spec.continuation == continuation
     assert ring_recall(tmp_path / "graph-1", tonight.published(), "shopper") >= 0.7
 
 

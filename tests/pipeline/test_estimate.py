@@ -24,7 +24,7 @@ from graphquilt.synth import Recipe, write_graph
 MEASURED = list(csv.DictReader((Path(__file__).parents[2] / "benchmarks/runs.csv").read_text().splitlines()))
 FAST_LINK = 10
 """In Gbit/s. The measured machines' links were not what limited them."""
-PRODUCTION = Job(2_100_000_000, 40_000_000_000, "fresh", RunSettings())
+PRODUCTION = Job(2_100_000_000, 40_000_000_000, "full", RunSettings())
 ORDINARY = Fleet(machines=600, cores=8, gbit=1, slowness=1.6)
 
 
@@ -79,7 +79,7 @@ def test_the_fewest_machines_meet_the_deadline_and_one_fewer_do_not():
 
 
 def test_smaller_tasks_need_less_memory():
-    smaller = Job(2_100_000_000, 40_000_000_000, "fresh", RunSettings(task_memory_gib=0.5))
+    smaller = Job(2_100_000_000, 40_000_000_000, "full", RunSettings(task_memory_gib=0.5))
     assert memory_gib(smaller, ORDINARY) < memory_gib(PRODUCTION, ORDINARY) < 2 * ORDINARY.cores
 
 
@@ -89,7 +89,7 @@ def test_every_kept_run_takes_at_least_two_copies_of_its_vectors():
 
 
 def test_a_sparse_graph_is_priced_by_its_nodes():
-    sparse = Job(2_100_000_000, 2_100_000_000, "fresh", RunSettings())
+    sparse = Job(2_100_000_000, 2_100_000_000, "full", RunSettings())
     assert run_seconds(sparse, ORDINARY) > run_seconds(PRODUCTION, ORDINARY) / 2
 
 
@@ -101,7 +101,7 @@ def test_the_command_counts_a_graph(tmp_path):
 
 def test_the_command_shows_both_nights_and_says_when_memory_is_short():
     shown = plan_command()
-    assert all(words in shown for words in ("8,192 partitions", "A fresh night", "A continued night"))
+    assert all(words in shown for words in ("8,192 partitions", "The full run", "The incremental run"))
     assert "would not fit" not in shown
     assert "would not fit in 8 GiB" in plan_command("--memory-gib=8")
 

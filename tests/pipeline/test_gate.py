@@ -8,11 +8,12 @@ import pytest
 
 from benchmarks.gate import DAMAGES, MISHAPS, after_training, first_error, mean_cosine
 from benchmarks.inprocess import run
-from benchmarks.shapes import SHAPES, communities, dense_noise, edge_table, noise, star
-from graphquilt.dataflow.tasks import Result
+from benchmarks.shapes import SHAPES, communities, dense_noise, edge_table, noise, star, write_graph
+from graphquilt.dataflow.tasks import Result, RunSpec
+from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.method import gate, schedules
 from graphquilt.pipeline import attempts
-from graphquilt.settings import RunSettings
+from graphquilt.settings import InputSettings, RunSettings
 from tests.pipeline.embedding import by_id, embed, nearest
 
 THRESHOLD = RunSettings().max_alignment_error
@@ -22,6 +23,21 @@ EDGES = edge_table(*communities(3000, degree=10))
 @pytest.fixture(scope="module", params=["frame", "random"])
 def sound(request, tmp_path_factory):
     return embed(tmp_path_factory.mktemp("sound"), EDGES, shards=2, partitions=2, start=request.param)
+
+
+def next_night(sound, folder, continuation, until, **settings):
+    """A tenth of the nodes have gained two edges, so that an incremental run has nodes to train."""
+    active = np.arange(0, 3000, 10).repeat(2)
+    graph = write_graph(folder, EDGES, edge_table(active, active + np.tile([3, 7], 300)))
+    spec = RunSpec(
+        snapshot=take_snapshot(str(graph), sound.blobs, "input", InputSettings()),
+        settings=sound.spec.settings.model_copy(update=settings),
+        previous=sound.manifest,
+        continuation=continuation,
+    )
+    tonight = run(spec, sound.blobs, until=until)
+    assert tonight.spec.continuation == continuation
+    return tonight
 
 
 def segments_of(done, partition, last_segment=None):
@@ -48,10 +64,11 @@ def test_a_broken_partition_fails_every_attempt_and_is_never_saved(sound, damage
 
 
 @pytest.mark.parametrize("damage", DAMAGES)
-@pytest.mark.parametrize(("continuation", "until"), [("brief", "assign_stale"), ("full", "find_neighbours")])
-def test_a_broken_partition_fails_on_a_continued_night_too(sound, damage, continuation, until):
-    spec = sound.spec.model_copy(update={"previous": sound.manifest, "continuation": continuation})
-    tonight = run(spec, sound.blobs, until=until)
+@pytest.mark.parametrize(
+    ("continuation", "until"), [("incremental", "assign_stale"), ("full", "find_neighbours")]
+)
+def test_a_broken_partition_fails_on_a_continued_night_too(sound, tmp_path, damage, continuation, until):
+    tonight = next_night(sound, tmp_path, continuation, until)
     assert first_error(tonight, 0) < THRESHOLD
     with DAMAGES[damage]():
         assert first_error(tonight, 0) > THRESHOLD
@@ -132,13 +149,11 @@ def test_only_recutting_rescues_a_partition_whose_edges_are_noise_that_scatters_
 
 
 @pytest.mark.parametrize("checkpoint_pairs", [10_000, 10**9])
-@pytest.mark.parametrize("continuation", ["brief", "full"])
+@pytest.mark.parametrize("continuation", ["incremental", "full"])
 def test_a_recut_on_a_continued_night_saves_both_halves_where_training_would_have(
-    sound, checkpoint_pairs, continuation
+    sound, tmp_path, checkpoint_pairs, continuation
 ):
-    settings = sound.spec.settings.model_copy(update={"checkpoint_pairs": checkpoint_pairs})
-    spec = sound.spec.model_copy(update={"previous": sound.manifest, "settings": settings})
-    tonight = run(spec.model_copy(update={"continuation": continuation}), sound.blobs, until="train")
+    tonight = next_night(sound, tmp_path, continuation, "train", checkpoint_pairs=checkpoint_pairs)
     with mock.patch.object(attempts, "ATTEMPTS", attempts.ATTEMPTS[-1:]):
         recut = segments_of(tonight, 0)[-1]
     assert mean_cosine(tonight, recut, tonight.results["train"][0]) > 0.9
@@ -161,10 +176,10 @@ def test_a_partition_resumed_from_any_checkpoint_ends_in_the_same_bytes(sound, t
         assert packed.perform("train", 0, segments[crash]) == segments[crash + 1]
 
 
-def test_a_continued_night_that_resumes_from_a_checkpoint_does_not_train_its_new_nodes_again(sound):
-    settings = sound.spec.settings.model_copy(update={"checkpoint_pairs": 1})
-    spec = sound.spec.model_copy(update={"previous": sound.manifest, "settings": settings})
-    tonight = run(spec, sound.blobs, until="assign_stale")
+def test_an_incremental_run_that_resumes_from_a_checkpoint_does_not_train_its_new_nodes_again(
+    sound, tmp_path
+):
+    tonight = next_night(sound, tmp_path, "incremental", "assign_stale", checkpoint_pairs=1)
     with mock.patch.object(schedules, "for_new_nodes", wraps=schedules.for_new_nodes) as for_new_nodes:
         assert len(segments_of(tonight, 0)) == 4
     assert for_new_nodes.call_count == 1

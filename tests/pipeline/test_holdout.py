@@ -77,7 +77,7 @@ def pairs_of(edges):
 
 def trained_pairs(done: Run):
     name, found = names(done), set()
-    step = "bid_for_stale" if done.spec.is_brief else "collect"
+    step = "bid_for_stale" if done.spec.is_incremental else "collect"
     for shard in range(len(done.results[step])):
         numbers = handles.numbers(done.output(step, shard, "nodes").handles)
         nodes = [name[number] for number in numbers.tolist()]

@@ -4,12 +4,14 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
+from benchmarks import shapes
 from benchmarks.inprocess import prepare, run
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
 from graphquilt.pipeline.layout import layout
 from graphquilt.synth.recipe import Recipe
 from graphquilt.synth.writing import write_graph
+from tests.pipeline.embedding import by_id
 
 PARTITIONS = 4
 
@@ -55,12 +57,13 @@ def first(folder):
     return embed(folder)[0]
 
 
-def test_ten_nights_keep_the_space_and_the_quality_for_a_fraction_of_the_training(folder, first):
+@pytest.mark.parametrize(("continuation", "share_of_work"), [("full", 1.1), ("incremental", 1 / 3)])
+def test_ten_nights_keep_the_space_and_the_quality(folder, first, continuation, share_of_work):
     last, fresh_work = first, sum(first.facts("train", "work"))
     for night in range(1, 11):
-        tonight, labels = embed(folder, last, night=night)
+        tonight, labels = embed(folder, last, night=night, continuation=continuation)
         assert cosine_of_stayers(last, tonight) >= 0.9
-        assert sum(tonight.facts("train", "work")) < fresh_work / 3
+        assert sum(tonight.facts("train", "work")) < fresh_work * share_of_work
         assert all(len(errors) == 1 for errors in tonight.facts("train", "errors"))
         arcs = tonight.facts("train", "edges")
         assert max(arcs) <= 1.2 * np.median(arcs)
@@ -85,8 +88,11 @@ def test_vectors_do_not_drift_one_way_as_the_nights_add_up(tmp_path):
     assert drift(last) < 0.5
 
 
-def test_most_nodes_stay_in_their_partition(folder, first):
-    before, after = first.published(), embed(folder, first, night=1)[0].published()
+def test_in_an_incremental_run_most_nodes_stay_in_their_partition(folder, first):
+    before, after = (
+        first.published(),
+        embed(folder, first, night=1, continuation="incremental")[0].published(),
+    )
     rows = before.keys.find(after.keys)
     assert (before.partitions[rows[rows >= 0]] == after.partitions[rows >= 0]).mean() > 0.9
 
@@ -105,3 +111,24 @@ def test_an_unrelated_graph_with_the_same_ids_is_embedded_as_if_it_came_first(fo
     after, fresh = embed(folder, first, graph_seed=1)[0], embed(folder, graph_seed=1)[0]
     assert (first.published().keys.find(after.published().keys) >= 0).mean() > 0.9
     assert after.facts("write_manifest", "digest") == fresh.facts("write_manifest", "digest")
+
+
+def test_the_next_night_sees_old_accounts_that_have_been_taken_over(tmp_path):
+    """Each group of accounts, from all over the graph, suddenly has edges to the same few nodes."""
+    nodes, random = 6000, np.random.default_rng(0)
+    usual = shapes.communities(nodes)
+    accounts, goods = np.split(random.choice(nodes, (10, 30), replace=False), [20], axis=1)
+    group, account, good = np.nonzero(random.random((10, 20, 10)) < 0.9)
+    taken_over = np.hstack([usual, [accounts[group, account], goods[group, good]]])
+
+    def night(name, edges, last=None):
+        graph = shapes.write_graph(tmp_path / name, shapes.edge_table(*edges))
+        return run(*prepare(graph, tmp_path / "blobs", last and last.manifest, partitions=PARTITIONS))
+
+    def likeness_of_fellows(done):
+        members = by_id(done)[0][accounts]
+        return np.einsum("gid,gjd->", members, members) / accounts.size / 20
+
+    before = night("before", usual)
+    tonight = likeness_of_fellows(night("tonight", taken_over, before))
+    assert tonight > 0.8 * likeness_of_fellows(night("fresh", taken_over)) > 3 * likeness_of_fellows(before)

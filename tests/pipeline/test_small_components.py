@@ -54,10 +54,18 @@ def test_on_a_fresh_night(first_night):
     assert_close(first_night[1], OLD)
 
 
-@pytest.mark.parametrize(("continuation", "partitions"), [("brief", 8), ("full", 7)])
+@pytest.mark.parametrize(("continuation", "partitions"), [("incremental", 8), ("full", 7)])
 def test_on_a_continued_night_whether_they_are_old_or_new(first_night, continuation, partitions):
     folder, first = first_night
-    done = night(folder, continuation, OLD, NEW, previous=first.manifest, partitions=partitions)
+    done = night(
+        folder,
+        continuation,
+        OLD,
+        NEW,
+        previous=first.manifest,
+        continuation=continuation,
+        partitions=partitions,
+    )
     assert done.spec.continues and done.spec.continuation == continuation
     assert_close(done, OLD)
     assert_close(done, NEW)

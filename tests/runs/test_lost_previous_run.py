@@ -69,14 +69,14 @@ def test_the_nodes_of_a_lost_shard_are_trained_again(tmp_path, graph, part, how)
     assert command(tmp_path, "verify").exit_code == 0
 
 
-@pytest.mark.parametrize("partitions", [2, 3], ids=["brief", "full"])
-def test_damage_that_is_noticed_only_in_publish_is_made_good_too(tmp_path, graph, partitions):
+@pytest.mark.parametrize("flag", ["--incremental", "--partitions=3"])
+def test_damage_that_is_noticed_only_in_publish_is_made_good_too(tmp_path, graph, flag):
     cli = Commands(tmp_path)
     manifest, _ = first_night(cli.home.path, graph)
     ref = manifest.shards[1].vectors
     [file] = cli.home.path.rglob(f"{ref.space}/{ref.digest}")
     environment = {PIPELINE_VARIABLE: "tests.runs.late_damage", "DAMAGE_BEFORE_PUBLISH": file}
-    cli.call("run", graph, "--run-id=two", "--workers=2", f"--partitions={partitions}", **environment)
+    cli.call("run", graph, "--run-id=two", "--workers=2", flag, **environment)
     with closing(cli.home.catalog()) as catalog:
         assert Ledger(catalog).run("two").spec.lost == (ref.digest,)
     assert cli.status("two")["drift"] < 0.1

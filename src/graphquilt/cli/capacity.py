@@ -35,7 +35,7 @@ def plan(
     home: Annotated[str | None, Option(envvar="GRAPHQUILT_HOME", help="For its settings.")] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Estimate the time, memory, disk and network of a fresh and of a continued night."""
+    """Estimate the time, memory, disk and network of a full and of an incremental run."""
     from graphquilt.pipeline import estimate, rates
 
     if (graph is None) == (edges is None):
@@ -66,7 +66,7 @@ def plan(
         disk = sum(estimate.disk_gb(fresh, fleet._replace(machines=fewest), config.keep_runs))
         print(f"{fewest:,} machine(s) with {disk:,.0f} GB of disk each are the fewest for {hours:g} hours.")
     else:
-        print(f"No number of these machines would finish a fresh night in {hours:g} hours.")
+        print(f"No number of these machines would finish a night in {hours:g} hours.")
     if not report["fits_memory"]:
         print(f"It would not fit in {memory_gib:g} GiB: lower task_memory_gib, or give workers fewer slots.")
 
@@ -110,7 +110,7 @@ def _show(report: dict[str, Any], precision: str) -> None:
     print(f"{report['nodes']:,} nodes, {report['edges']:,} edges, {report['partitions']:,} partitions\n")
     for name, night in report["nights"].items():
         disk = night["disk_gb"]
-        print(f"A {name} night would take about {_duration(night['seconds'])}.")
+        print(f"The {name} run would take about {_duration(night['seconds'])}.")
         print_table(night["stages"])
         print(
             f"A machine would need {night['memory_gib']:,.1f} GiB of memory and {sum(disk.values()):,.1f} GB "

@@ -30,6 +30,9 @@ def run(
     seed: Annotated[int | None, typer.Option(help="Seeds every random choice.")] = None,
     max_alignment_error: Annotated[float | None, typer.Option(help="The gate's threshold.")] = None,
     fresh: Annotated[bool, typer.Option("--fresh", help="Ignore the previous run.")] = False,
+    incremental: Annotated[
+        bool, typer.Option("--incremental", help="Train only new and changed nodes, as a quick refresh.")
+    ] = False,
     no_promote: Annotated[bool, typer.Option("--no-promote", help="Hold it until `promote`.")] = False,
     deadline: Annotated[str | None, typer.Option(help="Fail it after so long, such as 6h or 90m.")] = None,
     export: Annotated[
@@ -72,6 +75,7 @@ def run(
         run_id=new_run_id() if run_id is None else run_id,
         overrides={name: value for name, value in flags.items() if value is not None},
         fresh=fresh,
+        incremental=incremental,
         promote=not no_promote,
         deadline=place.config.deadline_seconds(deadline),
     )

@@ -7,15 +7,21 @@ blobs. Their types are handled by `planning`, which builds these steps from ordi
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, Literal, NamedTuple, TypeAlias
+from typing import Annotated, Any, Literal, NamedTuple, TypeAlias
 
-from pydantic import Field
+from pydantic import BeforeValidator, Field
 
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.settings import Frozen, RunSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 Stage: TypeAlias = Literal["snapshot", "index", "frame", "cut", "pack", "train", "align", "stitch", "publish"]
+Continuation: TypeAlias = Literal["incremental", "full", "none"]
+
+
+def _as_named_today(continuation: object) -> object:
+    """The records of version 0.2 have "brief" for what was then the default."""
+    return "full" if continuation == "brief" else continuation
 
 
 class RunSpec(Frozen):
@@ -25,7 +31,7 @@ class RunSpec(Frozen):
     settings: RunSettings
     previous: BlobRef | None = None
     """The manifest of the published run that this one continues."""
-    continuation: Literal["brief", "full", "none"] = "brief"
+    continuation: Annotated[Continuation, BeforeValidator(_as_named_today)] = "full"
     """How the previous run is built on. A step revises this if the graph has changed much, or is another."""
     lost: tuple[str, ...] = ()
     """The digests of the previous run's blobs that are lost, and that this run does without."""
@@ -42,9 +48,9 @@ class RunSpec(Frozen):
         return all(ref is not None and ref.digest not in self.lost for ref in refs)
 
     @property
-    def is_brief(self) -> bool:
-        """Whether only the stale nodes are trained, while the others keep the previous run's vectors."""
-        return self.previous is not None and self.continuation == "brief"
+    def is_incremental(self) -> bool:
+        """Whether only new and changed nodes get new vectors, while the others keep the previous run's."""
+        return self.previous is not None and self.continuation == "incremental"
 
 
 @dataclass(frozen=True)

@@ -5,12 +5,13 @@ land where the frame has them, and the other whether ordinary nodes are near the
 needed: a held-out anchor finds its place mostly from other anchors, and so says little of the ordinary nodes.
 """
 
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from graphquilt.kernels import fixed_point
-from graphquilt.kernels.columns import F32, I32
+from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.linalg import row_dots
 from graphquilt.kernels.randomness import random_vectors
 from graphquilt.method import handles, procrustes, training
@@ -19,9 +20,14 @@ from graphquilt.method.model import Model, Objective
 from graphquilt.method.schedules import Schedule
 from graphquilt.method.subgraph import Subgraph
 
-MOST_HELD_OUT = 64
-FEWEST_HELD_OUT = 8
+Integer = TypeVar("Integer", np.int32, np.int64)
+
+_MOST_HELD_OUT = 64
+_FEWEST_HELD_OUT = 8
 """With fewer anchors held out, as in a graph of a few dozen nodes, sound partitions would fail by chance."""
+_ONE_CANDIDATE_IN = 6
+_ENOUGH_TIES = 4
+"""A held-out anchor with so many informative links or arcs is as good as any."""
 
 _ARCS_TO_DOUBLE_LINKS = 64
 _PROBES = 16_384
@@ -34,6 +40,24 @@ _DEGREE_OF_FULL_MARGIN = 12
 class Alignment(NamedTuple):
     rotation: F32
     error: float
+
+
+def candidates_to_hold_out(anchors: NDArray[Integer]) -> NDArray[Integer]:
+    """Some of the first of these anchors. Most are passed over, since the fit needs them too."""
+    spaced = anchors[_ONE_CANDIDATE_IN // 2 :: _ONE_CANDIDATE_IN]
+    return spaced[: 4 * _MOST_HELD_OUT]
+
+
+def is_common(nodes: I64, graph_nodes: int) -> Mask:
+    """A tie to a node that nearly everyone has, such as the centre of a star, cannot place an anchor."""
+    return handles.degrees(nodes) >= graph_nodes / 4
+
+
+def choose_held_out(informative_ties: I64) -> I64:
+    """The places of the candidates to hold out, given how many ties each has to nodes that are not common."""
+    usable = np.count_nonzero(informative_ties)
+    best_first = np.argsort(-informative_ties.clip(max=_ENOUGH_TIES), kind="stable")
+    return best_first[: min(usable, _MOST_HELD_OUT) if usable >= _FEWEST_HELD_OUT else 0]
 
 
 def align(subgraph: Subgraph, model: Model, schedule: Schedule, seed: int) -> Alignment:

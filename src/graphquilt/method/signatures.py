@@ -22,7 +22,10 @@ Signatures: TypeAlias = Annotated[U8, Width(LANES)]
 
 _AHEAD = 64
 _BITS_OF_ONE = 127 << 23
-_LANE_BITS = 15
+_LANE_BITS = 31
+"""The least of n hashes is about 2^bits / n, so a lane must have more bits than a hub's degree has."""
+_DROPPED_BITS = 20
+"""Of a float's 23 bits of fraction. Eight steps for each of a lane's 31 octaves then fit in a byte."""
 _NO_EDGES = 255
 _GROWTH = 1 / 8
 """A degree that moves by more than this share is a change, whatever the signature says."""
@@ -36,8 +39,9 @@ def _signature(bits: int) -> int:
     """
     signature = 0
     for lane in range(LANES):
-        value = np.float32((bits >> lane * _LANE_BITS & (1 << _LANE_BITS) - 1) + 1)
-        signature |= (int(value.view(np.int32)) - _BITS_OF_ONE >> 19) << 8 * lane
+        value = np.float32((mix(bits, lane) >> (63 - _LANE_BITS)) + 1)
+        byte = (int(value.view(np.int32)) - _BITS_OF_ONE) >> _DROPPED_BITS
+        signature |= byte << (8 * lane)
     return signature
 
 
@@ -47,7 +51,8 @@ def _sign_ends(seeds: I64, sources: I64, targets: I64) -> NDArray[np.uint32]:
     of_sources, of_targets = signatures[0], signatures[1]
     for edge in range(len(seeds)):
         bits = mix(mix(seeds[edge], sources[edge]), targets[edge])
-        of_sources[edge], of_targets[edge] = _signature(bits), _signature(mix(bits, 1))
+        of_sources[edge] = _signature(bits)
+        of_targets[edge] = _signature(~bits)
     return signatures
 
 
@@ -74,13 +79,6 @@ def merge(parts: U8, node_of_part: I32, nodes: int) -> U8:
             least |= min(merged[node] & 255 << 8 * lane, words[part] & 255 << 8 * lane)
         merged[node] = least
     return signatures
-
-
-def as_changed(signatures: U8, nodes: Mask) -> U8:
-    """The signatures, with those of `nodes` altered so that no later one agrees with them."""
-    altered = signatures.copy()
-    altered[nodes, 0] = _NO_EDGES - 1
-    return altered
 
 
 def agreeing_lanes(before: U8, after: U8) -> I64:

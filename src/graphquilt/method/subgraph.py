@@ -18,7 +18,7 @@ LINK_WEIGHT = np.float32(0.5)
 
 
 class Anchors(NamedTuple):
-    """The rows by which a subgraph is aligned: its landmarks, and on a brief night some unchanged nodes."""
+    """The rows by which a subgraph is aligned: its landmarks, and in an incremental run some controls."""
 
     rows: I32
     frame: F32

@@ -16,13 +16,11 @@ from typing import Annotated
 import numpy as np
 
 from graphquilt.dataflow import Outputs, Shuffle, Table, Task, step
-from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Ragged, Weights, Width
-from graphquilt.kernels.compiling import kernel
-from graphquilt.kernels.grouping import bounds_of, group, inverse
+from graphquilt.kernels.columns import I32, I64, Columns, Mask, Ragged, Weights, Width
+from graphquilt.kernels.grouping import group, take
 from graphquilt.kernels.randomness import derive
-from graphquilt.kernels.simd import prefetch_item
 from graphquilt.method import handles, partitioning
-from graphquilt.method.arcs import MOST_ARCS, Arcs, prefetch_head
+from graphquilt.method.arcs import MOST_ARCS, Arcs
 from graphquilt.method.partitioning import BIDS, NOWHERE, WORK_OF_A_NODE
 from graphquilt.pipeline.common import Adjacency, Owners, ShardSize, is_landmark, look_up_landmarks
 from graphquilt.pipeline.history import History
@@ -164,7 +162,7 @@ class Members(Columns):
 
     handles: I64
     last_shards: I32
-    """With `last_rows`, this says where the previous run published the node's vector."""
+    """With `last_rows`, this says where the previous run published the vector to start from."""
     last_rows: I32
     lengths: I64
     head_handles: Ragged[I64]
@@ -182,29 +180,26 @@ def assign(
 ) -> Assigned:
     """Send each of the shard's nodes, with its arcs, to its best bid at the final prices."""
     owners = partitioning.choose(bids.bids, prices.by_partition)
-    order, bounds = group(owners, layout(task.spec).partitions)
-    lengths = adjacency.lengths[order]
-    head_handles, weights = _move_arcs(*adjacency.arcs, nodes.handles, bounds_of(lengths)[inverse(order)])
+    return Assigned(send_members(task, nodes.handles, adjacency.arcs, history, owners), Owners(owners))
+
+
+def send_members(task: Task, nodes: I64, arcs: Arcs, history: History, owners: I32) -> Shuffle[Members]:
+    """The shard's stale nodes, each addressed to its owner."""
+    order, bounds = in_order_of_owner(task, owners, history)
+    moved = arcs.of_nodes(order)
     members = Members(
-        handles=nodes.handles[order],
+        handles=nodes[order],
         last_shards=history.shards[order],
-        last_rows=history.rows[order],
-        lengths=lengths,
-        head_handles=head_handles,
-        weights=weights,
+        last_rows=history.rows_to_start_from()[order],
+        lengths=moved.counts(),
+        head_handles=take(nodes, moved.heads),
+        weights=moved.weights,
     )
-    return Assigned(Shuffle(members, bounds), Owners(owners))
+    return Shuffle(members, bounds)
 
 
-@kernel("Tuple((i8[::1], f4[::1]))(i8[::1], i4[::1], f4[::1], i8[::1], i8[::1])")
-def _move_arcs(bounds: I64, heads: I32, weights: F32, nodes: I64, starts: I64) -> tuple[I64, F32]:
-    """The heads' handles and the weights, with the arcs of node i moved so that they begin at starts[i]."""
-    head_handles, moved = np.empty(len(heads), np.int64), np.empty_like(weights)
-    for node, start in enumerate(starts):
-        shift, later = start - bounds[node], starts[min(node + 4, len(starts) - 1)]
-        prefetch_item(head_handles, later)
-        prefetch_item(moved, later)
-        for arc in range(bounds[node], bounds[node + 1]):
-            prefetch_head(nodes, heads, arc)
-            head_handles[arc + shift], moved[arc + shift] = nodes[heads[arc]], weights[arc]
-    return head_handles, moved
+def in_order_of_owner(task: Task, owners: I32, history: History) -> tuple[I32, I64]:
+    """The ranks of the stale nodes in the order in which they travel, and the bounds of each partition's."""
+    stale = np.flatnonzero(history.stale).astype(np.int32)
+    order, bounds = group(owners.take(stale), layout(task.spec).partitions)
+    return stale.take(order), bounds

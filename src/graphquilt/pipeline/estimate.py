@@ -54,7 +54,8 @@ class Job:
         snapshot = Snapshot(
             source="", fingerprint="", edge_rows=edges, node_rows=nodes, splits=splits, listing=_NO_BLOB
         )
-        spec = RunSpec(snapshot=snapshot, settings=settings, previous=None if night == "fresh" else _NO_BLOB)
+        previous = None if night == "full" else _NO_BLOB
+        spec = RunSpec(snapshot=snapshot, settings=settings, previous=previous, continuation=night)
         self.nodes, self.night = nodes, night
         self.layout: Layout = layout(spec)
         self.steps = {step.name: step for step in plan(spec)}

@@ -16,8 +16,8 @@ from graphquilt.method.arcs import Arcs
 from graphquilt.method.landmarks import LinkList
 from graphquilt.pipeline.common import Links, Nodes, Owners, ShardSize, Vectors, locate
 from graphquilt.pipeline.graph_sample import offer
-from graphquilt.pipeline.history import History, last_codes
-from graphquilt.pipeline.index import Cooccurrences
+from graphquilt.pipeline.history import NEW, History, last_codes
+from graphquilt.pipeline.index import Cooccurrences, NodeCounts
 from graphquilt.pipeline.layout import layout
 
 _LEAST_AGREEMENT = 0.2
@@ -37,7 +37,9 @@ def link(task: Task, pairs: Shuffle[Cooccurrences], own: Nodes, history: History
     """Link each of the shard's landmarks to the landmarks that it occurs with most often."""
     links = landmarks.strongest_links(pairs.rows.ranks, pairs.rows.other_handles, size.landmarks)
     returning = slice(size.landmarks if task.spec.continues else 0)
-    last_night = last_codes(task, history.shards[returning], history.rows[returning])
+    # A landmark that has lost its edges must not get them back from its place in the frame.
+    rows = np.where(history.shrunken, np.int32(NEW), history.rows)
+    last_night = last_codes(task, history.shards[returning], rows[returning])
     return Linked(
         links=Table.write(task, Links(links)),
         nodes=offer(task, own, size),
@@ -61,9 +63,9 @@ def positions(nodes: I64, counts: I64) -> I64:
     return bounds_of(counts).take(shards) + ranks
 
 
-def replan_unless_suited(task: Task, agreement: float) -> Replan | None:
-    """Equal ids do not prove that this is last night's graph, so the vectors must suit tonight's links."""
-    if agreement > _LEAST_AGREEMENT:
+def replan_unless_suited(task: Task, agreement: float, counts: NodeCounts) -> Replan | None:
+    """Equal ids do not prove that this is last night's graph. Its edges must, or else the vectors' fit."""
+    if counts.changes.are_few or agreement > _LEAST_AGREEMENT:
         return None
     afresh = task.spec.model_copy(update={"continuation": "none"})
     return Replan(afresh, "last night's vectors do not suit this graph")
@@ -76,7 +78,7 @@ class Framed(Outputs):
 
 @step("frame", per="run", threaded=True)
 def make_frame(
-    task: Task, links: Table[Links], nodes: Table[Nodes], last_night: Table[Vectors]
+    task: Task, links: Table[Links], nodes: Table[Nodes], last_night: Table[Vectors], census: NodeCounts
 ) -> Framed | Replan:
     """Embed the landmarks, or leave them where they were last night, and divide them among the partitions."""
     counts = links.lengths
@@ -85,7 +87,9 @@ def make_frame(
     seed = derive(task.spec.settings.seed, "frame")
     if task.spec.continues:
         table = diffusion.last_nights_table(last_night.read().codes, task.threads)
-        if replan := replan_unless_suited(task, diffusion.agreement(arcs, table, handles.types(every))):
+        if replan := replan_unless_suited(
+            task, diffusion.agreement(arcs, table, handles.types(every)), census
+        ):
             return replan
         diffusion.place_newcomers(arcs, table, numbers, seed)
     else:

@@ -14,19 +14,20 @@ from graphquilt.pipeline.frame_seeds import (
     settle_seeds,
     vote_on_seeds,
 )
+from graphquilt.pipeline.index import NodeCounts
 from graphquilt.pipeline.layout import layout
 
 
-def embed_landmarks(spec: RunSpec, linked: Linked) -> Frame:
-    return _in_one_task(linked) if layout(spec).pieces == 1 else _in_pieces(spec, linked)
+def embed_landmarks(spec: RunSpec, linked: Linked, counts: NodeCounts) -> Frame:
+    return _in_one_task(linked, counts) if layout(spec).pieces == 1 else _in_pieces(spec, linked, counts)
 
 
-def _in_one_task(linked: Linked) -> Frame:
-    framed = make_frame(linked.links, linked.nodes, linked.last_night)
+def _in_one_task(linked: Linked, counts: NodeCounts) -> Frame:
+    framed = make_frame(linked.links, linked.nodes, linked.last_night, counts)
     return distribute_frame(framed.vectors, framed.seeds)
 
 
-def _in_pieces(spec: RunSpec, linked: Linked) -> Frame:
+def _in_pieces(spec: RunSpec, linked: Linked, counts: NodeCounts) -> Frame:
     """The same work, with an exchange between the pieces for each round."""
     sent = send_links(linked.links, linked.nodes)
     nodes = own(sent.nodes)
@@ -44,7 +45,7 @@ def _in_pieces(spec: RunSpec, linked: Linked) -> Frame:
     for _ in range(BLURS):
         blurred = blur(piece, own(blurred.vectors), blurred.coarse)
 
-    regions = fit_regions(sent.nodes, blurred.vectors, agreement)
+    regions = fit_regions(sent.nodes, blurred.vectors, agreement, counts)
     grouped = send_to_regions(nodes, own(blurred.vectors), regions)
     bids = receive_seeds(bisect_region(grouped.points, regions), grouped.order)
     ballot = vote_on_seeds(1, nodes, piece, bids, None, None)

@@ -19,6 +19,7 @@ from graphquilt.pipeline.common import Nodes, Owners, Vectors
 from graphquilt.pipeline.cut import Bids, Prices
 from graphquilt.pipeline.frame import replan_unless_suited
 from graphquilt.pipeline.frame_pieces import Agreement, Piece
+from graphquilt.pipeline.index import NodeCounts
 from graphquilt.pipeline.layout import layout
 
 _SAMPLED, _SAMPLED_PER_REGION = 65_536, 256
@@ -42,14 +43,14 @@ class Points(Columns):
 
 @step("frame", per="run")
 def fit_regions(
-    task: Task, nodes: Table[Nodes], blurred: Table[Vectors], agreement: Agreement | None
+    task: Task, nodes: Table[Nodes], blurred: Table[Vectors], agreement: Agreement | None, counts: NodeCounts
 ) -> Regions | Replan:
     """Divide the space of the blurred vectors into regions of about equal work.
 
     Only a single task may change the plan, so this one also judges the sum of the pieces' `agreement`.
     """
     partitions, pieces = layout(task.spec).partitions, layout(task.spec).pieces
-    if agreement and (replan := replan_unless_suited(task, agreement.score / pieces)):
+    if agreement and (replan := replan_unless_suited(task, agreement.score / pieces, counts)):
         return replan
     starts = bounds_of(nodes.lengths)
     picks = np.arange(0, starts[-1], max(starts[-1] // max(_SAMPLED, _SAMPLED_PER_REGION * pieces), 1))

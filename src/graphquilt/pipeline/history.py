@@ -1,4 +1,4 @@
-"""Finding last night's nodes again, and deciding which of them must be trained tonight."""
+"""Finding last night's nodes again, and deciding which of them have changed."""
 
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -24,6 +24,7 @@ from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import Blobs
 
 NEW = -1
+_CONTROLS_PER_PARTITION = 256
 
 
 class History(Columns):
@@ -35,8 +36,17 @@ class History(Columns):
     base_bias: F32
     changed: Mask
     """Whether the node is new, or its edges are noticeably other than they were."""
+    shrunken: Mask
+    """Whether it has lost most of its edges."""
     stale: Mask
-    """Whether the node is trained tonight. Unless the night is a brief one, every node is."""
+    """Whether it is trained tonight, as every node is unless the run is incremental.
+
+    Such a run trains the changed nodes, and a few unchanged *controls* by which the gate judges it.
+    """
+
+    def rows_to_start_from(self) -> I32:
+        """A node that has changed starts anew, so that its vector follows the edges that it has now."""
+        return np.where(self.changed, np.int32(NEW), self.rows)
 
 
 class Changes(Frozen):
@@ -44,11 +54,15 @@ class Changes(Frozen):
 
     nodes: int
     new: int
-    stale: int
     with_edges: int
     """The nodes that have edges tonight, or had some last night. The others say nothing of the graph."""
     agreeing_lanes: int
     """In the signatures of those."""
+
+    @property
+    def are_few(self) -> bool:
+        """Whether the average node has kept at least half of its edges."""
+        return 2 * self.agreeing_lanes >= signatures.LANES * self.with_edges
 
 
 class _Before(NamedTuple):
@@ -90,21 +104,34 @@ def compare_with_last_run(
     before = _find(task, keys, types)
     new = before.rows == NEW
     agreeing = signatures.agreeing_lanes(before.signatures, signed) * ~new
-    changed, stale = signatures.have_changed(agreeing, before.degrees, degrees), np.ones(len(keys), np.bool_)
-    if task.spec.is_brief:
-        # A node's neighbours move even if its edges stay, so each node also gets a turn every few nights.
-        period = task.spec.settings.refresh_nights
-        has_turn = keys.hashes(list(types)) % period == night_number(task) % period
-        stale = new | (changed | has_turn) & (degrees > 0)
+    changed = signatures.have_changed(agreeing, before.degrees, degrees)
+    stale = np.ones(len(keys), np.bool_)
+    if task.spec.is_incremental:
+        stale = changed.copy()
+        stale[_controls(task, np.flatnonzero(~changed & (degrees > 0)))] = True
     with_edges = (degrees > 0) | (before.degrees > 0)
     counts = Changes(
         nodes=len(keys),
         new=new.sum(),
-        stale=stale.sum(),
         with_edges=with_edges.sum(),
         agreeing_lanes=agreeing[with_edges].sum(),
     )
-    return History(before.shards, before.rows, before.partitions, before.base_bias, changed, stale), counts
+    history = History(
+        shards=before.shards,
+        rows=before.rows,
+        partitions=before.partitions,
+        base_bias=before.base_bias,
+        changed=changed,
+        shrunken=2 * degrees < before.degrees,
+        stale=stale,
+    )
+    return history, counts
+
+
+def _controls(task: Task, unchanged: I64) -> I64:
+    """The shard's share of an even sample of the unchanged nodes."""
+    shape = layout(task.spec)
+    return unchanged[:: len(unchanged) * shape.shards // (_CONTROLS_PER_PARTITION * shape.partitions) + 1]
 
 
 def _find(task: Task, keys: Keys, types: dict[str, bool]) -> _Before:
@@ -126,7 +153,7 @@ def _find(task: Task, keys: Keys, types: dict[str, bool]) -> _Before:
         rows = rows[known]
         found.shards[known], found.rows[known] = number, rows
         found.partitions[known] = entries.partitions[rows]
-        if task.spec.is_brief and task.spec.can_use(shard.degrees, shard.signatures):
+        if task.spec.can_use(shard.degrees, shard.signatures):
             found.base_bias[known], found.degrees[known], found.signatures[known] = (
                 column[rows] for column in _read_state(task.blobs, shard)
             )

@@ -32,8 +32,6 @@ _SURVEYED_RELATIONS = 32
 _CACHED_KEYS = 4096
 """The hash table for so many keys stays in the cache."""
 _MOST_NEW_NODES = 0.1
-_LEAST_LIKENESS = 0.5
-"""A brief night needs the average node to have kept this share of its edges."""
 
 
 class NodeCounts(Frozen):
@@ -139,7 +137,7 @@ def census(task: Task, labels: Labels, counts: NodeCounts) -> Census | Replan:
     """Report the size of the graph, so that the coordinator knows early if tonight's looks wrong.
 
     The layout was chosen before the nodes were counted. If they need more tasks, the run starts again.
-    So it does if too much has changed for a brief night.
+    So it does if too much has changed for an incremental run.
     """
     nodes = dict(zip(labels.types, counts.by_type_code, strict=True))
     counted = task.spec.model_copy(update={"nodes": sum(nodes.values())})
@@ -147,7 +145,7 @@ def census(task: Task, labels: Labels, counts: NodeCounts) -> Census | Replan:
         tasks = f"{needed.shards:,} shard(s) and {needed.partitions:,} partition(s)"
         tasks += f", and a frame in {needed.pieces:,} piece(s)," if needed.pieces > 1 else ""
         return Replan(counted, f"its {counted.nodes:,} nodes need {tasks} to keep to task_memory_gib")
-    if task.spec.is_brief and (reason := _reason_for_a_full_night(task, counts.changes)):
+    if task.spec.is_incremental and (reason := _reason_for_a_full_night(task, counts.changes)):
         return Replan(task.spec.model_copy(update={"continuation": "full"}), reason)
     return Census(
         nodes=nodes,
@@ -165,7 +163,7 @@ def _reason_for_a_full_night(task: Task, changes: Changes) -> str | None:
         return f"last night's run had {last.partition_count:,} partition(s)"
     if changes.new > _MOST_NEW_NODES * changes.nodes:
         return f"over {_MOST_NEW_NODES:.0%} of its nodes are new"
-    if changes.agreeing_lanes < _LEAST_LIKENESS * signatures.LANES * changes.with_edges:
+    if not changes.are_few:
         return "most of its edges have changed"
     return None
 

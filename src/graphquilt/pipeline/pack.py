@@ -6,17 +6,14 @@ from typing import Annotated, NamedTuple
 import numpy as np
 
 from graphquilt.dataflow import Facts, Outputs, Shuffle, Table, Task, step
-from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Ragged, Width
 from graphquilt.kernels.grouping import distinct, inverse, renumber, take
 from graphquilt.kernels.quantization import Codes8
-from graphquilt.method import handles
+from graphquilt.method import gate, handles
 from graphquilt.method.arcs import count_arcs_in
-from graphquilt.method.gate import FEWEST_HELD_OUT, MOST_HELD_OUT
 from graphquilt.method.landmarks import LINKS, others_of
 from graphquilt.method.negatives import Population
 from graphquilt.pipeline.common import (
-    CoarseVectors,
     Graph,
     Links,
     Nodes,
@@ -34,9 +31,6 @@ from graphquilt.pipeline.wanted import ask, number_rows
 _FEWEST_BOUNDARY_ANCHORS = 2048
 _HALO_PER_NODE = 0.25
 """For each node that it owns, a partition takes so many nodes of the halo, and as many boundary anchors."""
-_ONE_HELD_OUT_IN = 6
-_ENOUGH_LINKS = 4
-"""A held-out anchor with so many informative links is as good as any."""
 
 
 class PackedAnchors(Columns):
@@ -87,8 +81,7 @@ class Packed(Outputs):
     anchors: PackedAnchors
     sample: NodeSample
     last_night: Vectors
-    """Of the partition's own nodes, with zeros for new ones. It is empty unless the run continues another."""
-    last_night_coarse: Table[CoarseVectors]
+    """Of the partition's own nodes, with zeros for changed ones. It is empty on a fresh night."""
     enquiries: Shuffle[Enquiries]
     enquired: Rows
     """The rows of the nodes that were asked about, in the order in which the answers will come."""
@@ -108,8 +101,7 @@ def pack(
     members, own = sent.rows, sent.rows.handles
     nodes, heads = renumber(own, members.head_handles)
     sample = GraphSample.draw(task, offered, sizes)
-    # A continued night sees every neighbour, and so needs no halo.
-    room = 0 if task.spec.continues else int(len(own) * _HALO_PER_NODE)
+    room = int(len(own) * _HALO_PER_NODE)
     overlap = _choose_overlap(nodes, heads, len(own), room, sample.landmarks, links, sizes)
     subgraph, _ = renumber(own, np.concatenate(overlap))
 
@@ -118,7 +110,6 @@ def pack(
 
     returning = slice(len(own) if task.spec.continues else 0)
     last_night = last_codes(task, members.last_shards[returning], members.last_rows[returning])
-    coarse = CoarseVectors(quantization.coarsen_codes(last_night))
     cut_arcs = int(np.count_nonzero(heads >= len(own)))
     enquiries, enquired = _enquire(in_order, sent.bounds)
     return Packed(
@@ -126,7 +117,6 @@ def pack(
         anchors=_pack_anchors(task, subgraph, overlap, frame, links, sizes),
         sample=NodeSample(new_rows[len(nodes) :], sample.represents(sizes)),
         last_night=Vectors(last_night),
-        last_night_coarse=Table.write(task, coarse),
         enquiries=enquiries,
         enquired=enquired,
         size=PartitionSize(
@@ -193,19 +183,18 @@ def _choose_overlap(
     boundary = nodes[_highest(arcs_in, outside & landmark, max(room, _FEWEST_BOUNDARY_ANCHORS))]
     halo = nodes[_highest(arcs_in, outside & ~landmark & (arcs_in > 1), room)]
 
-    # The partition's own landmarks test it best. Most of them are passed over, since the fit needs them too.
+    # The partition's own landmarks test it best, so they come first.
     ranked = np.concatenate([nodes[_highest(arcs_in, ~outside & landmark, owned)], boundary, global_anchors])
-    candidates = ranked[distinct(ranked)[0]][_ONE_HELD_OUT_IN // 2 :: _ONE_HELD_OUT_IN][: 4 * MOST_HELD_OUT]
+    first_mentions, _ = distinct(ranked)
+    candidates = gate.candidates_to_hold_out(ranked[first_mentions])
     their_links = look_up(links, candidates).links
-    # A link to a node that nearly everyone has, such as the centre of a star, cannot place an anchor. Nor can
-    # any other link, if the anchor has no neighbours but those: it then occurs with others only by chance.
-    is_common = handles.degrees(others_of(their_links)) >= sum(size.nodes for size in sizes) / 4
-    common, informative = ((their_links != 0) & flags for flags in (is_common, ~is_common))
-    merit = informative.sum(axis=1).clip(max=_ENOUGH_LINKS) * (
-        common.sum(axis=1) < handles.degrees(candidates)
-    )
-    chosen = _highest(merit, merit > 0, MOST_HELD_OUT if np.count_nonzero(merit) >= FEWEST_HELD_OUT else 0)
-    held_out, context = candidates[chosen], others_of(their_links[chosen][their_links[chosen] != 0])
+    is_link = their_links != 0
+    is_common = gate.is_common(others_of(their_links), sum(size.nodes for size in sizes))
+    # If an anchor has no neighbours but common ones, it occurs with other landmarks only by chance.
+    has_other_neighbours = (is_link & is_common).sum(axis=1) < handles.degrees(candidates)
+    chosen = gate.choose_held_out((is_link & ~is_common).sum(axis=1) * has_other_neighbours)
+    held_out = candidates[chosen]
+    context = others_of(their_links[chosen][is_link[chosen]])
     return _Overlap(global_anchors[~np.isin(global_anchors, held_out)], boundary, halo, held_out, context)
 
 

@@ -10,7 +10,7 @@ from typing import Final, Literal, NamedTuple, TypeAlias
 
 from graphquilt.dataflow.planning import Per
 
-Night: TypeAlias = Literal["fresh", "continued"]
+Night: TypeAlias = Literal["full", "incremental"]
 
 EDGES_PER_NODE: Final = 19
 """The shape of the reference graph."""
@@ -57,7 +57,7 @@ TASK_BYTES_PER_EDGE: Final[dict[Per, int]] = {"split": 135, "shard": 105, "parti
 INPUT_BYTES: Final = 5.0
 KEPT_BYTES: Final = 11.6
 """A published run, with its saved partitions."""
-PEAK_BYTES: Final[dict[Night, float]] = {"fresh": 31.0, "continued": 18.0}
+PEAK_BYTES: Final[dict[Night, float]] = {"full": 31.0, "incremental": 18.0}
 """The most that tonight's run holds at once."""
 
 # The export, from `python -m benchmarks export`, writing integer ids to S3.
@@ -95,7 +95,7 @@ _EVERY_NIGHT: Final = {
 }
 
 RATES: Final[dict[Night, dict[str, Rate]]] = {
-    "fresh": {
+    "full": {
         **_EVERY_NIGHT,
         "route": Rate(132, 14.4, 3.7),
         "collect": Rate(188, 15.1, 14.4),
@@ -125,7 +125,7 @@ RATES: Final[dict[Night, dict[str, Rate]]] = {
         "last_stitch": Rate(387, 7.4, 44.0),
         "publish": Rate(58, 8.8, 7.4),
     },
-    "continued": {
+    "incremental": {
         **_EVERY_NIGHT,
         "route": Rate(71, 3.8, 3.7),
         "carry_over": Rate(20, 4.0, 0),
@@ -136,6 +136,6 @@ RATES: Final[dict[Night, dict[str, Rate]]] = {
         "publish": Rate(50, 8.8, 1.6),
     },
 }
-"""By the name of the step's function. On the continued night of the reference, a fifth of the arcs were
+"""By the name of the step's function. In the incremental run of the reference, a fifth of the arcs were
 trained.
 """

@@ -1,6 +1,6 @@
-"""The cut of a brief night: last night's partitions stay, and only the stale nodes may move.
+"""The cut of an incremental run: last night's partitions stay, and only the changed nodes may move.
 
-Only the stale nodes' arcs have left their splits. Each such node bids once for the partitions that its
+Only the stale nodes' arcs have left their splits. Each changed node bids once for the partitions that its
 neighbours were in. The other nodes count towards their partitions' loads, so the prices keep the whole even.
 """
 
@@ -10,15 +10,14 @@ import numpy as np
 
 from graphquilt.dataflow import Facts, Outputs, Replan, Shuffle, Table, Task, step
 from graphquilt.kernels import quantization
-from graphquilt.kernels.columns import I32, I64, Columns, Mask, Ragged, Weights, Width
-from graphquilt.kernels.grouping import group, renumber
-from graphquilt.kernels.quantization import Codes8
+from graphquilt.kernels.columns import I32, I64, Columns, Mask, Width
+from graphquilt.kernels.grouping import renumber
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import handles, partitioning
 from graphquilt.method.arcs import MOST_ARCS, Arcs, neighbourhoods
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Adjacency, CoarseVectors, Nodes, Owners, ShardSize, look_up
-from graphquilt.pipeline.cut import Bids, Prices, is_hub, sample_bids
+from graphquilt.pipeline.cut import Bids, Members, Prices, is_hub, sample_bids, send_members
 from graphquilt.pipeline.graph_sample import offer
 from graphquilt.pipeline.history import NEW, History, last_codes
 from graphquilt.pipeline.layout import layout
@@ -99,7 +98,7 @@ def bid_for_stale(
     labels[is_hub(task, nodes) | is_new] = partitioning.NOWHERE
     seed = derive(task.spec.settings.seed, "stale nodes", task.index)
     bids = partitioning.bid(arcs, labels, np.zeros(arcs.nodes, np.bool_), shape.partitions, seed)
-    bids[~history.stale] = partitioning.firm_bids(history.partitions[~history.stale])
+    bids[~history.changed] = partitioning.firm_bids(history.partitions[~history.changed])
 
     among = _among(arcs, nodes, is_new)
     draws = np.where(is_new, hashes(task.spec.settings.seed, nodes) >> 32, 0).astype(np.int32)
@@ -140,18 +139,6 @@ def _highest_nearby(arcs: Arcs, values: I32) -> I32:
     return highest
 
 
-class StaleMembers(Columns):
-    """Stale nodes on their way to their partition, with their arcs."""
-
-    handles: I64
-    last_night: Codes8
-    """Zeros for a new node."""
-    changed: Mask
-    lengths: I64
-    head_handles: Ragged[I64]
-    weights: Ragged[Weights]
-
-
 class Load(Columns):
     """What a partition owns of one shard, whether it is stale or not."""
 
@@ -160,7 +147,7 @@ class Load(Columns):
 
 
 class StaleAssigned(Outputs):
-    members: Shuffle[StaleMembers]
+    members: Shuffle[Members]
     loads: Shuffle[Load]
     owners: Owners
 
@@ -176,31 +163,19 @@ def assign_stale(
     degrees: Degrees,
     history: History,
 ) -> StaleAssigned:
-    """Send each of the shard's stale nodes, with its arcs and last night's vector, to its best bid."""
+    """Send each of the shard's stale nodes, with its arcs, to its best bid."""
     partitions = layout(task.spec).partitions
     owners = partitioning.choose(offers.bids, prices.by_partition)
     _keep_new_groups_together(owners, nodes.handles, adjacency.arcs, offers.is_new, draws, partitions)
-    rows, bounds = in_order_of_owner(owners, history, partitions)
-    arcs = adjacency.arcs.of_nodes(rows)
-    members = StaleMembers(
-        handles=nodes.handles.take(rows),
-        last_night=last_codes(task, history.shards[rows], history.rows[rows]),
-        changed=history.changed[rows],
-        lengths=arcs.counts(),
-        head_handles=nodes.handles.take(arcs.heads),
-        weights=arcs.weights,
+    load = Load(
+        nodes=np.bincount(owners, minlength=partitions),
+        arcs=np.bincount(owners, _arc_counts(degrees), partitions).astype(np.int64),
     )
-    load = (np.bincount(owners, each, partitions).astype(np.int64) for each in (None, _arc_counts(degrees)))
     return StaleAssigned(
-        Shuffle(members, bounds), Shuffle(Load(*load), np.arange(partitions + 1)), Owners(owners)
+        members=send_members(task, nodes.handles, adjacency.arcs, history, owners),
+        loads=Shuffle(load, np.arange(partitions + 1)),
+        owners=Owners(owners),
     )
-
-
-def in_order_of_owner(owners: I32, history: History, partitions: int) -> tuple[I32, I64]:
-    """The ranks of the stale nodes in the order in which they travel, and the bounds of each partition's."""
-    stale = np.flatnonzero(history.stale).astype(np.int32)
-    order, bounds = group(owners.take(stale), partitions)
-    return stale.take(order), bounds
 
 
 def _keep_new_groups_together(

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from typing import Final, TypeVar
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.dataflow.tasks import RunSpec
+from graphquilt.dataflow.tasks import Continuation, RunSpec
 from graphquilt.errors import BlobLostError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home.config import Config
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
@@ -52,12 +52,15 @@ class Request:
     overrides: Mapping[str, object] = field(default_factory=dict)
     """The settings that were given as flags."""
     fresh: bool = False
+    incremental: bool = False
     promote: bool = True
     deadline: float | None = None
 
     def __post_init__(self) -> None:
         if not _RUN_ID.fullmatch(self.run_id):
             raise UsageError(f"a run ID must match {_RUN_ID.pattern}, and {self.run_id!r} does not")
+        if self.fresh and self.incremental:
+            raise UsageError("a run cannot be both fresh and incremental")
 
 
 class _SnapshotLostError(Exception):
@@ -158,7 +161,8 @@ class Submitter:
         snapshot = self._with_retries(lambda: self._snapshot_unless_cancelled(request, space))
         cost = Cost(started=started, seconds=time.monotonic() - began, cpu_seconds=time.process_time() - cpu)
         crash_point("before-submission")
-        spec = RunSpec(snapshot=snapshot, settings=settings)
+        continuation: Continuation = "incremental" if request.incremental else "full"
+        spec = RunSpec(snapshot=snapshot, settings=settings, continuation=continuation)
         while not (stored := self._with_retries(lambda: self._ledger.stored(request.run_id))):
             self._with_retries(lambda: self._try_to_queue(request, order, space, hold, spec, cost))
         crash_point("after-submission")
@@ -259,5 +263,7 @@ def _check_settings(request: Request, record: RunRecord) -> None:
     for name, value in request.overrides.items():
         if value not in (recorded[name], getattr(record.spec.settings, name)):
             raise UsageError(f"run {record.id} has {name} = {recorded[name]}, not {value}: use a new run ID")
+    if record.spec.is_incremental and not request.incremental:
+        raise UsageError(f"run {record.id} is incremental: repeat it as such, or use a new run ID")
     if request.fresh and record.continues:
         raise UsageError(f"run {record.id} continues run {record.continues}, so it cannot be fresh")

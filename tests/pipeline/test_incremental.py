@@ -1,16 +1,19 @@
-"""The usual night trains the nodes that are new, changed or due, and leaves the others as they were."""
+"""An incremental run trains the nodes that are new or changed, and leaves the others as they were."""
 
 import numpy as np
 import pytest
 
 from benchmarks.gate import DAMAGES, first_error
 from benchmarks.inprocess import prepare, run
+from benchmarks.recommending import biases
 from benchmarks.shapes import SHAPES, communities, edge_table, node_table, write_graph
+from graphquilt.dataflow.tasks import RunSpec
+from graphquilt.method import signatures
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import RunSettings
 from tests.pipeline.embedding import by_id, keys_of
 
-NODES, PERIOD = 3000, RunSettings().refresh_nights
+NODES = 3000
 SOURCES, TARGETS = communities(NODES, degree=10)
 
 
@@ -21,13 +24,13 @@ class Nights:
     def embed(self, edges, last=None, more=(), **settings):
         self.count += 1
         graph = write_graph(self.folder / f"graph-{self.count}", edges, *more)
-        settings = {"partitions": 3} | settings
+        settings = {"partitions": 3, "continuation": "incremental"} | settings
         return run(*prepare(graph, self.folder / "blobs", last and last.manifest, **settings))
 
 
 @pytest.fixture(scope="module")
 def nights(tmp_path_factory):
-    return Nights(tmp_path_factory.mktemp("brief"))
+    return Nights(tmp_path_factory.mktemp("incremental"))
 
 
 @pytest.fixture(scope="module")
@@ -40,18 +43,52 @@ def moved(before, after):
     return (by_id(before)[0][:NODES] != by_id(after)[0][:NODES]).any(axis=1)
 
 
-def test_if_nothing_changes_each_node_is_trained_once_in_a_period_and_is_otherwise_untouched(nights, first):
-    last, turns = first, np.zeros(NODES, np.int64)
-    for _ in range(PERIOD):
-        tonight = nights.embed(edge_table(SOURCES, TARGETS), last)
-        assert tonight.spec.is_brief
-        assert sum(tonight.facts("bid_for_stale", "arcs")) < 0.2 * sum(first.facts("pack", "arcs"))
-        last, turns = tonight, turns + moved(last, tonight)
-    assert set(turns.tolist()) == {1}
+def test_if_nothing_changes_every_node_keeps_its_vector_and_its_partition(nights, first):
+    tonight = nights.embed(edge_table(SOURCES, TARGETS), first)
+    assert tonight.spec.is_incremental
+    assert sum(tonight.facts("bid_for_stale", "arcs")) < 0.3 * sum(first.facts("pack", "arcs"))
+    assert tonight.facts("write_manifest", "digest") == first.facts("write_manifest", "digest")
 
 
-def test_with_a_period_of_one_night_every_node_is_trained(nights, first):
-    assert moved(first, nights.embed(edge_table(SOURCES, TARGETS), first, refresh_nights=1)).all()
+def test_by_default_every_node_is_trained(first):
+    spec = RunSpec(snapshot=first.spec.snapshot, settings=first.spec.settings, previous=first.manifest)
+    assert moved(first, run(spec, first.blobs)).all()
+
+
+def test_a_hub_that_replaces_its_edges_is_noticed():
+    """The least of a million hashes of 15 bits was nearly always zero."""
+    fans = 1_000_000
+    ends = np.stack([np.zeros(fans, np.int32), np.ones(fans, np.int32)])
+    relations, weights = np.zeros(fans, np.int32), np.ones(fans, np.float32)
+    signed = [
+        signatures.sign(
+            ends,
+            np.stack([np.arange(fans) + first, np.zeros(fans, np.int64)]),
+            np.int64([1]),
+            relations,
+            weights,
+            2,
+        )
+        for first in range(0, 10 * fans, fans)
+    ]
+    assert signatures.agreeing_lanes(np.vstack(signed[1:]), np.vstack(signed[:-1])).max() <= 1
+
+
+@pytest.mark.parametrize("continuation", ["full", "incremental"])
+@pytest.mark.parametrize("later_edges", [0, 1])
+def test_a_node_that_loses_its_edges_keeps_no_trace_of_them(nights, first, continuation, later_edges):
+    """A quarter of them are landmarks, whose vectors are in the frame too. Some have a new edge at once."""
+    erased = np.arange(0, NODES // 2, 25)
+    kept = ~np.isin(SOURCES, erased) & ~np.isin(TARGETS, erased)
+    again = erased.repeat(later_edges)
+    edges = edge_table(np.append(SOURCES[kept], again), np.append(TARGETS[kept], again + NODES // 2))
+    tonight = nights.embed(edges, first, [node_table(erased)], continuation=continuation)
+    assert tonight.spec.continuation == continuation
+    before, after = by_id(first)[0][erased], by_id(tonight)[0][erased]
+    assert abs((before * after).sum(axis=1).mean()) < 0.05
+    if not later_edges:
+        published = tonight.published()
+        assert not biases(tonight.blobs, published)[np.isin(published.keys.words, erased)].any()
 
 
 def test_the_order_of_the_input_is_not_a_change(nights, first):
@@ -67,7 +104,7 @@ def test_nodes_that_swap_their_edges_swap_their_places_at_once(nights, first):
     names[ones], names[others] = others, ones
     tonight = nights.embed(edge_table(names[SOURCES], names[TARGETS]), first)
     before, after = by_id(first)[0], by_id(tonight)[0]
-    assert tonight.spec.is_brief
+    assert tonight.spec.is_incremental
     assert ((after[ones] * before[others]).sum(axis=1) > 0.8).all()
 
 
@@ -84,15 +121,8 @@ def test_another_weighting_of_the_edges_makes_the_night_a_full_one(nights, first
 def test_nodes_without_edges_do_not_make_another_graph_pass_for_last_nights(nights):
     listed, names = [node_table(np.arange(3 * NODES))], np.random.default_rng(0).permutation(NODES)
     last = nights.embed(edge_table(SOURCES, TARGETS), more=listed)
-    assert nights.embed(edge_table(SOURCES, TARGETS), last, listed).spec.is_brief
+    assert nights.embed(edge_table(SOURCES, TARGETS), last, listed).spec.is_incremental
     assert not nights.embed(edge_table(names[SOURCES], names[TARGETS]), last, listed).spec.continues
-
-
-def test_a_new_node_is_trained_on_its_second_night_too(nights, first):
-    sources, targets = np.append(SOURCES, np.arange(NODES, NODES + 40)), np.append(TARGETS, np.arange(40))
-    second = nights.embed(edge_table(sources, targets), first)
-    third = nights.embed(edge_table(sources, targets), second)
-    assert (by_id(second)[0][NODES:] != by_id(third)[0][NODES:]).any(axis=1).all()
 
 
 def test_a_whole_new_region_makes_the_night_a_full_one(nights, first):
@@ -109,7 +139,7 @@ def test_string_ids_keep_their_vectors_though_a_new_type_changes_the_codes_and_t
     before, after = (
         dict(zip(keys_of(p), p.vectors, strict=True)) for p in (last.published(), tonight.published())
     )
-    assert tonight.spec.is_brief
+    assert tonight.spec.is_incremental
     assert layout(tonight.spec).shards > layout(last.spec).shards > 1
     assert np.mean([np.array_equal(vector, after[key]) for key, vector in before.items()]) > 0.8
 
@@ -118,7 +148,7 @@ def test_three_nodes_can_be_continued_with_most_shards_and_partitions_empty(nigh
     last = None
     for _ in range(3):
         last = nights.embed(edge_table([0, 1], [1, 2]), last, partitions=5, task_memory_gib=1e-6)
-        assert (last.spec.continuation, len(last.published().keys)) == ("brief", 3)
+        assert (last.spec.continuation, len(last.published().keys)) == ("incremental", 3)
 
 
 def test_a_partition_of_a_few_hundred_nodes_still_holds_out_anchors_for_the_gate(nights):
@@ -131,8 +161,9 @@ def test_a_partition_of_a_few_hundred_nodes_still_holds_out_anchors_for_the_gate
 
 
 @pytest.mark.parametrize("shape", SHAPES)
-def test_no_awkward_shape_is_refused_on_a_continued_night(tmp_path, shape):
+@pytest.mark.parametrize("continuation", ["full", "incremental"])
+def test_no_awkward_shape_is_refused_on_a_continued_night(tmp_path, shape, continuation):
     nights, edges = Nights(tmp_path), edge_table(*SHAPES[shape](2000))
-    tonight = nights.embed(edges, nights.embed(edges))
-    assert tonight.spec.is_brief
+    tonight = nights.embed(edges, nights.embed(edges), continuation=continuation)
+    assert tonight.spec.continuation == continuation
     assert tonight.refusal is None
