@@ -2,33 +2,33 @@
 
     python -m benchmarks export --home DIR --to FOLDER_OR_URL [--shards N]
 
-One thread drafts the first shards of the current run, as a worker's task would, and then discards the drafts.
+One thread writes the first shards of the current run, as a worker's tasks would, and leaves the files there.
 """
 
 import resource
 import time
+from collections.abc import Sequence
 
 import graphquilt
 from benchmarks.common import make_parser, print_table
-from graphquilt.export import parquet, staging
+from graphquilt.export import places, tasks
 from graphquilt.export.options import ExportOptions, Precision, place_named
-from graphquilt.export.places import open_place
 from graphquilt.reading.run import Run
 
 
 def measure(run: Run, to: str, precision: Precision, shards: int) -> dict[str, object]:
-    selection = parquet.Selection.of(run.manifest, ExportOptions(place=to, precision=precision))
-    (place := open_place(to)).create()
-    staging.begin(place)
-    try:
-        parquet.write_shard(run.blobs, place, selection, 0, run.manifest.shards[0])  # This warms up.
-        place.drafts.clear()
-        cpu, some = time.process_time(), enumerate(run.manifest.shards[:shards])
-        nodes = sum(parquet.write_shard(run.blobs, place, selection, *shard) for shard in some)
-        cpu = time.process_time() - cpu
-    finally:
-        place.withdraw()
-    size = sum(draft.size for draft in place.drafts)
+    options = ExportOptions(place=place_named(f"{to}/{precision}", run.id), precision=precision)
+    places.prepare(options, run.id)
+    contents = run.manifest.model_copy(update={"shards": run.manifest.shards[:shards]})
+    nodes = sum(shard.vectors.count for shard in contents.shards)
+    next(run.scan())  # This loads the kernels.
+
+    def in_turn(some: Sequence[tasks.ExportTask]) -> list[tasks.Written]:
+        return [tasks.perform(run.blobs, task) for task in some]
+
+    began = time.process_time()
+    size = tasks.write_export(contents, options, in_turn, run_id=run.id, digest=run.digest).bytes
+    cpu = time.process_time() - began
     return {
         "precision": precision,
         "bytes a node": round(size / nodes),
@@ -41,7 +41,7 @@ def measure(run: Run, to: str, precision: Precision, shards: int) -> dict[str, o
 def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("--home", required=True)
-    parser.add_argument("--to", required=True, type=place_named, help="an empty folder or S3 prefix")
+    parser.add_argument("--to", required=True, help="an empty folder or S3 prefix")
     parser.add_argument("--shards", type=int, default=2)
     options = parser.parse_args()
     with graphquilt.open(options.home) as run:

@@ -12,7 +12,7 @@ from graphquilt.export.options import ExportOptions
 from graphquilt.home import Home
 from graphquilt.progress import say, showing_progress
 from graphquilt.runs.exporting.client import ExportClient
-from graphquilt.runs.exporting.records import ExportRecord
+from graphquilt.runs.exporting.records import ExportStatus
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.maintenance.retention import fail_abandoned
 from graphquilt.runs.pipeline_loader import load_pipeline
@@ -32,7 +32,7 @@ _HOW_TO_CANCEL: Final = "\nTo end it: graphquilt cancel {run_id} --home {home}"
 class Outcome(NamedTuple):
     record: RunRecord
     current: RunRecord | None
-    wait_for_export: Callable[[], ExportRecord | None]
+    wait_for_export: Callable[[], ExportStatus | None]
 
 
 @contextmanager

@@ -12,11 +12,10 @@ from typer.testing import CliRunner
 import graphquilt
 from graphquilt import UnavailableError, UsageError
 from graphquilt.cli import app
-from graphquilt.export import bucket
+from graphquilt.export import places
 from graphquilt.export.places import open_place
-from graphquilt.inputs import objects as s3
 from graphquilt.pipeline import scan
-from tests.export.looking import contents, download, uploads_under
+from tests.export.looking import contents, download, exported_run
 from tests.published_runs import bias_of, degree_of, publish, random_nodes
 
 NODES = random_nodes(product=[*range(600), -(2**63), 2**63 - 1], seller=[17])
@@ -80,7 +79,7 @@ def test_the_columns_are_the_documented_ones(opened, out):
             "degree": degree_of(602),
         }
     ]
-    assert [name[:4] for name in sorted(contents(out))] == ["_EXP", "_SUC", "int-"]
+    assert {name[:4] for name in contents(out)} == {"_EXP", "_SUC", "int-"}
 
 
 @pytest.mark.parametrize("reader", ["pyarrow", "polars", "duckdb"])
@@ -116,11 +115,12 @@ def test_any_type_name_stays_inside_the_export_and_comes_back(opened, out, reade
         "_SUCCESS",
     ]
     nodes = random_nodes(**{name: [1] for name in names})
-    (run := opened(nodes)).export(out, format="npy")
-    assert len(list(out.glob("[!._]*/ids.npy"))) == len(names)
-    run.export(out)
+    (run := opened(nodes)).export(out / "arrays", format="npy")
+    assert len(list(out.glob("arrays/[!._]*/ids.npy"))) == len(names)
+    run.export(out / "table")
     assert list(out.parent.iterdir()) == [out]
-    assert_holds(READERS[reader](out), nodes)
+    assert sorted(out.iterdir()) == [out / "arrays", out / "table"]
+    assert_holds(READERS[reader](out / "table"), nodes)
 
 
 def test_each_type_keeps_its_kind_of_id_and_the_whole_folder_still_reads(opened, out):
@@ -159,9 +159,10 @@ def read_biases(out, format):
 
 
 @pytest.mark.parametrize("format", ["parquet", "npy", "word2vec"])
-def test_every_format_carries_the_bias_and_the_degree(opened, tmp_path, out, format):
+def test_every_format_carries_the_bias_and_the_degree(opened, tmp_path, format):
     opened(random_nodes(product=[*range(600)]))
     for relation in ("bought", None, "viewed"):
+        out = tmp_path / f"for-{relation}"
         options = [
             f"--home={tmp_path}/home",
             f"--format={format}",
@@ -173,70 +174,84 @@ def test_every_format_carries_the_bias_and_the_degree(opened, tmp_path, out, for
         np.testing.assert_allclose(biases, bias_of(ids, relation), atol=1e-6)
 
 
-def test_an_unknown_relation_leaves_the_older_export_alone(opened, out):
-    (run := opened(NODES)).export(out)
-    before = contents(out)
+def test_an_unknown_relation_is_refused_before_the_place_is_made(opened, out):
     with pytest.raises(UsageError, match="no edges of the relation 'sold'"):
-        run.export(out, relation="sold")
+        opened(NODES).export(out, relation="sold")
+    assert not out.exists()
+
+
+def test_the_id_of_the_run_can_be_part_of_the_place(opened, place):
+    opened(NODES).export(place + "/{run}")
+    opened(NODES).export(place + "/{run}")
+    assert [exported_run(f"{place}/night-{n}") for n in range(2)] == ["night-0", "night-1"]
+
+
+def test_an_export_replaces_no_other(opened, place):
+    old = opened(NODES)
+    old.export(place)
+    before = contents(place)
+    with pytest.raises(UsageError, match="holds the export of run night-0"):
+        opened(NODES).export(place)
+    for options in {"format": "npy"}, {"precision": "float16"}, {"types": ["seller"]}, {"relation": "bought"}:
+        with pytest.raises(UsageError, match=f"holds an export of run night-0 with {min(options)}="):
+            old.export(place, **options)
+    assert contents(place) == before
+
+
+def test_a_run_of_another_home_with_the_same_id_is_refused(opened, out, tmp_path):
+    opened(NODES).export(out)
+    before = contents(out)
+    publish(tmp_path / "other", TEXT, "night-0")
+    with graphquilt.open(tmp_path / "other") as namesake, pytest.raises(UsageError, match="with digest="):
+        namesake.export(out)
     assert contents(out) == before
 
 
-@pytest.mark.parametrize("format", ["parquet", "npy"])
-def test_a_new_export_leaves_nothing_of_the_older(opened, out, format):
-    opened(NODES).export(out, format=format)
-    newer = random_nodes(1, shopper=[5])
-    opened(newer).export(out)
-    assert_holds(pq.read_table(out).to_pylist(), newer)
-    assert len(list(out.iterdir())) == 3
-
-
-def test_a_failed_export_leaves_the_older_one_whole(opened, place, monkeypatch):
-    opened(TEXT).export(place)
-    before, batches, run = contents(place), scan.batches, opened(NODES)
+def test_a_failed_export_leaves_only_whole_files_and_is_finished_by_repeating_it(
+    opened, place, out, monkeypatch
+):
+    run = opened(NODES)
+    batches = scan.batches
 
     def failing(blobs, shard, *others):
         yield from batches(blobs, shard, *others)
         if shard == run.manifest.shards[3]:
             raise UnavailableError("storage is down")
 
-    monkeypatch.setattr(scan, "batches", failing)
-    with pytest.raises(UnavailableError):
-        run.export(place)
-    assert contents(place) == before
-    assert not uploads_under(place)
-
-
-@pytest.mark.parametrize("name", ["notes.txt", "mine.parquet", "product/mine.parquet", "_EXPORT"])
-def test_a_place_with_other_files_is_refused_and_left_alone(opened, out, name):
-    run = opened(NODES)
     run.export(out)
-    (out / name).parent.mkdir(exist_ok=True)
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="storage is down"):
+        patch.setattr(scan, "batches", failing)
+        run.export(place)
+    assert "_SUCCESS" not in contents(place)
+    assert contents(place).items() < contents(out).items()
+    for _ in range(2):
+        assert run.export(place) == 603
+        assert contents(place) == contents(out)
+
+
+@pytest.mark.parametrize("was_exported", [False, True])
+@pytest.mark.parametrize("name", ["notes.txt", ".notes", "mine.parquet", "product/mine.parquet", "_EXPORT"])
+def test_a_place_with_other_files_is_refused_and_left_alone(opened, out, name, was_exported):
+    run = opened(NODES)
+    if was_exported:
+        run.export(out)
+    (out / name).parent.mkdir(parents=True, exist_ok=True)
     (out / name).write_text("mine")
     before = contents(out)
-    with pytest.raises(UsageError, match="which no export wrote"):
+    with pytest.raises(UsageError, match=f"holds (an )?{name}"):
         run.export(out)
     assert contents(out) == before
 
 
-def test_an_export_to_s3_replaces_the_older_and_spares_its_neighbours(opened, out, s3_url, monkeypatch):
-    monkeypatch.setattr(bucket, "PART_BYTES", 5 << 20)
+def test_an_export_to_s3_is_sent_in_parts_and_spares_its_neighbours(opened, out, s3_url, monkeypatch):
+    monkeypatch.setattr(places, "_PART_BYTES", 5 << 20)
     opened(TEXT).export(f"{s3_url}/vectors-old")
-    opened(TEXT).export(f"{s3_url}/vectors")
     newer = random_nodes(1, **{"product": [*range(60_000)], "../a b%": [7]})
     opened(newer).export(f"{s3_url}/vectors/")
     download(s3_url, out)
     assert_holds(pq.read_table(out / "vectors").to_pylist(), newer)
     assert (out / "vectors/_SUCCESS").exists()
     assert len(pq.read_table(out / "vectors-old")) == 5
-
-
-def test_an_export_to_s3_spares_the_uploads_of_others(opened, s3_url):
-    names = ["backup.tar", "mine.parquet", "nested/_EXPORT", "nested/int-00000-0123456789ab.parquet"]
-    for name in names:
-        open_place(s3_url)._request("create_multipart_upload", name)
-    before = uploads_under(s3_url)
-    opened(NODES).export(s3_url)
-    assert before and uploads_under(s3_url) == before
 
 
 @pytest.mark.parametrize("format", ["npy", "word2vec"])
@@ -248,17 +263,19 @@ def test_the_small_formats_have_the_same_files_on_s3(opened, s3_url, out, format
 
 
 def test_a_prefix_with_other_objects_is_refused(opened, s3_url):
-    (other := open_place(s3_url)).touch("notes")
-    other._request("create_multipart_upload", "more notes")
+    open_place(s3_url).write_if_absent("notes", b"")
     with pytest.raises(UsageError, match="holds notes, which no export wrote"):
         opened(NODES).export(s3_url)
-    assert len(s3.list_under(s3_url)) == len(uploads_under(s3_url)) == 1
+    assert contents(s3_url) == {"notes": b""}
 
 
 @pytest.mark.parametrize(
     ("url", "message"),
     [
-        ("gs://bucket/out", "taken for a URL"),
+        ("ftp://bucket/out", "taken for a URL"),
+        ("s3:///", "names no bucket"),
+        ("s3://", "names no bucket"),
+        ("s3:///out", "names no bucket"),
         ("s3:/bucket/out", "taken for a URL"),
         ("s3://key:secret@bucket/out", "takes no credentials"),
         ("", "not a usable name"),
@@ -273,6 +290,6 @@ def test_other_urls_are_refused(opened, tmp_path, monkeypatch, url, message):
 
 def test_wrong_credentials_are_refused_and_not_quoted(opened, s3_url, monkeypatch):
     monkeypatch.setenv("AWS_ACCESS_KEY_ID", "hush")
-    with pytest.raises(UsageError, match="check the URL and the AWS_") as refusal:
+    with pytest.raises(UsageError, match="check the URL, and the credentials") as refusal:
         opened(NODES).export(s3_url)
     assert "hush" not in str(refusal.value)

@@ -1,70 +1,65 @@
-"""The leader's side of an export, with workers that are threads of this process."""
+"""The leader's and the client's sides of an export, with a fleet that is a function in this process."""
 
-import asyncio
-import json
 import threading
-from collections import Counter
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 
 import pytest
 
 import graphquilt
-from graphquilt.errors import GraphquiltError
-from graphquilt.export import tasks
+from graphquilt.errors import UnavailableError, UsageError
+from graphquilt.export import places, tasks
 from graphquilt.export.options import ExportOptions
+from graphquilt.export.places import OutOfReachError
 from graphquilt.home import Home
-from graphquilt.runs import receipt_batches
-from graphquilt.runs.exporting import client, crew
+from graphquilt.runs.exporting import client
 from graphquilt.runs.exporting.client import ExportClient
-from graphquilt.runs.exporting.exporter import Exporter
-from graphquilt.runs.exporting.records import EXPORT_REQUEST, Exports
+from graphquilt.runs.exporting.exporter import end_due
+from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.maintenance import retention
-from graphquilt.runs.records import CONTENTS_STEP, Receipt, TaskId
-from tests.export.looking import contents, exported_run, uploads_under
-from tests.local_cluster import eventually
+from tests.export.looking import contents, exported_run
 from tests.published_runs import publish, random_nodes
 
-SHARDS = 6
+SHARDS = 3
+TASKS = 1 + (2 * SHARDS + 1) + 1
+"""The claim, two files for each shard and one for the schema, and the mark."""
+
+
+class LeaderDied(BaseException):
+    pass
 
 
 class Fleet:
-    """`fault` is called with a worker and a task's name, and may return a reply in its place or block."""
+    """`before` is called with each task. It may raise an error, and returns the task to perform."""
 
     def __init__(self, home, ledger, blobs):
-        self.home, self.ledger, self.blobs = home, ledger, blobs
-        self.workers, self.fault, self.done, self.said = {"a": 1, "b": 1}, lambda *_: None, Counter(), []
+        self.home = home
+        self.ledger = ledger
+        self.blobs = blobs
+        self.before = lambda task: task
+        self.said = []
         self.client = ExportClient(ledger, blobs, self.said.append, has_fleet=True)
         self.exports = Exports(ledger)
 
-    def slots(self):
-        return self.workers
+    def perform_all(self, some):
+        return [tasks.perform(self.blobs, self.before(task)) for task in some]
 
-    async def call(self, worker, request):
-        request = request.removeprefix(EXPORT_REQUEST)
-        action = json.loads(request)["action"]
-        name = action if isinstance(action, str) else action.get("step", action.get("number"))
-        if (reply := self.fault(worker, name)) == "hang":
-            await asyncio.Event().wait()
-        if reply in (None, "no answer"):
-            answer = await asyncio.to_thread(tasks.answer, self.blobs, request)
-            self.done[name] += 1
-            return await asyncio.Event().wait() if reply else answer
-        return tasks.Failed(kind=reply, message="it was made to fail").model_dump_json().encode()
+    def elect(self):
+        return self.ledger.catalog.commit(expect={}, put={LEADER: b"leader"})
+
+    def end_due(self, fence=None):
+        end_due(self.ledger, self.blobs, self.perform_all, fence or self.elect())
 
     @contextmanager
     def leading(self):
-        fence = self.ledger.catalog.commit(expect={}, put={LEADER: b"leader"})
+        fence = self.elect()
         stop = threading.Event()
 
-        async def lead():
-            serving = asyncio.create_task(Exporter(self.ledger, self.blobs, self, fence).serve())
-            await asyncio.to_thread(stop.wait)
-            serving.cancel()
-            with suppress(asyncio.CancelledError):
-                await serving
+        def lead():
+            while not stop.wait(0.01):
+                self.end_due(fence)
 
-        (thread := threading.Thread(target=asyncio.run, args=[lead()])).start()
+        (thread := threading.Thread(target=lead)).start()
         try:
             yield
         finally:
@@ -75,171 +70,180 @@ class Fleet:
         nodes = random_nodes(len(self.ledger.runs()), product=[*range(300)], term=["a", "b"])
         return publish(self.home, nodes, run_id, SHARDS, **fields)
 
-    def being_scored(self, run_id, place):
-        """A run that has written its shards, and its export."""
-        run = self.publish(run_id, state="running")
-        result, task = {"blobs": {"result": run.manifest}}, TaskId(CONTENTS_STEP, 0)
-        receipt = Receipt(task=task, result=result, worker="a", cost=run.snapshot_cost)
-        [put] = receipt_batches.commits(run, [receipt])
-        self.ledger.change(self.ledger.find(run_id), expect={}, also_put=put, manifest=None)
-        return run, self.client.request_with(run, ExportOptions(place=place))
+    def request(self, run_id, place, **fields):
+        return self.client.request_with(self.publish(run_id, **fields), ExportOptions(place=str(place)))
 
-    def end(self, run, state):
-        fields = {"state": state, "manifest": run.manifest, "make_current": state == "published"}
-        assert self.ledger.change(self.ledger.find(run.id), expect={}, **fields)
+    def calm_export(self, run_id):
+        with graphquilt.open(self.home, run_id) as run:
+            run.export(self.home.parent / "calm")
+        return contents(self.home.parent / "calm")
 
-    def await_record(self, export, **fields):
-        eventually(lambda: dict(self.exports.latest(export)).items() >= fields.items())
+
+def raising(error):
+    def before(_):
+        raise error
+
+    return before
 
 
 @pytest.fixture
 def fleet(tmp_path):
     home = Home(tmp_path / "home")
+    (tmp_path / "place").mkdir()  # As the client does, before it asks for an export.
     with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
         yield Fleet(home.path, Ledger(catalog), blobs)
 
 
-def test_the_fleet_drafts_during_scoring_and_writes_the_same_files_as_one_machine(fleet, place, tmp_path):
+def test_the_fleet_writes_the_same_files_as_one_machine(fleet, place):
     with fleet.leading():
-        fleet.client.export(fleet.publish("old"), ExportOptions(place=place))
-        before = contents(place)
-        run, export = fleet.being_scored("new", place)
-        fleet.await_record(export, done=SHARDS)
-        assert contents(place).items() >= before.items()
-        fleet.end(run, "published")
-        assert fleet.client.wait(export).vectors == 302
-    assert exported_run(place) == "new"
-    with graphquilt.open(fleet.home) as reader:
-        reader.export(tmp_path / "here")
-    assert contents(place) == contents(tmp_path / "here")
-    assert not fleet.said and not fleet.ledger.catalog.scan("export-receipts/")
+        assert fleet.client.export(fleet.publish("run"), ExportOptions(place=place)) == 302
+    assert contents(place) == fleet.calm_export("run")
+    assert not fleet.said
 
 
-@pytest.mark.parametrize("state", ["refused", "failed", "cancelled", "held"])
-def test_a_run_that_is_not_published_leaves_the_place_as_it_was(fleet, place, state):
-    with fleet.leading():
-        fleet.client.export(fleet.publish("old"), ExportOptions(place=place))
-        before = contents(place)
-        run, export = fleet.being_scored("new", place)
-        fleet.await_record(export, done=SHARDS)
-        fleet.end(run, state)
-        fleet.await_record(export, state="dropped")
-    assert contents(place) == before and not uploads_under(place)
+@pytest.mark.parametrize("state", ["running", "refused", "failed", "cancelled", "held"])
+def test_a_run_that_is_not_published_leaves_the_place_empty(fleet, place, state):
+    export = fleet.request("run", place, state=state)
+    fleet.end_due()
+    assert fleet.client.wait(export).state == ("dropped" if state in ("refused", "cancelled") else "waiting")
+    assert not contents(place)
 
 
-@pytest.mark.parametrize("fault", ["hang", "no answer"])
-@pytest.mark.parametrize("step", ["begin", 3, "clear", "reveal", "mark"])
-def test_the_next_leader_finishes_an_export_with_no_client_and_keeps_its_drafts(fleet, place, step, fault):
-    export = fleet.client.request_with(fleet.publish("run"), ExportOptions(place=place))
-    reached = threading.Event()
-    fleet.fault = lambda _, name: (reached.set() or fault) if name == step else None
-    with fleet.leading():
-        eventually(lambda: reached.is_set() and (fault == "hang" or fleet.done[step]))
-        fleet.await_record(export, done={"begin": 0, 3: SHARDS - 1}.get(step, SHARDS))
-    fleet.fault = lambda *_: None
-    with fleet.leading():
-        fleet.await_record(export, state="complete", vectors=302)
+def test_a_held_run_is_exported_once_it_is_promoted_even_if_that_client_dies(fleet, place):
+    export = fleet.request("run", place, state="held")
+    fleet.end_due()
+    fleet.client.wait(export)
+    fleet.ledger.promote("run")
+    fleet.end_due()
     assert exported_run(place) == "run"
-    assert all(fleet.done[shard] == 1 for shard in range(SHARDS) if shard != step)
 
 
-def test_a_task_that_hangs_is_raced(fleet, place, monkeypatch):
-    monkeypatch.setattr(crew, "RACE_AT_LEAST_SECONDS", 0)
-    hangs = ["hang"]
-    fleet.fault = lambda _, name: hangs.pop() if name == 2 and hangs else None
+@pytest.mark.parametrize("step", range(TASKS))
+def test_the_next_leader_finishes_an_export_with_no_client_and_keeps_its_files(
+    fleet, place, step, monkeypatch
+):
+    export = fleet.request("run", place)
+    kind = type(places.open_place(place))
+    write = kind.write
+    written = []
+    monkeypatch.setattr(kind, "write", lambda *arguments: (written.append(arguments[1]), write(*arguments)))
+    countdown = iter(range(step, -1, -1))
+    fleet.before = lambda task: task if next(countdown) else raising(LeaderDied)(task)
+    with pytest.raises(LeaderDied):
+        fleet.end_due()
+    fleet.before = lambda task: task
+    fleet.end_due()
+    assert fleet.exports.latest(export).state == "complete"
+    assert len(written) == len(set(written))
+    assert contents(place) == fleet.calm_export("run")
+
+
+def test_a_deposed_leader_cannot_end_an_export(fleet, place):
+    export = fleet.request("run", place)
+    deposed = fleet.elect()
+    fleet.elect()
+    fleet.before = raising(UnavailableError("the workers have left"))
+    fleet.end_due(deposed)
+    assert fleet.exports.latest(export).state == "waiting"
+
+
+def test_the_client_writes_what_the_fleet_cannot_reach(fleet, place):
+    fleet.before = raising(OutOfReachError("no such folder"))
     with fleet.leading():
         assert fleet.client.export(fleet.publish("run"), ExportOptions(place=place)) == 302
     assert exported_run(place) == "run"
+    assert "alone, because the fleet cannot write" in fleet.said[0]
 
 
-@pytest.mark.parametrize("blind", [{"a"}, {"a", "b"}])
-def test_only_machines_that_see_the_folder_write_it_and_the_client_is_the_last_resort(fleet, tmp_path, blind):
-    fleet.fault = lambda worker, _: "out of reach" if worker in blind else None
+@pytest.mark.parametrize("has_fleet", [True, False])
+@pytest.mark.parametrize("exists", [True, False])
+def test_the_client_notices_workers_whose_folder_is_not_its_own(fleet, tmp_path, has_fleet, exists):
+    if exists:
+        (tmp_path / "theirs").mkdir()
+    fleet.before = lambda task: task.model_copy(update={"place": f"{tmp_path}/theirs"})
+    export = fleet.request("run", tmp_path / "place")
+    if has_fleet:
+        fleet.end_due()
+    waiting = ExportClient(
+        fleet.ledger, fleet.blobs, print, has_fleet=has_fleet, perform_all=fleet.perform_all
+    )
+    assert waiting.wait(export).state == "complete"
+    assert exported_run(tmp_path / "place") == "run"
+    assert (tmp_path / "theirs").exists() == exists
+
+
+def test_a_worker_writes_no_file_where_it_does_not_see_the_claim(fleet, tmp_path):
+    (tmp_path / "theirs").mkdir()
+    elsewhere = {"place": f"{tmp_path}/theirs"}
+    fleet.before = lambda task: task if task.action == "claim" else task.model_copy(update=elsewhere)
+    export = fleet.request("run", tmp_path / "place")
+    fleet.end_due()
+    assert fleet.exports.latest(export).state == "left to the client"
+    assert not contents(tmp_path / "theirs")
+
+
+def test_a_client_with_an_engine_of_its_own_gives_it_the_tasks(fleet, place):
+    given = []
+    fleet.before = lambda task: given.append(task) or task
+    own = ExportClient(fleet.ledger, fleet.blobs, print, has_fleet=False, perform_all=fleet.perform_all)
+    assert own.export(fleet.publish("run"), ExportOptions(place=place)) == 302
+    assert len(given) == TASKS
+
+
+def test_a_client_writes_its_export_if_nobody_takes_it_up(fleet, place, monkeypatch):
+    monkeypatch.setattr(client, "UNATTENDED_SECONDS", 0)
+    assert fleet.client.export(fleet.publish("run"), ExportOptions(place=place)) == 302
+    assert exported_run(place) == "run"
+    assert not fleet.exports.due()
+
+
+def test_a_full_place_fails_only_the_export_which_can_then_be_repeated(fleet, place):
+    fleet.before = raising(UnavailableError("the disk is full"))
     with fleet.leading():
-        assert fleet.client.export(fleet.publish("run"), ExportOptions(place=f"{tmp_path}/out")) == 302
-    assert exported_run(tmp_path / "out") == "run"
-    assert any("alone, because the fleet cannot write" in line for line in fleet.said) == ("b" in blind)
+        assert fleet.client.wait(fleet.request("run", place)).state == "failed"
+        fleet.before = lambda task: task
+        again = fleet.client.request_with(fleet.ledger.current(), None)
+        assert fleet.client.wait(again).state == "complete"
+    assert exported_run(place) == "run"
 
 
-@pytest.mark.parametrize(
-    "action", ["begin", "discard", {"step": "clear", "run_id": "", "digest": "", "drafts": []}]
-)
-@pytest.mark.parametrize("folder", ["", "absent"])
-def test_a_worker_touches_no_folder_that_lacks_the_clients_ticket(tmp_path, action, folder):
-    options = ExportOptions(place=str(tmp_path / folder))
-    task = tasks.ExportTask(options=options, ticket="_REQUEST-1", marker="_WRITING-1", action=action)
-    assert json.loads(tasks.answer(None, task.model_dump_json().encode()))["kind"] == "out of reach"
-    assert not list(tmp_path.iterdir())
+def test_of_two_runs_that_were_given_one_place_the_first_to_be_exported_keeps_it(fleet, place):
+    late = fleet.request("old", place, state="held")
+    fleet.request("new", place)
+    fleet.end_due()
+    fleet.ledger.promote("old")
+    fleet.end_due()
+    with pytest.raises(UsageError, match="holds the export of run new"):
+        client.require_complete(fleet.client.wait(late), "not exported")
+    assert contents(place) == fleet.calm_export("new")
 
 
-def test_a_client_writes_its_export_if_no_worker_comes(fleet, tmp_path, monkeypatch):
-    monkeypatch.setattr(client, "UNATTENDED_SECONDS", 0.5)
-    fleet.workers = {}
-    with fleet.leading():
-        assert fleet.client.export(fleet.publish("run"), ExportOptions(place=f"{tmp_path}/out")) == 302
-    assert exported_run(tmp_path / "out") == "run"
+def test_a_relation_that_the_run_lacks_refuses_its_export_and_leaves_the_place_free(fleet, place):
+    export = fleet.client.request_with(fleet.publish("run"), ExportOptions(place=place, relation="sold"))
+    fleet.end_due()
+    assert fleet.client.wait(export).state == "refused"
+    assert not contents(place)
 
 
-def test_a_full_place_fails_only_the_export_which_can_then_be_repeated(fleet, place, monkeypatch):
-    monkeypatch.setattr(crew, "PATIENCE_SECONDS", 0.5)
-    with fleet.leading():
-        fleet.client.export(fleet.publish("old"), ExportOptions(place=place))
-        fleet.fault = lambda _, name: "unavailable" if name == 4 else None
-        run = fleet.publish("new")
-        assert fleet.client.wait(fleet.client.request_with(run, ExportOptions(place=place))).state == "failed"
-        assert exported_run(place) == "old"
-        fleet.fault = lambda *_: None
-        assert fleet.client.wait(fleet.client.request_with(run, None)).state == "complete"
-    assert exported_run(place) == "new"
+def test_a_file_that_appears_meanwhile_refuses_the_export_and_is_left_alone(fleet, tmp_path):
+    def before(task):
+        if isinstance(task.action, tasks.Mark):
+            (tmp_path / "out/mine").touch()
+        return task
 
-
-def test_an_export_begins_again_if_another_takes_over_its_place(fleet, place):
-    fleet.publish("old")
-    with fleet.leading(), graphquilt.open(fleet.home) as old:
-        run, export = fleet.being_scored("new", place)
-        fleet.await_record(export, done=SHARDS)
-        old.export(place)
-        fleet.end(run, "published")
-        assert fleet.client.wait(export).state == "complete"
-    assert exported_run(place) == "new"
-
-
-def test_a_late_export_of_last_night_does_not_replace_tonights(fleet, tmp_path):
-    options = ExportOptions(place=f"{tmp_path}/out")
-    old, new = (fleet.publish(name) for name in ("old", "new"))
-    with fleet.leading():
-        fleet.client.wait(fleet.client.request_with(new, options))
-        assert (
-            "run new, which has replaced it"
-            in fleet.client.wait(fleet.client.request_with(old, options)).reason
-        )
-    assert exported_run(tmp_path / "out") == "new"
-
-
-def test_a_file_that_appears_meanwhile_fails_the_export_and_is_left_alone(fleet, tmp_path):
-    fleet.fault = lambda _, name: (tmp_path / "out/mine").touch() if name == "clear" else None
-    with fleet.leading(), pytest.raises(GraphquiltError, match="holds mine, which no export wrote"):
+    fleet.before = before
+    with fleet.leading(), pytest.raises(UsageError, match="holds mine, which no export wrote"):
         fleet.client.export(fleet.publish("run"), ExportOptions(place=f"{tmp_path}/out"))
-    assert contents(tmp_path / "out") == {"mine": b""}
+    assert "mine" in contents(tmp_path / "out")
+    assert "_SUCCESS" not in contents(tmp_path / "out")
 
 
 def test_retention_spares_a_run_until_its_export_has_ended(fleet, tmp_path):
-    old = fleet.publish("old")
-    export = fleet.client.request_with(old, ExportOptions(place=f"{tmp_path}/out"))
+    fleet.request("old", tmp_path / "place")
     fleet.publish("new")
-    fence = fleet.ledger.catalog.commit(expect={}, put={LEADER: b"leader"})
+    fence = fleet.elect()
     retention.clean_up(fleet.ledger, fleet.blobs, fence, keep_runs=1)
     assert [run.id for run in fleet.ledger.runs()] == ["old", "new"]
-    fleet.exports.change(export, ["waiting"], state="complete")
+    fleet.end_due(fence)
     retention.clean_up(fleet.ledger, fleet.blobs, fence, keep_runs=1)
     assert [run.id for run in fleet.ledger.runs()] == ["new"] and not fleet.exports.all()
-
-
-@pytest.mark.parametrize("names", [{"ticket": "theirs/file"}, {"marker": "theirs"}])
-def test_a_worker_takes_no_other_file_for_a_ticket_or_a_marker(fleet, tmp_path, names):
-    (theirs := tmp_path / "theirs").mkdir()
-    (theirs / "file").touch()
-    (tmp_path / "_REQUEST-0").touch()
-    task = {"options": {"place": str(tmp_path)}, "ticket": "_REQUEST-0", "marker": None, "action": "discard"}
-    assert "message" in json.loads(tasks.answer(fleet.blobs, json.dumps(task | names).encode()))
-    assert (theirs / "file").exists()

@@ -2,12 +2,12 @@
 
 import json
 import signal
+import socket
 
 import pytest
 
 from graphquilt.home import Home
 from graphquilt.home.setup import create_reader
-from graphquilt.runs.records import CONTENTS_STEP
 from tests.export.looking import contents, exported_run
 from tests.faults.commands import Commands
 from tests.local_cluster import eventually
@@ -30,25 +30,41 @@ def test_embedded_nights(graph, tmp_path):
     assert not (out / "_SUCCESS").exists()
 
     # The next run mends that export, and its own waits for the promotion.
-    commands.do("run", graph, "--run-id", "b", "--export", out, "--precision", "float16", "--no-promote")
+    options = ["--precision", "float16", "--relation", "edge"]
+    commands.do("run", graph, "--run-id", "b", "--export", tmp_path / "{run}", *options, "--no-promote")
     assert exported_run(out) == "a"
-    assert CONTENTS_STEP in [step["name"] for step in commands.ask("status", "--run", "b")["steps"]]
+    assert not contents(tmp_path / "b")
     assert "`promote` will export it" in commands.do("status", "--run", "b")
     assert "exported 400 vectors" in commands.do("promote", "b")
-    commands.do("export", tmp_path / "again", "--precision", "float16")
-    assert contents(out) == contents(tmp_path / "again")
+    commands.do("export", tmp_path / "again", *options)
+    assert contents(tmp_path / "b") == contents(tmp_path / "again")
 
-    commands.do("run", graph, "--run-id", "a", "--export", out)
-    assert exported_run(out) == "b"
+    for run_id in "a", "c":
+        code, _, errors = commands.attempt("run", graph, "--run-id", run_id, "--export", tmp_path / "b")
+        assert code == 2 and "holds the export of run b" in errors
+    assert contents(tmp_path / "b") == contents(tmp_path / "again")
+    assert commands.ask("status")["run_id"] == "b"
     commands.do("run", graph, "--run-id", "a", "--export", tmp_path / "other")
-    assert exported_run(tmp_path / "other") == "a"
+    assert contents(tmp_path / "other") == contents(out)
+
+
+def test_a_place_that_is_down_keeps_no_run_from_being_published(graph, tmp_path, s3_url):
+    commands = Commands(tmp_path / "home")
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        outage = Commands(commands.home, {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{closed.getsockname()[1]}"})
+        code, _, errors = outage.attempt("run", graph, "--run-id", "a", "--export", s3_url)
+    assert code == 1 and "is published, but not exported" in errors
+    assert commands.ask("status")["state"] == "published"
+    commands.do("run", graph, "--run-id", "a")
+    assert exported_run(s3_url) == "a"
 
 
 def test_a_cluster_exports_to_s3_while_a_worker_and_leaders_die(
     idle_cluster, s3_url, graph, tmp_path, monkeypatch
 ):
     cluster, commands = idle_cluster, Commands(idle_cluster.home.path)
-    deaths = {"worker": "before-drafting-export", "coordinator": "after-revealing-export"}
+    deaths = {"worker": "before-writing-export", "coordinator": "before-marking-export"}
     for node in cluster.description.nodes:
         role = node.name.split("-")[0]
         monkeypatch.setenv("GRAPHQUILT_CRASH_AT", deaths.get(role, ""))

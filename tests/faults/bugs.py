@@ -39,6 +39,7 @@ BUGS = {
     "exports-held": Bug("exported_only_once_published", "deliver_nothing"),
     "short-export": Bug("exports_equal_their_runs", "deliver_nothing", settings=recorder.IN_PIECES),
     "export-unawaited": Bug("exports_are_delivered", "deliver_nothing"),
+    "export-replaces": Bug("exports_replace_nothing", "deliver_rivals"),
     "no-relay": Bug("sick_machines_stop_no_run", under_load=(Fault("all workers", "dead-links"),)),
     "no-checksums": Bug("runs_finish_unaided", under_load=(Fault("worker", "rot", "index", 20),)),
 }

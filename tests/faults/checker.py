@@ -244,6 +244,7 @@ PROMISES: tuple[Callable[[History], Findings], ...] = (
     delivery_rules.exported_only_once_published,
     delivery_rules.exports_equal_their_runs,
     delivery_rules.exports_are_delivered,
+    delivery_rules.exports_replace_nothing,
     operator_rules.cancelled_for_good,
     operator_rules.held_until_promoted,
     operator_rules.held_for_a_reason,

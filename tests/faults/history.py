@@ -21,8 +21,10 @@ outage      -                             - (more is down than the promises allo
 start       a line of a worker's record of task starts
 attempt     a line of its record of costs, which is written when an attempt ends by itself
 elected     a line of a coordinator's log
-marked      -                             the run whose export has just been marked complete
-delivery    -                             the run whose complete export is in the place, and as for `export`
+claimed     place                         the run that has just claimed it
+marked      place                         the run whose export has just been marked complete there
+delivery    place                         files; the run whose complete export is there, and as for `export`
+rival       run, place                    exit (of `export`, to a place that another run has or wants)
 
 A call that failed has `error` in what it got.
 """

@@ -36,8 +36,8 @@ NIGHTLY_KINDS = {
 }
 """`wipe` and `rot` empty and corrupt the scratch of a worker that goes on running. Scratch is not synced, so
 a `power-cut` may tear both of its copies."""
-NIGHTLY_STAGES = ("index", "frame", "train", "stitch", "publish", "export", "export", "swap", "swap")
-"""`export` is while a run's export is being drafted, and `swap` is while it replaces the older one."""
+NIGHTLY_STAGES = ("index", "frame", "train", "stitch", "publish", "export", "export", "mark", "mark")
+"""`export` is once an export has claimed its place, and `mark` is between its first file and `_SUCCESS`."""
 # Past the 30 seconds that a standby has, so that the old leader's return cannot hide a late one.
 LEADER_ABSENCE = 40
 
@@ -132,7 +132,7 @@ class Nemesis:
 
     def _await_stage(self, stage: str | None) -> None:
         """A delay of up to half a second spreads the strikes over the stage's tasks and their receipts."""
-        if stage in ("export", "swap"):
+        if stage in ("export", "mark"):
             self._await_export(stage)
             return
         logs = [Path(worker["data_dir"], TASK_STARTS) for worker in self._workers]
@@ -148,10 +148,11 @@ class Nemesis:
         time.sleep(delay / 10 if stage == "publish" else delay)
 
     def _await_export(self, moment: str) -> None:
-        place = self._scratch / PLACE
-        wait(lambda: any(place.glob("_WRITING-*")), 30, pause=0.005)
-        if moment == "swap":
-            wait(lambda: not (place / "_SUCCESS").exists(), 30, pause=0.001)
+        def has_come() -> bool:
+            found = (self._scratch / PLACE).glob("*/_EXPORT" if moment == "export" else "*/*.parquet")
+            return any(not path.with_name("_SUCCESS").exists() for path in found)
+
+        wait(has_come, 30, pause=0.001)
 
     def _strike(self, fault: Fault, victims: list[Json]) -> None:
         if fault.kind == "kill-mid-task":

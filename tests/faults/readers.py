@@ -131,7 +131,7 @@ class Readers:
             self._seen_complete.add(latest)
 
     def _export(self, _: random.Random) -> None:
-        export(self._commands, self._recording, self._scratch / "export", None)
+        export(self._commands, self._recording, self._scratch / f"export-{time.monotonic_ns()}", None)
 
     def _audit(self, chance: random.Random) -> None:
         status(self._commands, self._recording, chance.choice([None, *self._runs[-4:]]))

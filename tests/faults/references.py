@@ -140,7 +140,7 @@ def _choose_probes(nodes: list[Node], chance: random.Random) -> list[Probe]:
 
 
 def _calm_run(calm: Commands, recipe: Recipe, probes: list[Probe]) -> Json:
-    export = calm.home / "export"
+    export = calm.home / f"export-{recipe.name}"
     code, _, errors = calm.attempt(*recipe.arguments(recipe.name))
     if code != (3 if recipe.looks_wrong else 0):
         raise CommandError(f"the calm run of {recipe.name} exited with {code}: {errors}")

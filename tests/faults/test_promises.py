@@ -22,7 +22,7 @@ MISHAPS = (
 NIGHTLY = (
     Fault("leader", "kill-mid-task", "frame", seconds=1),
     Fault("worker", "rot", "index"),
-    Fault("leader", "kill", "swap", seconds=1),
+    Fault("leader", "kill", "mark", seconds=1),
     Fault("worker", "corrupt", "export", seconds=1),
     Fault("all workers", "dead-links"),
 )

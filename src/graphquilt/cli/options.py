@@ -16,3 +16,4 @@ ClusterHomeOption = Annotated[
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 PrecisionOption = Annotated[Precision, typer.Option(help="Of the exported vectors.")]
 RunOption = Annotated[str | None, typer.Option("--run", help="By default, the current run.")]
+RelationOption = Annotated[str | None, typer.Option(help="Export biases and degrees for this relation only.")]

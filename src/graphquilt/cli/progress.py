@@ -54,10 +54,9 @@ def _describe_holdout(holdout: Holdout) -> str:
 def _describe_export(export: ExportStatus) -> str:
     reason = f" ({export.reason})" if export.reason else ""
     line = f"export to {export.options.place}: {export.state}{reason}"
-    if not export.done:
+    if export.state != "complete":
         return line
-    shards = f"{export.done:,} of {export.tasks:,} shards"
-    return f"{line}; {shards}, {export.bytes / 1e6:,.1f} MB in {export.seconds:,.1f} s"
+    return f"{line}; {export.bytes / 1e6:,.1f} MB in {export.seconds:,.1f} s"
 
 
 def print_table(rows: Sequence[Mapping[str, object]]) -> None:

@@ -10,7 +10,7 @@ import typer
 
 from graphquilt.cli import input_options
 from graphquilt.cli.export import announce, checked_options
-from graphquilt.cli.options import HomeOption, JsonOption, PrecisionOption, RunOption
+from graphquilt.cli.options import HomeOption, JsonOption, PrecisionOption, RelationOption, RunOption
 from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError
 
 if TYPE_CHECKING:
@@ -36,9 +36,10 @@ def run(
     no_promote: Annotated[bool, typer.Option("--no-promote", help="Hold it until `promote`.")] = False,
     deadline: Annotated[str | None, typer.Option(help="Fail it after so long, such as 6h or 90m.")] = None,
     export: Annotated[
-        str | None, typer.Option(help="Also write Parquet to this folder or s3:// URL.")
+        str | None, typer.Option(help="Also write Parquet to this new folder or URL. {run} is the run's ID.")
     ] = None,
     precision: PrecisionOption = "float32",
+    relation: RelationOption = None,
     workers: Annotated[int | None, typer.Option(min=1, help="Embedded only; by default one a core.")] = None,
     column: input_options.Columns = None,
     default: input_options.Defaults = None,
@@ -79,7 +80,8 @@ def run(
         promote=not no_promote,
         deadline=place.config.deadline_seconds(deadline),
     )
-    with carried_out(request, place, workers=workers, export=checked_options(export, precision)) as outcome:
+    exporting = checked_options(export, request.run_id, precision=precision, relation=relation)
+    with carried_out(request, place, workers=workers, export=exporting) as outcome:
         _announce(outcome.record, outcome.current, home)
         if exported := outcome.wait_for_export():
             announce(exported, is_published=outcome.record.state == "published")

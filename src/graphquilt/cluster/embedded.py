@@ -20,7 +20,8 @@ from graphquilt.home import Home
 from graphquilt.runs.execution.catalog_writer import DeposedError
 from graphquilt.runs.execution.driver import Driver
 from graphquilt.runs.execution.watchdog import Watchdog
-from graphquilt.runs.exporting.client import ExportClient
+from graphquilt.runs.exporting.exporter import end_due
+from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.maintenance import retention
 from graphquilt.runs.pipeline_loader import load_pipeline
@@ -48,7 +49,7 @@ class Embedded:
 
         Processes that share a home take turns, by the same election that a cluster uses.
         """
-        told, exports = False, ExportClient(self._ledger, self._blobs, say, has_fleet=False)
+        told, exports = False, Exports(self._ledger)
         while self._ledger.run(run.id).state == "running" or exports.due():
             term = election.campaign(
                 self._ledger.catalog,
@@ -68,7 +69,10 @@ class Embedded:
                     retention.make_room(self._ledger, self._blobs)
                     run_to_end(self._drive(run, term, workers))
                 retention.fail_abandoned(self._ledger, own_id=run.id)
-                exports.end_due()
+                if exports.due():
+                    from graphquilt.export.tasks import in_threads  # It loads the compiler, which is slow.
+
+                    end_due(self._ledger, self._blobs, in_threads(self._blobs), term.fence)
                 retention.clean_up(self._ledger, self._blobs, term.fence, self._home.config.keep_runs)
             except* DeposedError:
                 say("this process was paused and lost its turn; it will wait for another")

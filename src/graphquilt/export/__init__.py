@@ -1,12 +1,9 @@
-"""Writing a run's vectors as files, in a folder or in S3.
+"""Writing a run's vectors as files, in a folder or a bucket.
 
-options            what the user asks for
-places, bucket     the two kinds of destination, in which a file is an invisible draft until it is revealed
-staging            the steps that replace one complete export with another
-parquet            the main format, with a file for each shard
-small_formats      NumPy arrays and word2vec text, which one machine writes
-local              all the steps, in this process
-tasks              the same steps, one at a time, on a worker
+options    what the user asks for
+formats    which files an export has, and the bytes of each
+places     folders and buckets, and the claim that gives one to a single export
+tasks      the three steps of an export: claim the place, write the files, and mark it complete
 
 `graphquilt.runs.exporting` decides when an export is written, and by whom.
 """

@@ -6,6 +6,7 @@ from typing import Literal, TypeAlias
 from graphquilt.errors import UsageError
 from graphquilt.paths import local_path
 from graphquilt.settings import Frozen
+from graphquilt.storage.object_stores import is_object_url
 
 Format: TypeAlias = Literal["parquet", "npy", "word2vec"]
 Precision: TypeAlias = Literal["float32", "float16"]
@@ -13,7 +14,7 @@ Precision: TypeAlias = Literal["float32", "float16"]
 
 class ExportOptions(Frozen):
     place: str
-    """An absolute path or an s3:// URL, as `place_named` returns it."""
+    """An absolute path or a URL, as `place_named` returns it."""
     format: Format = "parquet"
     precision: Precision = "float32"
     types: tuple[str, ...] = ()
@@ -22,14 +23,17 @@ class ExportOptions(Frozen):
     """The relation that biases and degrees are for. By default they are for all relations together."""
 
 
-def place_named(given: str | os.PathLike[str]) -> str:
+def place_named(given: str | os.PathLike[str], run_id: str) -> str:
     """The one spelling of a destination, which means the same on every machine that can see it."""
-    text = os.fspath(given)
+    text = os.fspath(given).replace("{run}", run_id)
     if not text or not text.isprintable():
         raise UsageError(f"{text!r} is not a usable name for an export")
-    if not text.startswith("s3://"):
-        return str(local_path(text, "an export goes to a folder or an s3:// URL").expanduser().resolve())
-    if "@" in text.split("/")[2] or "?" in text:
+    if not is_object_url(text):
+        return str(local_path(text, "an export goes to a folder or a bucket").expanduser().resolve())
+    bucket = text.split("/")[2]
+    if ":" in bucket.rpartition("@")[0] or "?" in text:
         # The URL goes into the catalog and the logs, so this message must not quote it either.
-        raise UsageError("an s3:// URL takes no credentials or options: use the AWS_* environment variables")
+        raise UsageError("a URL takes no credentials or options: put them in environment variables")
+    if not bucket:
+        raise UsageError(f"{text} names no bucket")
     return text.rstrip("/")

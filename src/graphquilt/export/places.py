@@ -1,205 +1,114 @@
-"""Where an export goes. A *place* is a folder or an S3 prefix.
+"""Where an export goes. A *place* is a folder or a prefix in a bucket, and takes one export for good.
 
-Every file is first written as a *draft*, which no reader takes for part of the export, and is later
-*revealed* under its name. A writer can do both only while its *marker* is in the place. So removing a marker
-stops its writer for good, whether that is dead, paused or merely slow, and deletes its drafts too.
+The file `_EXPORT` holds the *claim*, which says whose place it is. It is made only if it does not exist and
+is never changed, so of two exports that race for a place exactly one may write there. Every file appears
+whole or not at all, and has the same contents whoever writes it, so any write may be repeated or run late.
 """
 
 import errno
 import os
-import shutil
 import uuid
-from collections.abc import Collection, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager, suppress
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Final, NamedTuple, Protocol
+from typing import Final, Self
 
-import pyarrow as pa
+from obstore import exceptions, open_writer
+from pydantic import ValidationError
 
 from graphquilt.errors import UnavailableError, UsageError
-from graphquilt.storage.durable import sync_folder
+from graphquilt.export.options import ExportOptions, Format, Precision
+from graphquilt.settings import Frozen
+from graphquilt.storage.durable import make_folder, sync_folder
+from graphquilt.storage.object_stores import is_object_url, locate
 
+CLAIM: Final = "_EXPORT"
 SUCCESS: Final = "_SUCCESS"
-MARKER_PREFIX: Final = "_WRITING-"
-_REMOVAL_TRIES: Final = 10
+_PARTIAL: Final = ".graphquilt-partial-"
+"""A file has such a name until it is whole. Spark and PyArrow skip names that begin with a dot."""
 _LASTING_ERRORS: Final = {errno.EACCES, errno.EPERM, errno.EROFS, errno.ENOTDIR, errno.EEXIST, errno.ENOENT}
+_PART_BYTES: Final = 16 << 20
+_REFUSALS: Final = ("401 Unauthorized", "403 Forbidden", "404 Not Found")
 
 
 class OutOfReachError(UsageError):
     """This machine cannot write to the place, and waiting will not help. Another machine may be able to."""
 
 
-class TakenOverError(UsageError):
-    """The writer's marker or one of its drafts is gone."""
+class Claim(Frozen):
+    """What `_EXPORT` holds. Two exports with equal claims have the same files."""
 
-    def __init__(self, place: object) -> None:
-        super().__init__(f"another export took over {place} while this one was being written")
+    run_id: str
+    digest: str
+    format: Format
+    precision: Precision
+    types: tuple[str, ...]
+    relation: str | None
 
-
-class Draft(NamedTuple):
-    name: str
-    size: int
-    handle: str
-    """Tells this draft from others of the same name: a file's name, or the ID of an upload."""
-    parts: tuple[str, ...] = ()
-    """The ETags of an upload's parts."""
-
-
-class Place(Protocol):
-    """One writer's view of a destination. Threads may share it."""
-
-    marker: str
-    drafts: list[Draft]
-    """The drafts that were written through this object."""
-
-    def create(self) -> None:
-        """Make the place if it is not there. Only a client does this, and never the fleet."""
-
-    def sizes(self) -> dict[str, int]:
-        """The size of everything in the place but drafts, by name."""
-
-    def has(self, name: str) -> bool: ...
-
-    def read(self, name: str) -> bytes: ...
-
-    def touch(self, name: str) -> None:
-        """Make an empty file, which needs no marker."""
-
-    def unlink(self, name: str) -> None:
-        """Delete such a file, if it is there."""
-
-    def announce(self) -> None:
-        """Make our marker."""
-
-    def evict(self, markers: Collection[str]) -> None:
-        """Remove other writers' markers and drafts. This is called before we have drafts of our own."""
-
-    def withdraw(self) -> None:
-        """Remove our marker and our drafts."""
-
-    def drafting(self, name: str) -> AbstractContextManager[pa.NativeFile]:
-        """Yield a file to fill. If the block succeeds, the file is durable and is added to `drafts`."""
-
-    def has_drafts(self, drafts: Sequence[Draft]) -> bool:
-        """Whether each of these is still there, or has been revealed."""
-
-    def reveal(self, drafts: Sequence[Draft]) -> None:
-        """Put each draft under its name, atomically. One that is already there is skipped."""
-
-    def delete(self, names: Collection[str]) -> None:
-        """Delete `_SUCCESS`, and then these files."""
-
-
-def new_marker() -> str:
-    return MARKER_PREFIX + uuid.uuid4().hex
-
-
-def open_place(place: str, marker: str | None = None) -> Place:
-    if place.startswith("s3://"):
-        from graphquilt.export.bucket import Bucket  # Its library is slow to import.
-
-        return Bucket(place, marker or new_marker())
-    return Folder(Path(place), marker or new_marker())
+    @classmethod
+    def of(cls, options: ExportOptions, *, run_id: str, digest: str) -> Self:
+        return cls(run_id=run_id, digest=digest, **options.model_dump(exclude={"place"}))
 
 
 class Folder:
-    """A marker is a subfolder that holds the drafts, and every change is a rename into it or out of it."""
+    """The object store library has a store for folders, but it neither syncs files nor hides partial ones."""
 
-    def __init__(self, path: Path, marker: str) -> None:
-        self._path, self.marker = path, marker
-        self.drafts: list[Draft] = []
-
-    def __str__(self) -> str:
-        return str(self._path)
+    def __init__(self, path: str) -> None:
+        self.name = path
+        self._path = Path(path)
 
     def create(self) -> None:
-        if self._path.is_file():
-            raise UsageError(f"{self} is a file, and an export is a folder")
+        """Only a client makes the folder. Workers that each made their own would scatter the export."""
         with self._our_errors():
-            self._path.mkdir(parents=True, exist_ok=True)
+            if self._path.is_file():
+                raise UsageError(f"{self.name} is a file, and an export is a folder")
+            make_folder(self._path)
+            if not os.access(self._path, os.W_OK):
+                raise OutOfReachError(f"cannot export to {self.name}: it is not writable")
 
     def sizes(self) -> dict[str, int]:
         with self._our_errors():
-            return dict(_sizes_under(self._path))
+            paths = (path for path in self._path.rglob("*") if not path.name.startswith(_PARTIAL))
+            files = (path for path in paths if path.is_symlink() or not path.is_dir())
+            return {str(path.relative_to(self._path)): path.lstat().st_size for path in files}
 
     def has(self, name: str) -> bool:
         with self._our_errors():
             return (self._path / name).exists()
 
-    def read(self, name: str) -> bytes:
-        with self._our_errors():
+    def read(self, name: str) -> bytes | None:
+        with self._our_errors(), suppress(FileNotFoundError):
             return (self._path / name).read_bytes()
+        return None
 
-    def touch(self, name: str) -> None:
+    def write_if_absent(self, name: str, content: bytes) -> None:
+        self.write(name, [content])
+
+    def write(self, name: str, chunks: Iterable[bytes]) -> None:
+        """Write a file durably. A link never replaces a file, so the first writer to finish wins."""
+        path = self._path / name
+        partial = self._path / f"{_PARTIAL}{uuid.uuid4().hex}"
         with self._our_errors():
-            (self._path / name).touch()
-            sync_folder(self._path)
+            try:
+                with partial.open("wb") as file:
+                    file.writelines(chunks)
+                    file.flush()
+                    os.fsync(file.fileno())
+                make_folder(path.parent)
+                path.hardlink_to(partial)
+            except (FileExistsError, FileNotFoundError):
+                # Another writer of the same export was first, and may have tidied our file away.
+                if not path.exists():
+                    raise
+            finally:
+                partial.unlink(missing_ok=True)
+            sync_folder(path.parent)
 
-    def unlink(self, name: str) -> None:
+    def tidy(self) -> None:
+        """Delete the partial files that killed writers have left."""
         with self._our_errors():
-            (self._path / name).unlink(missing_ok=True)
-
-    def announce(self) -> None:
-        with self._our_errors():
-            (self._path / self.marker).mkdir(exist_ok=True)
-
-    def evict(self, markers: Collection[str]) -> None:
-        for marker in markers:
-            for _ in range(_REMOVAL_TRIES):  # A live writer may add a draft while the others are deleted.
-                shutil.rmtree(self._path / marker, ignore_errors=True)
-                if not os.path.lexists(self._path / marker):
-                    break
-            else:
-                raise UnavailableError(f"cannot remove the drafts in {self._path / marker}")
-
-    def withdraw(self) -> None:
-        self.evict([self.marker])
-
-    @contextmanager
-    def drafting(self, name: str) -> Iterator[pa.NativeFile]:
-        handle = uuid.uuid4().hex  # It has no suffix, so that a search for *.parquet cannot find it.
-        path = self._path / self.marker / handle
-        try:
-            with self._while_announced(), pa.OSFile(str(path), "wb") as file:
-                yield file
-                os.fsync(file.fileno())  # Or a power cut could leave `_SUCCESS` over a short file.
-                size = file.tell()
-        except BaseException:
-            with suppress(OSError):  # The disk may be full, and then every retry would leave a piece.
-                path.unlink()
-            raise
-        self.drafts.append(Draft(name, size, handle))
-
-    def has_drafts(self, drafts: Sequence[Draft]) -> bool:
-        with self._while_announced():
-            hidden, shown = dict(_sizes_under(self._path / self.marker)), self.sizes()
-        return all(hidden.get(draft.handle, shown.get(draft.name)) == draft.size for draft in drafts)
-
-    def reveal(self, drafts: Sequence[Draft]) -> None:
-        folders = {(self._path / draft.name).parent for draft in drafts} - {self._path}
-        with self._while_announced():
-            for folder in folders:
-                folder.mkdir(exist_ok=True)
-            for draft in drafts:
-                try:
-                    (self._path / self.marker / draft.handle).replace(self._path / draft.name)
-                except FileNotFoundError:
-                    if not (self.has(self.marker) and self.has(draft.name)):
-                        raise TakenOverError(self) from None
-            for folder in (*folders, self._path):
-                sync_folder(folder)
-
-    def delete(self, names: Collection[str]) -> None:
-        discarded = self._path / self.marker / "discarded"
-        with self._while_announced():
-            for name in (SUCCESS, *names):
-                with suppress(FileNotFoundError):
-                    (self._path / name).replace(discarded)
-                    discarded.unlink()
-            for folder in {(self._path / name).parent for name in names} - {self._path}:
-                with suppress(OSError):
-                    folder.rmdir()
-            sync_folder(self._path)
+            for partial in self._path.glob(f"{_PARTIAL}*"):
+                partial.unlink(missing_ok=True)
 
     @contextmanager
     def _our_errors(self) -> Iterator[None]:
@@ -207,25 +116,126 @@ class Folder:
             yield
         except OSError as error:
             kind = OutOfReachError if error.errno in _LASTING_ERRORS else UnavailableError
-            raise kind(f"cannot export to {self}: {error}") from error
+            raise kind(f"cannot export to {self.name}: {error}") from error
+
+
+class Bucket:
+    """Each machine takes its credentials from its own environment. They never pass to another."""
+
+    def __init__(self, url: str) -> None:
+        self.name = url
+        self._store, key = locate(url)
+        self._prefix = f"{key}/" if key else ""
+
+    def create(self) -> None:
+        """A prefix needs no making."""
+
+    def sizes(self) -> dict[str, int]:
+        with self._our_errors():
+            found = self._store.list(self._prefix).collect()
+        # Some tools make an empty object that stands for the folder itself. Its path has no closing slash.
+        inside = (item for item in found if item["path"].startswith(self._prefix))
+        return {item["path"].removeprefix(self._prefix): item["size"] for item in inside}
+
+    def has(self, name: str) -> bool:
+        with self._our_errors(), suppress(FileNotFoundError):
+            return bool(self._store.head(self._prefix + name))
+        return False
+
+    def read(self, name: str) -> bytes | None:
+        with self._our_errors(), suppress(FileNotFoundError):
+            return bytes(self._store.get(self._prefix + name).bytes())
+        return None
+
+    def write_if_absent(self, name: str, content: bytes) -> None:
+        with self._our_errors(), suppress(exceptions.AlreadyExistsError):
+            self._store.put(self._prefix + name, content, mode="create")
+
+    def write(self, name: str, chunks: Iterable[bytes]) -> None:
+        with self._our_errors():
+            writer = open_writer(self._store, self._prefix + name, buffer_size=_PART_BYTES, max_concurrency=2)
+            for chunk in chunks:
+                writer.write(chunk)
+            writer.close()  # This makes the object appear, so it must not happen after an error.
+
+    def tidy(self) -> None:
+        """An unfinished upload is invisible, and is left to the bucket's lifecycle rule."""
 
     @contextmanager
-    def _while_announced(self) -> Iterator[None]:
-        with self._our_errors():
-            try:
-                yield
-            except OSError as error:
-                if self.has(self.marker):
-                    raise
-                raise TakenOverError(self) from error
+    def _our_errors(self) -> Iterator[None]:
+        """A refusal's text is not passed on, because some servers quote the access key in it."""
+        try:
+            yield
+        except (exceptions.BaseError, FileNotFoundError) as error:
+            reason = str(error).splitlines()[0]
+            # The library has no error class for a refused listing, so we look at the message.
+            if any(status in reason for status in _REFUSALS):
+                advice = "check the URL, and the credentials in the environment"
+                raise OutOfReachError(f"cannot export to {self.name}: it was refused; {advice}") from None
+            raise UnavailableError(f"cannot export to {self.name}: {reason}") from None
 
 
-def _sizes_under(folder: Path, prefix: str = "") -> Iterator[tuple[str, int]]:
-    """Links are never followed, so nothing outside the place can pass for one of its files."""
-    with suppress(FileNotFoundError), os.scandir(folder) as entries:
-        for entry in entries:
-            if entry.is_dir(follow_symlinks=False) and not entry.name.startswith(MARKER_PREFIX):
-                yield from _sizes_under(Path(entry), f"{prefix}{entry.name}/")
-            else:
-                with suppress(FileNotFoundError):
-                    yield prefix + entry.name, entry.stat(follow_symlinks=False).st_size
+Place = Folder | Bucket
+
+
+def open_place(name: str) -> Place:
+    return Bucket(name) if is_object_url(name) else Folder(name)
+
+
+def prepare(options: ExportOptions, run_id: str) -> None:
+    """Make the place if it is new, and refuse it unless it is empty or has this very export."""
+    place = open_place(options.place)
+    place.create()
+    if found := find_claim(place):
+        # The run may not have a digest yet. It is compared when the place is claimed.
+        require_same(place, found, Claim.of(options, run_id=run_id, digest=found.digest))
+
+
+def take(place: Place, claim: Claim) -> None:
+    """Claim the place, or make sure that it has been claimed for the same export."""
+    if find_claim(place) is None:
+        place.write_if_absent(CLAIM, claim.model_dump_json(indent=1).encode())
+    require_claim(place, claim)
+
+
+def require_claim(place: Place, claim: Claim) -> None:
+    """A machine that does not see the claim has some other folder under the same path."""
+    found = read_claim(place)
+    if found is None:
+        raise OutOfReachError(f"this machine does not see the file {CLAIM} in {place.name}")
+    require_same(place, found, claim)
+
+
+def find_claim(place: Place) -> Claim | None:
+    """The place's claim, or None if it is empty. A place that has files and no claim is refused."""
+    names = place.sizes()  # This comes first, so that a racing export's files are not seen without its claim.
+    found = read_claim(place)
+    if found is None:
+        refuse_strangers(place, names)
+    return found
+
+
+def read_claim(place: Place) -> Claim | None:
+    content = place.read(CLAIM)
+    try:
+        return None if content is None else Claim.model_validate_json(content)
+    except ValidationError:
+        raise _taken(place, f"an {CLAIM} that this version did not write") from None
+
+
+def require_same(place: Place, found: Claim, wanted: Claim) -> None:
+    if found.run_id != wanted.run_id:
+        raise _taken(place, f"the export of run {found.run_id}")
+    for field in Claim.model_fields:
+        if (value := getattr(found, field)) != getattr(wanted, field):
+            raise _taken(place, f"an export of run {found.run_id} with {field}={value!r}")
+
+
+def refuse_strangers(place: Place, names: Iterable[str]) -> None:
+    if stranger := min(names, default=None):
+        raise _taken(place, f"{stranger}, which no export wrote")
+
+
+def _taken(place: Place, by: str) -> UsageError:
+    advice = "An export replaces nothing: choose a new place, such as one with {run} in its name"
+    return UsageError(f"{place.name} holds {by}. {advice}")

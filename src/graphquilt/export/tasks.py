@@ -1,125 +1,108 @@
-"""What the leader asks of a worker during an export, and how the worker does it.
+"""An export in three steps: claim the place, write the files, and mark it complete.
 
-These tasks are not pure as a run's are: they change the place, and two attempts give different drafts. But
-any of them may be repeated, or may run late, without harm.
+Each step is made of tasks, which any machine that sees the place can perform. A task may be repeated, raced
+or run late without harm, so to resume an export is to start it again.
 """
 
-import logging
-import time
-from typing import Annotated, Literal
-
-from pydantic import Field
+import os
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import Literal, NamedTuple, TypeAlias
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.errors import GraphquiltError, UsageError, describe
-from graphquilt.export import parquet, staging
+from graphquilt.export import formats, places
+from graphquilt.export.formats import File
 from graphquilt.export.options import ExportOptions
-from graphquilt.export.places import MARKER_PREFIX, Draft, OutOfReachError, Place, TakenOverError, open_place
-from graphquilt.pipeline.published import Shard
+from graphquilt.export.places import CLAIM, SUCCESS, Claim, OutOfReachError, Place
+from graphquilt.pipeline.published import Contents
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import Blobs
 
-log = logging.getLogger(__name__)
 
+class Mark(Frozen):
+    """Write `_SUCCESS`, if the place has these files and no others."""
 
-class Write(Frozen):
-    """Draft the files of one shard."""
-
-    selection: parquet.Selection
-    number: int
-    shard: Shard
-
-
-class Commit(Frozen):
-    """Take one of the steps that make the drafts the export. `staging` explains them."""
-
-    step: Literal["clear", "reveal", "mark"]
-    run_id: str
-    digest: str
-    drafts: list[Draft]
+    names: tuple[str, ...]
 
 
 class ExportTask(Frozen):
-    """A worker deletes the ticket and the marker, so it accepts no name that could be anything else."""
-
-    options: ExportOptions
-    ticket: Annotated[str, Field(pattern=rf"^{staging.TICKET_PREFIX}\w+$")]
-    marker: Annotated[str, Field(pattern=rf"^{MARKER_PREFIX}\w+$")] | None
-    action: Literal["begin", "discard"] | Write | Commit
+    place: str
+    claim: Claim
+    action: Literal["claim"] | File | Mark
 
 
-class Done(Frozen):
-    drafts: list[Draft]
+class Written(Frozen):
+    bytes: int = 0
+    """The size of the whole export. Only the task that marks it gives this."""
+
+
+PerformAll: TypeAlias = Callable[[Sequence[ExportTask]], list[Written]]
+"""Has every task performed, somewhere, and returns their results in order."""
+
+
+class Exported(NamedTuple):
     vectors: int
-    cpu_seconds: float
+    bytes: int
 
 
-class Failed(Frozen):
-    kind: Literal["out of reach", "taken over", "refused", "unavailable"]
-    message: str
+def write_export(
+    contents: Contents, options: ExportOptions, perform_all: PerformAll, *, run_id: str, digest: str
+) -> Exported:
+    """See an export through. This touches the place only by its tasks."""
+    claim = Claim.of(options, run_id=run_id, digest=digest)
+    files = formats.list_files(contents, claim)
+    task = partial(ExportTask, place=options.place, claim=claim)
+    perform_all([task(action="claim")])
+    perform_all([task(action=file) for file in files])
+    crash_point("before-marking-export")
+    [marked] = perform_all([task(action=Mark(names=tuple(file.name for file in files)))])
+    vectors = sum(kind.nodes for kind in formats.chosen_types(contents, claim).values())
+    return Exported(vectors=vectors, bytes=marked.bytes)
 
 
-def answer(blobs: Blobs, request: bytes) -> bytes:
-    """Take an `ExportTask` as JSON and return `Done` or `Failed` as JSON, whatever goes wrong."""
-    cpu = time.process_time()
-    reply: Done | Failed
-    try:
-        task = ExportTask.model_validate_json(request)
-        place = open_place(task.options.place, task.marker)
-        vectors = _perform(blobs, place, task)
-        reply = Done(drafts=place.drafts, vectors=vectors, cpu_seconds=round(time.process_time() - cpu, 4))
-    except OutOfReachError as error:
-        reply = Failed(kind="out of reach", message=str(error))
-    except TakenOverError as error:
-        reply = Failed(kind="taken over", message=str(error))
-    except UsageError as error:
-        reply = Failed(kind="refused", message=str(error))
-    except Exception as error:
-        reply = Failed(kind="unavailable", message=describe(error))
-        is_unexpected = not isinstance(error, GraphquiltError)
-        log.warning("export task failed", extra={"reason": reply.message}, exc_info=is_unexpected)
-    return reply.model_dump_json().encode()
+def in_threads(blobs: Blobs) -> PerformAll:
+    """Performs tasks in this process, with a thread for each core."""
+
+    def perform_all(tasks: Sequence[ExportTask]) -> list[Written]:
+        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+            return list(pool.map(partial(perform, blobs), tasks))
+
+    return perform_all
 
 
-def _perform(blobs: Blobs, place: Place, task: ExportTask) -> int:
-    """Returns how many vectors were written."""
-    match action := task.action:
-        case Commit():
-            _commit(place, task, action)
-        case "discard":
-            _require_ticket(place, task)
-            staging.discard(place, task.ticket)
-        case "begin":
-            _require_ticket(place, task)
-            staging.begin(place, task.ticket)
-        case Write():
-            _require_ticket(place, task)
-            crash_point("before-drafting-export")
-            return parquet.write_shard(blobs, place, action.selection, action.number, action.shard)
-    return 0
+def perform(blobs: Blobs, task: ExportTask) -> Written:
+    """Perform one task on this machine.
+
+    After `UnavailableError` or `BlobLostError` it may be tried again, and after `OutOfReachError` on another
+    machine. Any other `UsageError` refuses the export.
+    """
+    place = places.open_place(task.place)
+    match task.action:
+        case "claim":
+            places.take(place, task.claim)
+        case File() as file:
+            places.require_claim(place, task.claim)
+            crash_point("before-writing-export")
+            if not place.has(file.name):
+                place.write(file.name, _while_claimed(place, task.claim, file.chunks(blobs)))
+        case Mark(names=names):
+            return _mark(place, task.claim, set(names))
+    return Written()
 
 
-def _commit(place: Place, task: ExportTask, commit: Commit) -> None:
-    claim = staging.Claim.of(commit.run_id, commit.digest, task.options, commit.drafts)
-    if not place.has(place.marker) and _is_marked(place, claim):
-        place.unlink(task.ticket)  # An earlier attempt finished the export, and its answer was lost.
-        return
-    _require_ticket(place, task)
-    match commit.step:
-        case "clear":
-            staging.clear(place, claim, commit.drafts)
-        case "reveal":
-            place.reveal(commit.drafts)
-        case "mark":
-            staging.mark(place, claim, commit.drafts)
-            place.unlink(task.ticket)
+def _while_claimed(place: Place, claim: Claim, chunks: Iterator[bytes]) -> Iterator[bytes]:
+    """A writer may be paused for days, and someone may meanwhile empty the place and use it again."""
+    yield from chunks
+    places.require_claim(place, claim)
 
 
-def _is_marked(place: Place, claim: staging.Claim) -> bool:
-    found = staging.complete_export(place)
-    return found is not None and found.run_id == claim.run_id and set(found.files) >= set(claim.files)
-
-
-def _require_ticket(place: Place, task: ExportTask) -> None:
-    if not place.has(task.ticket):
-        raise OutOfReachError(f"it does not see the file {task.ticket}, which the client made in {place}")
+def _mark(place: Place, claim: Claim, names: set[str]) -> Written:
+    places.require_claim(place, claim)
+    sizes = place.sizes()
+    places.refuse_strangers(place, sizes.keys() - names - {CLAIM, SUCCESS})
+    if missing := names - sizes.keys():
+        raise OutOfReachError(f"this machine does not see the file {min(missing)} in {place.name}")
+    place.tidy()
+    place.write_if_absent(SUCCESS, b"")
+    return Written(bytes=sum(sizes[name] for name in names))

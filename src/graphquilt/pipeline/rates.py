@@ -64,8 +64,8 @@ PEAK_BYTES: Final[dict[Night, float]] = {"full": 31.0, "incremental": 18.0}
 
 EXPORT_BYTES_PER_NODE: Final = {"float32": 541, "float16": 285}
 EXPORT_CPU_SECONDS_PER_NODE: Final = {"float32": 2.1e-6, "float16": 2.5e-6}
-EXPORT_BARRIERS: Final = 5
-"""An export's tasks begin it, write it, clear the older one, reveal its files and mark it."""
+EXPORT_BARRIERS: Final = 3
+"""An export's tasks claim its place, write its files and mark it complete."""
 
 
 class Rate(NamedTuple):

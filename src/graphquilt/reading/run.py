@@ -124,20 +124,26 @@ class Run:
 
         On a cluster the fleet writes Parquet, unless `here` is set. `say` is given messages about progress.
         """
-        from graphquilt.export.local import export_here
+        from graphquilt.export import places, tasks
         from graphquilt.runs.exporting.client import ExportClient
 
         self.bias_formula(relation)  # An unknown relation or type is refused before the place is touched.
         names = tuple(self.manifest.type_names[number] for number in self.type_numbers(list(types)) if types)
         options = ExportOptions(
-            place=place_named(out), format=format, precision=precision, types=names, relation=relation
+            place=place_named(out, self.id),
+            format=format,
+            precision=precision,
+            types=names,
+            relation=relation,
         )
         pin = self._open_pin()
         if pin.home.cluster and format == "parquet" and not here:
             if pin.home.credentials.is_node:
                 return ExportClient(pin.ledger, pin.blobs, say, has_fleet=True).export(pin.record, options)
             say(f"this machine is writing {options.place} alone, because a reader cannot give the fleet work")
-        return export_here(pin.blobs, self.manifest, self.id, self.digest, options).vectors
+        places.prepare(options, self.id)
+        threads = tasks.in_threads(pin.blobs)
+        return tasks.write_export(self.manifest, options, threads, run_id=self.id, digest=self.digest).vectors
 
     def recommend(
         self,

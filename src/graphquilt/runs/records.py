@@ -24,8 +24,6 @@ PARTITION_STEP: Final = "train"
 """The step that trains the partitions, with one task for each."""
 CENSUS_STEP: Final = "census"
 """The step that counts the graph. It has one task, whose facts are a `Census`."""
-CONTENTS_STEP: Final = "list_contents"
-"""The step whose only blob lists the shards. An export can begin once it is done."""
 SPACE_PREFIX: Final = "run-"
 
 

@@ -114,7 +114,7 @@ def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
         stages=stages(run, progress),
         steps=progress.steps,
         partitions=_partitions(run, ledger.receipts(run, PARTITION_STEP)),
-        exports=[ExportStatus.model_validate(dict(e), extra="ignore") for e in Exports(ledger).all(run)],
+        exports=[export.status(run) for export in Exports(ledger).all(run)],
     )
 
 

@@ -1,7 +1,10 @@
 """What the leader needs of its workers for the work that is no part of a run: exports and repairs."""
 
 from collections.abc import Mapping
-from typing import Protocol
+from typing import Final, Protocol
+
+EXPORT_REQUEST: Final = b"export "
+"""What a request to a worker begins with if it is for an export, and not for a task of a run."""
 
 
 class Workers(Protocol):

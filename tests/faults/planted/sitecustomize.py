@@ -2,6 +2,7 @@
 
 import os
 import secrets
+import shutil
 import sys
 import time
 from importlib.machinery import PathFinder
@@ -149,21 +150,40 @@ def adopts_nothing(task_worker):
 
 
 def exports_held_runs(records):
-    reason = records.Exports.reason_to_drop
-    records.Exports.reason_to_drop = lambda self, export, run: (
-        None if run.state == "held" else reason(self, export, run)
-    )
+    is_due = records.ExportRecord.is_due
+    records.ExportRecord.is_due = lambda self, run: run.state == "held" or is_due(self, run)
 
 
 def drops_a_shard(exporter):
-    commit = exporter._Job._commit
+    write = exporter.write
 
-    async def without_the_first(self, run):
-        if self._export.with_run:
-            del self._receipts[0]
-        await commit(self, run)
+    def without_the_first(blobs, export, run, perform_all):
+        def perform_the_rest(tasks):
+            if export.with_run and len(tasks) > 1:
+                dropped.append(tasks[0].action.name)
+                return perform_all(tasks[1:])
+            if dropped:
+                names = tuple(name for name in tasks[0].action.names if name not in dropped)
+                tasks = [tasks[0].model_copy(update={"action": type(tasks[0].action)(names=names)})]
+            return perform_all(tasks)
 
-    exporter._Job._commit = without_the_first
+        dropped = []
+        return write(blobs, export, run, perform_the_rest)
+
+    exporter.write = without_the_first
+
+
+def replaces_exports(places):
+    find_claim = places.find_claim
+
+    def prepare(options, run_id):
+        place = places.open_place(options.place)
+        place.create()
+        if (found := find_claim(place)) and found.run_id != run_id:
+            shutil.rmtree(options.place)
+            place.create()
+
+    places.prepare = prepare
 
 
 def never_waits_for_the_export(client):
@@ -173,9 +193,9 @@ def never_waits_for_the_export(client):
     )
 
 
-def marks_slowly(staging):
-    mark = staging.mark
-    staging.mark = lambda *arguments: (time.sleep(3), mark(*arguments))  # As if the place were far away.
+def marks_slowly(tasks):
+    mark = tasks._mark
+    tasks._mark = lambda *arguments: (time.sleep(3), mark(*arguments))[1]  # As if the place were far away.
 
 
 def never_relays(connections):
@@ -215,7 +235,8 @@ BUGS = {
     "no-adoption": {"cluster.dask_engine.task_worker": adopts_nothing},
     "exports-held": {"runs.exporting.records": exports_held_runs},
     "short-export": {"runs.exporting.exporter": drops_a_shard},
-    "export-unawaited": {"runs.exporting.client": never_waits_for_the_export, "export.staging": marks_slowly},
+    "export-unawaited": {"runs.exporting.client": never_waits_for_the_export, "export.tasks": marks_slowly},
+    "export-replaces": {"export.places": replaces_exports},
     "no-relay": {"storage.connections": never_relays},
     "no-checksums": {"storage.formats": checks_no_section},
 }

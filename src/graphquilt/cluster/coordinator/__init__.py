@@ -29,7 +29,7 @@ from graphquilt.runs.execution.catalog_writer import DeposedError
 from graphquilt.runs.execution.driver import Driver
 from graphquilt.runs.execution.read_ahead import ReadAhead
 from graphquilt.runs.execution.watchdog import Watchdog
-from graphquilt.runs.exporting.exporter import Exporter
+from graphquilt.runs.exporting import crew
 from graphquilt.runs.ledger import FAILING, LEADER, REASONS, SCRUB, Ledger
 from graphquilt.runs.maintenance import retention
 from graphquilt.runs.maintenance.copies import Inventory, short_of_copies
@@ -213,7 +213,7 @@ class _LeaderDuties:
         """Do the duties until the term ends, and then raise `DeposedError`."""
         async with asyncio.TaskGroup() as group:
             group.create_task(self._drive_runs())
-            group.create_task(Exporter(self._ledger, self._blobs, self._engine, self._term.fence).serve())
+            group.create_task(crew.serve(self._ledger, self._blobs, self._engine, self._term.fence))
             group.create_task(self._handover.watch_stores())
             group.create_task(self._measure_runs())
             group.create_task(self._keep_repairing())

@@ -15,9 +15,9 @@ from typing import Final
 from graphquilt import logs
 from graphquilt.home import Home
 from graphquilt.runs.execution.executor import Executor
-from graphquilt.runs.exporting.records import EXPORT_REQUEST
 from graphquilt.runs.maintenance import repair
 from graphquilt.runs.pipeline_loader import Pipeline, load_pipeline
+from graphquilt.runs.workers import EXPORT_REQUEST
 
 KEEP_HEAP_SECONDS: Final = 10.0
 
@@ -69,9 +69,9 @@ def _serve(line: socket.socket, home: Home, name: str, pipeline: Pipeline) -> No
         for request in line.makefile("rb"):
             expires, request = request.split(b" ", 1)
             if request.startswith(EXPORT_REQUEST):
-                from graphquilt.export import tasks  # Most processes never need it.
+                from graphquilt.runs.exporting import crew  # Most processes never need it.
 
-                line.sendall(tasks.answer(blobs, request.removeprefix(EXPORT_REQUEST)) + b"\n")
+                line.sendall(crew.answer(blobs, request.removeprefix(EXPORT_REQUEST)) + b"\n")
             elif request.startswith(repair.REPAIR_REQUEST):
                 line.sendall(repair.answer(blobs, request.removeprefix(repair.REPAIR_REQUEST)) + b"\n")
             else:

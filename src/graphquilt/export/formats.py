@@ -1,0 +1,194 @@
+"""Which files an export has, and the bytes of each.
+
+Parquet has a file for each shard, so that a fleet can write it. A file of the other formats covers every
+shard, so they suit only small runs.
+"""
+
+import hashlib
+import io
+import re
+from collections.abc import Iterator
+from typing import Final, Literal
+from urllib.parse import quote
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from graphquilt.errors import UsageError
+from graphquilt.export.options import Precision
+from graphquilt.export.places import Claim
+from graphquilt.pipeline import scan
+from graphquilt.pipeline.published import Contents, NodeType, Shard
+from graphquilt.settings import DIMENSION, Frozen
+from graphquilt.storage.blobs import Blobs
+
+Content = Literal["table", "vector", "id", "bias", "degree", "words", "biases of words"]
+_ARRAYS: Final[dict[Content, str]] = {"vector": "vectors", "id": "ids", "bias": "biases", "degree": "degrees"}
+
+
+class File(Frozen):
+    """All that it takes to write one file of an export."""
+
+    name: str
+    content: Content
+    """A Parquet table, one column as a NumPy array, or one of word2vec's two texts."""
+    shards: tuple[Shard, ...]
+    types: dict[int, NodeType]
+    """The types that it holds, by their number in the run."""
+    formula: scan.BiasFormula
+    precision: Precision
+
+    @property
+    def nodes(self) -> int:
+        return sum(kind.nodes for kind in self.types.values())
+
+    def batches(self, blobs: Blobs) -> Iterator[tuple[NodeType, pa.RecordBatch]]:
+        for shard in self.shards:
+            yield from scan.batches(blobs, shard, self.types, self.formula)
+
+    def chunks(self, blobs: Blobs) -> Iterator[bytes]:
+        """The file's bytes, a batch of nodes at a time."""
+        match self.content:
+            case "table":
+                return _table(blobs, self)
+            case "vector":
+                return _vector_array(blobs, self)
+            case "words":
+                return _word_vectors(blobs, self)
+            case "biases of words":
+                return _word_biases(blobs, self)
+            case "id" | "bias" | "degree":
+                return _column_array(blobs, self)
+
+
+def chosen_types(contents: Contents, claim: Claim) -> dict[int, NodeType]:
+    numbered = enumerate(contents.types)
+    return {number: kind for number, kind in numbered if not claim.types or kind.name in claim.types}
+
+
+def list_files(contents: Contents, claim: Claim) -> list[File]:
+    whole = File(
+        name="",
+        content="table",
+        shards=contents.shards,
+        types=chosen_types(contents, claim),
+        formula=_formula(contents, claim.relation),
+        precision=claim.precision,
+    )
+    match claim.format:
+        case "parquet":
+            return list(_parquet_files(whole, claim))
+        case "npy":
+            return list(_numpy_files(whole))
+        case "word2vec" if claim.precision == "float32":
+            words = whole.model_copy(update={"name": "vectors.txt", "content": "words"})
+            # The format has no room for anything but vectors, so biases go in a table of their own.
+            biases = whole.model_copy(update={"name": "biases.tsv", "content": "biases of words"})
+            return [words, biases]
+    raise UsageError(f"an export cannot have the format {claim.format} and the precision {claim.precision}")
+
+
+def _formula(contents: Contents, relation: str | None) -> scan.BiasFormula:
+    if relation is not None and relation not in contents.relations:
+        raise UsageError(f"the run has no edges of the relation {relation!r}; it has {contents.relations}")
+    number = None if relation is None else contents.relations.index(relation)
+    return scan.BiasFormula(contents.temperature, number)
+
+
+def _parquet_files(whole: File, claim: Claim) -> Iterator[File]:
+    """A column has one data type, so integer ids and string ids go to separate files."""
+    # If someone empties a place and uses it again, this keeps a late file of the old export from passing.
+    tag = hashlib.sha256(claim.model_dump_json().encode()).hexdigest()[:12]
+    integer = {number: kind for number, kind in whole.types.items() if not kind.textual}
+    textual = {number: kind for number, kind in whole.types.items() if kind.textual}
+    for number, shard in enumerate(whole.shards):
+        for prefix, types in ("int", integer), ("string", textual):
+            if types:
+                name = f"{prefix}-{number:05}-{tag}.parquet"
+                yield whole.model_copy(update={"name": name, "shards": (shard,), "types": types})
+    if integer and textual:
+        # Readers of a whole folder take the schema of its first file. This one, which has no rows, tells them
+        # to read every id as a string.
+        yield whole.model_copy(update={"name": f"0-schema-{tag}.parquet", "shards": (), "types": textual})
+
+
+def _table(blobs: Blobs, file: File) -> Iterator[bytes]:
+    """A row group holds one type, so that a reader can skip the others."""
+    textual = any(kind.textual for kind in file.types.values())
+    scanned = scan.schema(textual=textual)
+    vector = pa.list_(pa.type_for_alias(file.precision), DIMENSION)
+    schema = pa.schema(field.with_type(vector) if field.type.num_fields else field for field in scanned)
+    sink = io.BytesIO()
+    with pq.ParquetWriter(
+        sink,
+        schema,
+        compression="none",  # Vectors neither repeat nor compress, and trying would take most of the time.
+        use_dictionary=["type"],
+        write_statistics=[field.name for field in schema if field.type != vector],
+        write_batch_size=1 << 13,
+    ) as writer:
+        for _, batch in file.batches(blobs):
+            writer.write_batch(batch.cast(schema))
+            yield sink.getvalue()
+            sink.seek(0)
+            sink.truncate()
+    yield sink.getvalue()
+
+
+def _numpy_files(whole: File) -> Iterator[File]:
+    for number, kind in whole.types.items():
+        for column, stem in _ARRAYS.items():
+            name = f"{_folder_name(kind.name)}/{stem}.npy"
+            yield whole.model_copy(update={"name": name, "content": column, "types": {number: kind}})
+
+
+def _folder_name(type_name: str) -> str:
+    """A type's folder has the type's own name, unless that would be unsafe in a path or hidden."""
+    if re.fullmatch(r"[A-Za-z][\w-]{0,63}", type_name, re.ASCII):
+        return type_name
+    readable = re.sub(r"\W+", "-", type_name, flags=re.ASCII)[:40].strip("-")
+    return f"type-{readable}.{hashlib.sha256(type_name.encode()).hexdigest()[:12]}"
+
+
+def _vector_array(blobs: Blobs, file: File) -> Iterator[bytes]:
+    dtype = np.dtype(file.precision)
+    header = io.BytesIO()
+    layout = {"descr": dtype.str, "fortran_order": False, "shape": (file.nodes, DIMENSION)}
+    np.lib.format.write_array_header_1_0(header, layout)
+    yield header.getvalue()
+    for _, batch in file.batches(blobs):
+        yield scan.vectors_of(batch).astype(dtype, copy=False).tobytes()
+
+
+def _column_array(blobs: Blobs, file: File) -> Iterator[bytes]:
+    parts = [batch[file.content].to_numpy(zero_copy_only=False) for _, batch in file.batches(blobs)]
+    values = np.concatenate(parts)
+    if values.dtype == object:
+        if any(text.endswith("\0") for text in values):
+            raise UsageError(f"some ids for {file.name} end in a NUL, which NumPy would drop; use Parquet")
+        values = values.astype(str)
+    array = io.BytesIO()
+    np.save(array, values)
+    yield array.getvalue()
+
+
+def _word_vectors(blobs: Blobs, file: File) -> Iterator[bytes]:
+    yield f"{file.nodes} {DIMENSION}\n".encode()
+    line = "%s" + " %.6f" * DIMENSION + "\n"
+    for kind, batch in file.batches(blobs):
+        rows = zip(_words(kind, batch), scan.vectors_of(batch), strict=True)
+        yield "".join(line % (word, *vector.tolist()) for word, vector in rows).encode()
+
+
+def _word_biases(blobs: Blobs, file: File) -> Iterator[bytes]:
+    yield b"word\tbias\tdegree\n"
+    for kind, batch in file.batches(blobs):
+        rows = zip(_words(kind, batch), batch["bias"].to_pylist(), batch["degree"].to_pylist(), strict=True)
+        yield "".join(f"{word}\t{bias:.6f}\t{degree}\n" for word, bias, degree in rows).encode()
+
+
+def _words(kind: NodeType, batch: pa.RecordBatch) -> list[str]:
+    """Each word is type/id. Both are percent-encoded, since the format has no way to quote a space."""
+    prefix = quote(kind.name, safe="")
+    return [f"{prefix}/{quote(str(one), safe='')}" for one in batch["id"].to_pylist()]
