@@ -13,7 +13,7 @@ import pytest
 import graphquilt
 from graphquilt.errors import UsageError
 from graphquilt.export import tasks
-from graphquilt.export.places import Bucket
+from graphquilt.export.places import Bucket, Folder
 from graphquilt.pipeline import scan
 from tests.export.looking import contents, exported_run
 from tests.published_runs import publish, random_nodes
@@ -137,6 +137,14 @@ def test_the_partial_file_of_a_killed_writer_goes_when_the_export_is_finished(ex
     (out / ".graphquilt-partial-0").write_text("half")
     assert exporters.export("a", out)
     assert contents(out) == exporters.truth["a"]
+
+
+def test_partial_files_are_spared_until_even_the_mark_is_there(exporters, tmp_path, monkeypatch):
+    """One of them may be the mark of another writer of the same export, which would then fail."""
+    seen = []
+    monkeypatch.setattr(Folder, "tidy", lambda place: seen.append(place.has("_SUCCESS")))
+    assert exporters.export("a", tmp_path / "out")
+    assert seen == [True]
 
 
 def test_every_file_is_synced_before_success_is(exporters, tmp_path, monkeypatch):
