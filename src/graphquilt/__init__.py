@@ -87,8 +87,10 @@ def embed(
         raise UsageError(f"workers must be at least 1, found {workers}")
     named = home or os.environ.get(_HOME_VARIABLE)
     place = Home(named or _DEFAULT_HOME)
+    # As a `Table`, a plain path gets advice in Python's words, and not in those of the command line.
+    is_plain_path = isinstance(edges, str | os.PathLike) and not str(edges).endswith(".toml")
     request = Request(
-        source=edges,
+        source=Table(edges) if is_plain_path else edges,
         run_id=new_run_id() if run_id is None else run_id,
         overrides=settings,
         fresh=fresh or not (named or incremental),

@@ -178,3 +178,13 @@ def test_removing_a_graph_spares_one_whose_name_begins_the_same(graph, blobs, ca
         graphs.upload(str(write(graph / "a.csv", "1,2\n")), url)
     graphs.remove("store://g")
     assert all(blobs.audit(graphs.blobs("store://g-0"), deep=False))
+
+
+@pytest.mark.parametrize(
+    ("bucket", "kind"),
+    [("s3a://b", "S3Store"), ("gs://b", "GCSStore"), ("abfss://c@a.dfs.core.windows.net", "AzureStore")],
+)
+def test_other_stores_are_opened_by_their_urls(bucket, kind):
+    """Nothing is sent: there is no server of GCS or Azure to test against."""
+    store, key = locate(f"{bucket}/graphs/monday/")
+    assert (type(store).__name__, key) == (kind, "graphs/monday")

@@ -5,6 +5,7 @@ import gzip
 import math
 from datetime import date
 
+import numpy as np
 import pandas as pd
 import polars as pl
 import pyarrow as pa
@@ -13,6 +14,7 @@ import pytest
 from graphquilt import Table
 from graphquilt.errors import BadInputError, UsageError
 from graphquilt.inputs import text
+from graphquilt.inputs.files import SECTION_BYTES
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.splits import read_split
 from graphquilt.inputs.tallies import by_table, check_tallies
@@ -65,8 +67,9 @@ def test_the_fingerprint_of_a_table_in_memory_follows_only_the_columns_that_are_
 def test_pandas_ids_that_a_missing_value_made_floats_are_integers(rows_of):
     orders = pd.DataFrame({"src": [1, None, 3], "dst": [7, 7, 7]})
     assert [row[1] for row in rows_of(orders.dropna())] == [1, 3]
-    with pytest.raises(BadInputError, match="column 'src' holds float"):
-        rows_of(orders.fillna(0.5))
+    for inexact in (0.5, 2**60 + 1):
+        with pytest.raises(BadInputError, match="column 'src' holds float"):
+            rows_of(orders.fillna(inexact))
 
 
 def test_each_table_has_its_own_columns_types_and_relation(graph, rows_of):
@@ -114,9 +117,9 @@ def test_tables_may_be_in_different_places(graph, rows_of, s3_url):
     ("described", "complaint"),
     [
         ('source = "a.parquet"\nsrc_typ = "a"', "table.0.src_typ: there is no such setting"),
-        ('source = "a.parquet"\nsrc = "who"', "column 'who' is missing; it has .*say src=\"NAME\""),
+        ('source = "a.parquet"\nsrc = "who"', "column 'who' is missing; it has .*say Table.src=.NAME"),
         ('source = "a.parquet"\nsince = "last week"', "since: .*last week"),
-        ('source = "a.parquet"\nsince = 2027-01-05', 'needs a column of times; say time="NAME"'),
+        ('source = "a.parquet"\nsince = 2027-01-05', 'needs a column of times; say Table.time="NAME"'),
         ('source = "a.parquet"\nversion = 3', "only a Delta or Iceberg table has a version"),
         ('source = "a.parquet"\nid = "src"\nrelation = "saw"', "either nodes .* or edges"),
         ('source = "a.parquet"\n[[table]]\nsource = "a.parquet"', "read twice"),
@@ -198,3 +201,14 @@ def test_every_line_of_text_is_read_or_counted(graph, rows_of, tally_of, monkeyp
 def test_a_stray_quote_is_never_skipped_as_one_row(graph, rows_of):
     with pytest.raises(BadInputError, match=r"a\.csv"):
         rows_of(Table(write(graph / "a.csv", 'src,dst\n0,1\n"1,2\n3,4\n5,6\n'), max_bad_rows=1))
+
+
+def test_the_other_columns_of_a_wide_table_are_not_fetched(graph, blobs, monkeypatch):
+    noise = np.random.default_rng(0).integers(2**62, size=(20, 50_000))
+    path = write(graph / "a.parquet", pa.table(list(noise), names=["src", "dst", *"abcdefghijklmnopqr"]))
+    snapshot = take_snapshot(path, blobs, "run", PLAIN)
+    fetched = []
+    read_sections = blobs.read_sections
+    monkeypatch.setattr(blobs, "read_sections", lambda some: fetched.extend(some) or read_sections(some))
+    assert [row[3] for row in all_rows(blobs, snapshot)] == noise[1].tolist()
+    assert len(fetched) * SECTION_BYTES < path.stat().st_size / 3

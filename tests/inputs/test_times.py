@@ -100,3 +100,9 @@ def test_the_size_of_a_large_window_is_estimated_generously(graph, blobs):
     path = write(graph / "a.parquet", edges(100_000, time=days(10) * 10_000), row_group_size=1000)
     snapshot = take_snapshot(Table(path, since="2027-01-09"), blobs, "run", InputSettings())
     assert 20_000 <= snapshot.edge_rows <= 25_000
+
+
+@pytest.mark.parametrize("year", range(2300, 3000, 100))
+def test_a_bound_beyond_what_the_column_can_hold_drops_nothing(graph, blobs, year):
+    path = write(graph / "a.parquet", edges(time=pa.array([MIDNIGHT] * 3, pa.timestamp("ns"))))
+    assert count_rows(Table(path, since="1500-01-01", until=f"{year}-01-01"), InputSettings()) == (3, 0)

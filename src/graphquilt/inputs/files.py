@@ -141,13 +141,17 @@ def _read_extents(blobs: Blobs, extents: Sequence[Extent], start: int, stop: int
 
 
 class RangeFile(io.RawIOBase):
-    """A file object that Arrow can read. Each span in `prefetch` is fetched up front, in one request."""
+    """A file object that Arrow can read."""
 
-    def __init__(self, read: ReadRange, size: int, prefetch: Sequence[tuple[int, int]] = ()) -> None:
-        self._read, self._size, self._position = read, size, 0
+    def __init__(self, read: ReadRange, size: int) -> None:
+        self._read = read
+        self._size = size
+        self._position = 0
         self._fetched: list[tuple[int, memoryview]] = []
-        for start, stop in prefetch:
-            self._fetched.append((start, self._range(start, stop)))
+
+    def prefetch(self, start: int, stop: int) -> None:
+        """Fetch these bytes in one request, and answer later reads of them from memory."""
+        self._fetched.append((start, self._range(start, stop)))
 
     def _range(self, start: int, stop: int) -> memoryview:
         for at, data in self._fetched:

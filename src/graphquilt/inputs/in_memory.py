@@ -2,6 +2,7 @@
 
 from typing import Any, get_args
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -28,14 +29,21 @@ def as_file(given: Any, name: str, holds: FileKind, settings: InputSettings) -> 
     for column in names:
         if str(column) in wanted:
             with as_bad_input(name, str(column)):
-                # With one value missing, pandas holds a column of integers as floats.
-                values = pa.array(table[column].convert_dtypes()) if is_pandas else table[column]
-                columns[str(column)] = _plain(values)
+                columns[str(column)] = _from_pandas(table[column]) if is_pandas else _plain(table[column])
     file = pa.BufferOutputStream()
     with as_bad_input(name):
         # The bytes, and so the fingerprint, must not depend on how the table happens to be chunked.
         pq.write_table(pa.table(columns).combine_chunks(), file, row_group_size=_ROWS_PER_GROUP)
     return SourceFile.of_bytes(name, holds, memoryview(file.getvalue()))
+
+
+def _from_pandas(series: Any) -> pa.Array:
+    """With one value missing, pandas holds integers as floats. We undo that, unless digits may be lost."""
+    if series.dtype.kind == "f":
+        exact_below = 2 ** np.finfo(f"f{series.dtype.itemsize}").nmant
+        if (series.abs() >= exact_below).any():
+            return pa.array(series)
+    return pa.array(series.convert_dtypes())
 
 
 def _plain(values: pa.ChunkedArray) -> pa.ChunkedArray:

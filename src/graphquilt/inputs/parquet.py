@@ -1,12 +1,14 @@
 """Reading Parquet files. The snapshot reads each file's footer, and a task reads some of its rows."""
 
-from collections.abc import Iterable, Mapping
+import operator
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from graphquilt.inputs.files import Block, Metadata, RangeFile, ReadRange, SourceFile, span_of
+from graphquilt.inputs.files import SECTION_BYTES, Block, Metadata, RangeFile, ReadRange, SourceFile, span_of
 from graphquilt.inputs.schema import as_bad_input
 from graphquilt.settings import InputSettings
 
@@ -85,28 +87,40 @@ def groups_in_window(file: SourceFile, column: str, settings: InputSettings) -> 
     fragment = ds.ParquetFileFormat().make_fragment(pa.PythonFile(RangeFile(file.read, file.size), "r"))
     time_type = fragment.physical_schema.field(column).type
     may_be_wanted = ds.scalar(True)
-    if settings.since:
-        may_be_wanted &= ds.field(column) >= pa.scalar(settings.since).cast(time_type, safe=False)
-    if settings.until:
-        may_be_wanted &= ds.field(column) <= pa.scalar(settings.until).cast(time_type, safe=False)
+    for bound, compare in ((settings.since, operator.ge), (settings.until, operator.le)):
+        with suppress(pa.ArrowInvalid):  # A bound may lie beyond what nanoseconds can express.
+            if bound:
+                rounded_down = pc.CastOptions(time_type, allow_time_truncate=True)
+                may_be_wanted &= compare(ds.field(column), pc.cast(pa.scalar(bound), options=rounded_down))
     # A null time must still be refused, or counted as a bad row.
     return {group.id for group in fragment.subset(may_be_wanted | ds.field(column).is_null()).row_groups}
 
 
 def open_groups(
-    read: ReadRange, size: int, groups: Mapping[int, Block], tail_bytes: int, dictionaries: Iterable[str]
+    read: ReadRange,
+    size: int,
+    groups: Mapping[int, Block],
+    tail_bytes: int,
+    columns: Collection[str],
+    labels: Iterable[str],
 ) -> pq.ParquetFile:
-    """Open the file for reading these row groups."""
-    span = span_of(groups)
-    streamed = span[1] - span[0] > PREFETCH_BYTES
-    prefetch = [(size - tail_bytes, size)] + ([] if streamed else [span])
-    return pq.ParquetFile(
-        RangeFile(read, size, prefetch),
-        read_dictionary=list(dictionaries),
+    """Open the file for reading these columns of these row groups."""
+    source = RangeFile(read, size)
+    source.prefetch(size - tail_bytes, size)
+    file = pq.ParquetFile(
+        source,
+        read_dictionary=list(labels),
         pre_buffer=False,
-        buffer_size=1 << 22 if streamed else 0,
+        buffer_size=1 << 22,
         page_checksum_verification=True,
     )
+    # A request for each column of each group costs less than fetching a wide table's other columns.
+    start, stop = span_of(groups)
+    requests = len(groups) * len(columns)
+    is_wide = len(file.schema) > 2 * len(columns) and stop - start > requests * SECTION_BYTES
+    if stop - start <= PREFETCH_BYTES and not is_wide:
+        source.prefetch(start, stop)
+    return file
 
 
 def read_column(

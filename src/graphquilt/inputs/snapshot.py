@@ -50,7 +50,8 @@ def take_snapshot(
     pinned = copying.pin_files([file.source for file in files], partial(blobs.put_sections, space))
     splits = _splits(files, pinned)
     copies = list(dict.fromkeys(extent.blob for file in pinned for extent in file.extents))
-    sections = [split.model_dump_json().encode() for split in splits] + [json.dumps(copies).encode()]
+    sections = [split.model_dump_json(exclude_defaults=True).encode() for split in splits]
+    sections.append(json.dumps(copies).encode())
     return Snapshot(
         source=brief(", ".join(dict.fromkeys(file.table.origin for file in files))),
         fingerprint=_fingerprint(files, pinned),

@@ -123,9 +123,12 @@ def _decode(blobs: Blobs, piece: Piece) -> dict[Column, pa.ChunkedArray]:
 
 def _parquet_decoder(read: ReadRange, piece: Piece) -> Callable[[str], pa.ChunkedArray]:
     file = piece.file
+    columns = [field.stored_as for field in piece.binding.values() if field.stored_as]
     labels = filter(None, (piece.binding[label].stored_as for label in schema.LABELS[file.holds]))
     with schema.as_bad_input(file.name):
-        groups = parquet.open_groups(read, file.size, piece.blocks, piece.tail_bytes, dictionaries=labels)
+        groups = parquet.open_groups(
+            read, file.size, piece.blocks, piece.tail_bytes, columns=columns, labels=labels
+        )
     return partial(parquet.read_column, groups, groups=piece.blocks, skip=piece.skip, rows=piece.rows)
 
 

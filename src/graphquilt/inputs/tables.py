@@ -35,7 +35,7 @@ class InMemory(Protocol):
 
 class _TableSettings(InputSettings):
     def advice(self, flag: str, key: str) -> str:
-        return key
+        return f"Table({key})"
 
 
 @dataclass(frozen=True, eq=False)
@@ -110,12 +110,16 @@ class _TablesFile(Frozen):
 
 def location(table: Table) -> str | None:
     """The table's path or URL. A table in memory has none."""
-    return str(os.fspath(table.source)) if isinstance(table.source, str | os.PathLike) else None
+    if not isinstance(table.source, str | os.PathLike):
+        return None
+    place = str(table.source)
+    return str(Path(place).expanduser()) if place.startswith("~/") else place
 
 
 def name_of(graph: Graph) -> str:
     """What to call a graph before it has been read."""
-    return str(graph) if isinstance(graph, str | os.PathLike) else "the input given in Python"
+    table = graph if isinstance(graph, Table) else Table(graph)
+    return location(table) or "the input given in Python"
 
 
 def tables_of(graph: Graph, settings: InputSettings) -> list[tuple[Table, InputSettings]]:
@@ -142,7 +146,11 @@ def _read_tables(path: Path) -> list[Table]:
     tables = []
     for table in read_toml(path, _TablesFile).table:
         source = str(table.source)
-        tables.append(replace(table, source=source if "://" in source else path.parent / source))
+        tables.append(
+            replace(
+                table, source=source if "://" in source or source.startswith("~/") else path.parent / source
+            )
+        )
     return tables
 
 

@@ -115,7 +115,7 @@ def _is_header(name: str, holds: FileKind, fields: Sequence[str], settings: Inpu
         return True
     column = next(iter(ENDS[holds]))
     if_header = settings.advice(flag=f"--column {column}=NAME", key=f'{column}="NAME"')
-    if_data = settings.advice(flag="--no-csv-header", key="that csv_header is false")
+    if_data = settings.advice(flag="--no-csv-header", key="csv_header=False")
     raise BadInputError(
         f"{name}: column '{ids[0]}' is not in the first line ({', '.join(fields)}). If that is a header, "
         f"say {if_header}; if it is data, say {if_data}"
