@@ -8,7 +8,16 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from graphquilt.inputs.files import SECTION_BYTES, Block, Metadata, RangeFile, ReadRange, SourceFile, span_of
+from graphquilt.inputs.files import (
+    PARQUET_SUFFIXES,
+    SECTION_BYTES,
+    Block,
+    Metadata,
+    RangeFile,
+    ReadRange,
+    SourceFile,
+    span_of,
+)
 from graphquilt.inputs.schema import as_bad_input
 from graphquilt.settings import InputSettings
 
@@ -20,7 +29,8 @@ _FIELD_ID = b"PARQUET:field_id"
 
 
 def read_metadata(name: str, size: int, read: ReadRange) -> Metadata:
-    with as_bad_input(f"{name}: not a sound Parquet file"):
+    hint = "" if name.endswith(PARQUET_SUFFIXES) else ", and not named like text (.csv, .tsv, .csv.gz)"
+    with as_bad_input(f"{name}: not a sound Parquet file{hint}"):
         file = pq.ParquetFile(RangeFile(read, size), pre_buffer=False)
         footer, schema = file.metadata, file.schema_arrow
         if len(set(schema.names)) < len(schema):
