@@ -1,5 +1,7 @@
 # Refusing input that would be misread
 
+Delta, Iceberg and Hive partitions have since become readable: see [Tables as they are](tables-as-they-are.md).
+
 **Problem.** An outside test gave us three ordinary inputs, and each run succeeded with a wrong result. A Delta table
 gave 199,871 rows where the table had 99,871. Spark's `partitionBy` of the type and relation columns gave every node
 the type `node`. And `--home s3://retail/home` published into a local folder named `s3:`. The common cause was that

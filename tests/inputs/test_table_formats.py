@@ -54,6 +54,12 @@ def test_a_delta_table_is_read_at_a_version_without_its_deleted_rows(place, blob
         rows_of(Table(folder, version=2))
 
 
+@pytest.mark.parametrize("target", [12, "12"])
+def test_ids_in_a_delta_partition_keep_their_type(graph, rows_of, target):
+    write_deltalake(graph, edges(1, dst=[target]), partition_by="dst")
+    assert rows_of(graph) == [("shopper", 0, "product", target, "bought")]
+
+
 def test_one_partition_of_a_delta_table_is_refused(place, rows_of):
     write_deltalake(place, ORDERS, partition_by="relation")
     with pytest.raises(BadInputError, match=r"a Delta table.*own folder"):

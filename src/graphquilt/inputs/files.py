@@ -108,7 +108,7 @@ class SourceFile:
     """This is set for a file that needs no copy: an object with an ETag, or a file of a stored graph."""
     metadata: Metadata | None = None
     """This is set if it is known without reading the file."""
-    constants: Mapping[str, str | None] = field(default_factory=dict)
+    constants: Mapping[str, object] = field(default_factory=dict)
     """In a table with a log, the value that all the file's rows have in each column that it lacks."""
     names_by_id: Mapping[int, str] = field(default_factory=dict)
     """What its table calls each of the `Metadata.field_ids` now."""

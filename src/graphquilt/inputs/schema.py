@@ -54,8 +54,10 @@ def fields_of(file: SourceFile, metadata: Metadata) -> dict[str, Field]:
     """The file's own columns, and those whose values are in its folders' names or in its table's log."""
     fields = {}
     for name, value in (file.constants or partition_keys(file.name)).items():
-        is_integer = value is None or _CANONICAL_INTEGER.fullmatch(value)
-        fields[name] = Field(name, "integer" if is_integer else "string", is_text=True, constant=value)
+        text = None if value is None else str(value)
+        # A log knows whether "12" is a string. A folder's name does not, and is read like a field of CSV.
+        is_string = isinstance(value, str) and (file.constants or not _CANONICAL_INTEGER.fullmatch(value))
+        fields[name] = Field(name, "string" if is_string else "integer", is_text=True, constant=text)
     for stored_as, kind in metadata.columns.items():
         name = stored_as
         if file.names_by_id and stored_as in metadata.field_ids:

@@ -19,7 +19,7 @@ from graphquilt.storage.object_stores import is_object_url
 
 class LoggedFile(NamedTuple):
     location: str
-    partition: dict[str, str]
+    partition: dict[str, object]
     """The values of the columns that are in the log, and not in the file."""
 
 
@@ -61,8 +61,7 @@ def read_delta(folder: str, version: int | None) -> LoggedTable:
     partitions = actions["partition"].to_pylist() if is_partitioned else [{}] * len(actions)
     files = []
     for path, partition in zip(paths, partitions, strict=True):
-        as_text = {name: str(value) for name, value in partition.items() if value is not None}
-        files.append(LoggedFile(path if ":/" in path else f"{root}/{path}", as_text))
+        files.append(LoggedFile(path if ":/" in path else f"{root}/{path}", partition))
     fields = table.schema().fields
     ids = {field.name: field.metadata.get("delta.columnMapping.id") for field in fields}
     names_by_id = {number: name for name, number in ids.items() if number is not None}
