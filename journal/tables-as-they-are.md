@@ -36,7 +36,7 @@ We expected it to replace most of the finding and splitting. We gave it the case
 | A file replaced after it was listed | The new rows |
 | One row group of 8 M rows | One fragment, where we share it between tasks so that their memory is bounded |
 
-Options cure the first four, once our own code has found every file's schema. Nothing cures the last two, and our rules on names would stay for the rest.
+An explicit schema should cure the first four, but our own code would have to find it in every file. Our code would stay for the rest too.
 It would also need a file system over our blobs. It reads 8 M rows in 0.70 s (a single run) where we take 0.34 s with our checks. It is better at footers:
 10,000 small files take it 0.6 s and us about 10 s (single runs). Six tenths of ours is the read that we start and abandon so that a damaged
 footer cannot abort the process.
