@@ -2,7 +2,7 @@
 
     graphquilt status --home DIR --json | python -m benchmarks holdout
 
-It counts the three steps that exist only for the score. Choosing and setting aside the sample is done within
+It counts the steps that exist only for the score, in a graph without times. The sample is set aside within
 other steps: compare those with a run that has `holdout_share = 0`, or profile them.
 """
 
@@ -11,7 +11,7 @@ import sys
 
 from benchmarks.common import make_parser
 
-STEPS = ("choose_questions", "rank_targets", "score")
+STEPS = ("set_random_exam", "describe_ends", "rank_targets", "score")
 
 
 def main() -> None:
@@ -20,7 +20,7 @@ def main() -> None:
     steps = {step["name"]: step for step in status["steps"]}
     all_cpu = sum(stage["cpu_seconds"] for stage in status["stages"])
     cpu = sum(steps[name]["cpu_seconds"] for name in STEPS)
-    # Choosing the questions runs beside other steps, so only the time after `publish` is added to the run.
+    # Setting the exam runs beside other steps, so only the time after `publish` is added to the run.
     wall = steps["score"]["ended"] - steps["publish"]["ended"]
     print(f"CPU: {cpu:.2f} s of {all_cpu:.1f} s, which is {cpu / all_cpu:.1%}")
     print(f"wall: {wall:.2f} s of {status['seconds']:.1f} s, which is {wall / status['seconds']:.1%}")

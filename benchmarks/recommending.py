@@ -17,8 +17,7 @@ from benchmarks.inprocess import Published
 from benchmarks.marking import find
 from graphquilt.kernels.columns import F32, F64, I64, Mask
 from graphquilt.kernels.randomness import hashes
-from graphquilt.method.bias import bias
-from graphquilt.pipeline.published import read_degrees
+from graphquilt.pipeline.scan import BiasFormula
 from graphquilt.storage.blobs import Blobs
 
 _KIND = ["src_type", "relation", "dst_type"]
@@ -28,12 +27,10 @@ _SOURCES_AT_ONCE = 128
 
 def biases(blobs: Blobs, published: Published) -> F32:
     """The bias that an export would give each node."""
-    tables = [shard.degrees for shard in published.manifest.shards if shard.degrees]
-    base, degrees = read_degrees(
-        blobs, [(table, bucket) for table in tables for bucket in range(table.count)]
-    )
-    assert published.manifest.temperature
-    return bias(degrees.of(), base, published.manifest.temperature)
+    buckets = [
+        (shard, bucket) for shard in published.manifest.shards for bucket in range(shard.degrees.count)
+    ]
+    return BiasFormula.of(published.manifest, None).read(blobs, buckets)[0]
 
 
 class Questions(NamedTuple):

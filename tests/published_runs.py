@@ -13,7 +13,7 @@ from graphquilt.home import Home
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.quantization import decode, encode
-from graphquilt.method.bias import TEMPERATURE
+from graphquilt.method.bias import TEMPERATURE, Ranking
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.facts import RunFacts
 from graphquilt.pipeline.published import (
@@ -93,12 +93,13 @@ def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> R
         manifest = Manifest(
             types=types,
             relations=RELATIONS,
-            temperature=TEMPERATURE,
+            ranking=Ranking(temperature=TEMPERATURE),
             shards=written,
             partition_count=4,
             night=0,
             preview=nothing,
             unseen=nothing,
+            latest=0,
         )
         snapshot = Snapshot(
             source="graph", fingerprint="", edge_rows=0, node_rows=0, splits=0, listing=nothing

@@ -7,13 +7,13 @@ from graphquilt.kernels.ranking import Exclusions, count_better
 
 
 @pytest.mark.parametrize(("candidates", "asked"), [(0, 3), (5, 0), (1, 1), (127, 9), (1000, 203)])
-@pytest.mark.parametrize("query_length", [0, 1])
-def test_counts_match_scoring_every_candidate(candidates, asked, query_length):
+def test_counts_match_scoring_every_candidate(candidates, asked):
     rng = np.random.default_rng(candidates)
     space = rng.normal(size=(3, 128))  # In few dimensions, cosines span their whole range.
     vectors, queries = (unit((rng.normal(size=(n, 3)) @ space).astype("f4")) for n in (candidates, asked))
-    queries *= query_length
-    biases, bars = rng.normal(size=candidates).astype("f4"), rng.normal(2, 1, asked).astype("f4")
+    weights = np.array([1, 1, 0], "f4")
+    biases = rng.normal(size=(candidates, 3)).astype("f4")
+    bars = rng.normal(2, 1, (asked, 3)).astype("f4")
     excluded = Exclusions(
         list_of_query=rng.integers(0, 6, asked),
         lists=rng.integers(0, 5, candidates),
@@ -22,13 +22,13 @@ def test_counts_match_scoring_every_candidate(candidates, asked, query_length):
     )
 
     codes = encode(vectors)
-    better = queries @ unit(decode(codes)).T + biases >= bars[:, None]
+    better = (queries @ unit(decode(codes)).T)[:, :, None] * weights + biases >= bars[:, None]
     for query, (own_list, target) in enumerate(
         zip(excluded.list_of_query, excluded.target_rows, strict=True)
     ):
         better[query, excluded.rows[excluded.lists == own_list]] = False
-        better[query] &= np.arange(candidates) != target
-    found = count_better(queries, bars, codes, biases, excluded, 20)
+        better[query, np.arange(candidates) == target] = False
+    found = count_better(queries, bars, codes, biases, weights, excluded, 20)
     assert found.tolist() == better.sum(axis=1).clip(max=20).tolist()
 
 
@@ -36,6 +36,8 @@ def test_a_target_loses_a_tie_so_collapsed_vectors_do_not_look_perfect():
     vectors = unit(np.tile(np.random.default_rng(0).normal(size=128).astype("f4"), (50, 1)))
     only_itself = Exclusions(np.zeros(1, "i8"), np.zeros(0, "i8"), np.zeros(0, "i4"), np.zeros(1, "i4"))
     codes = encode(vectors)
-    assert count_better(
-        unit(decode(codes[:1])), np.ones(1, "f4"), codes, np.zeros(50, "f4"), only_itself, 99
-    ) == [49]
+    one = np.ones((1, 1), "f4")
+    assert (
+        count_better(unit(decode(codes[:1])), one, codes, np.zeros((50, 1), "f4"), one[0], only_itself, 99)
+        == 49
+    )

@@ -1,14 +1,15 @@
 import numpy as np
 
-from graphquilt.method.bias import TEMPERATURE, bias, ranking_temperature
+from graphquilt.method.bias import choose
 
 
-def test_a_graph_of_up_to_a_million_nodes_is_ranked_at_the_trainers_temperature():
-    assert [ranking_temperature(nodes) for nodes in (0, 3, 1_000_000)] == [TEMPERATURE] * 3
+def test_the_usual_ranking_stays_unless_another_is_surely_better():
+    rng = np.random.default_rng(0)
+    luck = [choose(rng.random((300, 8)), usual=6) for _ in range(100)]
+    assert luck.count(6) > 80
+    assert choose(rng.random((300, 8)) + 0.2 * (np.arange(8) == 2), usual=6) == 2
 
 
-def test_at_any_size_a_close_match_outranks_an_unrelated_best_seller():
-    for nodes in (1e6, 16e6, 2e8, 2e9):
-        degrees, cosines = np.array([60, int(nodes / 1000)]), np.array([0.7, 0.1])
-        scores = cosines + bias(degrees, np.zeros(2, np.float32), ranking_temperature(int(nodes)))
-        assert scores[0] > scores[1]
+def test_a_few_sources_decide_nothing():
+    assert choose(np.empty((0, 8)), usual=6) == 6
+    assert choose(np.tile(np.arange(8.0), (3, 1)), usual=3) == 3

@@ -6,6 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import numpy as np
 import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__, __cpu_features__
 
@@ -23,15 +24,19 @@ PROCESSORS = {
 
 
 def digest(graph, scratch):
-    """Of the vectors, and of the ranks behind the run's score."""
+    """Of the vectors, the queries and the biases, and of the ranks behind the run's score."""
     done = run(*prepare(graph, scratch, partitions=2, effort=0.2, holdout_share=0.05))
-    return done.facts("write_manifest", "digest")[0] + done.results["rank_targets"][0].blobs["result"].digest
+    return (
+        done.facts("write_manifest", "digest")[0] + done.results["rank_targets-2"][0].blobs["result"].digest
+    )
 
 
 @pytest.mark.parametrize("processor", PROCESSORS)
 def test_another_processor_gives_the_same_digest(tmp_path, processor):
+    edges = communities(400)
+    times = (np.arange(edges.shape[1]) * 7919 % 10**7).astype("datetime64[s]")
     graph = write_graph(
-        tmp_path / "graph", edge_table(*communities(400)), edge_table(*star(1600), weight=0.3)
+        tmp_path / "graph", edge_table(*edges, time=times), edge_table(*star(1600), weight=0.3)
     )
     name, features, blas, disabled = PROCESSORS[processor]
     imitation = {

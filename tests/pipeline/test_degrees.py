@@ -8,6 +8,7 @@ import pytest
 from benchmarks.shapes import communities, edge_table, node_table
 from graphquilt.method.arcs import MOST_ARCS
 from graphquilt.method.bias import TEMPERATURE, bias
+from graphquilt.method.recency import POPULARITY_STEPS
 from graphquilt.pipeline.published import read_degrees
 from tests.pipeline.embedding import embed, keys_of
 
@@ -45,11 +46,10 @@ def test_the_digest_covers_the_degrees(tmp_path):
     one, other = (embed(tmp_path / name, edge_table(*edges, relation=name)) for name in ("bought", "viewed"))
     assert np.array_equal(one.published().vectors, other.published().vectors)
     assert one.facts("write_manifest", "digest") != other.facts("write_manifest", "digest")
-    assert one.published().manifest.temperature == TEMPERATURE
 
 
 def test_the_bias_follows_its_formula():
     degrees, base_bias = np.array([0, 1, 30_000_000, 2**40]), np.array([0, -0.5, 0.25, 0], np.float32)
-    assert bias(degrees, base_bias, TEMPERATURE) == pytest.approx(
+    assert bias(POPULARITY_STEPS * degrees, base_bias, TEMPERATURE) == pytest.approx(
         TEMPERATURE * np.log1p(degrees) + base_bias, abs=1e-6
     )

@@ -6,6 +6,7 @@ import pytest
 
 from graphquilt.kernels.keys import Keys
 from graphquilt.method import handles
+from graphquilt.method.bias import Ranking
 from graphquilt.pipeline.common import ShardSize, is_landmark, locate
 from graphquilt.pipeline.layout import layout_for
 from graphquilt.pipeline.published import (
@@ -49,7 +50,17 @@ def test_node_numbers_survive_32_bits():
 def manifest_of(nodes_per_shard):
     refs = [BlobRef("run", f"{at:064}", 0, 0, 2 * bucket_count(nodes_per_shard), 0) for at in range(SHARDS)]
     types = (NodeType(name="a", textual=False, nodes=nodes_per_shard * SHARDS),)
-    return Manifest(types=types, shards=[Shard(keys=ref, vectors=ref) for ref in refs], preview=refs[0])
+    return Manifest(
+        types=types,
+        relations=("bought",),
+        ranking=Ranking(temperature=0.1),
+        shards=[Shard(keys=ref, vectors=ref, degrees=refs[0], signatures=refs[0]) for ref in refs],
+        partition_count=1,
+        night=0,
+        preview=refs[0],
+        unseen=refs[0],
+        latest=0,
+    )
 
 
 @pytest.mark.parametrize("nodes_per_shard", [2**19 + 77, 2**21 + 77])

@@ -10,14 +10,14 @@ from benchmarks.inprocess import Run, prepare, run
 from benchmarks.shapes import communities, edge_table, pairs, star, write_graph
 from graphquilt.method import handles
 from graphquilt.method.bias import TEMPERATURE, bias
-from graphquilt.pipeline import layout as layouts
+from graphquilt.method.recency import POPULARITY_STEPS
 from graphquilt.pipeline.facts import Holdout
+from graphquilt.pipeline.holdout import Unseen, fits
 from graphquilt.pipeline.published import Manifest, read_degrees
-from graphquilt.pipeline.questions import Unseen
 from tests.pipeline.embedding import embed, keys_of
 
 EARLY = "collect"
-"""By this step, the questions are chosen and training's graph is built."""
+"""By this step, the test edges are chosen and training's graph is built."""
 
 
 def table(edges, relation="chose", source="shopper", target="product"):
@@ -64,8 +64,18 @@ def names(done: Run):
     }
 
 
-def questions(done: Run):
-    name, asked = names(done), done.output("choose_questions", 0, "questions")
+def scored_edges(done: Run):
+    edges = done.output("set_random_exam", 0, "edges")
+    return named(done, edges.take(np.flatnonzero(~fits(edges.tickets))))
+
+
+def held_out_edges(done: Run):
+    """Those that fit the bias too."""
+    return named(done, done.output("set_random_exam", 0, "edges"))
+
+
+def named(done: Run, asked):
+    name = names(done)
     relations = done.output("list_labels", 0, "labels").relations_with_edges
     columns = asked.sources.tolist(), asked.relations.tolist(), asked.targets.tolist()
     return {(name[s], relations[r], name[t]) for s, r, t in zip(*columns, strict=True)}
@@ -117,8 +127,8 @@ def nights(tmp_path, monkeypatch):
 
 
 def test_a_pair_is_held_out_whole_and_no_node_loses_all_its_edges(tmp_path):
-    done = embed(tmp_path, *tangle(), shards=4, until=EARLY, holdout_share=0.3, holdout_edges=100_000)
-    edges, asked, trained = rows_of(tangle()), questions(done), trained_pairs(done)
+    done = embed(tmp_path, *tangle(), shards=4, until=EARLY, holdout_share=0.2, holdout_edges=100_000)
+    edges, asked, trained = rows_of(tangle()), held_out_edges(done), trained_pairs(done)
     held = pairs_of(asked)
     assert 0.15 < len(held) / len(pairs_of(edges)) < 0.3
     assert not held & trained
@@ -128,7 +138,7 @@ def test_a_pair_is_held_out_whole_and_no_node_loses_all_its_edges(tmp_path):
 
 def test_the_degrees_that_training_sees_do_not_count_held_out_edges(tmp_path):
     done = embed(tmp_path, *tangle(), until=EARLY, holdout_share=0.3)
-    held, name, nodes = pairs_of(questions(done)), names(done), done.output("number", 0, "nodes").handles
+    held, name, nodes = pairs_of(held_out_edges(done)), names(done), done.output("number", 0, "nodes").handles
     degrees = Counter(end for e in rows_of(tangle()) if frozenset(e[::2]) not in held for end in e[::2])
     seen = zip(handles.numbers(nodes).tolist(), handles.degrees(nodes).tolist(), strict=True)
     assert all(degree <= max(degrees[name[number]], 1) for number, degree in seen)
@@ -142,26 +152,26 @@ def test_the_sample_depends_on_neither_the_order_the_files_the_shards_nor_the_se
     files = [rows.slice(start, 2100) for start in range(0, len(rows), 2100)]
     second = embed(tmp_path / "second", *files, shards=4, until=EARLY, holdout_share=0.2, seed=7)
     assert second.spec.snapshot.splits > 3
-    assert questions(first) == questions(second)
+    assert scored_edges(first) == scored_edges(second)
 
 
 def test_the_sample_is_a_small_share_of_a_small_graph_and_a_fixed_number_of_a_large_one(tmp_path):
     edges = table(noise(edges=100_000))
-    assert len(questions(embed(tmp_path / "a", edges, until=EARLY))) == pytest.approx(200, rel=0.25)
+    assert len(scored_edges(embed(tmp_path / "a", edges, until=EARLY))) == pytest.approx(200, rel=0.25)
     fewer = embed(tmp_path / "b", edges, until=EARLY, holdout_edges=100)
-    assert len(questions(fewer)) == pytest.approx(100, rel=0.3)
+    assert len(scored_edges(fewer)) == pytest.approx(100, rel=0.3)
 
 
-def test_the_scores_are_those_of_ranking_every_node_in_one_process(tmp_path, monkeypatch):
-    monkeypatch.setattr(layouts, "MOST_SCORERS", 2)
+def test_the_scores_are_those_of_ranking_every_node_in_one_process(tmp_path):
     done = embed(tmp_path, *tangle(), shards=4, partitions=4, holdout_share=0.1)
-    published, asked = done.published(), questions(done)
+    published, asked = done.published(), scored_edges(done)
     keys = keys_of(published)
     row_of, types = {key: row for row, key in enumerate(keys)}, np.array([kind for kind, _ in keys])
     buckets = [(s.degrees, bucket) for s in published.manifest.shards for bucket in range(s.degrees.count)]
     base_bias = read_degrees(done.blobs, buckets)[0]
     known, degrees = defaultdict(list), defaultdict(lambda: np.zeros(len(keys), np.int64))
-    for source, relation, target in (edge for edge in rows_of(tangle()) if edge not in asked):
+    held_out = held_out_edges(done)
+    for source, relation, target in (edge for edge in rows_of(tangle()) if edge not in held_out):
         degrees[relation][[row_of[source], row_of[target]]] += 1
         known[source, relation].append(row_of[target])
         known[target, relation] += [row_of[source]] if source[0] == target[0] else []
@@ -171,7 +181,8 @@ def test_the_scores_are_those_of_ranking_every_node_in_one_process(tmp_path, mon
         rivals, row, popularity = types == target[0], row_of[target], degrees[relation]
         rivals[[row_of[source], row, *known[source, relation]]] = False
         cosines = np.einsum("ij,j", published.vectors, published.vectors[row_of[source]])
-        scores = cosines + bias(popularity, base_bias, TEMPERATURE)
+        temperature = published.manifest.ranking.temperature_of(relation)
+        scores = cosines + bias(POPULARITY_STEPS * popularity, base_bias, temperature)
         better = scores >= scores[row] - 1e-5, popularity >= popularity[row], popularity > popularity[row]
         answers[source, relation].append([beats[rivals].sum() < 20 for beats in better])
 
@@ -189,6 +200,20 @@ def test_the_scores_are_those_of_ranking_every_node_in_one_process(tmp_path, mon
 def test_a_graph_with_structure_scores_far_above_popularity(tmp_path):
     found = holdout(embed(tmp_path, edge_table(*communities(2000)), partitions=4, holdout_share=0.05))
     assert found.recall > found.popular_recall + 4 * found.standard_error
+
+
+def test_each_relation_is_given_the_temperature_that_suits_it(tmp_path):
+    """Fans choose within their community, whatever its items' fame. Tourists go by fame alone."""
+    rng = np.random.default_rng(0)
+    fans = rng.integers(0, 3000, 30_000)
+    own_items = fans // 30 * 15 + rng.integers(0, 15, len(fans))
+    crowds = np.stack([rng.integers(3000, 12_000, 90_000), rng.integers(0, 40, 90_000) * 37])
+    toured = np.stack([rng.integers(0, 3000, 12_000), (1500 * rng.random(12_000) ** 6).astype(np.int64)])
+    tables = table(np.stack([fans, own_items])), table(crowds), table(toured, "toured")
+    done = embed(tmp_path, *tables, partitions=2, holdout_share=0.1, holdout_edges=100_000)
+    fitted = holdout(done).temperatures
+    assert fitted == done.published().manifest.ranking.temperature_by_relation
+    assert fitted["toured"] > TEMPERATURE >= fitted["chose"]
 
 
 def test_noise_scores_no_better_than_popularity_fresh_or_after_many_nights(nights):
@@ -216,11 +241,11 @@ def test_no_night_is_asked_about_a_pair_that_an_earlier_night_trained_on(nights)
     # At first, many nodes have one edge. Those edges then vanish for a night, and return among others.
     for start, stop, share in [(0, 3000, 0.2), (3000, 9000, 0.1), (0, 12_000, 0.3), (0, 12_000, 0.3)]:
         done = nights.next(table(edges[:, start:stop]), holdout_share=share, effort=0.1)
-        assert len(questions(done)) > 100
-        assert not pairs_of(questions(done)) & trained
+        assert len(scored_edges(done)) > 100
+        assert not pairs_of(scored_edges(done)) & trained
         trained |= trained_pairs(done)
     assert holdout(done).seen_before > 0
-    assert questions(done) == questions(nights.runs[-2])
+    assert scored_edges(done) == scored_edges(nights.runs[-2])
 
 
 def test_after_a_night_that_held_nothing_out_there_is_no_score_until_a_fresh_run(nights):

@@ -161,6 +161,17 @@ def test_the_recipe_alone_decides_the_graph(tmp_path, monkeypatch, night):
     assert contents(tmp_path / "only/truth") == contents(tmp_path / "serial/truth")
 
 
+def test_each_night_s_new_edges_have_times_in_its_own_day(tmp_path):
+    def times(night):
+        write_graph(tmp_path / str(night), Recipe(edges=50_000, night=night, times=True))
+        return pq.read_table(tmp_path / str(night) / "edges")["time"].to_numpy()
+
+    before, after = times(0), times(1)
+    assert np.ptp(before) > np.timedelta64(100, "D")
+    assert 0.01 < (after > before.max()).mean() < 0.04
+    assert after.max() - before.max() < np.timedelta64(25, "h")
+
+
 def test_a_graph_is_never_overwritten(tmp_path):
     write_graph(tmp_path, Recipe(edges=1000))
     with pytest.raises(UsageError, match="already holds a graph"):

@@ -28,6 +28,7 @@ def synth(
     hub_distinct: Annotated[bool, Option("--hub-distinct", help="Never repeat a hub's neighbour.")] = False,
     rings: Annotated[int | None, Option(help="Fraud rings. By default, one for 5,000 nodes.")] = None,
     weights: bool = True,
+    times: Annotated[bool, Option("--times", help="Give each edge a time. Each night adds a day.")] = False,
     only_truth: Annotated[
         bool, Option("--only-truth", help="Write truth/ alone, for a stored graph.")
     ] = False,
@@ -44,7 +45,14 @@ def synth(
 
     hub = {"hub_share": hub_share, "hub_type": hub_type, "hub_end": hub_end, "hub_distinct": hub_distinct}
     try:
-        chosen = {"edges": edges, "seed": seed, "night": night, "rings": rings, "weights": weights}
+        chosen = {
+            "edges": edges,
+            "seed": seed,
+            "night": night,
+            "rings": rings,
+            "weights": weights,
+            "times": times,
+        }
         recipe = Recipe.model_validate(chosen | hub)
     except ValidationError as error:
         raise UsageError(describe_mistakes(error)) from error

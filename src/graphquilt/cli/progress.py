@@ -26,6 +26,12 @@ def print_status(status: RunStatus) -> None:
         print(line)
     if status.holdout:
         print(_describe_holdout(status.holdout))
+        if (newest := status.holdout.newest) and newest.edges:
+            print(
+                f"Recall@20 on {newest.edges:,} of the newest edges: {newest.recall:.3f} "
+                f"(standard error {newest.standard_error:.3f}), "
+                f"and {newest.popular_recall:.3f} by recent best sellers"
+            )
     for export in status.exports:
         print(_describe_export(export))
     allowed = status.settings.max_alignment_error

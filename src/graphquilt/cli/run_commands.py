@@ -29,6 +29,7 @@ def run(
     partitions: Annotated[int | None, typer.Option(help="By default, chosen from the graph's size.")] = None,
     seed: Annotated[int | None, typer.Option(help="Seeds every random choice.")] = None,
     max_alignment_error: Annotated[float | None, typer.Option(help="The gate's threshold.")] = None,
+    as_of: Annotated[str | None, typer.Option(help="Reckon the ages of edges from this date.")] = None,
     fresh: Annotated[bool, typer.Option("--fresh", help="Ignore the previous run.")] = False,
     incremental: Annotated[
         bool, typer.Option("--incremental", help="Train only new and changed nodes, as a quick refresh.")
@@ -70,7 +71,12 @@ def run(
         csv_delimiter=csv_delimiter,
     )
     place.config = place.config.model_copy(update={"input": reading})
-    flags = {"partitions": partitions, "seed": seed, "max_alignment_error": max_alignment_error}
+    flags = {
+        "partitions": partitions,
+        "seed": seed,
+        "max_alignment_error": max_alignment_error,
+        "as_of": as_of,
+    }
     request = Request(
         source=graph,
         run_id=new_run_id() if run_id is None else run_id,

@@ -39,7 +39,7 @@ R = TypeVar("R")
 Rows = TypeVar("Rows", bound=Columns)
 Document = TypeVar("Document", bound=Frozen)
 
-Per: TypeAlias = Literal["split", "shard", "piece", "partition", "scorer", "run"]
+Per: TypeAlias = Literal["split", "shard", "piece", "partition", "run"]
 """What a step has one task for. A step per "run" has a single task."""
 Reading: TypeAlias = Literal["own", "every", "joined", "total"]
 

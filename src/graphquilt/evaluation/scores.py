@@ -115,7 +115,7 @@ def _draw_sample(run: Run, truth: Truth) -> Sample:
     levels = [level for level in ("community", "department") if level in labelled.column_names]
     return Sample(
         keys=keys,
-        vectors=shards.gather(run.blobs, run.manifest, places.shards, places.rows),
+        vectors=shards.gather(run.blobs, run.manifest.vector_tables, places.shards, places.rows),
         partitions=places.partitions,
         labelled=nodes[: len(labelled)],
         labels={level: integers(labelled[level]) for level in levels},

@@ -70,6 +70,15 @@ class Recall(Frozen):
     """Of `recall`, from the choice of the sample."""
 
 
+class Forecast(Recall):
+    """Recall on the newest edges, from what was known before them. "Popular" means recent best sellers."""
+
+    days: float | None
+    """How far back the newest edges reach, if any were scored."""
+    half_life_days: float
+    by_relation: dict[str, Recall]
+
+
 class Holdout(Recall, Facts):
     """The facts of the step "score": how well the run recommends."""
 
@@ -79,6 +88,10 @@ class Holdout(Recall, Facts):
     """Held-out edges that are not scored, because an earlier night may have trained on them."""
     note: str | None = None
     """Why there is no score."""
+    temperatures: dict[str, float] = Field(default_factory=dict)
+    """The scale of the bias that was fitted for each relation, on other held-out edges than these."""
+    newest: Forecast | None = None
+    """This is None if the edges have no times."""
     by_relation: dict[str, Recall] = Field(default_factory=dict)
     by_source_degree: dict[str, Recall] = Field(default_factory=dict)
     by_target_degree: dict[str, Recall] = Field(default_factory=dict)

@@ -1,34 +1,57 @@
-"""Keeping a small sample of edges out of training, so that a run can score itself on them.
+"""Keeping a few edges out of training, so that `scoring` can fit the bias and score the run on them.
 
-Each pair of nodes has a *ticket*: a hash of their two keys, which is the same on every night and with every
-seed. Edges whose ticket is under a threshold are *sampled*. So repeated edges, the reverse edge and other
-relations between the same two nodes are sampled together, and none can give away another.
+**The random sample.** Each pair of nodes has a *ticket*: a hash of their two keys, which is the same on every
+night and with every seed. Edges whose ticket is under a threshold are *sampled*. So repeated edges, the
+reverse edge and other relations between the same two nodes are sampled together, and none can give away
+another. A sampled edge is *held out* if both its ends also have an edge that was not sampled. So no node
+loses all of its edges, and nothing depends on the order of the input.
 
-A sampled edge is *held out* if both its ends also have an edge that was not sampled, and is trained on
-otherwise. So no node loses all of its edges, and nothing depends on the order of the input.
+**The newest edges**, if edges have times, are those that came after last night's run, or else the last few
+per cent. A few nodes are *drawn*, and their newest edges are held out for this one night, unless that would
+leave either end with no older edge.
 """
 
+from collections.abc import Sequence
 from dataclasses import replace
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import numpy as np
 
-from graphquilt.dataflow import Shuffle
+from graphquilt.dataflow import Shuffle, Task
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.kernels.columns import I32, I64, Columns, Mask
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import take
-from graphquilt.kernels.randomness import mix
+from graphquilt.kernels.randomness import derive, hashes, mix
 from graphquilt.method import handles
+from graphquilt.method.recency import UNDATED, ages_of
 from graphquilt.pipeline.common import locate
+from graphquilt.pipeline.history import last_run
+from graphquilt.settings import Frozen
+from graphquilt.storage.blobs import BlobRef, Blobs
 
 _TICKETS = 1 << 63
+_ONE_FITS_IN = 3
+"""A third of the held-out edges fit the bias. The others give the score, so the fit cannot flatter it."""
+_NEWEST_SHARE = 0.02
+_MOST_DRAWN = 0.2
+"""The share of the nodes that may be drawn. Only a small graph needs so many to give enough test edges."""
+
+
+def _with_those_that_fit(scored: float) -> float:
+    """The settings say how many edges are scored."""
+    return scored * _ONE_FITS_IN / (_ONE_FITS_IN - 1)
+
+
+def fits(tickets: I64) -> Mask:
+    """Which test edges serve the fit, and not the score."""
+    return np.asarray(tickets % _ONE_FITS_IN == 0)
 
 
 def threshold(spec: RunSpec) -> int:
     """Pairs with a lower ticket are sampled. As a graph grows, its sample is a part of the earlier one."""
     share = min(spec.settings.holdout_share, spec.settings.holdout_edges / max(spec.snapshot.edge_rows, 1))
-    return int(share * _TICKETS)
+    return int(_with_those_that_fit(share) * _TICKETS)
 
 
 class EdgeSample(Columns):
@@ -40,7 +63,7 @@ class EdgeSample(Columns):
 
 def sample_edges(spec: RunSpec, hashes: I64) -> EdgeSample:
     """hashes[:, i] are those of the keys at the two ends of edge i."""
-    tickets = _tickets(*hashes)
+    tickets = _tickets(hashes[0], hashes[1])
     rows = np.flatnonzero(tickets < threshold(spec)).astype(np.int32)
     return EdgeSample(rows, tickets.take(rows))
 
@@ -58,57 +81,177 @@ def spared_edges(degrees: I64, sampled_degrees: I64) -> I64:
     return np.where(sampled_degrees < degrees, sampled_degrees, 0)
 
 
-class SampledEdges(Columns):
-    """Distinct sampled edges, in order of ticket. Their ends are node numbers."""
+class Edges(Columns):
+    """Edges whose ends are node numbers, and whose relations are codes."""
 
-    tickets: I64
     sources: I64
     relations: I32
     targets: I64
+
+
+class TestEdges(Edges):
+    """Each asks whether its target is among the best that its source does not have yet, by that relation."""
+
+    tickets: I64
+    """Edges that share a ticket were chosen together."""
+
+
+class SampledEdges(TestEdges):
     held_out: Mask
     repeats: I64
     """How many rows of the input each stands for."""
 
-    def merged(self) -> "SampledEdges":
-        """The same edges, with the rows that are equal made one."""
+    def merged(self) -> Self:
+        """The distinct edges, in order of ticket."""
         identities = np.stack([self.tickets, self.sources, self.relations, self.targets], axis=1)
         _, firsts, places = np.unique(identities, axis=0, return_index=True, return_inverse=True)
         repeats = np.bincount(places, self.repeats, len(firsts)).astype(np.int64)
         return replace(self.take(firsts), repeats=repeats)
 
 
-class KnownTargets(Columns):
-    """Edges that training sees, of the nodes that may be asked to rank. Their ends are node numbers."""
+class SplitGraph(NamedTuple):
+    """One split's edges, once their ends have numbers. Sources and targets are rows of `nodes`."""
 
-    sources: I64
+    nodes: I64
+    """Handles."""
+    sources: I32
     relations: I32
-    targets: I64
+    targets: I32
+
+    def edges(self, rows: I32 | I64) -> Edges:
+        return Edges(
+            sources=handles.numbers(self.nodes[self.sources[rows]]),
+            relations=self.relations[rows],
+            targets=handles.numbers(self.nodes[self.targets[rows]]),
+        )
+
+    def known(self, tested: Mask, seen: Mask, shards: int) -> Shuffle[Edges]:
+        """The `seen` edges of the `tested` nodes, whose targets must not compete with a test edge's.
+
+        Each goes to its target's shard, so even a hub's are spread over the fleet.
+        """
+        forward = self.edges(np.flatnonzero(take(tested, self.sources) & seen))
+        # Between two nodes of one type, an edge is known from either end.
+        rows = np.flatnonzero(take(tested, self.targets) & seen)
+        alike = handles.types(self.nodes[self.sources[rows]]) == handles.types(self.nodes[self.targets[rows]])
+        backward = self.edges(rows[alike])
+        known = Edges(
+            sources=np.append(forward.sources, backward.targets),
+            relations=np.append(forward.relations, backward.relations),
+            targets=np.append(forward.targets, backward.sources),
+        )
+        receivers, _ = locate(known.targets, shards)
+        return Shuffle.by(known, receivers, shards)
 
 
-class SplitHoldout(NamedTuple):
-    trained: Mask
-    """For each of the split's edges."""
-    sampled: SampledEdges
-    known: Shuffle[KnownTargets]
-    """Each goes to the scorer that ranks its target, so even a hub's are spread over the fleet."""
-
-
-def hold_out(
-    sample: EdgeSample, sources: I32, relations: I32, targets: I32, nodes: I64, can_spare: Mask, scorers: int
-) -> SplitHoldout:
-    """Decide on one split's sample. The edges' ends are rows of `nodes`, which are handles."""
-    rows, source_spares, target_spares = sample.edge_rows, take(can_spare, sources), take(can_spare, targets)
-    held_out, trained = source_spares[rows] & target_spares[rows], np.ones(len(sources), np.bool_)
-    trained[rows[held_out]] = False
-    ends = handles.numbers(nodes[sources[rows]]), relations[rows], handles.numbers(nodes[targets[rows]])
-    sampled = SampledEdges(sample.tickets, *ends, held_out, np.ones(len(rows), np.int64)).merged()
-
-    # Between two nodes of one type, an edge is known from either end.
-    forward, backward = np.flatnonzero(source_spares & trained), np.flatnonzero(target_spares & trained)
-    backward = backward[handles.types(nodes[sources[backward]]) == handles.types(nodes[targets[backward]])]
-    known = KnownTargets(
-        sources=handles.numbers(nodes[np.concatenate([sources[forward], targets[backward]])]),
-        relations=np.concatenate([relations[forward], relations[backward]]),
-        targets=handles.numbers(nodes[np.concatenate([targets[forward], sources[backward]])]),
+def hold_out(graph: SplitGraph, sample: EdgeSample, can_spare: Mask) -> tuple[SampledEdges, Mask]:
+    """Decide on one split's random sample. Also returns which of all its edges are not held out."""
+    rows = sample.edge_rows
+    held_out = can_spare[graph.sources[rows]] & can_spare[graph.targets[rows]]
+    kept = np.ones(len(graph.sources), np.bool_)
+    kept[rows[held_out]] = False
+    sampled = SampledEdges(
+        **vars(graph.edges(rows)),
+        tickets=sample.tickets,
+        held_out=held_out,
+        repeats=np.ones(len(rows), np.int64),
     )
-    return SplitHoldout(trained, sampled, Shuffle.by(known, locate(known.targets, scorers)[0], scorers))
+    return sampled.merged(), kept
+
+
+class Unseen(NamedTuple):
+    """The pairs that no night since the last fresh run has trained on. Each run hands this to the next.
+
+    A continued run starts from vectors that remember every edge that an earlier night trained on, so it would
+    score too well on any other pair.
+    """
+
+    threshold: int
+    """The lowest of those nights' thresholds. A pair must have a lower ticket."""
+    exceptions: I64
+    """The lower tickets that were trained on all the same, because a node had no other edge."""
+
+    @classmethod
+    def tonight(cls, task: Task, sampled: SampledEdges) -> Self:
+        """If the last run's record is lost, any edge may have been trained on."""
+        lowest = threshold(task.spec)
+        exceptions = sampled.tickets[~sampled.held_out]
+        if task.spec.continues:
+            record = last_run(task).unseen
+            before = cls.read(task.blobs, record) if task.spec.can_use(record) else cls(0, exceptions)
+            lowest = min(lowest, before.threshold)
+            exceptions = np.append(exceptions, before.exceptions)
+        return cls(lowest, np.unique(exceptions[exceptions < lowest]))
+
+    def includes(self, tickets: I64) -> Mask:
+        return (tickets < self.threshold) & ~np.isin(tickets, self.exceptions)
+
+    def write(self, blobs: Blobs, space: str) -> BlobRef:
+        return blobs.put_sections(space, [np.append(self.exceptions, self.threshold)])
+
+    @classmethod
+    def read(cls, blobs: Blobs, ref: BlobRef) -> Self:
+        words = np.frombuffer(blobs.read_sections([(ref, 0)])[0], np.int64)
+        return cls(int(words[-1]), words[:-1])
+
+
+class Period(Frozen):
+    """Where a run stands in time, in seconds since the epoch."""
+
+    latest: int
+    """The time of the latest edge that any night since the last fresh run has had."""
+    now: int
+    """Ages are reckoned from here."""
+    cutoff: int
+    """The newest edges are those whose age is below this one."""
+    drawn_share: float
+
+    @classmethod
+    def of(cls, task: Task, latest: int, sampled_times: Sequence[int]) -> Self:
+        """The times of the random sample stand in for those of all the edges."""
+        settings = task.spec.settings
+        now = int(settings.as_of.timestamp()) if settings.as_of else latest
+        times = np.sort(np.array(sampled_times, np.int64))
+        if task.spec.continues and task.spec.snapshot.has_times:
+            since = last_run(task).latest
+            latest = max(latest, since)
+        else:
+            since = _before_the_newest(times[times != UNDATED])
+        # One more than were seen, so that a rare kind of edge is not taken for none at all.
+        newest_edges = task.spec.snapshot.edge_rows * ((times > since).sum() + 1) / (len(times) + 1)
+        wanted = _with_those_that_fit(settings.holdout_edges) if settings.holdout_share else 0
+        return cls(
+            latest=latest,
+            now=now,
+            cutoff=0 if since == UNDATED else int(ages_of(np.array([since]), now)[0]),
+            drawn_share=min(wanted / max(newest_edges, 1), _MOST_DRAWN),
+        )
+
+    def tickets(self, numbers: I64) -> I64:
+        """Other nodes are drawn on each night, so that no customer always goes without their newest edges."""
+        return hashes(derive("newest", self.now), numbers)
+
+    def drawn(self, graph: SplitGraph) -> Mask:
+        return self.tickets(handles.numbers(graph.nodes)) < int(self.drawn_share * _TICKETS)
+
+    def holds_out(self, graph: SplitGraph, ages: I32, established: Mask) -> Mask:
+        """Which edges of a split are held out. The `established` nodes have an older edge too.
+
+        A drawn target loses its newest edges too, since one of them may be the reverse of a test edge.
+        """
+        drawn = self.drawn(graph)
+        chosen = take(drawn, graph.sources) | take(drawn, graph.targets)
+        return (
+            (ages < self.cutoff)
+            & chosen
+            & take(established, graph.sources)
+            & take(established, graph.targets)
+        )
+
+
+def _before_the_newest(times: I64) -> int:
+    """The last of these sorted times that comes before the newest share of them."""
+    if not len(times):
+        return UNDATED
+    first_newest = times[int(len(times) * (1 - _NEWEST_SHARE))]
+    return int(times[times < first_newest].max(initial=UNDATED))

@@ -17,6 +17,7 @@ from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import handles, landmarks, signatures
 from graphquilt.method.arcs import neighbourhoods
 from graphquilt.method.degrees import Degrees
+from graphquilt.method.recency import ages_of
 from graphquilt.pipeline.common import Adjacency, Nodes, ShardSize, Signed, is_landmark, locate
 from graphquilt.pipeline.facts import Census
 from graphquilt.pipeline.history import Changes, History, compare_with_last_run, last_run
@@ -78,7 +79,15 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
     signed = signatures.merge(sent.rows.signatures, node_of_key, len(keys)).take(order, axis=0)
     history, changes = compare_with_last_run(task, keys, labels.types, (degrees + spared)[order], signed)
     ranks = take(inverse(order), node_of_key)
-    replies = Replies(take(local, ranks), take(spared[order] > 0, ranks), take(history.stale, ranks))
+    established = np.zeros(len(keys), np.bool_)
+    if task.spec.snapshot.has_times:
+        established[ranks[ages_of(sent.rows.first_times, labels.period.now) >= labels.period.cutoff]] = True
+    replies = Replies(
+        local_handles=take(local, ranks),
+        can_spare=take(spared[order] > 0, ranks),
+        established=take(established, ranks),
+        stale=take(history.stale, ranks),
+    )
     by_relation = by_relation.take(order)
     return Numbered(
         keys=keys,

@@ -32,8 +32,6 @@ _SHARDS_FOR_EVERY_CORE = 1024
 """A shard grows beyond `_SLOW_ROWS` only once there are this many, so that hundreds of machines have work."""
 _MOST_PARTITIONS = 1 << 16
 """A bid names its partition in 16 bits."""
-MOST_SCORERS = 2048
-"""Every scorer reads every question, so more of them would spend more on reading than on ranking."""
 
 _MOST_LANDMARKS_IN_ONE_TASK = 1 << 18
 """One task embeds so many in a few seconds, which is what the exchanges between pieces would take."""
@@ -55,18 +53,8 @@ class Layout(NamedTuple):
     """The frame is made in so many pieces, each from the landmarks of an equal run of the shards."""
 
     @property
-    def scorers(self) -> int:
-        """The tasks that rank held-out edges, each in an equal share of the shards."""
-        return min(self.shards, MOST_SCORERS)
-
-    @property
     def tasks(self) -> dict[Per, int]:
-        return {
-            "shard": self.shards,
-            "piece": self.pieces,
-            "partition": self.partitions,
-            "scorer": self.scorers,
-        }
+        return {"shard": self.shards, "piece": self.pieces, "partition": self.partitions}
 
 
 def layout(spec: RunSpec) -> Layout:

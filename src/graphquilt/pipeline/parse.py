@@ -16,17 +16,23 @@ from graphquilt.kernels.grouping import take
 from graphquilt.kernels.keys import Keys, place
 from graphquilt.kernels.randomness import derive
 from graphquilt.method.degrees import Degrees
+from graphquilt.method.recency import UNDATED
 from graphquilt.method.signatures import Signatures, sign
 from graphquilt.method.weights import Moments, moments
 from graphquilt.pipeline.distinct import Fingerprints, count_distinct, sample_fingerprints
 from graphquilt.pipeline.facts import DistinctEdges
-from graphquilt.pipeline.holdout import EdgeSample, sample_edges
+from graphquilt.pipeline.holdout import EdgeSample, Period, sample_edges
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import Frozen, RunSettings
 
 MOST_TYPES = 1024
 MOST_RELATIONS = 4096
 """The catalog records a count for each. More than this usually means that a column of ids was taken."""
+
+
+def with_relation(nodes: I32 | I64, relations: I32) -> I64:
+    """One number for each pair of a node and a relation, which sorts by node."""
+    return nodes.astype(np.int64) * MOST_RELATIONS + relations
 
 
 class TypeUse(Frozen):
@@ -45,6 +51,8 @@ class SplitLabels(Frozen):
     relations: dict[str, Moments]
     fingerprints: Fingerprints
     tables: list[Tally]
+    latest_time: int
+    sampled_times: list[int]
 
 
 class SplitKeys(Keys):
@@ -55,6 +63,8 @@ class SplitKeys(Keys):
     edge_counts: Annotated[I64, RaggedBy("relation_counts")]
     sampled_degrees: I64
     """How many of those edges are in the `EdgeSample` that may be held out."""
+    first_times: I64
+    """The time of the earliest edge that is not in that sample."""
     signatures: Signatures
 
 
@@ -65,6 +75,8 @@ class SplitEdges(Columns):
     targets: I32
     relations: I32
     weights: Weights
+    times: I64
+    """This is empty if the graph has no times."""
 
 
 class Parsed(Outputs):
@@ -92,10 +104,12 @@ def parse(task: Task) -> Parsed:
     # A self-loop or an edge of weight zero shows that its nodes exist, and nothing more.
     counts = np.array([task.spec.settings.relation_weights.get(name) != 0 for name in relation_names], bool)
     useful = (pairs[0] != pairs[1]) & (weights > 0) & take(counts, relations)
+    has_times = task.spec.snapshot.has_times
+    times = _times(edges)[useful] if has_times else np.empty(0, np.int64)
     if not useful.all():
         pairs, hashes = pairs.compress(useful, axis=1), hashes.compress(useful, axis=1)
         relations, weights = relations[useful], weights[useful]
-    kept = SplitEdges(pairs[0], pairs[1], relations, weights)
+    kept = SplitEdges(pairs[0], pairs[1], relations, weights, times)
     sums, sample = moments(relations, weights, len(relation_names)), sample_edges(task.spec, hashes)
     seeds = _relation_seeds(task.spec.settings, relation_names)
     # The degrees travel with the keys, so counting them needs no exchange of its own.
@@ -103,6 +117,9 @@ def parse(task: Task) -> Parsed:
         **vars(keys.without_hashes()),
         **vars(Degrees.count(pairs, relations, None, len(keys))),
         sampled_degrees=np.bincount(pairs[:, sample.edge_rows].ravel(), minlength=len(keys)),
+        first_times=_first_times(pairs, times, sample, len(keys))
+        if has_times
+        else np.zeros(len(keys), np.int64),
         signatures=sign(pairs, hashes, seeds, relations, weights, len(keys)),
     )
     return Parsed(
@@ -111,11 +128,30 @@ def parse(task: Task) -> Parsed:
             relations=dict(zip(relation_names, sums, strict=True)),
             fingerprints=sample_fingerprints(task.spec, hashes, relations, relation_names),
             tables=by_table(rows.tally for rows in split),
+            latest_time=times.max(initial=UNDATED),
+            sampled_times=times[sample.edge_rows].tolist() if has_times else [],
         ),
         keys=Shuffle(sent, bounds),
         edges=kept,
         sample=sample,
     )
+
+
+def _times(edges: list[Rows]) -> I64:
+    times = [np.empty(0, np.int64)]
+    for rows in edges:
+        times.append(np.full(len(rows.ends[0][1]), UNDATED) if rows.times is None else rows.times)
+    return np.concatenate(times)
+
+
+def _first_times(pairs: I32, times: I64, sample: EdgeSample, keys: int) -> I64:
+    never = -UNDATED
+    first_times = np.full(keys, never)
+    times = times.copy()
+    times[sample.edge_rows] = never
+    for ends in pairs:
+        np.minimum.at(first_times, ends, times)
+    return first_times
 
 
 def _relation_seeds(settings: RunSettings, names: list[str]) -> I64:
@@ -132,6 +168,7 @@ class Labels(Frozen):
     relations: dict[str, Moments]
     distinct: DistinctEdges
     tables: list[Tally]
+    period: Period
 
     @property
     def relations_with_edges(self) -> list[str]:
@@ -172,6 +209,11 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
         relations=dict(sorted(edges.items())),
         distinct=count_distinct(task.spec, [split.fingerprints for split in splits]),
         tables=tables,
+        period=Period.of(
+            task,
+            latest=max(split.latest_time for split in splits),
+            sampled_times=[time for split in splits for time in split.sampled_times],
+        ),
     )
     codes = LabelCodes(
         *_codes(labels.types, [[use.name for use in split.types] for split in splits]),

@@ -31,7 +31,6 @@ from graphquilt.pipeline.history import History, last_codes
 from graphquilt.pipeline.parse import Labels
 from graphquilt.pipeline.publish import Published, publish_shard
 from graphquilt.pipeline.published import NodeRows
-from graphquilt.pipeline.questions import WantedEnds
 from graphquilt.pipeline.stale_cut import Load
 
 
@@ -132,7 +131,6 @@ def publish(
     signed: Signed,
     history: History,
     labels: Labels,
-    wanted: Shuffle[WantedEnds],
     owners: Owners,
     refreshed: Shuffle[Embedding],
 ) -> Published:
@@ -146,4 +144,4 @@ def publish(
     codes[stale[changed]] = refreshed.rows.codes[changed]
     base_bias[stale[changed]] = refreshed.rows.base_bias[changed]
     nodes = NodeRows(keys, owners.partitions, codes, base_bias, degrees)
-    return publish_shard(task, nodes, signed, history, labels, wanted.rows)
+    return publish_shard(task, nodes, signed, history, labels)

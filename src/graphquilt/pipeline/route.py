@@ -9,8 +9,9 @@ from graphquilt.kernels.grouping import take
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import handles
 from graphquilt.method.arcs import sample_hubs
+from graphquilt.method.recency import ages_of
 from graphquilt.method.weights import Tempering
-from graphquilt.pipeline.holdout import EdgeSample, KnownTargets, SampledEdges, hold_out
+from graphquilt.pipeline.holdout import Edges, EdgeSample, SampledEdges, SplitGraph, hold_out
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.parse import Labels, SplitEdges, SplitLabels
 
@@ -20,6 +21,8 @@ class Replies(Columns):
     """Handles that have the rank in place of the number, since the split knows which shard replied."""
     can_spare: Mask
     """Whether the node has sampled edges that may be held out."""
+    established: Mask
+    """Whether the node has an edge that is older than the newest ones."""
     stale: Mask
     """Whether the node is trained tonight, and so needs its arcs."""
 
@@ -35,7 +38,7 @@ class RoutedArcs(Columns):
 class Routed(Outputs):
     arcs: Shuffle[RoutedArcs]
     sampled: SampledEdges
-    known: Shuffle[KnownTargets]
+    known: Shuffle[Edges]
 
 
 @step("index", per="split")
@@ -51,21 +54,36 @@ def route(
 
     A hub gets only a sample of its arcs.
     """
-    shape, sources, targets = layout(task.spec), edges.sources, edges.targets
-    shard_of_key = np.arange(shape.shards).repeat(np.diff(replies.bounds))
-    nodes = handles.in_shard(replies.rows.local_handles, shard_of_key, shape.shards)
-    code_of = {name: code for code, name in enumerate(labels.relations_with_edges)}
-    relations = take(np.array([code_of.get(name, -1) for name in own.relations], np.int32), edges.relations)
-    holdout = hold_out(sample, sources, relations, targets, nodes, replies.rows.can_spare, shape.scorers)
+    shards = layout(task.spec).shards
+    graph = split_graph(edges, replies, own, labels)
+    sampled, trained = hold_out(graph, sample, replies.rows.can_spare)
+    known = graph.known(tested=replies.rows.can_spare, seen=trained, shards=shards)
+    if task.spec.snapshot.has_times:
+        ages = ages_of(edges.times, labels.period.now)
+        trained &= ~labels.period.holds_out(graph, ages, replies.rows.established)
 
-    weights = _final_weights(task, labels, relations, edges.weights)
+    weights = _final_weights(task, labels, graph.relations, edges.weights)
     tails, relations, weights = _arcs(
-        sources, targets, relations, weights, holdout.trained, replies.rows.stale
+        graph.sources, graph.targets, graph.relations, weights, trained, replies.rows.stale
     )
     seed = derive(task.spec.settings.seed, "route", task.index)
-    weights = sample_hubs(tails, relations, weights, handles.degrees(nodes), seed)
-    shards, arcs = _address(take(nodes, tails), relations, weights, shape.shards.bit_length() - 1)
-    return Routed(Shuffle.by(RoutedArcs(*arcs), shards, shape.shards), holdout.sampled, holdout.known)
+    weights = sample_hubs(tails, relations, weights, handles.degrees(graph.nodes), seed)
+    receivers, arcs = _address(take(graph.nodes, tails), relations, weights, shards.bit_length() - 1)
+    return Routed(Shuffle.by(RoutedArcs(*arcs), receivers, shards), sampled, known)
+
+
+def split_graph(edges: SplitEdges, replies: Shuffle[Replies], own: SplitLabels, labels: Labels) -> SplitGraph:
+    """The split's edges, in the whole graph's handles and codes."""
+    shards = len(replies.bounds) - 1
+    shard_of_key = np.arange(shards).repeat(np.diff(replies.bounds))
+    code_of = {name: code for code, name in enumerate(labels.relations_with_edges)}
+    codes = np.array([code_of.get(name, -1) for name in own.relations], np.int32)
+    return SplitGraph(
+        nodes=handles.in_shard(replies.rows.local_handles, shard_of_key, shards),
+        sources=edges.sources,
+        relations=take(codes, edges.relations),
+        targets=edges.targets,
+    )
 
 
 def _final_weights(task: Task, labels: Labels, relations: I32, weights: F32) -> F32:

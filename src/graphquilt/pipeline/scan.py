@@ -1,14 +1,22 @@
 """Reading whole shards of a run, as the Arrow batches that scans and exports are made of."""
 
 from collections.abc import Iterator, Mapping, Sequence
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import numpy as np
 import pyarrow as pa
 
 from graphquilt.kernels.columns import F32, I64
 from graphquilt.method.bias import bias
-from graphquilt.pipeline.published import NodeType, Shard, published_vectors, read_degrees, read_shard
+from graphquilt.method.recency import POPULARITY_STEPS
+from graphquilt.pipeline.published import (
+    Contents,
+    NodeType,
+    Shard,
+    published_vectors,
+    read_degrees,
+    read_shard,
+)
 from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import Blobs
 
@@ -22,12 +30,21 @@ class BiasFormula(NamedTuple):
     relation: int | None
     """A position in the manifest's list of relations, or None for all relations together."""
 
+    @classmethod
+    def of(cls, contents: Contents, relation: str | None) -> Self:
+        code = None if relation is None else contents.relations.index(relation)
+        return cls(contents.ranking.temperature_of(relation), code)
+
     def read(self, blobs: Blobs, buckets: Sequence[tuple[Shard, int]]) -> tuple[F32, I64]:
         """The bias and the degree of every node in these buckets."""
         sections = [(shard.degrees, bucket) for shard, bucket in buckets]
         base_bias, by_relation = read_degrees(blobs, sections)
         degrees = by_relation.of(self.relation)
-        return bias(degrees, base_bias, self.temperature), degrees
+        popularity = POPULARITY_STEPS * degrees
+        if recent := [(shard.popularity, bucket) for shard, bucket in buckets if shard.popularity]:
+            _, by_relation = read_degrees(blobs, recent)
+            popularity = by_relation.of(self.relation)
+        return bias(popularity, base_bias, self.temperature), degrees
 
 
 def schema(*, textual: bool) -> pa.Schema:

@@ -64,7 +64,9 @@ class Run:
         >>> run.vectors("product", [17, 42])
         """
         places = self._locate_all(type, ids, None)
-        return shards.gather(self._open_pin().lookup_blobs, self.manifest, places.shards, places.rows)
+        return shards.gather(
+            self._open_pin().lookup_blobs, self.manifest.vector_tables, places.shards, places.rows
+        )
 
     def biases(self, type: str, ids: Ids, relation: str | None = None) -> F32:
         """What to add to each node's cosine with a source in order to rank it as a recommendation.
@@ -81,7 +83,9 @@ class Run:
         """Everything that the run holds about these nodes. Unknown ids are reported and raise nothing."""
         formula = self.bias_formula(relation)
         known, places = self._locate(type, listed(ids), formula)
-        vectors = shards.gather(self._open_pin().lookup_blobs, self.manifest, places.shards, places.rows)
+        vectors = shards.gather(
+            self._open_pin().lookup_blobs, self.manifest.vector_tables, places.shards, places.rows
+        )
         return Found(known, vectors, places.partitions, places.biases, places.degrees)
 
     def _locate(self, type: str, ids: Ids, formula: BiasFormula | None) -> tuple[Mask, shards.Places]:
@@ -185,8 +189,15 @@ class Run:
         return Rankings(sources, self._search(search, queries, excluded, only))
 
     def queries(self, type: str, ids: Ids, relation: str | None = None) -> F32:
-        """What `recommend` multiplies the targets' vectors by, for each of these sources."""
-        return self.vectors(type, ids)
+        """What `recommend` multiplies the targets' vectors by, for each of these sources.
+
+        If edges have times, this is the source's vector turned towards its latest targets, in any relation.
+        Otherwise it is just the vector.
+        """
+        places = self._locate_all(type, ids, None)
+        return shards.gather(
+            self._open_pin().lookup_blobs, self.manifest.query_tables, places.shards, places.rows
+        )
 
     @overload
     def similar(
@@ -279,13 +290,11 @@ class Run:
         return (total / np.linalg.norm(total)).astype(np.float32)
 
     def bias_formula(self, relation: str | None) -> BiasFormula:
-        if relation is None:
-            return BiasFormula(self.manifest.temperature, None)
-        if relation not in self.relations:
+        if relation is not None and relation not in self.relations:
             names = ", ".join(map(repr, self.relations[:_MOST_NAMES_IN_AN_ERROR])) or "none"
             more = " and more" if len(self.relations) > _MOST_NAMES_IN_AN_ERROR else ""
             raise UsageError(f"run {self.id} has no edges of the relation {relation!r}; it has {names}{more}")
-        return BiasFormula(self.manifest.temperature, self.relations.index(relation))
+        return BiasFormula.of(self.manifest, relation)
 
     def kind(self, type: str) -> NodeType:
         if type not in self.types:

@@ -1,5 +1,6 @@
 """Reading a few nodes of a published run by key. `pipeline.scan` reads whole shards."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +14,7 @@ from graphquilt.pipeline.published import (
 )
 from graphquilt.pipeline.scan import BiasFormula
 from graphquilt.settings import DIMENSION
-from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.blobs import BlobRef, Blobs
 
 _BUCKETS_AT_ONCE = 4096
 """These hold about a million keys, which bounds a lookup's memory however many nodes it asks for."""
@@ -50,12 +51,12 @@ def find(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | No
     return places
 
 
-def gather(blobs: Blobs, manifest: Manifest, shards: I64, rows: I32) -> F32:
+def gather(blobs: Blobs, tables: Sequence[BlobRef], shards: I64, rows: I32) -> F32:
     """Read the vectors in these rows in one round trip. A row that is repeated is read only once."""
     if not len(rows):
         return np.empty((0, DIMENSION), np.float32)
     wanted, row_of = np.unique(shards << 32 | rows, return_inverse=True)
     numbers, starts = np.unique(wanted >> 32, return_index=True)
     parts = np.split(wanted.astype(np.uint32), starts[1:])
-    tables = [manifest.shards[number].vectors for number in numbers]
+    tables = [tables[number] for number in numbers]
     return published_vectors(blobs.gather_rows(list(zip(tables, parts, strict=True))))[row_of]

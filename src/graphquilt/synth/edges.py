@@ -15,6 +15,8 @@ from graphquilt.synth.recipe import NodeType
 EDGES_PER_SHARD = 1_000_000
 HELD_OUT = 200_000
 """About this many edges are held out for scoring, but no more than 2% of a small graph."""
+_NIGHT_ZERO = np.datetime64("2027-01-01", "s")
+_DAYS_BEFORE_NIGHT_ZERO = 180
 
 
 class Relation(NamedTuple):
@@ -48,9 +50,19 @@ class Edges:
     src: Ints
     dst: Ints
     weight: NDArray[np.float32]
+    night: Ints
+    """The night on which each edge was drawn."""
 
     def __getitem__(self, which: Ints | NDArray[np.bool_]) -> "Edges":
-        return replace(self, src=self.src[which], dst=self.dst[which], weight=self.weight[which])
+        return replace(
+            self, src=self.src[which], dst=self.dst[which], weight=self.weight[which], night=self.night[which]
+        )
+
+    def times(self, seed: int) -> NDArray[np.datetime64]:
+        """Those of night 0 are spread over the months before it, and the others over their own day."""
+        pairs = KeyedRandom.of(seed, self.relation, self.src).fork("target", self.dst)
+        days = self.night - pairs.uniform("time") * np.where(self.night, 1, _DAYS_BEFORE_NIGHT_ZERO)
+        return np.asarray(_NIGHT_ZERO + (days * 86_400).astype("timedelta64[s]"))
 
 
 @dataclass(frozen=True)
@@ -111,7 +123,7 @@ def _ordinary(market: Market, relation: Relation, shard: Shard) -> Edges:
     dst[scope == BESTSELLER] = target.bestseller(random[scope == BESTSELLER], nights[scope == BESTSELLER])
     # People come back to what they like best, so a weight says something about an edge.
     weight = 1 + random.zipf("visits", np.where(scope == NICHE, 4, 2))
-    return Edges(relation.name, source, target, slots[owner], dst, weight.astype(np.float32))
+    return Edges(relation.name, source, target, slots[owner], dst, weight.astype(np.float32), nights)
 
 
 def _community(market: Market, scope: Ints, home: Ints, second: Ints, random: KeyedRandom) -> Ints:
@@ -125,7 +137,7 @@ def _community(market: Market, scope: Ints, home: Ints, second: Ints, random: Ke
 
 
 def _unweighted(relation: str, source: Population, target: Population, src: Ints, dst: Ints) -> Edges:
-    return Edges(relation, source, target, src, dst, np.ones(len(src), np.float32))
+    return Edges(relation, source, target, src, dst, np.ones(len(src), np.float32), np.zeros_like(src))
 
 
 def _rings(market: Market, shard: Shard) -> Iterator[Edges]:

@@ -18,6 +18,7 @@ class Recipe(Frozen):
     communities: int | None = Field(default=None, ge=1, description="By default, one for 2,000 nodes.")
     rings: int | None = Field(default=None, ge=0, description="Fraud rings; by default, one for 5,000 nodes.")
     weights: bool = True
+    times: bool = False
     hub_share: float = Field(
         default=0.1, ge=0, le=0.9, description="The share of all edges that one node has."
     )

@@ -111,15 +111,15 @@ def _generate(market: Market, shard: Shard, save: Save | None) -> _ShardResult:
     labels = _labels(market, shard)
     if save:
         name = f"part-{shard.index:05}.parquet"
-        save("edges", name, _encode(_edge_table(kept, weights=market.recipe.weights)))
+        save("edges", name, _encode(_edge_table(kept, market.recipe)))
         save("nodes", name, _encode(labels.select(["type", "id"])))
     written = Written(len(labels), sum(len(edges.src) for edges in kept))
-    return _ShardResult(written, labels, _edge_table(held_out, weights=False))
+    return _ShardResult(written, labels, _edge_table(held_out, recipe=None))
 
 
 def _encode(table: pa.Table) -> memoryview:
     sink = pa.BufferOutputStream()
-    repetitive = [name for name in table.column_names if name not in ("src", "dst", "id")]
+    repetitive = [name for name in table.column_names if name not in ("src", "dst", "id", "time")]
     pq.write_table(
         table,
         sink,
@@ -136,7 +136,9 @@ def _concatenated(tables: Sequence[pa.Table]) -> pa.Table:
     return pa.concat_tables(tables).unify_dictionaries()
 
 
-def _edge_table(batches: Sequence[Edges], *, weights: bool) -> pa.Table:
+def _edge_table(batches: Sequence[Edges], recipe: Recipe | None) -> pa.Table:
+    """The recipe says which of the optional columns to write."""
+
     def table(edges: Edges) -> pa.Table:
         rows = len(edges.src)
         columns = {
@@ -146,7 +148,11 @@ def _edge_table(batches: Sequence[Edges], *, weights: bool) -> pa.Table:
             "dst_type": repeated(edges.target.type, rows),
             "dst": edges.target.ids(edges.dst),
         }
-        return pa.table(columns | ({"weight": edges.weight} if weights else {}))
+        if recipe and recipe.weights:
+            columns["weight"] = edges.weight
+        if recipe and recipe.times:
+            columns["time"] = edges.times(recipe.seed)
+        return pa.table(columns)
 
     return _concatenated([table(edges) for edges in batches])
 

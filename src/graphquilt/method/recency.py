@@ -1,0 +1,83 @@
+"""What the times of edges change: how popular a target is now, and what a source is looking for now.
+
+An edge's *age* is kept in one byte, as the number of a step on a ladder that has eight steps to the octave.
+So the many edges of a best seller fall into a few counts, and a fresh edge is still dated to the minute.
+"""
+
+import numpy as np
+
+from graphquilt.kernels import fixed_point
+from graphquilt.kernels.columns import F32, F64, I8, I32, I64
+from graphquilt.kernels.elementary import power
+from graphquilt.kernels.grouping import group
+from graphquilt.kernels.linalg import unit
+
+DAY = 86_400
+UNDATED = -(1 << 40)
+"""The time of an edge whose table has no times. It is long before any real one."""
+SECONDS = np.append(0, np.rint(60 * power(2, np.arange(255) / 8))).astype(np.int64)
+"""The fewest seconds that each age stands for."""
+NEVER = -1
+"""The age that takes an edge out of every count, since it is below every cutoff."""
+
+HALF_LIFE_DAYS = 5.0
+"""An edge loses half of its weight in so many days. This was near the best on two real purchase logs."""
+POPULARITY_STEPS = 256
+"""Popularity is a whole number of these fractions, so its sums do not depend on their order."""
+_NEW_EDGE = 4
+"""What a new edge adds to popularity. An edge with no time adds 1, however old it may be."""
+_LATEST_EDGES = 32
+_OLDEST_IN_VIEW = 3 * HALF_LIFE_DAYS * DAY
+"""An edge that came this long before its source's last one weighs too little to be worth fetching."""
+
+
+def ages_of(times: I64, now: int) -> I32:
+    """An edge that is later than `now` counts as new."""
+    seconds = np.maximum(now - times, 0)
+    return (np.searchsorted(SECONDS, seconds, side="right") - 1).astype(np.int32)
+
+
+def _decay(seconds: I64, half_life_days: float) -> F64:
+    return power(0.5, seconds / (half_life_days * DAY))
+
+
+def popularity(
+    degrees: I64, rows: I32, ages: I32, counts: I64, half_life_days: float, cutoff: int = 0
+) -> I64:
+    """The degrees in `POPULARITY_STEPS`, with each dated edge weighed by its age.
+
+    Of the edges that degrees[rows[i]] counts, counts[i] have the age ages[i]. A `cutoff` turns the clock back
+    to that age, so that younger edges have not happened yet.
+    """
+    weights = np.rint(
+        POPULARITY_STEPS * _NEW_EDGE * _decay(SECONDS[cutoff:] - SECONDS[cutoff], half_life_days)
+    )
+    by_age = np.append(0, weights)
+    changes = counts * (by_age.take(ages - cutoff + 1, mode="clip") - POPULARITY_STEPS)
+    return POPULARITY_STEPS * degrees + np.bincount(rows, changes, len(degrees)).astype(np.int64)
+
+
+def latest(sources: I32, ages: I32) -> I32:
+    """The rows of each source's youngest edges, in order of source and then of age."""
+    by_age, _ = group(ages, len(SECONDS))
+    sources = sources[by_age]
+    by_source, bounds = group(sources, int(sources.max(initial=0)) + 1)
+    places = np.arange(len(sources)) - bounds[sources[by_source]]
+    return by_age[by_source[places < _LATEST_EDGES]]
+
+
+def attention(sources: I32, ages: I32) -> F32:
+    """Each edge's share of its source's query, for edges in the order of `latest`. Old ones get none."""
+    firsts = np.searchsorted(sources, sources)
+    gaps = SECONDS[ages] - SECONDS[ages[firsts]]
+    weights = np.where(gaps <= _OLDEST_IN_VIEW, _decay(gaps, HALF_LIFE_DAYS), 0)
+    return (weights / np.bincount(firsts, weights)[firsts]).astype(np.float32)
+
+
+def queries(vectors: F32, sources: I32, shares: F32, table: I8, targets: I32) -> F32:
+    """Each vector turned towards the mean of its latest targets, which are rows of `table`.
+
+    The mean of targets that disagree is short, and so turns the vector little.
+    """
+    bounds = np.searchsorted(sources, np.arange(len(vectors) + 1))
+    return unit(vectors + fixed_point.weighted_sums(table, bounds, targets, shares))

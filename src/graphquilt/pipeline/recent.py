@@ -1,0 +1,169 @@
+"""The steps that exist only if edges have times. They publish each node's query and its recent popularity.
+
+Training knows nothing of time. `method.recency` has the formulas, and `scoring` fits the half-life.
+"""
+
+import numpy as np
+
+from graphquilt.dataflow import Kept, Outputs, Shuffle, Table, Task, step
+from graphquilt.kernels import fixed_point, quantization
+from graphquilt.kernels.columns import I32, I64, U8, Columns
+from graphquilt.kernels.grouping import distinct, inverse
+from graphquilt.method import handles, recency
+from graphquilt.method.bias import Ranking
+from graphquilt.method.degrees import Degrees
+from graphquilt.pipeline.common import CoarseVectors, locate
+from graphquilt.pipeline.holdout import Edges, TestEdges
+from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.parse import Labels, SplitEdges, SplitLabels, with_relation
+from graphquilt.pipeline.publish import Listing
+from graphquilt.pipeline.published import published_rows, published_vectors, write_degrees
+from graphquilt.pipeline.route import Replies, split_graph
+from graphquilt.storage.blobs import BlobRef
+
+_QUERIES_AT_ONCE = 1 << 16
+"""Their latest targets' vectors take at most 400 MB."""
+
+
+class EdgeCounts(Columns):
+    """How many edges of one relation and one age a node has, at either end. Rows may repeat."""
+
+    numbers: I64
+    relations: I32
+    ages: I32
+    counts: I64
+
+
+class LatestEdges(Columns):
+    """The latest edges that leave a shard's nodes, in all relations."""
+
+    source_ranks: I32
+    ages: I32
+    targets: I64
+
+    def trimmed(self, cutoff: int) -> "LatestEdges":
+        """Only those that a query can use, either now or as of the cutoff."""
+        return self.take(recency.latest(2 * self.source_ranks + (self.ages >= cutoff), self.ages))
+
+
+class Dated(Outputs):
+    counts: Shuffle[EdgeCounts]
+    latest: Shuffle[LatestEdges]
+    newest: TestEdges
+    """The drawn sources' edges that are held out."""
+    known: Shuffle[Edges]
+
+
+@step("index", per="split")
+def date_edges(
+    task: Task, edges: SplitEdges, replies: Shuffle[Replies], own: SplitLabels, labels: Labels
+) -> Dated:
+    """Tell each node's shard how old its edges are. A hub's are counted here, so they swamp nobody."""
+    shards = layout(task.spec).shards
+    period = labels.period
+    graph = split_graph(edges, replies, own, labels)
+    numbers = handles.numbers(graph.nodes)
+    shard_of, rank_of = locate(numbers, shards)
+    ages = recency.ages_of(edges.times, period.now)
+    dated = np.flatnonzero(edges.times != recency.UNDATED)
+
+    ends = np.append(graph.sources[dated], graph.targets[dated])
+    relations = np.tile(graph.relations[dated], 2)
+    end_ages = np.tile(ages[dated], 2)
+    firsts, places = distinct(with_relation(ends, relations) * len(recency.SECONDS) + end_ages)
+    counts = EdgeCounts(numbers[ends[firsts]], relations[firsts], end_ages[firsts], np.bincount(places))
+
+    # The split's own rows stand in for the ranks while it trims, since its sources are of many shards.
+    latest = LatestEdges(graph.sources, ages, numbers[graph.targets]).take(dated).trimmed(period.cutoff)
+    sources = latest.source_ranks
+    latest = LatestEdges(rank_of[sources], latest.ages, latest.targets)
+
+    drawn = period.drawn(graph)
+    held_out = period.holds_out(graph, ages, replies.rows.established)
+    newest = graph.edges(np.flatnonzero(held_out & drawn[graph.sources]))
+    return Dated(
+        counts=Shuffle.by(counts, shard_of[ends[firsts]], shards),
+        latest=Shuffle.by(latest, shard_of[sources], shards),
+        newest=TestEdges(**vars(newest), tickets=period.tickets(newest.sources)),
+        known=graph.known(tested=drawn, seen=~held_out, shards=shards),
+    )
+
+
+class Timeline(Outputs):
+    counts: EdgeCounts
+    latest: LatestEdges
+
+
+@step("index", per="shard")
+def collect_ages(
+    task: Task, counts: Shuffle[EdgeCounts], latest: Shuffle[LatestEdges], labels: Labels
+) -> Timeline:
+    """Join what the splits sent, which three later steps read."""
+    return Timeline(counts.rows, latest.rows.trimmed(labels.period.cutoff))
+
+
+@step("publish", per="shard")
+def share_vectors(task: Task, listing: Listing, vectors: BlobRef) -> Table[CoarseVectors]:
+    """Copy the shard's vectors to scratch, where other shards can gather single rows cheaply."""
+    codes = listing.read_codes(task.blobs, vectors, np.arange(len(listing.types)))
+    return Table.write(task, CoarseVectors(quantization.coarsen_codes(codes)))
+
+
+def make_queries(codes: U8, ranks: I32, latest: LatestEdges, shared: Table[CoarseVectors], cutoff: int) -> U8:
+    """The queries of a shard's nodes with these ascending ranks and these vectors, as of the cutoff."""
+    latest = latest.take(np.flatnonzero(np.isin(latest.source_ranks, ranks) & (latest.ages >= cutoff)))
+    latest = latest.take(recency.latest(latest.source_ranks, latest.ages))
+    shares = recency.attention(latest.source_ranks, latest.ages)
+    latest = latest.take(np.flatnonzero(shares))
+
+    firsts, targets = distinct(latest.targets)
+    parts, rows = locate(latest.targets[firsts], len(shared.parts))
+    table = fixed_point.empty_table(len(firsts))
+    fixed_point.set_from_coarse(
+        table, np.arange(len(firsts), dtype=np.int32), shared.gather(parts, rows).codes
+    )
+
+    sources = np.searchsorted(ranks, latest.source_ranks).astype(np.int32)
+    turned = recency.queries(published_vectors(codes), sources, shares[shares > 0], table, targets)
+    # A node with no dated edge of its own keeps exactly its vector.
+    queries = codes.copy()
+    queries[sources] = quantization.encode(turned)[sources]
+    return queries
+
+
+class Recent(Outputs):
+    queries: Kept[BlobRef]
+    popularity: Kept[BlobRef]
+
+
+@step("publish", per="shard")
+def publish_recent(
+    task: Task,
+    listing: Listing,
+    vectors: BlobRef,
+    degrees: Degrees,
+    counts: EdgeCounts,
+    latest: LatestEdges,
+    shared: Table[CoarseVectors],
+    ranking: Ranking,
+) -> Recent:
+    """Write the shard's queries, and its nodes' popularity by relation. Both count held-out edges too."""
+    ranks = np.arange(len(listing.types), dtype=np.int32)
+    codes = listing.read_codes(task.blobs, vectors, ranks)
+    for first in range(0, len(ranks), _QUERIES_AT_ONCE):
+        some = slice(first, first + _QUERIES_AT_ONCE)
+        codes[some] = make_queries(codes[some], ranks[some], latest, shared, cutoff=0)
+
+    entries = with_relation(ranks.repeat(degrees.relation_counts), degrees.relations)
+    _, counted = locate(counts.numbers, len(shared.parts))
+    rows = np.searchsorted(entries, with_relation(counted, counts.relations)).astype(np.int32)
+    weighed = recency.popularity(
+        degrees.edge_counts, rows, counts.ages, counts.counts, ranking.half_life_days
+    )
+    popularity = Degrees(degrees.relation_counts, degrees.relations, weighed)
+    return Recent(
+        queries=task.blobs.put_table(task.space, codes[inverse(published_rows(listing.buckets))], task.index),
+        popularity=write_degrees(
+            task.blobs, task.space, task.index, listing.base_bias, popularity, listing.buckets
+        ),
+    )

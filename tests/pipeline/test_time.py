@@ -1,0 +1,175 @@
+"""With a `time` column, the bias follows recent sales, and a query follows its source's latest edges."""
+
+import numpy as np
+import pytest
+
+from benchmarks.shapes import edge_table
+from graphquilt.dataflow import Table
+from graphquilt.kernels.linalg import unit
+from graphquilt.method.recency import HALF_LIFE_DAYS
+from graphquilt.pipeline.common import Vectors
+from graphquilt.pipeline.published import published_vectors, read_degrees
+from graphquilt.pipeline.scan import BiasFormula
+from tests.pipeline.embedding import embed, keys_of
+from tests.pipeline.test_holdout import Nights, holdout, named, names, pairs_of, table, trained_pairs
+
+SHOPPERS, PRODUCTS = 2000, 1000
+
+
+def log(days=60, fashion_days=None, seed=0, size=40_000):
+    """(shopper, product, day). A shopper keeps to one of 20 aisles, and half of them change aisle on day 40.
+
+    In each aisle, a few products are in fashion for `fashion_days` at a time.
+    """
+    rng = np.random.default_rng(seed)
+    shoppers = rng.integers(0, SHOPPERS, size)
+    when = rng.integers(0, days, size)
+    aisles = (shoppers + (shoppers % 2) * (when >= 40) * 6) % 20
+    ranks = (50 * rng.random(size) ** 3).astype(np.int64)
+    shift = when // fashion_days * 17 if fashion_days else 0
+    return np.stack([shoppers, aisles * 50 + (ranks + shift) % 50, when])
+
+
+def dated(events, relation="chose", source="shopper", target="product"):
+    return table(events[:2], relation, source, target).append_column(
+        "time", [events[2].astype("datetime64[D]")]
+    )
+
+
+class Read:
+    """What a reader gets of one type, in order of id."""
+
+    def __init__(self, done, kind, relation=None):
+        published = done.published()
+        manifest = published.manifest
+        rows = [
+            row
+            for _, row in sorted((key, row) for row, key in enumerate(keys_of(published)) if key[0] == kind)
+        ]
+        buckets = [(shard, bucket) for shard in manifest.shards for bucket in range(shard.degrees.count)]
+        self.vectors = published.vectors[rows]
+        self.queries = published_vectors(Table(done.blobs, manifest.query_tables, Vectors).read().codes)[rows]
+        biases, degrees = BiasFormula.of(manifest, relation).read(done.blobs, buckets)
+        base_bias, _ = read_degrees(done.blobs, [(shard.degrees, bucket) for shard, bucket in buckets])
+        self.degrees = degrees[rows]
+        self.popularity = np.expm1(biases / manifest.ranking.temperature_of(relation) - 8 * base_bias)[rows]
+
+
+@pytest.fixture(scope="module")
+def done(tmp_path_factory):
+    catalogue = table(np.stack([np.arange(PRODUCTS), np.arange(PRODUCTS) // 50]), "in", "product", "aisle")
+    viewed = dated(log(seed=1, size=5000), "viewed")
+    return embed(tmp_path_factory.mktemp("time"), dated(log()), viewed, catalogue, shards=4, partitions=2)
+
+
+def test_popularity_halves_with_age_while_degrees_and_undated_edges_stay_whole(done):
+    half_life = holdout(done).newest.half_life_days
+    total = 1
+    for relation, (_, products, days) in {"chose": log(), "viewed": log(seed=1, size=5000)}.items():
+        # An age is rounded down, by up to an eighth of an octave.
+        ages = 59 - days
+        least, most = (
+            np.bincount(products, 4 * 0.5 ** (a / half_life), PRODUCTS) for a in (ages, ages / 1.091)
+        )
+        read = Read(done, "product", relation)
+        assert ((least - 0.05 < read.popularity) & (read.popularity < most + 0.05)).all()
+        assert np.array_equal(read.degrees, np.bincount(products, minlength=PRODUCTS))
+        total += read.popularity
+    assert Read(done, "product", "in").popularity == pytest.approx(1, abs=1e-3)
+    assert Read(done, "product").popularity == pytest.approx(total, rel=1e-3)
+
+
+def test_a_query_is_the_vector_turned_towards_the_latest_targets(done):
+    shoppers, products = Read(done, "shopper"), Read(done, "product")
+    sources, targets, days = np.hstack([log(), log(seed=1, size=5000)])
+    last_days = np.zeros(SHOPPERS, np.int64)
+    np.maximum.at(last_days, sources, days)
+    weights = 0.5 ** ((last_days[sources] - days) / HALF_LIFE_DAYS) * (last_days[sources] - days <= 15)
+    sums = np.zeros((SHOPPERS, 128))
+    np.add.at(sums, sources, weights[:, None] * products.vectors[targets])
+    expected = unit((shoppers.vectors + sums / np.bincount(sources, weights)[:, None]).astype(np.float32))
+    assert (expected * shoppers.queries).sum(axis=1).min() > 0.99
+    assert np.array_equal(products.queries, products.vectors)
+
+
+def test_a_shopper_who_has_changed_aisle_is_offered_the_new_one(done):
+    shoppers, products = Read(done, "shopper"), Read(done, "product")
+    movers = np.arange(1, SHOPPERS, 2)
+
+    def in_new_aisle(asked):
+        return ((asked[movers] @ products.vectors.T).argmax(axis=1) // 50 == (movers + 6) % 20).mean()
+
+    assert in_new_aisle(shoppers.queries) > max(0.8, in_new_aisle(shoppers.vectors) + 0.2)
+
+
+def test_a_setting_gives_the_date_from_which_ages_are_reckoned(tmp_path):
+    events = dated(log(size=4000))
+    now = Read(embed(tmp_path / "now", events, holdout_share=0), "product")
+    later = Read(embed(tmp_path / "later", events, holdout_share=0, as_of="1970-03-11"), "product")
+    assert later.popularity.sum() == pytest.approx(now.popularity.sum() / 4, rel=0.1)
+
+
+def test_a_graph_without_times_has_no_step_or_blob_for_them(tmp_path):
+    done = embed(tmp_path, edge_table(*log(size=4000)[:2]))
+    assert "date_edges" not in done.steps
+    assert [(shard.queries, shard.popularity) for shard in done.published().manifest.shards] == [(None, None)]
+    assert holdout(done).newest is None
+
+
+@pytest.mark.parametrize(("fashion_days", "half_lives"), [(4, (0.25, 2.5)), (None, (10, 1000))])
+def test_the_half_life_is_fitted_to_how_fast_fashions_change(tmp_path, fashion_days, half_lives):
+    days = 59 if fashion_days else 3000
+    events = log(days=days, fashion_days=fashion_days, size=60_000)
+    events[0] += SHOPPERS * (np.arange(60_000) % 4)
+    events = np.hstack([events, log(days=1, size=12_000, seed=1) + np.array([[0], [0], [days]])])
+    events[0, 60_000:] += SHOPPERS * (np.arange(12_000) % 4)
+    if fashion_days:
+        events[1, 60_000:] = events[1, 60_000:] // 50 * 50 + (events[1, 60_000:] + days // 4 * 17) % 50
+    newest = holdout(embed(tmp_path, dated(events), partitions=2)).newest
+    assert half_lives[0] <= newest.half_life_days <= half_lives[1]
+    assert newest.recall > newest.popular_recall + 4 * newest.standard_error
+
+
+def test_no_night_has_trained_on_the_newest_edges_that_are_scored(tmp_path):
+    nights, events = Nights(tmp_path), log(days=43, size=12_000)
+    events = events[:, np.unique(events[:2], axis=1, return_index=True)[1]]
+    day_of = {(("shopper", s), ("product", p)): day for s, p, day in events.T.tolist()}
+    trained = set()
+    for day in (40, 41, 42):
+        known = events[:, events[2] <= day]
+        done = nights.next(
+            dated(known), dated(known[[1, 0, 2]], "chosen_by", "product", "shopper"), holdout_share=0.01
+        )
+        tested = named(done, done.output("set_newest_exam", 0, "edges"))
+        trained |= trained_pairs(done)
+        assert len(tested) > 20
+        assert not pairs_of(tested) & trained
+        assert {day_of[s, t] for s, relation, t in tested if relation == "chose"} == {day}
+        assert set().union(*trained) == set(names(done).values())
+    again = holdout(nights.next(dated(events))).newest
+    assert (again.edges, again.recall) == (0, None)
+
+
+def test_the_newest_edges_do_not_give_themselves_away(tmp_path):
+    """On the last day, everyone fills a basket from one random aisle, with products that never sold well."""
+    rng = np.random.default_rng(0)
+    shoppers = np.arange(SHOPPERS).repeat(4)
+    products = rng.integers(0, 20, SHOPPERS).repeat(4) * 50 + rng.integers(45, 50, len(shoppers))
+    baskets = np.stack([shoppers, products, np.full(len(shoppers), 39)])
+    found = holdout(embed(tmp_path, dated(np.hstack([log(days=39), baskets])), partitions=2)).newest
+    assert found.edges > 500
+    assert found.recall < 0.05
+    assert found.popular_recall < 0.01
+
+
+def test_a_repeated_purchase_is_no_test_edge(tmp_path):
+    events = log(days=30, size=10_000)
+    repeats = np.vstack([events[:2], np.full(10_000, 30)])
+    assert holdout(embed(tmp_path, dated(np.hstack([events, repeats])))).newest.edges < 10
+
+
+@pytest.mark.parametrize("days", [[0], [-20_000, 40_000]])
+def test_odd_times_still_give_finite_biases(tmp_path, days):
+    events = log(size=3000)
+    events[2] = np.resize(days, 3000)
+    assert np.isfinite(Read(embed(tmp_path, dated(events)), "product").popularity).all()
