@@ -20,11 +20,15 @@ NIGHTS_A_RUN = 5
 """A month takes only six runs if each meets five nights' changes, which is also harder for them."""
 
 
-def embed(folder, night, last=None, partitions=4, continuation="full"):
+def embed(folder, night, last=None, partitions=4, continuation="full", seed=0):
     graph = folder / f"graph-{night}"
     if not graph.exists():
         write_graph(graph, Recipe(edges=400_000, night=night, rings=20), threads=1)
-    return run(*prepare(graph, folder / "blobs", last and last.manifest, continuation, partitions=partitions))
+    return run(
+        *prepare(
+            graph, folder / "blobs", last and last.manifest, continuation, partitions=partitions, seed=seed
+        )
+    )
 
 
 @pytest.fixture(scope="module")
@@ -78,9 +82,13 @@ def test_a_ring_that_arrives_whole_is_found_on_its_first_night(tmp_path, continu
             table = table.set_column(table.column_names.index(name), name, renamed)
         copy.parent.mkdir(parents=True, exist_ok=True)
         pq.write_table(table, copy)
-    tonight = embed(tmp_path, 1, embed(tmp_path, 0, partitions=12), partitions=12, continuation=continuation)
-    assert tonight.spec.continuation == continuation
-    assert ring_recall(tmp_path / "graph-1", tonight.published(), "shopper") >= 0.7
+    found = []
+    for seed in range(4):  # One seed's recall is anywhere from 0.67 to 0.89.
+        last = embed(tmp_path, 0, partitions=12, seed=seed)
+        tonight = embed(tmp_path, 1, last, partitions=12, continuation=continuation, seed=seed)
+        assert tonight.spec.continuation == continuation
+        found.append(ring_recall(tmp_path / "graph-1", tonight.published(), "shopper"))
+    assert np.mean(found) >= 0.7
 
 
 def test_the_benchmarks_recall_is_the_referees(folder, month):
