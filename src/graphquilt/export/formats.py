@@ -92,8 +92,7 @@ def list_files(contents: Contents, claim: Claim) -> list[File]:
 def _formula(contents: Contents, relation: str | None) -> scan.BiasFormula:
     if relation is not None and relation not in contents.relations:
         raise UsageError(f"the run has no edges of the relation {relation!r}; it has {contents.relations}")
-    number = None if relation is None else contents.relations.index(relation)
-    return scan.BiasFormula(contents.temperature, number)
+    return scan.BiasFormula.of(contents, relation)
 
 
 def _parquet_files(whole: File, claim: Claim) -> Iterator[File]:
