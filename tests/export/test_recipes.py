@@ -101,6 +101,15 @@ def test_the_extended_vectors_rank_as_recommend_does_and_the_bias_matters(shop):
     assert evaluate(preamble, ranking.format(128), folder) != best
 
 
+def test_numpy_arrays_have_the_queries_too(shop, tmp_path):
+    with graphquilt.open(shop[0] / "home") as run:
+        run.export(tmp_path / "arrays", format="npy")
+        ids = np.load(tmp_path / "arrays/shopper/ids.npy")
+        queries = np.load(tmp_path / "arrays/shopper/queries.npy")
+        assert np.array_equal(queries, run.queries("shopper", ids))
+        assert not np.allclose(queries, run.vectors("shopper", ids), atol=0.01)
+
+
 @pytest.mark.integration
 @pytest.mark.parametrize("database", ["FAISS", "LanceDB", "pgvector"])
 def test_a_vector_database_gives_the_answer_of_recommend(shop, database, request):

@@ -23,8 +23,14 @@ from graphquilt.pipeline.published import Contents, NodeType, Shard
 from graphquilt.settings import DIMENSION, Frozen
 from graphquilt.storage.blobs import Blobs
 
-Content = Literal["table", "vector", "id", "bias", "degree", "words", "biases of words"]
-_ARRAYS: Final[dict[Content, str]] = {"vector": "vectors", "id": "ids", "bias": "biases", "degree": "degrees"}
+Content = Literal["table", "vector", "query", "id", "bias", "degree", "words", "biases of words"]
+_ARRAYS: Final[dict[Content, str]] = {
+    "vector": "vectors",
+    "query": "queries",
+    "id": "ids",
+    "bias": "biases",
+    "degree": "degrees",
+}
 
 
 class File(Frozen):
@@ -38,6 +44,7 @@ class File(Frozen):
     """The types that it holds, by their number in the run."""
     formula: scan.BiasFormula
     precision: Precision
+    has_queries: bool
 
     @property
     def nodes(self) -> int:
@@ -52,7 +59,7 @@ class File(Frozen):
         match self.content:
             case "table":
                 return _table(blobs, self)
-            case "vector":
+            case "vector" | "query":
                 return _vector_array(blobs, self)
             case "words":
                 return _word_vectors(blobs, self)
@@ -75,6 +82,7 @@ def list_files(contents: Contents, claim: Claim) -> list[File]:
         types=chosen_types(contents, claim),
         formula=_formula(contents, claim.relation),
         precision=claim.precision,
+        has_queries=contents.shards[0].queries is not None,
     )
     match claim.format:
         case "parquet":
@@ -115,7 +123,7 @@ def _parquet_files(whole: File, claim: Claim) -> Iterator[File]:
 def _table(blobs: Blobs, file: File) -> Iterator[bytes]:
     """A row group holds one type, so that a reader can skip the others."""
     textual = any(kind.textual for kind in file.types.values())
-    scanned = scan.schema(textual=textual)
+    scanned = scan.schema(textual=textual, has_queries=file.has_queries)
     vector = pa.list_(pa.type_for_alias(file.precision), DIMENSION)
     schema = pa.schema(field.with_type(vector) if field.type.num_fields else field for field in scanned)
     sink = io.BytesIO()
@@ -138,6 +146,8 @@ def _table(blobs: Blobs, file: File) -> Iterator[bytes]:
 def _numpy_files(whole: File) -> Iterator[File]:
     for number, kind in whole.types.items():
         for column, stem in _ARRAYS.items():
+            if column == "query" and not whole.has_queries:
+                continue
             name = f"{_folder_name(kind.name)}/{stem}.npy"
             yield whole.model_copy(update={"name": name, "content": column, "types": {number: kind}})
 
@@ -157,7 +167,7 @@ def _vector_array(blobs: Blobs, file: File) -> Iterator[bytes]:
     np.lib.format.write_array_header_1_0(header, layout)
     yield header.getvalue()
     for _, batch in file.batches(blobs):
-        yield scan.vectors_of(batch).astype(dtype, copy=False).tobytes()
+        yield scan.vectors_of(batch, file.content).astype(dtype, copy=False).tobytes()
 
 
 def _column_array(blobs: Blobs, file: File) -> Iterator[bytes]:

@@ -18,13 +18,13 @@ from graphquilt.pipeline.published import (
     read_shard,
 )
 from graphquilt.settings import DIMENSION
-from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.blobs import BlobRef, Blobs
 
 BATCH_ROWS = 32_768
 
 
 class BiasFormula(NamedTuple):
-    """Says which bias a reader wants. Biases are not stored: they are computed from degrees when read."""
+    """Says which bias a reader wants. Biases are not stored, but computed when they are read."""
 
     temperature: float
     relation: int | None
@@ -47,7 +47,7 @@ class BiasFormula(NamedTuple):
         return bias(popularity, base_bias, self.temperature), degrees
 
 
-def schema(*, textual: bool) -> pa.Schema:
+def schema(*, textual: bool, has_queries: bool) -> pa.Schema:
     """The columns of a scan, which are also those of a Parquet export."""
     columns = {
         "type": pa.string(),
@@ -57,6 +57,8 @@ def schema(*, textual: bool) -> pa.Schema:
         "bias": pa.float32(),
         "degree": pa.int64(),
     }
+    if has_queries:
+        columns["query"] = columns["vector"]
     return pa.schema([pa.field(name, kind, nullable=False) for name, kind in columns.items()])
 
 
@@ -69,21 +71,27 @@ def batches(
     biases, degrees = formula.read(blobs, buckets)
     for number, kind in types.items():
         members = np.flatnonzero(entries.keys.types == number)
-        fields = schema(textual=kind.textual)
+        fields = schema(textual=kind.textual, has_queries=shard.queries is not None)
         for start in range(0, len(members), BATCH_ROWS):
             rows = members[start : start + BATCH_ROWS]
-            vectors = published_vectors(blobs.gather_rows([(shard.vectors, rows.astype(np.uint32))]))
             columns = [
                 pa.repeat(kind.name, len(rows)),
                 entries.keys.take(rows).ids(textual=kind.textual),
-                pa.FixedSizeListArray.from_arrays(vectors.reshape(-1), DIMENSION),
+                _read_vectors(blobs, shard.vectors, rows),
                 entries.partitions[rows],
                 biases[rows],
                 degrees[rows],
             ]
+            if shard.queries:
+                columns.append(_read_vectors(blobs, shard.queries, rows))
             yield kind, pa.record_batch(columns, schema=fields)
 
 
-def vectors_of(batch: pa.RecordBatch) -> F32:
-    vectors: F32 = batch["vector"].flatten().to_numpy().reshape(-1, DIMENSION)
+def _read_vectors(blobs: Blobs, table: BlobRef, rows: I64) -> pa.Array:
+    vectors = published_vectors(blobs.gather_rows([(table, rows.astype(np.uint32))]))
+    return pa.FixedSizeListArray.from_arrays(vectors.reshape(-1), DIMENSION)
+
+
+def vectors_of(batch: pa.RecordBatch, column: str = "vector") -> F32:
+    vectors: F32 = batch[column].flatten().to_numpy().reshape(-1, DIMENSION)
     return vectors
