@@ -7,6 +7,7 @@ import pytest
 
 from benchmarks.holds import WRECKS, figures
 from benchmarks.inprocess import prepare, run
+from benchmarks.shapes import node_table
 from graphquilt.runs.checks import concerns
 from graphquilt.settings import CheckSettings
 from graphquilt.synth import Recipe, write_graph
@@ -25,9 +26,11 @@ CONCERNS = {
 def run_night(tmp_path_factory):
     blobs = tmp_path_factory.mktemp("blobs")
 
-    def run_night(night, last=None, wreck=None):
+    def run_night(night, last=None, wreck=None, idle_products=0):
         graph = tmp_path_factory.mktemp("night") / "graph"
         write_graph(str(graph), Recipe(edges=50_000, night=night))
+        if idle_products:
+            pq.write_table(node_table(range(idle_products), "product"), graph / "nodes/idle.parquet")
         for file in graph.glob("edges/*.parquet") if wreck else ():
             pq.write_table(WRECKS[wreck](pq.read_table(file)), file)
         return run(*prepare(graph, blobs, last and last.manifest))
@@ -57,3 +60,9 @@ def test_earlier_sound_nights_do_not_excuse_permuted_ids(run_night, monday):
     tuesday = run_night(1, monday)
     assert not judge(tuesday, monday)
     assert judge(run_night(2, tuesday, "targets permuted"), tuesday, monday)
+
+
+def test_products_that_nobody_buys_do_not_hide_permuted_ids(run_night):
+    monday = run_night(0, idle_products=5000)
+    tuesday = run_night(1, monday, "targets permuted", idle_products=5000)
+    assert figures(tuesday).drift_by_type["product"] > CheckSettings().max_drift

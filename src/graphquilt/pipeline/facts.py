@@ -116,7 +116,7 @@ class RunFacts(Facts):
     partitions: int
     digest: str
     drift: float | None
-    """1 - the mean cosine between a node's vector and last night's, if the run continues one."""
+    """1 - the mean cosine with last night's vectors, over the nodes with edges, if the run continues one."""
     drift_by_type: dict[str, float] = Field(default_factory=dict)
     """The same, for each type that had enough nodes on both nights to tell."""
     census: Census | None = None

@@ -58,8 +58,8 @@ def _why_unrelated(run: RunRecord, other: RunRecord) -> str | None:
         return "it does not follow on from that run, so their vectors are unrelated"
     if run.builds_on is None:
         return "it could not continue the previous run, so its vectors are unrelated to that run's"
-    if run.facts and run.facts.drift is None:
-        return "it has no node in common with the run that it continues"
+    if run.facts and run.facts.edges and run.facts.drift is None:
+        return "its edges have no node in common with the run that it continues"
     return None
 
 
