@@ -78,6 +78,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Refusing input that would be misread](refusing-doubtful-input.md) | Table formats, stray files and doubtful columns |
 | [Tables as they are](tables-as-they-are.md) | Described tables, Delta and Iceberg, windows and bad rows; why not `pyarrow.dataset` |
 | [Which run becomes current](which-run-becomes-current.md), [holes in the order of runs](holes-in-the-order.md) | Holds, rollbacks and late nights |
+| [Holding wrecked nights](holding-wrecked-nights.md) | Broken joins, permuted ids and repeated rows; the night after; what a failed run keeps |
 | [Export](export.md), [two exports to one place](two-exports-to-one-place.md) | The files, and when they are complete |
 | [The fleet exports](the-fleet-exports.md) | Export as a job beside the run. It replaces the layout and the markers of the two entries above |
 | [Lookups, search and new nodes](lookups-and-search.md) | The search index |
