@@ -103,6 +103,6 @@ def _mark(place: Place, claim: Claim, names: set[str]) -> Written:
     places.refuse_strangers(place, sizes.keys() - names - {CLAIM, SUCCESS})
     if missing := names - sizes.keys():
         raise OutOfReachError(f"this machine does not see the file {min(missing)} in {place.name}")
-    place.write_if_absent(SUCCESS, b"")
+    place.write(SUCCESS, [])
     place.tidy()  # This comes last, so that a live writer whose file it takes finds that file already there.
     return Written(bytes=sum(sizes[name] for name in names))
