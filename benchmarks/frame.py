@@ -60,7 +60,7 @@ def made_up_links(task: Task) -> Linked:
 
 
 def strays(done: Run, last: str) -> float:
-    parts = [result.blobs.get("seeds") or result.blobs["result"] for result in done.results[last]]
+    parts = [result.blobs["result"] for result in done.results[last]]
     labels = (
         Table(done.blobs, parts, Owners).read().partitions.reshape(layout(done.spec).shards, -1).T.ravel()
     )

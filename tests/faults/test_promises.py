@@ -45,7 +45,8 @@ def test_every_promise_is_kept_through_chains_of_exported_nights(tmp_path: Path)
     assert sum(event.op == "fault" for event in events) == len(NIGHTLY)
     assert any(adoption.was_running for adoption in adoption_rules.adoptions(History(events)))
     steps = {event.sent["recipe"]: event.got["steps"] for event in events if event.op == "reference"}
-    assert "send_links" in steps["first"], "the frame was not made in pieces"
+    pieces = [event.got["pieces"] for event in events if event.op == "reference"]
+    assert pieces[0] > 1, "the frame was not made in several pieces"
     assert "place_newcomers" in steps["next-night"], "the second night was not a full, continued one"
     assert "bid_for_stale" in steps["night-3"], "the last night was not an incremental one"
 

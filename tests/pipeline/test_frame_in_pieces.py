@@ -9,7 +9,7 @@ from graphquilt.dataflow import Table
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.kernels import quantization
 from graphquilt.kernels.linalg import unit
-from graphquilt.pipeline import frame_pieces
+from graphquilt.pipeline import frame
 from graphquilt.pipeline import layout as layouts
 from graphquilt.pipeline.common import Vectors
 from graphquilt.pipeline.layout import layout, layout_for
@@ -40,7 +40,7 @@ def test_pieces_make_the_frame_and_the_cut_that_one_task_would(spread, monkeypat
     in_one_piece = layout(spread.spec)._replace(pieces=1)
     monkeypatch.setattr(layouts, "layout_for", lambda *_: in_one_piece)
     whole = run(spread.spec, spread.blobs, until="pack")
-    assert (frame_of(spread, "diffuse-8") * frame_of(whole, "distribute_frame")).sum(axis=1).mean() > 0.95
+    assert (frame_of(spread, "diffuse-8") * frame_of(whole, "diffuse-8")).sum(axis=1).mean() > 0.95
     assert arcs_cut(spread) < arcs_cut(whole) + 0.02
     assert max(spread.facts("pack", "arcs")) < 1.15 * np.mean(spread.facts("pack", "arcs"))
     assert all(len(errors) == 1 for errors in spread.facts("train", "errors"))
@@ -69,7 +69,7 @@ def test_pieces_start_afresh_on_another_graph_with_the_same_ids(spread, tmp_path
 
 
 def test_the_piece_of_a_hub_gets_only_a_sample_of_the_links_to_it(tmp_path, monkeypatch):
-    monkeypatch.setattr(frame_pieces, "_MOST_LINKS_TO_A_HUB", 400)
+    monkeypatch.setattr(frame, "_MOST_LINKS_TO_A_HUB", 400)
     done = embed(tmp_path, edge_table(*star(NODES)), until="start_piece", **IN_FOUR_PIECES)
     longest = max(done.output("start_piece", piece, "piece").lengths.max() for piece in range(4))
     assert NODES / 5 < longest < NODES / 3  # The links from the hub's own piece all stay.
@@ -96,6 +96,6 @@ def test_counting_the_nodes_changes_the_pieces_only_if_it_must():
     def pieces(edges, counted):
         return layout_for(edges, 0, counted, RunSettings()).pieces
 
-    assert pieces(300 * 10**6, 0) == pieces(300 * 10**6, 100 * 10**6) == 1
+    assert pieces(300 * 10**6, 0) == pieces(300 * 10**6, 50 * 10**6)
     assert pieces(4 * 10**9, 0) == pieces(4 * 10**9, 150 * 10**6) == pieces(4 * 10**9, 10**9) > 1
     assert pieces(4 * 10**9, 10**6) < pieces(4 * 10**9, 0)

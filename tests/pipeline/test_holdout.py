@@ -122,7 +122,7 @@ class Nights:
 @pytest.fixture
 def nights(tmp_path, monkeypatch):
     # Last night's vectors seldom suit a graph of noise, and a run that started afresh could leak nothing.
-    monkeypatch.setattr("graphquilt.pipeline.frame._LEAST_AGREEMENT", -1)
+    monkeypatch.setattr("graphquilt.pipeline.frame_seeds._LEAST_AGREEMENT", -1)
     return Nights(tmp_path)
 
 

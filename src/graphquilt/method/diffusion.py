@@ -4,8 +4,8 @@ Diffusion finds the graph's coarse structure, which is all that the frame needs.
 so it is built for speed: the vectors are kept in a fixed-point table, and are floats only for a block that
 fits the cache. The blocks are independent of each other, so any number of threads gives the same bits.
 
-Each function works on the landmarks whose arcs it is given. Those are either all the landmarks, or one
-*piece* of them. A table has their rows first, and then a row for each other landmark that an arc leads to.
+Each function works on the landmarks whose arcs it is given. Those are one *piece* of all the landmarks.
+A table has their rows first, and then a row for each other landmark that an arc leads to.
 """
 
 from collections.abc import Callable

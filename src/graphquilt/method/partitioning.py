@@ -308,15 +308,3 @@ def work_of_landmarks(degrees: F32) -> I64:
     neighbours lie everywhere. If hubs counted in full, some partitions would get only hubs.
     """
     return np.sqrt(np.minimum(degrees, MOST_ARCS)).astype(np.int64)
-
-
-def divide_landmarks(links: Arcs, blurred: F32, work: I64, partitions: int, seed: int) -> I32:
-    """Give each landmark a first partition, by bisecting their vectors and then voting over the links."""
-    labels, nobody = bisect(blurred, work, partitions, seed), np.zeros(len(work), np.bool_)
-    prices = np.zeros(partitions, np.int32)
-    sample = sample_by_work(work, min(len(work), LANDMARK_BIDS_PER_PARTITION * partitions))
-    for turn in range(LANDMARK_VOTES):
-        bids = bid(links, labels, nobody, partitions, seed ^ turn)
-        prices = find_prices(bids[sample], prices)
-        labels = choose(bids, prices)
-    return labels

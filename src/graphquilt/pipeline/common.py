@@ -114,7 +114,7 @@ def _is_landmark(nodes: I64, counts: I64) -> Mask:
 
 
 def look_up_landmarks(table: Table[T], nodes: I64, sizes: Sequence[ShardSize]) -> T:
-    """The rows of the landmarks with these handles, from a table with a part for each shard or each piece."""
+    """The rows of the landmarks with these handles, from a table with a part for each piece."""
     shards, ranks = locate(handles.numbers(nodes), len(sizes))
     counts = landmark_counts(sizes).reshape(len(table.parts), -1)
     first_rows = (counts.cumsum(axis=1) - counts).astype(np.int32).ravel()

@@ -1,27 +1,28 @@
-"""The frame stage: embed the small graph of landmarks once. Its vectors are the common space.
+"""The frame stage: embed the small graph of landmarks. Its vectors are the common space.
 
-This module links the landmarks, and embeds them in one task. `frame_pieces` and `frame_seeds` spread the same
-work over many tasks, for a graph that has too many landmarks for one.
+The landmarks are linked, and then diffused in *pieces*, of which a small graph has only one. A piece is the
+landmarks of a run of shards, so it is a random sample of them all, and most of its links lead to other
+pieces. In each round it gathers the vectors at their far ends, in four bits a number.
 """
 
 import numpy as np
 
-from graphquilt.dataflow import Outputs, Replan, Shuffle, Table, Task, step
-from graphquilt.kernels import fixed_point
-from graphquilt.kernels.columns import I8, I32, I64
-from graphquilt.kernels.grouping import bounds_of, ranges
+from graphquilt.dataflow import Facts, Outputs, Shuffle, Table, Task, step
+from graphquilt.kernels import fixed_point, quantization
+from graphquilt.kernels.columns import I8, I32, I64, Columns, Weights
+from graphquilt.kernels.grouping import bounds_of, distinct, inverse, ranges
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import diffusion, handles, landmarks, partitioning
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.landmarks import LinkList
-from graphquilt.pipeline.common import Links, Nodes, Owners, ShardSize, Vectors, locate
+from graphquilt.pipeline.common import CoarseVectors, Links, Nodes, ShardSize, Vectors, locate
 from graphquilt.pipeline.graph_sample import offer
 from graphquilt.pipeline.history import NEW, History, last_codes
-from graphquilt.pipeline.index import Cooccurrences, NodeCounts
+from graphquilt.pipeline.index import Cooccurrences
 from graphquilt.pipeline.layout import layout
 
-_LEAST_AGREEMENT = 0.2
-"""If last night's vectors agree less than this with tonight's links, the run starts afresh."""
+_MOST_LINKS_TO_A_HUB = 32_768
+"""Every landmark may link to one hub, whose piece would then have to gather them all. It gets a sample."""
 
 
 class Linked(Outputs):
@@ -47,7 +48,7 @@ def link(task: Task, pairs: Shuffle[Cooccurrences], own: Nodes, history: History
     )
 
 
-def rows_of_piece(task: Task, counts: I64) -> tuple[I64, I32]:
+def _rows_of_piece(task: Task, counts: I64) -> tuple[I64, I32]:
     """What `Table.gather_grouped` takes to fetch the landmarks of the task's piece from a table by shard.
 
     `counts` says how many landmarks each shard has.
@@ -57,72 +58,151 @@ def rows_of_piece(task: Task, counts: I64) -> tuple[I64, I32]:
     return bounds_of(counts), ranges(np.zeros_like(counts), counts)
 
 
-def positions(nodes: I64, counts: I64) -> I64:
+def _positions(nodes: I64, counts: I64) -> I64:
     """Where the landmarks with these handles come among all the landmarks, shard after shard."""
     shards, ranks = locate(handles.numbers(nodes), len(counts))
     return bounds_of(counts).take(shards) + ranks
 
 
-def replan_unless_suited(task: Task, agreement: float, counts: NodeCounts) -> Replan | None:
-    """Equal ids do not prove that this is last night's graph. Its edges must, or else the vectors' fit."""
-    if counts.changes.are_few or agreement > _LEAST_AGREEMENT:
-        return None
-    afresh = task.spec.model_copy(update={"continuation": "none"})
-    return Replan(afresh, "last night's vectors do not suit this graph")
+class Sent(Outputs):
+    nodes: Table[Nodes]
+    own: LinkList
+    incoming: Shuffle[LinkList]
+    """For each piece, the links to its landmarks from those of other pieces."""
 
 
-class Framed(Outputs):
-    vectors: Shuffle[Vectors]
-    seeds: Shuffle[Owners]
+@step("frame", per="piece")
+def send_links(task: Task, links: Table[Links], nodes: Table[Nodes]) -> Sent:
+    """Send each link to the piece at its far end, since a link pulls both ways."""
+    shards, pieces = layout(task.spec).shards, layout(task.spec).pieces
+
+    def pieces_of(ends: I64) -> I32:
+        return locate(handles.numbers(ends), shards)[0] // np.int32(shards // pieces)
+
+    rows = _rows_of_piece(task, links.lengths)
+    known = nodes.gather_grouped(*rows)
+    own = LinkList.of(known.handles, links.gather_grouped(*rows).links)
+    leaving = own.take(np.flatnonzero(pieces_of(own.heads) != task.index))
+    leaving = leaving.thinned(-(-_MOST_LINKS_TO_A_HUB // pieces))
+    return Sent(Table.write(task, known), own, Shuffle.by(leaving, pieces_of(leaving.heads), pieces))
 
 
-@step("frame", per="run", threaded=True)
-def make_frame(
-    task: Task, links: Table[Links], nodes: Table[Nodes], last_night: Table[Vectors], census: NodeCounts
-) -> Framed | Replan:
-    """Embed the landmarks, or leave them where they were last night, and divide them among the partitions."""
-    counts = links.lengths
-    every = nodes.gather_grouped(*rows_of_piece(task, counts)).handles
-    arcs, numbers = _all_arcs(LinkList.of(every, links.read().links), every, counts), handles.numbers(every)
-    seed = derive(task.spec.settings.seed, "frame")
-    if task.spec.continues:
-        table = diffusion.last_nights_table(last_night.read().codes, task.threads)
-        if replan := replan_unless_suited(
-            task, diffusion.agreement(arcs, table, handles.types(every)), census
-        ):
-            return replan
-        diffusion.place_newcomers(arcs, table, numbers, seed)
-    else:
-        table = diffusion.random_table(numbers, seed, task.threads)
-        for turn in range(1, diffusion.DIFFUSIONS + 1):
-            table = diffusion.diffuse(turn, arcs, table, task.threads)
-    vectors, seeds = Vectors(fixed_point.as_codes(table)), Owners(_divide(task, every, arcs, table))
-    return Framed(Shuffle(vectors, bounds_of(counts)), Shuffle(seeds, bounds_of(counts)))
+class Piece(Columns):
+    """The arcs of a piece's landmarks. They lead to its own rows, and then to those of its neighbours."""
+
+    lengths: I64
+    heads: I32
+    weights: Weights
+    types: I32
+    """Of every row."""
+    bounds: I64
+    """With `rows_there`, this says where the neighbours are in a table with a part for each piece."""
+    rows_there: I32
+
+    def arcs(self) -> Arcs:
+        return Arcs(bounds_of(self.lengths), self.heads, self.weights)
+
+    def arcs_for_the_cut(self) -> Arcs:
+        return partitioning.tie_types_together(self.arcs(), self.types)
+
+    def table(self, own: Table[Vectors], others: Table[CoarseVectors]) -> I8:
+        """The vectors of all the rows."""
+        table, count = fixed_point.empty_table(len(self.types)), len(self.lengths)
+        table[:count] = fixed_point.from_codes(own.read().codes)
+        gathered = others.gather_grouped(self.bounds, self.rows_there)
+        fixed_point.set_from_coarse(table, np.arange(count, len(table), dtype=np.int32), gathered.codes)
+        return table
 
 
-def _all_arcs(links: LinkList, nodes: I64, counts: I64) -> Arcs:
-    tails, heads = (positions(ends, counts).astype(np.int32) for ends in (links.tails, links.heads))
-    return landmarks.link_graph(tails, heads, links.counts, nodes, len(nodes))
-
-
-def _divide(task: Task, nodes: I64, arcs: Arcs, table: I8) -> I32:
-    seed, partitions = derive(task.spec.settings.seed, "seeds"), layout(task.spec).partitions
-    types, work = handles.types(nodes), partitioning.work_of_landmarks(handles.degrees(nodes))
-    links = partitioning.tie_types_together(arcs, types)
-    for _ in range(diffusion.BLURS):
-        table = diffusion.blur(links, table, types, task.threads)
-    return partitioning.divide_landmarks(links, fixed_point.as_floats(table), work, partitions, seed)
-
-
-class Frame(Outputs):
-    """Both tables have a row for each landmark, which `look_up_landmarks` finds."""
+class Round(Outputs):
+    """The vectors of a piece's landmarks after a round."""
 
     vectors: Table[Vectors]
-    seeds: Table[Owners]
-    """The partition in which each landmark starts."""
+    coarse: Table[CoarseVectors]
 
 
-@step("frame", per="shard")
-def distribute_frame(task: Task, vectors: Shuffle[Vectors], seeds: Shuffle[Owners]) -> Frame:
-    """Write the shard's part of the frame. Every partition reads the frame, so it must lie on many disks."""
-    return Frame(Table.write(task, vectors.rows), Table.write(task, seeds.rows))
+def _written(task: Task, table: I8) -> tuple[Table[Vectors], Table[CoarseVectors]]:
+    coarse = quantization.coarsen(fixed_point.as_floats(table))
+    return Table.write(task, Vectors(fixed_point.as_codes(table))), Table.write(task, CoarseVectors(coarse))
+
+
+class Started(Round):
+    piece: Piece
+
+
+@step("frame", per="piece", threaded=True)
+def start_piece(
+    task: Task,
+    nodes: Table[Nodes],
+    own: LinkList,
+    incoming: Shuffle[LinkList],
+    links: Table[Links],
+    last_night: Table[Vectors],
+) -> Started:
+    """Turn the piece's links into arcs, and start from last night's vectors or with one round of diffusion.
+
+    That round needs no exchange, because any task can make any landmark's random vector.
+    """
+    counts = links.lengths
+    known, piece = _arrange(task, nodes.read().handles, own.joined(incoming.rows), counts)
+    if task.spec.continues:
+        codes = last_night.gather_grouped(*_rows_of_piece(task, counts)).codes
+        table = diffusion.last_nights_table(codes, task.threads)
+    else:
+        seed = derive(task.spec.settings.seed, "frame")
+        table = diffusion.random_table(handles.numbers(known), seed, task.threads)
+        table = diffusion.diffuse(1, piece.arcs(), table, task.threads)
+    return Started(*_written(task, table), piece)
+
+
+def _arrange(task: Task, own: I64, links: LinkList, counts: I64) -> tuple[I64, Piece]:
+    """The handles of all the piece's rows, and the piece. Its neighbours are put in order of position."""
+    ends = np.concatenate([own, links.tails, links.heads])
+    firsts, rows = distinct(ends)
+    theirs = _positions(ends.take(firsts[len(own) :]), counts)
+    by_position = np.argsort(theirs)
+    order = np.concatenate([np.arange(len(own)), len(own) + by_position])
+    known, theirs = ends.take(firsts.take(order)), theirs.take(by_position)
+    tails, heads = inverse(order).take(rows[len(own) :]).reshape(2, -1)
+    arcs = landmarks.link_graph(tails, heads, links.counts, known, len(own))
+
+    starts = bounds_of(counts)[:: len(counts) // layout(task.spec).pieces]
+    bounds = np.searchsorted(theirs, starts)
+    rows_there = (theirs - starts[:-1].repeat(np.diff(bounds))).astype(np.int32)
+    return known, Piece(arcs.counts(), arcs.heads, arcs.weights, handles.types(known), bounds, rows_there)
+
+
+@step("frame", per="piece", threaded=True)
+def diffuse(task: Task, turn: int, piece: Piece, own: Table[Vectors], others: Table[CoarseVectors]) -> Round:
+    """Mix each landmark's vector with those that it is linked to."""
+    table = diffusion.diffuse(turn, piece.arcs(), piece.table(own, others), task.threads)
+    return Round(*_written(task, table))
+
+
+@step("frame", per="piece", threaded=True)
+def blur(task: Task, piece: Piece, own: Table[Vectors], others: Table[CoarseVectors]) -> Round:
+    """Blur the frame, so that the bisection follows its coarse structure."""
+    table = diffusion.blur(piece.arcs_for_the_cut(), piece.table(own, others), piece.types, task.threads)
+    return Round(*_written(task, table))
+
+
+class Agreement(Facts):
+    """How well last night's vectors suit tonight's links: see `diffusion.agreement`."""
+
+    score: float
+
+
+class Placed(Round):
+    agreement: Agreement
+
+
+@step("frame", per="piece")
+def place_newcomers(
+    task: Task, nodes: Table[Nodes], piece: Piece, own: Table[Vectors], others: Table[CoarseVectors]
+) -> Placed:
+    """Put each landmark that had no vector last night among its neighbours."""
+    arcs, table = piece.arcs(), piece.table(own, others)
+    agreement = Agreement(score=diffusion.agreement(arcs, table, piece.types))
+    seed = derive(task.spec.settings.seed, "frame")
+    diffusion.place_newcomers(arcs, table, handles.numbers(nodes.read().handles), seed)
+    return Placed(*_written(task, table[: arcs.nodes]), agreement)

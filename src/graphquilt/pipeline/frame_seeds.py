@@ -1,4 +1,4 @@
-"""The first partitions of the landmarks, for a frame that is made in pieces.
+"""The first partitions of the landmarks, which are the seeds of the cut.
 
 One task fits the first levels of the bisection to a sample. That divides the space into *regions*, as many as
 there are pieces, and each region is then bisected by a task of its own. A few votes, with prices as
@@ -17,11 +17,12 @@ from graphquilt.method import handles, partitioning
 from graphquilt.method.partitioning import Regions
 from graphquilt.pipeline.common import Nodes, Owners, Vectors
 from graphquilt.pipeline.cut import Bids, Prices
-from graphquilt.pipeline.frame import replan_unless_suited
-from graphquilt.pipeline.frame_pieces import Agreement, Piece
+from graphquilt.pipeline.frame import Agreement, Piece
 from graphquilt.pipeline.index import NodeCounts
 from graphquilt.pipeline.layout import layout
 
+_LEAST_AGREEMENT = 0.2
+"""Related graphs score 0.45 or more, and unrelated ones about 0."""
 _SAMPLED, _SAMPLED_PER_REGION = 65_536, 256
 """The sample has at least so many landmarks, which measure each region's work to within about 7%."""
 _NOISE = np.float32(0.01)
@@ -50,8 +51,10 @@ def fit_regions(
     Only a single task may change the plan, so this one also judges the sum of the pieces' `agreement`.
     """
     partitions, pieces = layout(task.spec).partitions, layout(task.spec).pieces
-    if agreement and (replan := replan_unless_suited(task, agreement.score / pieces, counts)):
-        return replan
+    # Equal ids do not prove that this is last night's graph. Its edges must, or else the fit of the vectors.
+    if agreement and agreement.score / pieces <= _LEAST_AGREEMENT and not counts.changes.are_few:
+        afresh = task.spec.model_copy(update={"continuation": "none"})
+        return Replan(afresh, "last night's vectors do not suit this graph")
     starts = bounds_of(nodes.lengths)
     picks = np.arange(0, starts[-1], max(starts[-1] // max(_SAMPLED, _SAMPLED_PER_REGION * pieces), 1))
     bounds = np.searchsorted(picks, starts)

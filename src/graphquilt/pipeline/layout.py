@@ -33,12 +33,9 @@ _SHARDS_FOR_EVERY_CORE = 1024
 _MOST_PARTITIONS = 1 << 16
 """A bid names its partition in 16 bits."""
 
-_MOST_LANDMARKS_IN_ONE_TASK = 1 << 18
-"""One task embeds so many in a few seconds, which is what the exchanges between pieces would take."""
-_BYTES_PER_LANDMARK = 2500
 _BYTES_PER_LANDMARK_OF_A_PIECE = 20_000
 """A piece holds the vectors of the landmarks that its own are linked to, which are up to 64 times as many."""
-_QUICK_LANDMARKS = 10_000
+_QUICK_LANDMARKS = 20_000
 _ENOUGH_PIECES = 512
 _FEWEST_LANDMARKS_OF_A_PIECE = 4096
 """Each piece whitens by its own landmarks, and with fewer the pieces would not agree."""
@@ -91,8 +88,6 @@ def _pieces(edge_rows: int, node_rows: int, nodes: int, settings: RunSettings) -
     memory = settings.task_memory_gib * 2**30
     expected = quota(node_rows or edge_rows // _USUAL_EDGES_PER_NODE, 1, settings.nodes_per_landmark)
     landmarks = quota(nodes, 1, settings.nodes_per_landmark) if nodes else expected
-    if expected <= _MOST_LANDMARKS_IN_ONE_TASK and landmarks * _BYTES_PER_LANDMARK <= memory:
-        return 1
     quickest = min(expected / _QUICK_LANDMARKS, _ENOUGH_PIECES)
     wanted, count = max(quickest, landmarks * _BYTES_PER_LANDMARK_OF_A_PIECE / memory), 1
     while count < wanted and landmarks / (2 * count) >= _FEWEST_LANDMARKS_OF_A_PIECE:

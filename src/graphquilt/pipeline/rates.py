@@ -101,9 +101,6 @@ RATES: Final[dict[Night, dict[str, Rate]]] = {
         "route": Rate(132, 14.4, 3.7),
         "collect": Rate(188, 15.1, 14.4),
         "link": Rate(25, 0.07, 0.8),
-        # A small graph's frame is made by these two steps, and a large one's by the ten after them.
-        "make_frame": Rate(3.3, 0.04, 0.07),
-        "distribute_frame": Rate(4.0, 0.04, 0.04),
         "send_links": Rate(1.5, 0.11, 0.07),
         "start_piece": Rate(3.4, 0.13, 0.1),
         "diffuse": Rate(2.1, 0.05, 0.2),
