@@ -42,7 +42,7 @@ Chains of sound nights, of which none was held. The logs are real purchases, a d
 | Online Retail, all history | 29 | .04 | .001 | .003 |
 | ... its first month, in which it grows eightfold | 29 | .14 | .008 | .009 |
 | ... the last 28 days | 29 | .06 | .006 | .006 |
-| ... the last 7 days, about 8,000 rows | 29 | .16 | .032 | .009 |
+| ... the last 7 days, about 8,000 rows | 29 | .14 | .032 | .009 |
 | ... those, with every customer and item listed | 29 | .23 | | |
 | Amazon Beauty, all history and the last 28 days | 38 | .07 | .000 | .002 |
 | yelp in 16 partitions | 10 | .22 | | |
@@ -62,7 +62,7 @@ current runs under keys of their own. Retention keeps three runs by default, whi
   excused only if tonight shares more edges with the earlier night than with the current one. We thought of excusing drift whenever the
   current run had been promoted, but the night after a planned change of ids would then go unchecked.
 
-We promoted each of the 30 wrecks above, and the sound night after it passed every time. Its recall was within the check's limit of the nights before the wreck.
+We promoted each of the 30 wrecks above, and the sound night after it passed every time. On gowalla its recall was .184 to .194, against .191 before the wreck.
 Its vectors had drifted by up to 1.1 from the wreck's, which is why `rollback` remains the better cure. The price is that a deliberate
 addition which goes missing within seven runs is not held: the data cannot tell that from the end of a flood of junk.
 
