@@ -6,7 +6,6 @@ import pytest
 from benchmarks.shapes import edge_table
 from graphquilt.dataflow import Table
 from graphquilt.kernels.linalg import unit
-from graphquilt.method.recency import HALF_LIFE_DAYS
 from graphquilt.pipeline.common import Vectors
 from graphquilt.pipeline.published import published_vectors, read_degrees
 from graphquilt.pipeline.scan import BiasFormula
@@ -62,15 +61,29 @@ def done(tmp_path_factory):
     return embed(tmp_path_factory.mktemp("time"), dated(log()), viewed, catalogue, shards=4, partitions=2)
 
 
+def expected_popularity(products, ages, half_life):
+    weights = 0.5 ** (ages / half_life)
+    first = np.ones(PRODUCTS)
+    np.minimum.at(first, products, weights)
+    first[np.bincount(products, minlength=PRODUCTS) == 0] = 0
+    return 4 * (first + (np.bincount(products, weights, PRODUCTS) - first) / (1 - 0.9 * first))
+
+
+def test_a_new_product_that_sells_as_fast_as_an_old_one_is_nearly_as_popular(tmp_path):
+    days = np.concatenate([np.arange(100).repeat(5), np.arange(96, 100).repeat(5), [99]])
+    products = np.repeat([0, 1, 2], [500, 20, 1])
+    events = np.stack([np.arange(len(days)), products, days])
+    old, new, sold_once = Read(embed(tmp_path, dated(events), holdout_share=0), "product").popularity
+    assert 0.7 * old < new < old
+    assert sold_once == pytest.approx(4, abs=0.01)
+
+
 def test_popularity_halves_with_age_while_degrees_and_undated_edges_stay_whole(done):
     half_life = holdout(done).newest.half_life_days
     total = 1
     for relation, (_, products, days) in {"chose": log(), "viewed": log(seed=1, size=5000)}.items():
         # An age is rounded down, by up to an eighth of an octave.
-        ages = 59 - days
-        least, most = (
-            np.bincount(products, 4 * 0.5 ** (a / half_life), PRODUCTS) for a in (ages, ages / 1.091)
-        )
+        least, most = (expected_popularity(products, (59 - days) / by, half_life) for by in (1, 1.091))
         read = Read(done, "product", relation)
         assert ((least - 0.05 < read.popularity) & (read.popularity < most + 0.05)).all()
         assert np.array_equal(read.degrees, np.bincount(products, minlength=PRODUCTS))
@@ -84,7 +97,7 @@ def test_a_query_is_the_vector_turned_towards_the_latest_targets(done):
     sources, targets, days = np.hstack([log(), log(seed=1, size=5000)])
     last_days = np.zeros(SHOPPERS, np.int64)
     np.maximum.at(last_days, sources, days)
-    weights = 0.5 ** ((last_days[sources] - days) / HALF_LIFE_DAYS) * (last_days[sources] - days <= 15)
+    weights = 0.5 ** ((last_days[sources] - days) / 4) * (last_days[sources] - days <= 16)
     sums = np.zeros((SHOPPERS, 128))
     np.add.at(sums, sources, weights[:, None] * products.vectors[targets])
     expected = unit((shoppers.vectors + sums / np.bincount(sources, weights)[:, None]).astype(np.float32))
@@ -105,7 +118,7 @@ def test_a_shopper_who_has_changed_aisle_is_offered_the_new_one(done):
 def test_a_setting_gives_the_date_from_which_ages_are_reckoned(tmp_path):
     events = dated(log(size=4000))
     now = Read(embed(tmp_path / "now", events, holdout_share=0), "product")
-    later = Read(embed(tmp_path / "later", events, holdout_share=0, as_of="1970-03-11"), "product")
+    later = Read(embed(tmp_path / "later", events, holdout_share=0, as_of="1970-03-21"), "product")
     assert later.popularity.sum() == pytest.approx(now.popularity.sum() / 4, rel=0.1)
 
 
@@ -116,7 +129,7 @@ def test_a_graph_without_times_has_no_step_or_blob_for_them(tmp_path):
     assert holdout(done).newest is None
 
 
-@pytest.mark.parametrize(("fashion_days", "half_lives"), [(4, (0.25, 2.5)), (None, (10, 1000))])
+@pytest.mark.parametrize(("fashion_days", "half_lives"), [(4, (0.3, 3)), (None, (30, 1000))])
 def test_the_half_life_is_fitted_to_how_fast_fashions_change(tmp_path, fashion_days, half_lives):
     days = 59 if fashion_days else 3000
     events = log(days=days, fashion_days=fashion_days, size=60_000)

@@ -20,14 +20,18 @@ SECONDS = np.append(0, np.rint(60 * power(2, np.arange(255) / 8))).astype(np.int
 NEVER = -1
 """The age that takes an edge out of every count, since it is below every cutoff."""
 
-HALF_LIFE_DAYS = 5.0
-"""An edge loses half of its weight in so many days. This was near the best on two real purchase logs."""
+HALF_LIFE_DAYS = 10.0
+"""Unless a run fits another, an edge loses half of its weight in so many days. It suited two real logs."""
 POPULARITY_STEPS = 256
 """Popularity is a whole number of these fractions, so its sums do not depend on their order."""
 _NEW_EDGE = 4
 """What a new edge adds to popularity. An edge with no time adds 1, however old it may be."""
+_HEAD_START = 0.9
+"""How much of the time before a node's first edge is made up for. It is at most a factor of ten."""
 _LATEST_EDGES = 32
-_OLDEST_IN_VIEW = 3 * HALF_LIFE_DAYS * DAY
+_ATTENTION_DAYS = 4
+"""The half-life of an edge in its source's query. Anything from 2 to 7 measured the same."""
+_OLDEST_IN_VIEW = 4 * _ATTENTION_DAYS * DAY
 """An edge that came this long before its source's last one weighs too little to be worth fetching."""
 
 
@@ -48,13 +52,22 @@ def popularity(
 
     Of the edges that degrees[rows[i]] counts, counts[i] have the age ages[i]. A `cutoff` turns the clock back
     to that age, so that younger edges have not happened yet.
+
+    A new product has had only days in which to sell. So the edges after a node's first are scaled up, to what
+    they would be if it had always sold at that rate.
     """
-    weights = np.rint(
-        POPULARITY_STEPS * _NEW_EDGE * _decay(SECONDS[cutoff:] - SECONDS[cutoff], half_life_days)
-    )
-    by_age = np.append(0, weights)
-    changes = counts * (by_age.take(ages - cutoff + 1, mode="clip") - POPULARITY_STEPS)
-    return POPULARITY_STEPS * degrees + np.bincount(rows, changes, len(degrees)).astype(np.int64)
+    new_edge = _NEW_EDGE * POPULARITY_STEPS
+    weight_at = np.rint(new_edge * _decay(SECONDS[cutoff:] - SECONDS[cutoff], half_life_days))
+    # Step 0 is that of the edges that have not happened.
+    weight_at = np.append(0, weight_at)
+    steps = (ages - cutoff + 1).clip(min=0)
+    oldest = np.zeros(len(degrees), np.int32)
+    np.maximum.at(oldest, rows, steps)
+    first = weight_at[oldest]
+    later = np.bincount(rows, counts * weight_at[steps], len(degrees)) - first
+    undated = degrees - np.bincount(rows, counts, len(degrees))
+    weighed = POPULARITY_STEPS * undated + first + later / (1 - _HEAD_START * first / new_edge)
+    return np.asarray(np.rint(weighed), np.int64)
 
 
 def latest(sources: I32, ages: I32) -> I32:
@@ -70,7 +83,7 @@ def attention(sources: I32, ages: I32) -> F32:
     """Each edge's share of its source's query, for edges in the order of `latest`. Old ones get none."""
     firsts = np.searchsorted(sources, sources)
     gaps = SECONDS[ages] - SECONDS[ages[firsts]]
-    weights = np.where(gaps <= _OLDEST_IN_VIEW, _decay(gaps, HALF_LIFE_DAYS), 0)
+    weights = np.where(gaps <= _OLDEST_IN_VIEW, _decay(gaps, _ATTENTION_DAYS), 0)
     return (weights / np.bincount(firsts, weights)[firsts]).astype(np.float32)
 
 
