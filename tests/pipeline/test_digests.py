@@ -21,9 +21,12 @@ HOW_TO_PIN = (
 def digests(folder: Path) -> dict[str, str]:
     """Of a fresh run, the next night's, and an incremental one. Each has a few more edges and nodes."""
     edges = np.hstack([communities(2000), star(2100)])
+    times = np.arange(edges.shape[1]).astype("datetime64[m]").astype("datetime64[s]")
     found, previous = {"code_version": CODE_VERSION}, None
     for night, count in {"fresh": -150, "continued": -80, "incremental": None}.items():
-        graph = write_graph(folder / night, edge_table(edges[0, :count], edges[1, :count]))
+        graph = write_graph(
+            folder / night, edge_table(edges[0, :count], edges[1, :count], time=times[:count])
+        )
         continuation = "incremental" if night == "incremental" else "full"
         done = run(*prepare(graph, folder / "blobs", previous, continuation, partitions=4))
         assert done.spec.continuation == continuation
