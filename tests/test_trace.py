@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from benchmarks import trace
-from graphquilt.runs.execution.attempt_log import AttemptLog
+from graphquilt.driver.attempt_log import AttemptLog
 from graphquilt.runs.records import TaskId
 
 

@@ -22,6 +22,8 @@ from graphquilt.errors import (
 from graphquilt.inputs.tables import Graph, Table
 
 if TYPE_CHECKING:
+    from distributed import Client
+
     from graphquilt.reading.run import Run
 
 __all__ = [
@@ -50,6 +52,7 @@ def embed(
     incremental: bool = False,
     promote: bool = True,
     deadline: str | None = None,
+    scheduler: "str | Client | None" = None,
     workers: int | None = None,
     progress: bool = True,
     **settings: object,
@@ -70,6 +73,8 @@ def embed(
         incremental: Train only the nodes that are new or changed, as a quick refresh between nights.
         promote: If false, the run is held, and readers do not get it until `graphquilt promote`.
         deadline: Fail the run after so long, such as "6h" or "90m".
+        scheduler: A Dask scheduler's address, a Dask `Client`, or `ray://ADDRESS`. That cluster then does the
+            work, and its workers must reach the home, which is a bucket or a folder that they share.
         workers: How many processes work on this machine. By default, up to one for each core.
         progress: Whether to show how the run is going.
         settings: Any setting of `[run]` in `graphquilt.toml`, such as `partitions`, `seed` or `effort`.
@@ -98,7 +103,7 @@ def embed(
         promote=promote,
         deadline=place.config.deadline_seconds(deadline),
     )
-    with carried_out(request, place, workers=workers, progress=progress) as outcome:
+    with carried_out(request, place, scheduler=scheduler, workers=workers, progress=progress) as outcome:
         raise_unless_usable(outcome.record, place)
         return open(named, outcome.record.id)
 

@@ -5,9 +5,8 @@ from contextlib import ExitStack, closing, contextmanager
 from typing import Final, NamedTuple
 
 from graphquilt import logs
-from graphquilt.cluster.embedded import Embedded, default_workers
-from graphquilt.cluster.task_processes.process_pool import ProcessPool
-from graphquilt.errors import BadInputError, GraphquiltError, HeldError, RefusedError
+from graphquilt.cluster.embedded import Embedded, Scheduler
+from graphquilt.errors import BadInputError, GraphquiltError, HeldError, RefusedError, UsageError
 from graphquilt.export.options import ExportOptions
 from graphquilt.home import Home
 from graphquilt.progress import say, showing_progress
@@ -40,6 +39,7 @@ def carried_out(
     request: Request,
     home: Home,
     *,
+    scheduler: "Scheduler | None" = None,
     workers: int | None = None,
     export: ExportOptions | None = None,
     progress: bool = True,
@@ -48,28 +48,32 @@ def carried_out(
 
     Retention spares the run inside the block.
     """
+    if scheduler and home.cluster:
+        raise UsageError(f"{home.location} is a cluster with a scheduler of its own, so it takes no other")
     with ExitStack() as stack:
         ledger = Ledger(stack.enter_context(closing(home.catalog())))
         blobs = stack.enter_context(closing(home.blobs()))
-        # The pool starts first, so that the pipeline loads there and here at the same time.
-        pool = None if home.cluster else stack.enter_context(closing(ProcessPool(home.location, "local")))
+        embedded = None
+        if not home.cluster:  # This comes first, so that the pipeline loads there and here at the same time.
+            embedded = Embedded(home, ledger, blobs, say, scheduler=scheduler, workers=workers)
+            stack.callback(embedded.close)
         load_pipeline()
         if home.log_file:
             stack.enter_context(logs.diverted_to(home.log_file))
 
-        if pool:  # An interrupted run may hold the space that our snapshot needs.
+        if embedded:  # An interrupted run may hold the space that our snapshot needs.
             fail_abandoned(ledger, own_id=request.run_id)
         submitter = Submitter(ledger, blobs, home.config, say)
-        exports = ExportClient(ledger, blobs, say, has_fleet=pool is None)
+        exports = ExportClient(ledger, blobs, say, has_fleet=embedded is None)
         with _on_ctrl_c(_NOT_SUBMITTED.format(run_id=request.run_id)):
             record = stack.enter_context(submitter.submitted(request))
             exported = exports.request_with(record, export)
 
-        fate = (_STOPPED if pool else _GOES_ON) + _HOW_TO_CANCEL
+        fate = (_STOPPED if embedded else _GOES_ON) + _HOW_TO_CANCEL
         stack.enter_context(_on_ctrl_c(fate.format(run_id=record.id, home=home.location)))
         with showing_progress(ledger, record) if progress else ExitStack():
-            if pool:
-                Embedded(home, ledger, blobs, pool).carry_out(record, workers or default_workers(record), say)
+            if embedded:
+                embedded.carry_out(record)
             record = submitter.wait(record.id)
         if record.facts and record.facts.census:
             for line in record.facts.census.skipped:

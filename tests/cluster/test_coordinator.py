@@ -1,6 +1,5 @@
 """Runs of the toy pipeline on a real cluster, while its nodes fail."""
 
-import asyncio
 import signal
 import socket
 import ssl
@@ -10,12 +9,11 @@ from unittest.mock import Mock
 import psutil
 import pytest
 
-from graphquilt.cluster.dask_engine.engine import dask_engine
-from graphquilt.cluster.dask_engine.task_worker import working_for
-from graphquilt.cluster.task_processes.process_pool import ProcessPool
+from graphquilt.driver import chores
+from graphquilt.engines.local import LocalEngine
+from graphquilt.engines.task_processes import TaskProcesses, Workplace
 from graphquilt.home import Port
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.maintenance import repair
 from graphquilt.runs.maintenance.copies import verify
 from tests.local_cluster import eventually
 from tests.runs import toy
@@ -49,26 +47,6 @@ def test_a_standby_finishes_the_run_without_the_client(cli, cluster, gate, fault
     assert cluster.leader() == first
     assert cli.status("a")["digest"] == cli.status("b")["digest"] == DIGEST
     assert train_starts(cli) == starts
-
-
-@pytest.mark.parametrize("fault", ["kill", "pause"])
-def test_a_long_task_outlasts_its_leader_and_starts_once(cli, cluster, gate, fault):
-    def stitching():
-        return {task: count for task, count in cli.starts("a").items() if task.step == "stitch"}
-
-    def adopted():
-        with closing(cli.home.catalog()) as catalog:
-            ledger = Ledger(catalog)
-            return {entry.task for entry in ledger.history(ledger.run("a")) if entry.kind == "adopted"}
-
-    client = run_until_saved(cli)
-    eventually(stitching)
-    getattr(cluster, fault)(cluster.leader())
-    eventually(lambda: adopted() == stitching().keys())
-    gate.touch()
-    cli.finish(client)
-    assert {stitching()[task] for task in adopted()} == {1}
-    assert cli.status()["digest"] == DIGEST
 
 
 def test_a_run_that_is_cancelled_while_there_is_no_leader_has_its_tasks_stopped(
@@ -134,19 +112,15 @@ def test_lost_copies_are_repaired_and_too_few_stores_are_waited_for(cli, cluster
 
 
 def test_workers_make_the_copies_of_a_large_repair(cli, cluster, monkeypatch):
-    async def repair_without_the_leader(refs, pool):
-        async with dask_engine() as engine, working_for(engine.address, pool, "toy", name="w", slots=1):
-            await pool.warm()
-            await asyncio.to_thread(repair.Repairer(Mock(), engine).repair, refs)
-        pool.close_idle()
-
-    monkeypatch.setattr(repair, "BYTES_PER_WORKER", 1)
-    monkeypatch.setattr(repair, "SETUP_SECONDS", 120)
-    with closing(cli.home.blobs()) as blobs, closing(ProcessPool(cli.home.path, "worker-0")) as pool:
+    monkeypatch.setattr(chores, "BYTES_PER_REPAIR", 1)
+    monkeypatch.setattr(chores, "REPAIR_SECONDS", 120)
+    processes = TaskProcesses(Workplace(name="worker-0", home=cli.home.location))
+    with closing(cli.home.blobs()) as blobs, closing(processes), closing(LocalEngine(processes, 1)) as engine:
         refs = [blobs.put_sections("mine", [b"precious"], place) for place in range(6)]
         cluster.kill("store-0")
         assert min(blobs.audit(refs, deep=False)) == 1
-        asyncio.run(repair_without_the_leader(refs, pool))
+        # The leader's own blobs are a stand-in that repairs nothing.
+        chores.repair(Mock(engine=engine, code_version="toy", catalog="", directions=""), refs)
         assert set(blobs.audit(refs, deep=True)) == {2}
 
 
@@ -190,11 +164,12 @@ def test_dask_listens_on_its_own_ports_alone_and_admits_only_nodes(cli, cluster)
 
     def listening(name):
         roles = psutil.Process(cluster.pgid(name)).children(recursive=True)
-        return [c.laddr for role in roles for c in role.net_connections() if c.status == "LISTEN"]
+        return {c.laddr for role in roles for c in role.net_connections() if c.status == "LISTEN"}
 
-    assert listening("worker-0") == [("127.0.0.1", cluster.description.node("worker-0").port_of(Port.STORE))]
-    for name in cluster.names("coordinator"):
+    for name in ("worker-0", *cluster.names("coordinator")):
         node = cluster.description.node(name)
-        assert listening(name) == [("127.0.0.1", node.port_of(Port.SCHEDULER))]
-        assert is_admitted(node, Port.SCHEDULER, cluster.home.credentials)
-        assert not is_admitted(node, Port.SCHEDULER, cluster.home.credentials.reader)
+        dask_port, *others = (Port.WORKER, Port.STORE) if name == "worker-0" else (Port.SCHEDULER,)
+        own = {("127.0.0.1", node.port_of(port)) for port in (dask_port, *others)}
+        assert listening(name) == own
+        assert is_admitted(node, dask_port, cluster.home.credentials)
+        assert not is_admitted(node, dask_port, cluster.home.credentials.reader)

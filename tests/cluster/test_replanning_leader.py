@@ -2,8 +2,8 @@
 
 import pytest
 
+from tests.driver.simulation import Simulation
 from tests.runs.commands import Commands, toy_environment
-from tests.runs.simulation import Simulation
 
 DIGEST_OF_FOUR = Simulation(0, faults=0, partitions=4).run().manifest.facts["digest"]
 

@@ -1,6 +1,5 @@
 """Machines that are up but faulty: they fail their tasks, hang, or have the wrong time."""
 
-import asyncio
 import os
 import re
 import shutil
@@ -8,7 +7,6 @@ import signal
 import subprocess
 import sys
 import threading
-import time
 from contextlib import closing
 from unittest.mock import Mock
 
@@ -16,21 +14,23 @@ import pytest
 
 from graphquilt.cluster import local
 from graphquilt.cluster.health import cluster_status
-from graphquilt.cluster.task_processes import hangs
-from graphquilt.cluster.task_processes.hangs import HangDetector, HungError, Sample
-from graphquilt.cluster.task_processes.process_pool import ProcessPool, TaskProcessError
+from graphquilt.driver.election import campaign
+from graphquilt.driver.executor import Executor
+from graphquilt.driver.permits import Permits
+from graphquilt.driver.requests import OUTCOME, TaskRequest
+from graphquilt.engines import hangs
+from graphquilt.engines.hangs import HangDetector, HungError, Sample
+from graphquilt.engines.task_processes import TaskProcessError, TaskProcesses, Workplace
 from graphquilt.errors import LONGEST_MESSAGE, UnavailableError
 from graphquilt.home import Home
-from graphquilt.runs.execution.executor import Executor
 from graphquilt.runs.records import TaskId
-from graphquilt.runs.task_requests import LATE, OUTCOME, TaskRequest
 from graphquilt.storage import connections
 from graphquilt.storage.formats import seal_sections
+from tests.driver.fakes import MemoryBlobs, toy_run
 from tests.local_cluster import eventually
 from tests.runs import toy
 from tests.runs.calm_run import DIGEST
 from tests.runs.commands import Commands, toy_environment
-from tests.runs.simulation import MemoryBlobs, toy_run
 
 STEPPED_CLOCK = """
 import os, time
@@ -58,7 +58,13 @@ def watch(samples):
 def request(step):
     run = toy_run(MemoryBlobs(), 1)
     inputs = {"every": {}, "step_indexes": {}, "own": {}, "last_segment": None}
-    about = {"run_id": run.id, "code_version": "toy", "spec": run.spec, "space": run.space}
+    about = {
+        "run_id": run.id,
+        "code_version": "toy",
+        "spec": run.spec,
+        "space": run.space,
+        "work_space": run.space,
+    }
     return TaskRequest(task=TaskId(step, 0), threads=1, **about, **inputs).model_dump_json().encode()
 
 
@@ -108,29 +114,33 @@ def test_a_hung_fork_server_is_replaced(tmp_path, monkeypatch):
         monkeypatch.setenv(name, value)
     monkeypatch.setattr(hangs, "STOPPED_SECONDS", 1)
 
-    async def ask_twice(pool):
-        pool._fork_server.send_signal(signal.SIGSTOP)
+    with closing(TaskProcesses(Workplace(name="local", home=str(tmp_path)))) as processes:
+        processes._nursery.send_signal(signal.SIGSTOP)
         with pytest.raises(TaskProcessError, match="stopped by a signal"):
-            await pool.warm()
-        await pool.warm()
-        pool.close_idle()
-
-    with closing(ProcessPool(tmp_path, "local")) as pool:
-        asyncio.run(ask_twice(pool))
-    assert pool.code_version == "toy"
+            processes.warm(slots=1)
+        assert processes.warm(slots=1).code_version == "toy"
 
 
-def test_a_task_process_that_wakes_to_an_expired_request_does_not_start_the_partition(tmp_path):
-    answer = Executor(toy, Mock(), tmp_path).answer(request("train"), expires=time.monotonic() - 1)
-    assert OUTCOME.validate_json(answer) == LATE
+def test_a_task_process_that_wakes_to_an_old_request_does_not_start_the_partition(tmp_path):
+    home = Home(tmp_path)
+    executor = Executor(toy, Mock(), Permits(home), tmp_path)
+    with closing(home.catalog()) as catalog:
+        old, new = (campaign(catalog, name, "", seconds=600, is_dead=bool) for name in ("old", "new"))
+        for work_space, unsaved in [("run-1", [0]), ("run-0", [1])]:
+            assert Permits(home).post(catalog, new.fence, work_space, unsaved)
+            assert not Permits(home).post(catalog, old.fence, "run-0", [0, 1])
+            assert "permit" in OUTCOME.validate_json(executor.answer(request("train"))).message
+        assert Permits(home).allow("run-0", 1)
+        old.lease.release()
+        new.lease.release()
     assert not (tmp_path / "task-starts.jsonl").exists()
 
 
 @pytest.mark.parametrize("fact", ["\udcff", "t" * 9_000_000], ids=["surrogate", "huge"])
 def test_a_result_that_the_catalog_could_not_hold_is_a_failure_of_its_task(tmp_path, fact):
     step = toy.Step("x", "index", 1, lambda task: toy.Result(facts={"type": fact}))
-    executor = Executor(Mock(CODE_VERSION="toy", plan=lambda _: [step]), Mock(), tmp_path)
-    assert OUTCOME.validate_json(executor.answer(request("x"), expires=0)).kind == "crash"
+    executor = Executor(Mock(CODE_VERSION="toy", plan=lambda _: [step]), Mock(), Mock(), tmp_path)
+    assert OUTCOME.validate_json(executor.answer(request("x"))).kind == "crash"
 
 
 def test_a_task_whose_put_fails_is_not_reported_as_done(tmp_path):
@@ -140,9 +150,9 @@ def test_a_task_whose_put_fails_is_not_reported_as_done(tmp_path):
     pipeline = Mock(CODE_VERSION="toy", plan=lambda _: [toy.Step("x", "index", 1, work)])
     ref = seal_sections("run", [b"out"]).ref
     blobs = Mock(put_sections=Mock(side_effect=[UnavailableError("no room"), ref]))
-    executor = Executor(pipeline, blobs, tmp_path)
-    assert OUTCOME.validate_json(executor.answer(request("x"), expires=0)).kind == "unavailable"
-    assert OUTCOME.validate_json(executor.answer(request("x"), expires=0)).result.blobs
+    executor = Executor(pipeline, blobs, Mock(), tmp_path)
+    assert OUTCOME.validate_json(executor.answer(request("x"))).kind == "unavailable"
+    assert OUTCOME.validate_json(executor.answer(request("x"))).result.blobs
 
 
 def test_bad_input_is_blamed_if_workers_agree_and_a_worker_if_they_do_not(cli, idle_cluster, monkeypatch):
@@ -165,23 +175,17 @@ def test_bad_input_is_blamed_if_workers_agree_and_a_worker_if_they_do_not(cli, i
     assert idle_cluster.leader() == leader
 
 
-def test_a_leader_that_cannot_reach_the_stores_gives_way_and_is_named(cli, idle_cluster, tmp_path):
+def test_a_coordinator_that_cannot_reach_the_stores_is_named(cli, idle_cluster, tmp_path):
     """Its own cluster.toml has wrong addresses for them, as stale DNS would give it."""
-    sick, standby = idle_cluster.names("coordinator")
+    sick, _ = idle_cluster.names("coordinator")
     stale = Home(tmp_path / "stale")
     shutil.copytree(cli.home.credentials.folder, stale.credentials.folder)
     entries = cli.home.description_file.read_text().split("[[nodes]]")
     entries = [re.sub("host = .*", 'host = "127.0.0.9"', e) if '"store"' in e else e for e in entries]
     stale.description_file.write_text("[[nodes]]".join(entries))
-    idle_cluster.start(
-        *(node.name for node in idle_cluster.description.nodes if "coordinator" not in node.roles)
-    )
+    idle_cluster.start(*idle_cluster.names("catalog"), *idle_cluster.names("store"))
     pid = local.start(stale, sick)
     try:
-        eventually(lambda: idle_cluster.leader() == sick)
-        idle_cluster.start(standby)
-        cli.run("a")
-        assert idle_cluster.leader() == standby
         eventually(lambda: f"coordinator on {sick} cannot reach store-0" in cli.call("cluster", "status"))
     finally:
         local.kill_groups({pid})
@@ -213,13 +217,14 @@ def test_stepped_clocks_change_neither_the_run_nor_its_times(cli, idle_cluster, 
 
 def test_dask_and_tornado_do_not_follow_the_wall_clock():
     check = """
-import time, distributed.worker, distributed.scheduler, distributed.comm.core
-from tornado.ioloop import IOLoop
-from graphquilt.cluster.dask_engine import dask_setup
+import time
+from graphquilt.cluster import dask_setup
+real_time, step = time.time, 0
+time.time = lambda: real_time() + step
 dask_setup.configure()
-time.time = lambda: 0.0
-for module in (distributed.worker, distributed.scheduler, distributed.comm.core):
-    assert module.time is dask_setup.steady_time
-assert IOLoop().time() > 0
+import distributed.metrics
+from tornado.ioloop import IOLoop
+step = -7200
+assert min(distributed.metrics.time(), IOLoop().time()) > real_time() - 1800
 """
     subprocess.run([sys.executable, "-c", check], check=True)

@@ -7,20 +7,20 @@ import sys
 
 import pytest
 
-from graphquilt.cluster.task_processes.process_pool import _ENVIRONMENT
+from graphquilt.engines.task_processes import _ENVIRONMENT
 
 SCRIPT = """
-import socket, numpy, psutil
-from graphquilt.cluster.task_processes.fork_server import release_heap_if_idle
+import multiprocessing, numpy, psutil
+from graphquilt.cluster.nursery import release_heap_if_idle
 
-line, worker = socket.socketpair()
+line, worker = multiprocessing.Pipe()
 before = psutil.Process().memory_info().rss
 numpy.ones(200 << 20, numpy.uint8)
 worker.send(b"!")
 for _ in range(2):
     release_heap_if_idle(line, seconds=0)
     print((psutil.Process().memory_info().rss - before) >> 20)
-    line, worker = socket.socketpair()
+    line, worker = multiprocessing.Pipe()
 """
 
 

@@ -1,34 +1,13 @@
-"""The runbook's steps for an upgrade, and the choice of a code version behind them."""
+"""The runbook's steps for an upgrade."""
 
 import json
-from collections import Counter
 
-import pytest
-
-from graphquilt.cluster.coordinator import upgrades
-from graphquilt.cluster.coordinator.upgrades import Choice, choose
 from graphquilt.cluster.health import cluster_status
 from graphquilt.runs.records import RunRecord
+from tests.driver.fakes import MemoryBlobs, toy_run
 from tests.local_cluster import eventually
 from tests.runs.calm_run import DIGEST, run_until_saved, train_starts
 from tests.runs.commands import Commands
-from tests.runs.simulation import MemoryBlobs, toy_run
-
-
-@pytest.mark.parametrize(
-    ("own", "standbys", "old", "new", "begun", "choice"),
-    [
-        ("new", {"old"}, 600, 0, True, Choice("old", upgrades.HAND_OVER_SECONDS)),
-        ("old", {"new"}, 250, 350, True, Choice("old", 0)),
-        ("old", {"new"}, 1, 599, True, Choice("new", upgrades.RESTART_SECONDS)),
-        ("new", {"old"}, 1, 599, True, Choice("new", upgrades.RESTART_SECONDS)),
-        ("new", set(), 599, 1, True, Choice("new", upgrades.RESTART_ON_FEW_SECONDS)),
-        ("new", set(), 0, 600, False, Choice("new", 0)),
-        ("new", set(), 600, 0, True, None),
-    ],
-)
-def test_the_version_that_carries_out_a_run_of_the_old_one(own, standbys, old, new, begun, choice):
-    assert choose("old", own, standbys, Counter(old=old, new=new), begun=begun) == choice
 
 
 def test_fields_that_a_newer_version_adds_survive_a_rewrite_by_this_one():

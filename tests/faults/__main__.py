@@ -10,7 +10,6 @@ from typing import Annotated
 import typer
 
 from tests.faults import (
-    adoption_rules,
     bugs,
     checker,
     clients,
@@ -100,8 +99,6 @@ def _judge(events: list[Event]) -> int:
     print("runs:", len({event.sent["run"] for event in events if event.op == "run"}))
     print("calls that failed:", dict(Counter(event.op for event in events if not event.ok)))
     print(f"longest without a leader: {max(spells, default=0):.1f} s")
-    running = sum(adoption.was_running for adoption in adoption_rules.adoptions(History(events)))
-    print(f"attempts that ran through a change of leader: {running}")
     for promise in checker.PROMISES:
         broken = [violation for violation in violations if violation.promise == promise.__name__]
         print(f"{'BROKEN' if broken else 'kept':7}{promise.__name__}")

@@ -35,7 +35,6 @@ BUGS = {
     "waits-for-ever": Bug("sick_machines_stop_no_run", under_load=(Fault("worker", "hang"),)),
     "one-version": Bug("runs_finish_unaided", under_load=(Fault("leader", "upgrade"),)),
     "wall-clock": Bug("times_are_sane", under_load=(Fault("worker", "clock-behind"),)),
-    "no-adoption": Bug("tasks_are_adopted", under_load=(Fault("leader", "kill-mid-task", "frame", 5),) * 2),
     "exports-held": Bug("exported_only_once_published", "deliver_nothing"),
     "short-export": Bug("exports_equal_their_runs", "deliver_nothing", settings=recorder.IN_PIECES),
     "export-unawaited": Bug("exports_are_delivered", "deliver_nothing"),

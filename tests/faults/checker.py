@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import groupby, permutations
 
-from tests.faults import adoption_rules, delivery_rules, mishap_rules, operator_rules
+from tests.faults import delivery_rules, mishap_rules, operator_rules
 from tests.faults.history import Event
 from tests.faults.knowledge import Findings, History
 
@@ -240,7 +240,6 @@ PROMISES: tuple[Callable[[History], Findings], ...] = (
     outcomes_are_final,
     takeover,
     readers_are_served,
-    adoption_rules.tasks_are_adopted,
     delivery_rules.exported_only_once_published,
     delivery_rules.exports_equal_their_runs,
     delivery_rules.exports_are_delivered,

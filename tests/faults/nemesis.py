@@ -62,7 +62,7 @@ def draw(seed: int) -> Iterator[Fault]:
 
 
 def draw_nightly(seed: int) -> Iterator[Fault]:
-    """Faults that aim at local scratch, at adoption, at relays and at a run's export."""
+    """Faults that aim at local scratch, at a change of leader, at relays and at a run's export."""
     chance = random.Random(f"nightly {seed}")
     deck = [(role, kind) for role, kinds in NIGHTLY_KINDS.items() for kind in kinds]
     while True:

@@ -1,4 +1,4 @@
-"""The rules for exports and for adoption, on histories made by hand."""
+"""The rules for exports, on histories made by hand."""
 
 from dataclasses import replace
 from typing import Any
@@ -27,17 +27,11 @@ def rival(at: float, run: str, place: str, code: int) -> Event:
     return Event("rival", at, at + 1, {"run": run, "place": place}, {"exit": code})
 
 
-def task(op: str, start: float, end: float, number: int) -> Event:
-    return Event(op, start, end, {"run": "c", "step": "pack", "number": number, "segment": 0})
-
-
 NIGHTLY = [
     *SOUND,
     *(reference("c"), reference("d"), exporting(client(300, 330, "c")), marked(329, "c")),
     *(marked(328, "c", "claimed"), delivery(331, "c", "c"), delivery(350, "bad", None)),
-    *(Event("fault", 310, 325, {"role": "leader", "kind": "kill"}), Event("elected", 315, 315)),
-    *(task("start", 309, 309, number) for number in range(3)),
-    *(task("attempt", 309, 311, 0), task("attempt", 309, 320, 1), task("start", 317, 317, 1)),
+    Event("fault", 310, 325, {"role": "leader", "kind": "kill"}),
     *(exporting(client(340, 350, "bad", 3)), status(351, "bad", "refused", FAILING, reason="no")),
     *(exporting(client(360, 370, "d"), no_promote=True), status(371, "d", "held", reason="as asked")),
     *(delivery(369, "d", None), Event("promote", 380, 390, {"run": "d"}, {"exit": 0})),
@@ -71,9 +65,6 @@ def test_a_sound_history_passes_with_its_race_and_its_rival() -> None:
         ("exports_replace_nothing", rival(393, "d", "c", 1)),
         ("exports_replace_nothing", rival(393, "c", "c", 2)),
         ("exports_are_delivered", Event("unattended", 305, 329, {"run": "c", "exports": True}, {})),
-        ("tasks_are_adopted", task("start", 318, 318, 0)),
-        ("tasks_are_adopted", task("start", 315.5, 315.5, 1)),
-        ("tasks_are_adopted", task("start", 318, 318, 2)),
     ],
 )
 def test_one_wrong_answer_is_found(promise: str, event: Event) -> None:

@@ -2,8 +2,7 @@
 
 from pathlib import Path
 
-from tests.faults import adoption_rules, bugs, checker, history, mishaps, recorder
-from tests.faults.knowledge import History
+from tests.faults import bugs, checker, history, mishaps, recorder
 from tests.faults.nemesis import Fault
 
 FAULTS = (
@@ -43,7 +42,6 @@ def test_every_promise_is_kept_through_chains_of_exported_nights(tmp_path: Path)
 
     assert checker.check(events) == []
     assert sum(event.op == "fault" for event in events) == len(NIGHTLY)
-    assert any(adoption.was_running for adoption in adoption_rules.adoptions(History(events)))
     steps = {event.sent["recipe"]: event.got["steps"] for event in events if event.op == "reference"}
     pieces = [event.got["pieces"] for event in events if event.op == "reference"]
     assert pieces[0] > 1, "the frame was not made in several pieces"

@@ -1,8 +1,8 @@
 """What a run of the toy pipeline gives if nothing fails."""
 
+from tests.driver.simulation import Simulation
 from tests.local_cluster import eventually
 from tests.runs.commands import Commands
-from tests.runs.simulation import Simulation
 
 DIGEST = Simulation(0, faults=0).run().manifest.facts["digest"]
 TRAIN_SEGMENTS = 20

@@ -3,14 +3,13 @@
 from typer.testing import CliRunner
 
 from graphquilt.cli import app
-from graphquilt.cluster.election import campaign
 from graphquilt.dataflow.tasks import Result
+from graphquilt.driver.election import campaign
+from graphquilt.driver.recorder import End, Recorder
 from graphquilt.home import Config
 from graphquilt.pipeline.facts import Census, RunFacts
-from graphquilt.runs.execution.catalog_writer import CatalogWriter
 from graphquilt.runs.maintenance.retention import clean_up
 from graphquilt.runs.records import Cost, Progress, Receipt, TaskId
-from graphquilt.runs.scheduling.events import End
 from graphquilt.runs.submission import Request, Submitter
 
 FULL = Census(nodes={"shopper": 100}, edges={"bought": 1000})
@@ -36,7 +35,7 @@ class Nights:
             return run
 
     def writer(self, run):
-        return CatalogWriter(self.ledger, run, self.fence)
+        return Recorder(self.ledger, run, self.fence)
 
     def report(self, run, step, facts):
         cost = Cost(started=1, seconds=1, cpu_seconds=1)

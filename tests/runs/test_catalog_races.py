@@ -4,16 +4,17 @@ from contextlib import closing
 
 import pytest
 
-from graphquilt.cluster.election import campaign, leader
+from graphquilt.driver.election import DeposedError, campaign, leader
+from graphquilt.driver.recorder import Recorder
 from graphquilt.errors import OutcomeUnknownError, UsageError
 from graphquilt.inputs.stored import Part, StoredGraphs
-from graphquilt.runs.execution.catalog_writer import CatalogWriter, DeposedError
 from graphquilt.runs.ledger import Ledger, run_key
 from graphquilt.runs.maintenance.retention import clean_up
 from graphquilt.runs.records import Progress, Terms
 from graphquilt.storage.folder import FolderBlobs
 from graphquilt.storage.sqlite import SqliteCatalog
-from tests.runs.simulation import MemoryBlobs, Simulation, toy_run
+from tests.driver.fakes import MemoryBlobs, toy_run
+from tests.driver.simulation import Simulation
 
 PUBLISHED = Simulation(0, faults=0, partitions=1).run()
 
@@ -72,7 +73,7 @@ def test_a_living_leader_is_not_replaced(ledger, elect):
 
 def test_a_deposed_coordinator_commits_nothing(ledger, elect):
     run = add_run(ledger, 1)
-    writer = CatalogWriter(ledger, run, elect())
+    writer = Recorder(ledger, run, elect())
     elect("two")
     with pytest.raises(DeposedError):
         writer.write([], [], Progress(waiting_for="nothing"))
@@ -83,8 +84,8 @@ def test_a_deposed_coordinator_commits_nothing(ledger, elect):
 
 def test_a_publication_whose_answer_was_lost_is_read_back_and_not_repeated(ledger, elect, monkeypatch):
     fence = elect()
-    CatalogWriter(ledger, add_run(ledger, 1), fence).conclude(PUBLISHED)
-    writer = CatalogWriter(ledger, add_run(ledger, 2), fence)
+    Recorder(ledger, add_run(ledger, 1), fence).conclude(PUBLISHED)
+    writer = Recorder(ledger, add_run(ledger, 2), fence)
 
     def lose_the_answer(request):
         ledger.catalog.commit(**request)
@@ -100,7 +101,7 @@ def test_a_publication_whose_answer_was_lost_is_read_back_and_not_repeated(ledge
 
 def test_the_newer_of_two_racing_publications_stays_current(ledger, elect, monkeypatch):
     fence = elect()
-    older, newer = (CatalogWriter(ledger, add_run(ledger, order), fence) for order in (1, 2))
+    older, newer = (Recorder(ledger, add_run(ledger, order), fence) for order in (1, 2))
     before_next_commit(monkeypatch, ledger, lambda _: newer.conclude(PUBLISHED))
     older.conclude(PUBLISHED)
     assert ledger.current().id == "r2"
@@ -118,7 +119,7 @@ def two_runs(ledger, blobs, elect):
         run = add_run(ledger, order)
         refs.append(blobs.put_sections(run.space_of("train"), [b"vectors"]))
         result = saved.result.model_copy(update={"blobs": {"out": refs[-1]}})
-        writer = CatalogWriter(ledger, run, fence)
+        writer = Recorder(ledger, run, fence)
         writer.write([saved.model_copy(update={"result": result})], [], None)
         writer.conclude(PUBLISHED)
     return fence, refs[0]

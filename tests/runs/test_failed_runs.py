@@ -7,10 +7,10 @@ import pytest
 
 import graphquilt
 from graphquilt.dataflow.tasks import Result
+from graphquilt.driver.recorder import End
 from graphquilt.errors import UnavailableError
 from graphquilt.runs.maintenance.copies import Inventory, verify
 from graphquilt.runs.records import Cost, Receipt, TaskId
-from graphquilt.runs.scheduling.events import End
 from graphquilt.storage.blobs import SCRATCH
 from graphquilt.storage.sqlite import SqliteCatalog
 from tests.published_runs import publish, random_nodes

@@ -4,13 +4,13 @@ from contextlib import suppress
 
 import pytest
 
-from graphquilt.cluster.coordinator.run_metrics import RunMetrics
+from graphquilt.cluster.run_metrics import RunMetrics
+from graphquilt.driver.recorder import End
+from graphquilt.driver.watchdog import Watchdog
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.pipeline.facts import Census, Holdout, Recall
-from graphquilt.runs.execution.watchdog import Watchdog
 from graphquilt.runs.ledger import SUCCESSION
-from graphquilt.runs.scheduling.events import End
 from graphquilt.runs.status import status
 from graphquilt.storage.holds import space_key
 from tests.runs import toy

@@ -4,9 +4,9 @@ from contextlib import closing
 
 import pytest
 
-from graphquilt.runs.execution.driver import MAX_RESTARTS
+from graphquilt.driver.driver import MAX_RESTARTS
+from tests.driver.simulation import Simulation
 from tests.runs.commands import Commands
-from tests.runs.simulation import Simulation
 
 KILLED = -9
 DIGEST_OF_FOUR = Simulation(0, faults=0, partitions=4).run().manifest.facts["digest"]

@@ -41,6 +41,9 @@ def run(
     ] = None,
     precision: PrecisionOption = "float32",
     relation: RelationOption = None,
+    scheduler: Annotated[
+        str | None, typer.Option(help="Do the work on this Dask scheduler, or on ray://ADDRESS.")
+    ] = None,
     workers: Annotated[int | None, typer.Option(min=1, help="Embedded only; by default one a core.")] = None,
     column: input_options.Columns = None,
     default: input_options.Defaults = None,
@@ -87,7 +90,7 @@ def run(
         deadline=place.config.deadline_seconds(deadline),
     )
     exporting = checked_options(export, request.run_id, precision=precision, relation=relation)
-    with carried_out(request, place, workers=workers, export=exporting) as outcome:
+    with carried_out(request, place, scheduler=scheduler, workers=workers, export=exporting) as outcome:
         _announce(outcome.record, outcome.current, home)
         if exported := outcome.wait_for_export():
             announce(exported, is_published=outcome.record.state == "published")

@@ -1,113 +1,234 @@
-"""Runs without a cluster: the coordinator and one worker are in the calling process, and no port is
-opened.
-"""
+"""Drives a run from the calling process: on this machine alone, or on someone else's Dask or Ray cluster."""
 
-import asyncio
 import os
 import socket
 import time
-from collections.abc import Callable
-from typing import Final
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Final, TypeAlias
 
 import psutil
 
-from graphquilt.cluster import election
-from graphquilt.cluster.dask_engine.engine import DaskEngine, dask_engine
-from graphquilt.cluster.dask_engine.task_worker import working_for
-from graphquilt.cluster.task_processes.process_pool import ProcessPool
-from graphquilt.event_loops import run_to_end
+from graphquilt.driver import chores, election
+from graphquilt.driver.blame import Health
+from graphquilt.driver.driver import Driver
+from graphquilt.driver.election import DeposedError, Term
+from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.permits import Permits
+from graphquilt.driver.upkeep import REPAIR_SECONDS, Jobs, Repairer
+from graphquilt.engines import STARTING, Engine
+from graphquilt.engines.local import LocalEngine
+from graphquilt.engines.task_processes import TaskProcesses, Workplace, usable_cores
+from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home
-from graphquilt.runs.execution.catalog_writer import DeposedError
-from graphquilt.runs.execution.driver import Driver
-from graphquilt.runs.execution.watchdog import Watchdog
-from graphquilt.runs.exporting.exporter import end_due
+from graphquilt.home.guest import guest_blobs, invite
+from graphquilt.runs.exporting.exporter import end_due, patiently
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.maintenance import retention
-from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
-from graphquilt.runs.scheduling.blame import WorkerHealth
-from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
+
+if TYPE_CHECKING:
+    from distributed import Client
+
+Scheduler: TypeAlias = "str | Client"
 
 LEASE_SECONDS: Final = 15
-POLL_SECONDS: Final = 0.1
+POLL_SECONDS: Final = 0.25
 ROWS_PER_WORKER: Final = 50_000
 """With fewer rows than this for each, starting another task process costs more time than it saves."""
-
-
-def default_workers(run: RunRecord) -> int:
-    rows = run.spec.snapshot.edge_rows + run.spec.snapshot.node_rows
-    return min(len(os.sched_getaffinity(0)), max(2, rows // ROWS_PER_WORKER))
+GATHER_SECONDS: Final = 10.0
+"""Once one worker is ready, the others get this long. Latecomers keep no scratch of the early steps."""
+PING_SECONDS: Final = 5.0
+CONNECT_SECONDS: Final = 30.0
 
 
 class Embedded:
-    def __init__(self, home: Home, ledger: Ledger, blobs: Blobs, pool: ProcessPool) -> None:
-        self._home, self._ledger, self._blobs, self._pool = home, ledger, blobs, pool
+    def __init__(
+        self,
+        home: Home,
+        ledger: Ledger,
+        blobs: Blobs,
+        say: Callable[[str], None],
+        *,
+        scheduler: "Scheduler | None" = None,
+        workers: int | None = None,
+    ) -> None:
+        """With no `scheduler`, the task processes start loading at once, while a snapshot is taken."""
+        self._home = home
+        self._ledger = ledger
+        self._blobs = blobs
+        self._say = say
+        self._scheduler = scheduler
+        self._workers = workers
+        self._processes = None if scheduler else TaskProcesses(Workplace(name="local", home=home.location))
 
-    def carry_out(self, run: RunRecord, workers: int, say: Callable[[str], None]) -> None:
+    def carry_out(self, run: RunRecord) -> None:
         """Return once the run and its export have ended, whether this process drove it or another did.
 
         Processes that share a home take turns, by the same election that a cluster uses.
         """
-        told, exports = False, Exports(self._ledger)
-        while self._ledger.run(run.id).state == "running" or exports.due():
-            term = election.campaign(
-                self._ledger.catalog,
-                str(os.getpid()),
-                socket.gethostname(),
-                seconds=LEASE_SECONDS,
-                is_dead=_has_exited,
-            )
-            if term is None:
-                if not told:
-                    say("waiting for another `graphquilt run` on this home")
-                told = True
+        has_told = False
+        while patiently(partial(self._has_work, run)):
+            if (term := patiently(self._campaign)) is None:
+                if not has_told:
+                    self._say("waiting for another `graphquilt run` on this home")
+                has_told = True
                 time.sleep(POLL_SECONDS)
                 continue
             try:
-                if self._ledger.run(run.id).state == "running":
-                    retention.make_room(self._ledger, self._blobs)
-                    run_to_end(self._drive(run, term, workers))
-                retention.fail_abandoned(self._ledger, own_id=run.id)
-                if exports.due():
-                    from graphquilt.export.tasks import in_threads  # It loads the compiler, which is slow.
-
-                    end_due(self._ledger, self._blobs, in_threads(self._blobs), term.fence)
-                retention.clean_up(self._ledger, self._blobs, term.fence, self._home.config.keep_runs)
-            except* DeposedError:
-                say("this process was paused and lost its turn; it will wait for another")
+                self._lead(run, term)
+            except DeposedError:
+                self._say("this process was paused or cut off, and lost its turn; it will wait for another")
             finally:
                 term.lease.release()
 
-    async def _drive(self, run: RunRecord, term: election.Term, workers: int) -> None:
-        name, pipeline = self._pool.name, load_pipeline()
+    def close(self) -> None:
+        if self._processes:
+            self._processes.close()
+
+    def _has_work(self, run: RunRecord) -> bool:
+        return self._ledger.run(run.id).state == "running" or bool(Exports(self._ledger).due())
+
+    def _campaign(self) -> Term | None:
+        catalog = self._ledger.catalog
+        name = f"{os.getpid()}@{_pid_namespace()}"
+        return election.campaign(catalog, name, "", seconds=LEASE_SECONDS, is_dead=_has_exited)
+
+    def _lead(self, run: RunRecord, term: Term) -> None:
+        ledger, fence = self._ledger, term.fence
+        with self._fleet(run, term) as fleet:
+            if (run := patiently(partial(ledger.run, run.id))).state == "running":
+                patiently(partial(retention.make_room, ledger, fleet.blobs))
+                self._drive(run, fleet)
+            patiently(partial(retention.fail_abandoned, ledger, own_id=run.id))
+            if patiently(Exports(ledger).due):
+                from graphquilt.export.tasks import in_threads  # It loads the compiler, which is slow.
+
+                perform_all = partial(chores.export, fleet) if self._scheduler else in_threads(fleet.blobs)
+                patiently(partial(end_due, ledger, fleet.blobs, perform_all, fence))
+            try:
+                retention.clean_up(ledger, fleet.blobs, fence, self._home.config.keep_runs)
+            except UnavailableError as error:
+                self._say(f"the next run will finish the cleaning up: {error}")
+
+    def _drive(self, run: RunRecord, fleet: Fleet) -> None:
+        driver = Driver(run, fleet)
+
+        def scratch() -> list[BlobRef]:
+            return [ref for ref in driver.stored() if is_scratch(ref.space)]
+
+        with closing(Jobs()) as jobs:
+            if self._scheduler:
+                jobs.repeat(Repairer(fleet, lasting=list, passing=scratch).repair, REPAIR_SECONDS, share=0.5)
+            driver.drive()
+
+    @contextmanager
+    def _fleet(self, run: RunRecord, term: Term) -> Iterator[Fleet]:
+        with ExitStack() as stack:
+            blobs = self._blobs
+            engine: Engine
+            if self._processes:
+                engine = LocalEngine(self._processes, self._workers or _default_workers(run))
+            else:
+                invitation = patiently(partial(invite, self._home))
+                blobs = guest_blobs(invitation, here=None, catalog_identity=self._home.catalog_identity)
+                stack.callback(blobs.close)
+                engine = _connect(
+                    self._scheduler, partial(TaskProcesses.as_guest, invitation), invitation.catalog
+                )
+            stack.callback(engine.close)
+            fleet = Fleet(engine, self._ledger, blobs, Permits(self._home), term, Health())
+            if self._scheduler:
+                lookout = _Lookout(fleet, self._say)
+                jobs = stack.enter_context(closing(Jobs()))
+                jobs.repeat(lookout.name_unfit_workers, PING_SECONDS / 5)
+                jobs.repeat(fleet.note_stores, PING_SECONDS / 2)
+                lookout.wait_for_workers()
+            yield fleet
+
+
+class _Lookout:
+    """Tells the user of the workers that cannot take part. Nobody has `cluster status` to ask."""
+
+    def __init__(self, fleet: Fleet, say: Callable[[str], None]) -> None:
+        self._fleet = fleet
+        self._say = say
+        self._said: set[str] = set()
+
+    def wait_for_workers(self) -> None:
+        """Give those that are loading a little time. If there are none, the driver waits, and says so."""
+        began = first_ready = time.monotonic()
+        while time.monotonic() < first_ready + GATHER_SECONDS:
+            self._fleet.check_term()
+            machines = self._fleet.engine.machines().values()
+            is_ready = any(machine.code_version for machine in machines)
+            if is_ready and not any(machine.problem == STARTING for machine in machines):
+                return
+            if not is_ready and time.monotonic() < began + GATHER_SECONDS:
+                first_ready = time.monotonic()
+            time.sleep(POLL_SECONDS / 5)
+
+    def name_unfit_workers(self) -> None:
+        fleet = self._fleet
+        machines = fleet.engine.machines()
+        for name, machine in machines.items():
+            if machine.problem and machine.problem != STARTING:
+                self._say_once(f"{name} cannot take part: {machine.problem}")
+            elif machine.code_version not in ("", fleet.code_version):
+                versions = f"its code version is {machine.code_version}, and ours is {fleet.code_version}"
+                self._say_once(f"{name} cannot take part: {versions}")
+        for name in fleet.blobs.unreachable(PING_SECONDS):
+            if (there := fleet.engine.machines().get(name)) and there == machines.get(name):
+                advice = "Open that port to the other workers and the driver, or see `ports` under [scratch]"
+                self._say_once(
+                    f"{name} serves scratch at {there.store_url}, which cannot be reached. {advice}"
+                )
+        for name in fleet.health.failing():
+            if f"{name} is rested" not in self._said:
+                self._said.add(f"{name} is rested")
+                self._say(f"warning: {name} keeps failing, and is rested: {fleet.health.failing().get(name)}")
+
+    def _say_once(self, message: str) -> None:
+        if message not in self._said:
+            self._said.add(message)
+            self._say(f"warning: {message}")
+
+
+def _connect(scheduler: "Scheduler | None", setup: Callable[..., TaskProcesses], catalog: str) -> Engine:
+    assert scheduler
+    if isinstance(scheduler, str) and scheduler.startswith("ray://"):
         try:
-            async with (
-                dask_engine() as engine,
-                working_for(engine.address, self._pool, str(pipeline.CODE_VERSION), name=name, slots=workers),
-                asyncio.TaskGroup() as group,
-            ):
-                watch = group.create_task(_watch(term, engine))
-                driver = Driver(run, self._ledger, self._blobs, engine, term, WorkerHealth())
-                with engine.leading(term.fence):
-                    await Watchdog(self._ledger, term.fence).guard(run, driver.drive(pipeline))
-                watch.cancel()
-        finally:
-            self._pool.close_idle()
+            from graphquilt.engines.ray import RayEngine
+        except ModuleNotFoundError as error:
+            raise UsageError(f"{scheduler} needs Ray: pip install 'graphquilt[ray]'") from error
+        return RayEngine(scheduler, setup)
+    from graphquilt.engines.dask import DaskEngine
+
+    engine = DaskEngine(scheduler, setup, name=f"graphquilt-{catalog}")
+    if not engine.has_connected.wait(CONNECT_SECONDS):
+        problems = "".join(f": {machine.problem}" for machine in engine.machines().values())
+        engine.close()
+        raise UnavailableError(f"no Dask scheduler answers at {scheduler}{problems}")
+    return engine
 
 
-async def _watch(term: election.Term, engine: DaskEngine) -> None:
-    while not engine.workers:
-        await asyncio.sleep(POLL_SECONDS)
-    while term.alive and engine.workers:
-        await asyncio.sleep(1)
-    raise DeposedError
+def _default_workers(run: RunRecord) -> int:
+    rows = run.spec.snapshot.edge_rows + run.spec.snapshot.node_rows
+    return min(usable_cores(), max(2, rows // ROWS_PER_WORKER))
+
+
+def _pid_namespace() -> str:
+    """A name for the machine or the container in which our process ID means something."""
+    return f"{socket.gethostname()}:{Path('/proc/self/ns/pid').stat().st_ino}"
 
 
 def _has_exited(leader: election.Leader) -> bool:
-    if leader.address != socket.gethostname():
-        return False  # Machines can share a home.
+    pid, _, namespace = leader.name.partition("@")
     try:
-        return bool(psutil.Process(int(leader.name)).status() == psutil.STATUS_ZOMBIE)
+        return namespace == _pid_namespace() and psutil.Process(int(pid)).status() == psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return True

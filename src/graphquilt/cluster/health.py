@@ -8,13 +8,13 @@ from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from typing import Final
 
-from graphquilt.cluster import election, processes, reports
+from graphquilt.cluster import processes, reports
 from graphquilt.cluster.reachability import cut_off_from
 from graphquilt.cluster.reports import NodeReport
+from graphquilt.driver import election
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port, Role
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.records import HandoverNote
 from graphquilt.settings import Frozen
 from graphquilt.storage.ownership import IDENTITY_KEY
 
@@ -73,7 +73,6 @@ class _CatalogView:
     """Empty if the catalog has never written to a store."""
     failing: dict[str, str] = field(default_factory=dict)
     unreadable_runs: list[str] = field(default_factory=list)
-    handovers: dict[str, HandoverNote] = field(default_factory=dict)
 
 
 def cluster_status(home: Home) -> ClusterStatus:
@@ -108,10 +107,9 @@ def cluster_status(home: Home) -> ClusterStatus:
             metrics_url=f"{node.url(Port.SUPERVISOR)}/metrics",
         )
 
-    suspects = [f"the coordinator on {name} may be faulty: {n.reason}" for name, n in known.handovers.items()]
     return ClusterStatus(
         nodes=[status(node) for node in nodes],
-        warnings=[*suspects, *concerns(home, heard, known.identity), *_unreadable(known.unreadable_runs)],
+        warnings=[*concerns(home, heard, known.identity), *_unreadable(known.unreadable_runs)],
     )
 
 
@@ -127,7 +125,6 @@ def _ask_catalog(home: Home, members: Sequence[Node]) -> _CatalogView:
             view.identity = identity.value.decode() if identity else ""
             view.failing = Ledger(catalog).failing_workers()
             view.unreadable_runs = list(Ledger(catalog).records()[1])
-            view.handovers = Ledger(catalog).handovers()
 
     reader = threading.Thread(target=read, daemon=True)
     reader.start()

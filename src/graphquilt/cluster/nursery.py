@@ -1,12 +1,95 @@
-"""The entry point of a worker's fork server: `python -m graphquilt.cluster.nursery HOME NAME`.
+"""The process that loads the pipeline once, and forks a task process for each socket that it is sent.
 
-The code is in `task_processes.fork_server`. This module keeps its name because fault tests, including some
-outside this repository, find task processes by looking for "cluster.nursery" in their command lines.
+`graphquilt.engines.task_processes` starts it, as `python -m graphquilt.cluster.nursery NAME`.
 """
 
+import ctypes
+import gc
+import os
+import signal
+import socket
 import sys
+import traceback
+from contextlib import suppress
+from multiprocessing.connection import Connection
+from pathlib import Path
+from typing import Final
 
-from graphquilt.cluster.task_processes.fork_server import main
+from graphquilt import logs
+from graphquilt.driver.executor import Executor
+from graphquilt.driver.permits import Permits
+from graphquilt.engines.task_processes import WORKPLACE_VARIABLE, Workplace
+from graphquilt.home import DATA_DIR_VARIABLE, Home
+from graphquilt.home.guest import guest_blobs
+from graphquilt.runs.pipeline_loader import Pipeline, load_pipeline
+
+KEEP_HEAP_SECONDS: Final = 10.0
+
+
+def main() -> None:
+    """Serve the process whose socket is our standard input, and kill our children when it closes."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Our parent decides what Ctrl-C means.
+    workplace = Workplace.model_validate_json(os.environ.pop(WORKPLACE_VARIABLE))
+    home = Home(workplace.home)
+    logs.configure(None if workplace.invitation else home.log_file, node=workplace.name, role="task")
+    pipeline = load_pipeline()
+    gc.freeze()  # Otherwise each child's garbage collector would touch, and so copy, every page.
+    parent = socket.socket(fileno=sys.stdin.fileno())
+    children: set[int] = set()
+    while descriptors := socket.recv_fds(parent, 1, 1)[1]:
+        children -= {pid for pid in children if os.waitpid(pid, os.WNOHANG)[0]}
+        with Connection(descriptors[0]) as line:
+            if pid := os.fork():
+                children.add(pid)
+                continue
+            try:
+                _serve(line, home, workplace, pipeline)
+            except (EOFError, ConnectionError):
+                pass
+            except BaseException:
+                traceback.print_exc()
+            os._exit(0)
+    for pid in children:
+        os.kill(pid, signal.SIGKILL)
+    for pid in children:
+        os.waitpid(pid, 0)
+    os._exit(0)  # We skip the orderly exit, since unloading the compiler is slow and our parent waits.
+
+
+def _serve(line: Connection, home: Home, workplace: Workplace, pipeline: Pipeline) -> None:
+    """The life of a task process: say who we are, and then answer one request after another."""
+    with suppress(OSError):
+        # When memory runs out, the kernel should take the task, and not the engine's worker.
+        Path("/proc/self/oom_score_adj").write_text("1000")
+    # Tasks get the lowest priority, because other machines wait for this one's store and heartbeats.
+    os.nice(19)
+
+    def catalog_identity() -> str:
+        return executor.catalog or home.catalog_identity()
+
+    if workplace.invitation and workplace.store_folder:
+        log_folder = Path(os.environ.get(DATA_DIR_VARIABLE) or workplace.store_folder)
+        here = (workplace.name, workplace.store_folder)
+        blobs = guest_blobs(workplace.invitation, here=here, catalog_identity=catalog_identity)
+    else:
+        log_folder = home.data_dir(workplace.name)
+        blobs = home.blobs(here=workplace.name, catalog_identity=catalog_identity)
+    with suppress(OSError):
+        log_folder.mkdir(parents=True, exist_ok=True)
+    executor: Executor = Executor(pipeline, blobs, Permits(home), log_folder)
+    line.send_bytes(f"{os.getpid()} {pipeline.CODE_VERSION}".encode())
+    while True:
+        line.send_bytes(executor.answer(line.recv_bytes()))
+        release_heap_if_idle(line)
+
+
+def release_heap_if_idle(line: Connection, seconds: float = KEEP_HEAP_SECONDS) -> None:
+    """The heap keeps its pages for the next task. If none comes soon, give them back to the machine."""
+    if not line.poll(seconds):
+        gc.collect()
+        with suppress(AttributeError):  # Only glibc has this function.
+            ctypes.CDLL(None).malloc_trim(0)
+
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    main()

@@ -1,100 +1,83 @@
-"""The worker role: stay connected to every coordinator, and run the tasks of the one that leads.
+"""The worker role: a stock Dask worker that is pointed at the leader's scheduler.
 
-A worker reads the catalog only when it has long had no leader, so a healthy cluster puts no load on etcd.
+When the leader changes or its scheduler is lost, this process simply ends, and the supervisor starts another.
 """
 
 import asyncio
 import logging
 import os
 import random
+import threading
 import time
-from contextlib import closing, suppress
-from functools import cached_property
-from typing import Final
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import Final, NoReturn
 
-from distributed.comm.addressing import get_address_host_port
-
-from graphquilt.cluster import election, metrics
-from graphquilt.cluster.dask_engine import dask_setup
-from graphquilt.cluster.dask_engine.task_worker import TaskWorker
-from graphquilt.cluster.task_processes.process_pool import ProcessPool
+from graphquilt.cluster import dask_setup, metrics
+from graphquilt.driver import election
+from graphquilt.engines.task_processes import HOME_VARIABLE, usable_cores
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Port
-from graphquilt.storage.catalog import Catalog
 
 log = logging.getLogger(__name__)
 
 POLL_SECONDS: Final = 0.2
-PROBE_SECONDS: Final = 2.0
-DOUBT_SECONDS: Final = 10.0
-"""After this long without a leader, the catalog is asked for one that our `cluster.toml` does not list."""
-FLEET_JOINS_PER_SECOND: Final = 200
-"""Workers spread out their joins, or a coordinator would spend its time on handshakes that have timed out."""
+FLEET_POLLS_PER_SECOND: Final = 200
+"""In a large fleet the workers ask for the leader less often, which also spreads out their joins."""
 
 
-def joining_seconds(workers: int) -> float:
-    """Every worker dials a coordinator within this time of its starting to listen."""
-    return max(POLL_SECONDS, workers / FLEET_JOINS_PER_SECOND)
+def serve(home: Home, name: str) -> NoReturn:
+    dask_setup.configure()
+    os.environ[HOME_VARIABLE] = home.location
+    leaders = _leaders(home)
+    address = next(leaders)
 
+    def end_with_leader() -> None:
+        while next(leaders) == address:
+            pass
+        log.info("the leader has changed")
+        os._exit(0)
 
-def serve(home: Home, name: str) -> None:
-    with closing(ProcessPool(home.path, name)) as pool, closing(home.catalog()) as catalog:
-        asyncio.run(_Follower(home, name, pool, catalog).follow())
-
-
-class _Follower:
-    def __init__(self, home: Home, name: str, pool: ProcessPool, catalog: Catalog) -> None:
-        self._home, self._pool, self._catalog = home, pool, catalog
-        self._cluster = home.require_cluster()
-        self._node = self._cluster.node(name)
-
-    @cached_property
-    def _worker(self) -> TaskWorker:
-        slots = self._node.slots or len(os.sched_getaffinity(0))
-        return TaskWorker(self._pool, self._pool.code_version, name=self._node.name, slots=slots)
-
-    async def follow(self) -> None:
-        await self._pool.warm()
-        metrics.announce(self._pool.code_version)
-        known = {node.url(Port.SCHEDULER, "tls") for node in self._cluster.having("coordinator")}
-        async with asyncio.TaskGroup() as group:
-            group.create_task(self._worker.keep_reporting())
-            for address in known:
-                group.create_task(self._work_for(address))
-            while True:
-                await self._until_leaderless()
-                with suppress(UnavailableError):
-                    leader = await asyncio.to_thread(election.leader, self._catalog)
-                    if leader and leader.address not in known:
-                        known.add(leader.address)
-                        group.create_task(self._work_for(leader.address))
-
-    async def _until_leaderless(self) -> None:
-        since = time.monotonic()
-        while time.monotonic() - since < DOUBT_SECONDS:
-            await asyncio.sleep(POLL_SECONDS)
-            metrics.READY.set(self._worker.has_leader)
-            if self._worker.has_leader:
-                since = time.monotonic()
-
-    async def _work_for(self, address: str) -> None:
-        """Stay connected to this coordinator for ever, whether it leads or not."""
-        while True:
-            await asyncio.sleep(random.uniform(0, joining_seconds(len(self._cluster.having("worker")))))
-            if await _is_listening(address):
-                try:
-                    await self._worker.serve(address, dask_setup.mutual_tls(self._home.credentials))
-                except (OSError, TypeError, ValueError) as error:  # The last two mean another protocol.
-                    log.warning("cannot work for a coordinator", extra={"at": address, "reason": repr(error)})
-                    await asyncio.sleep(PROBE_SECONDS)
-
-
-async def _is_listening(address: str) -> bool:
-    """Dask would dial a dead machine at ever longer intervals, and so would be slow to notice its return."""
+    threading.Thread(target=end_with_leader, daemon=True).start()
     try:
-        async with asyncio.timeout(PROBE_SECONDS):
-            _, writer = await asyncio.open_connection(*get_address_host_port(address))
-    except OSError:
-        return False
-    writer.close()
-    return True
+        asyncio.run(_work(home, name, address))
+    except Exception:
+        log.exception("cannot work for the leader")
+    os._exit(0)  # Threads may still be waiting for tasks.
+
+
+def poll_seconds(workers: int) -> float:
+    """A pause that is drawn at random, so that the workers of a fleet do not all ask at once."""
+    return random.uniform(0, 2 * max(POLL_SECONDS, workers / FLEET_POLLS_PER_SECOND))
+
+
+def _leaders(home: Home) -> Iterator[str]:
+    """The address of the leader's scheduler, again and again, whenever there is a leader."""
+    catalog = home.catalog()
+    workers = len(home.require_cluster().having("worker"))
+    while True:
+        time.sleep(poll_seconds(workers))
+        with suppress(UnavailableError):
+            if leader := election.leader(catalog):
+                yield leader.address
+
+
+async def _work(home: Home, name: str, scheduler: str) -> None:
+    from distributed import Status, Worker
+
+    node = home.require_cluster().node(name)
+    worker = await Worker(
+        scheduler,
+        name=name,
+        nthreads=node.slots or usable_cores(),
+        contact_address=node.url(Port.WORKER, "tls"),
+        memory_limit=0,  # The tasks' memory is in other processes.
+        **dask_setup.server_options(home, node, Port.WORKER),
+    )
+    worker.http_server.stop()
+    while worker.status == Status.running:
+        machine = getattr(worker.plugins.get(dask_setup.ENGINE_NAME), "machine", None)
+        metrics.READY.set(machine is not None)
+        if machine:
+            metrics.announce(machine.code_version)
+        await asyncio.sleep(POLL_SECONDS)

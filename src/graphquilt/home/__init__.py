@@ -196,6 +196,12 @@ class Home:
 
         return FolderBlobs(self.path / "blobs", catalog_identity)
 
+    def files(self) -> "Bucket":
+        """The home as plain files, whether it is a bucket or a folder."""
+        from graphquilt.storage.bucket import Bucket
+
+        return self._bucket or Bucket(str(self.path))
+
     def _with_local_scratch(self, precious: "SingleCopyBlobs", *, for_tasks: bool) -> "Blobs":
         from graphquilt.storage.disk import Disk
         from graphquilt.storage.folder import FolderBlobs

@@ -36,6 +36,7 @@ class Port(IntEnum):
     CATALOG_PEER_A = 3
     CATALOG_PEER_B = 4
     SCHEDULER = 5
+    WORKER = 6
 
 
 class Node(Frozen):

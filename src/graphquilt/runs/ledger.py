@@ -10,9 +10,8 @@ past/ID                        a PastRun, from when the ID is first submitted
 rejected/FINGERPRINT           present if a rollback rejected this input, until a run of it is current again
 queue/ID                       present while the run's state is "running"
 leader                         the elected coordinator, whose every commit expects this key's revision
-preferred                      for a few seconds, the code version that the next leader should have
+unsaved                        the partitions that may be trained now
 failing                        the workers that the leader has rested, and why
-handover/NAME                  a HandoverNote, while that coordinator is suspected of a fault
 scrub                          the seconds that leaders have counted since the last scrub
 progress/SPACE                 the Progress
 timeline/SPACE                 the latest time in the run's history
@@ -37,7 +36,6 @@ from graphquilt.runs import receipt_batches
 from graphquilt.runs.receipt_batches import lasting_prefix, scratch_prefix
 from graphquilt.runs.records import (
     PARTITION_STEP,
-    HandoverNote,
     HistoryEntry,
     PastRun,
     Progress,
@@ -55,7 +53,7 @@ SUCCESSION: Final = "succession"
 ORDER: Final = "order"
 ROLLBACK: Final = "rollback"
 LEADER: Final = "leader"
-PREFERRED: Final = "preferred"
+UNSAVED: Final = "unsaved"
 FAILING: Final = "failing"
 SCRUB: Final = "scrub"
 SUCCESSION_LENGTH: Final = 100
@@ -85,10 +83,6 @@ def clock_key(run: RunRecord) -> str:
 
 def timeline_key(run: RunRecord) -> str:
     return f"timeline/{run.space}"
-
-
-def handover_key(coordinator: str) -> str:
-    return f"handover/{coordinator}"
 
 
 def progress_key(run: RunRecord) -> str:
@@ -245,12 +239,6 @@ class Ledger:
     def failing_workers(self) -> dict[str, str]:
         entry = self.catalog.get(FAILING)
         return REASONS.validate_json(entry.value) if entry else {}
-
-    def handovers(self) -> dict[str, HandoverNote]:
-        """The notes of the coordinators that gave way, by their names."""
-        prefix = handover_key("")
-        entries = self.catalog.scan(prefix).items()
-        return {key.removeprefix(prefix): HandoverNote.model_validate_json(e.value) for key, e in entries}
 
     def latest_in_history(self, run: RunRecord) -> float:
         """The time of the run's latest history entry, without reading a history that may be very long."""

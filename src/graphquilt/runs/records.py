@@ -6,7 +6,6 @@ begins at its snapshot and is advanced by each leader's monotonic clock. So a ma
 wrong cannot distort them.
 """
 
-import hashlib
 from pathlib import PurePosixPath
 from typing import Final, Literal, NamedTuple, Self, TypeAlias
 
@@ -25,6 +24,8 @@ PARTITION_STEP: Final = "train"
 CENSUS_STEP: Final = "census"
 """The step that counts the graph. It has one task, whose facts are a `Census`."""
 SPACE_PREFIX: Final = "run-"
+GIVE_UP_SECONDS: Final = 3600.0
+"""A run fails once it has waited this long without finishing a task. Repeating the command resumes it."""
 
 
 class TaskId(NamedTuple):
@@ -46,6 +47,10 @@ class Cost(Frozen):
     cpu_seconds: float
     peak_rss: int = 0
 
+    @property
+    def ended(self) -> float:
+        return self.started + self.seconds
+
 
 class Receipt(Frozen):
     """Records that a segment of a task is done and its blobs are stored. It never changes once written."""
@@ -65,7 +70,7 @@ class HistoryEntry(NamedTuple):
     """One event in a run's history. The history is for people and tests, and no run resumes from it."""
 
     time: float
-    kind: Literal["started", "adopted", "raced", "failed", "worker lost", "avoided", "coordinator"]
+    kind: Literal["started", "raced", "failed", "worker lost", "coordinator"]
     machine: str
     task: TaskId | None = None
 
@@ -204,28 +209,12 @@ class RunRecord(Frozen):
         """The prefix of the receipts and the spaces of the latest start."""
         return f"{self.space}-{self.restarts}" if self.restarts else self.space
 
-    @property
-    def work(self) -> str:
-        """A name for all that decides the results of its tasks. Only attempts of the same work are adopted.
-
-        The spec counts too, since a run that has no receipts yet may be given another without a restart.
-        """
-        spec = hashlib.sha256(self.spec.model_dump_json().encode()).hexdigest()
-        return f"{self.work_space} {self.code_version} {spec}"
-
     def space_of(self, step: str) -> str:
         """Each step has its own space, so freeing its scratch cannot delete an equal blob of another step."""
         return f"{self.work_space}-{step}"
 
     def owns(self, space: str) -> bool:
         return space.startswith(self.space)
-
-
-class HandoverNote(Frozen):
-    """Left by a leader that could not drive a run, and gave way so that a standby could try."""
-
-    space: str
-    reason: str
 
 
 class StepProgress(Frozen):

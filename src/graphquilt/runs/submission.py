@@ -22,8 +22,7 @@ from graphquilt.runs import promotion
 from graphquilt.runs.ledger import LEADER, Ledger, clock_key, past_key, queue_key, run_key
 from graphquilt.runs.maintenance.retention import make_room
 from graphquilt.runs.pipeline_loader import load_pipeline
-from graphquilt.runs.records import SPACE_PREFIX, Cost, PastRun, RunRecord, Terms
-from graphquilt.runs.scheduling.schedule import GIVE_UP_SECONDS
+from graphquilt.runs.records import GIVE_UP_SECONDS, SPACE_PREFIX, Cost, PastRun, RunRecord, Terms
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.catalog import ABSENT

@@ -22,7 +22,12 @@ def locate(url: str, *, timeout: int = 30) -> tuple["ObjectStore", str]:
     """Split a URL into a client for its whole bucket, and a key or prefix with no slash at either end.
 
     The client repeats a request that fails or is throttled, but gives it up after `timeout` seconds.
+    An absolute path counts as a bucket too.
     """
+    if url.startswith("/"):
+        from obstore.store import LocalStore
+
+        return LocalStore(url, mkdir=True), ""
     scheme, _, path = url.partition("://")
     bucket, _, key = path.partition("/")
     environment = frozenset(item for item in os.environ.items() if item[0].startswith(_VARIABLES))

@@ -61,9 +61,7 @@ def training_with(settings):
 
 
 def forgets_receipts(schedule):
-    begin = schedule.Schedule.__init__
-    # The last argument has the steps that were complete.
-    schedule.Schedule.__init__ = lambda self, run, plan, _, *rest: begin(self, run, plan, [], *rest[:-1])
+    schedule.Schedule.resume = lambda *_: None
 
 
 def cancels_nothing(ledger):
@@ -110,43 +108,36 @@ def founds_unasked(starting):
     starting.Starter.decide = lambda self, permission: decide(self, permission or "found")
 
 
-def blames_the_run(blame):
-    blame.Blame.failed = lambda self, attempt, failure, now: blame.GraphquiltError(failure.message)
+def blames_the_run(dispatcher):
+    def fail(self, attempt, failure, *_, **__):
+        raise dispatcher.GraphquiltError(failure.message)
+
+    dispatcher.Dispatcher._on_failure = fail
 
 
-def never_races(blame):
-    blame.Blame.place_speculative = lambda *_: None
+def never_races(dispatcher):
+    dispatcher.Dispatcher._place_duplicate = lambda *_: None
 
 
 def never_sees_a_hang(hangs):
     hangs.HangDetector.judge = lambda *_: None
 
 
-def fails_other_versions(upgrades):
-    async def wait_for_our_turn(self, run):
-        return None if run.code_version == self._own else upgrades.GraphquiltError("another code version")
+def fails_other_versions(driver):
+    def fail(self):
+        raise driver.GraphquiltError("another code version")
 
-    upgrades.Upgrades.wait_for_our_turn = wait_for_our_turn
+    driver.Driver._require_version = fail
 
 
 def trusts_workers_clocks(schedule):
-    on_done = schedule.Schedule._on_done
+    succeeded = schedule.Schedule.succeeded
 
     def timed_across_machines(self, attempt, done):
         cost = done.cost.model_copy(update={"seconds": time.time() - done.cost.started})
-        on_done(self, attempt, done.model_copy(update={"cost": cost}))
+        succeeded(self, attempt, done.model_copy(update={"cost": cost}))
 
-    schedule.Schedule._on_done = timed_across_machines
-
-
-def adopts_nothing(task_worker):
-    answer = task_worker.TaskWorker._answer_roll_call
-
-    def empty_handed(self, leader):
-        self._take_up("")
-        answer(self, leader)
-
-    task_worker.TaskWorker._answer_roll_call = empty_handed
+    schedule.Schedule.succeeded = timed_across_machines
 
 
 def exports_held_runs(records):
@@ -210,14 +201,11 @@ def checks_no_section(formats):
 
 BUGS = {
     "one-copy": {"storage.replicated": one_copy},
-    "no-fencing": {"cluster.election": never_steps_down, "storage.etcd": commits_unfenced},
+    "no-fencing": {"driver.election": never_steps_down, "storage.etcd": commits_unfenced},
     "two-steps": {"runs.ledger": publishes_in_two_steps},
-    "unseeded": {"runs.execution.executor": training_with(lambda: {"seed": secrets.randbits(31)})},
-    "no-gate": {"runs.execution.executor": training_with(lambda: {"max_alignment_error": float("inf")})},
-    "forgetful": {
-        "runs.scheduling.schedule": forgets_receipts,
-        "cluster.dask_engine.task_worker": adopts_nothing,
-    },
+    "unseeded": {"driver.executor": training_with(lambda: {"seed": secrets.randbits(31)})},
+    "no-gate": {"driver.executor": training_with(lambda: {"max_alignment_error": float("inf")})},
+    "forgetful": {"driver.schedule": forgets_receipts},
     "no-cancel": {"runs.ledger": cancels_nothing, "runs.maintenance.retention": frees_nothing},
     "no-hold": {"runs.promotion": never_holds},
     "rollback-undone": {"runs.ledger": forgets_rollbacks},
@@ -225,14 +213,13 @@ BUGS = {
     "eager-retention": {"runs.maintenance.retention": counts_runs_of_any_kind},
     "no-owner": {"storage.ownership": obeys_any_catalog, "runs.maintenance.retention": sweeps_the_unknown},
     "founds-unasked": {"cluster.membership.starting": founds_unasked},
-    "blames-the-run": {"runs.scheduling.blame": blames_the_run},
+    "blames-the-run": {"driver.dispatcher": blames_the_run},
     "waits-for-ever": {
-        "runs.scheduling.blame": never_races,
-        "cluster.task_processes.hangs": never_sees_a_hang,
+        "driver.dispatcher": never_races,
+        "engines.hangs": never_sees_a_hang,
     },
-    "one-version": {"cluster.coordinator.upgrades": fails_other_versions},
-    "wall-clock": {"runs.scheduling.schedule": trusts_workers_clocks},
-    "no-adoption": {"cluster.dask_engine.task_worker": adopts_nothing},
+    "one-version": {"driver.driver": fails_other_versions},
+    "wall-clock": {"driver.schedule": trusts_workers_clocks},
     "exports-held": {"runs.exporting.records": exports_held_runs},
     "short-export": {"runs.exporting.exporter": drops_a_shard},
     "export-unawaited": {"runs.exporting.client": never_waits_for_the_export, "export.tasks": marks_slowly},

@@ -3,7 +3,6 @@
 records    what the catalog holds about exports
 exporter   the leader's duty to end every export that is due
 client     how a client asks for one and waits for it, or writes it when the fleet cannot
-crew       how the leader gives an export's tasks to the workers
 
 An export is a job that follows the run, and not a step of its plan. So nothing in a run depends on where it
 is exported to, and a place that is down cannot keep a run from being published.

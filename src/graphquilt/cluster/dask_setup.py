@@ -1,0 +1,95 @@
+"""How the nodes of a cluster set up stock Dask. Call `configure` before Dask is imported.
+
+`python -m graphquilt.cluster.dask_setup HOME NAME` is the scheduler of the coordinator with that name.
+"""
+
+import asyncio
+import logging
+import sys
+import time
+import warnings
+from typing import TYPE_CHECKING, Any, Final
+
+from graphquilt import logs
+from graphquilt.home import Credentials, Home, Node, Port
+
+if TYPE_CHECKING:
+    from distributed import Security
+
+ENGINE_NAME: Final = "graphquilt"
+_CONFIG: Final[dict[str, object]] = {
+    # Dask drops a handshake after a fifth of this and dials again, which lengthens a busy scheduler's queue.
+    "comm.timeouts.connect": "60s",
+    "comm.timeouts.tcp": "15s",
+    "scheduler.worker-ttl": "15s",
+    # Dask always opens an HTTP port. It has no pages, and we close it as soon as Dask has started.
+    "scheduler.http.routes": [],
+    "worker.http.routes": [],
+    # Our tasks run in other processes, so there is nothing to profile.
+    "worker.profile.enabled": False,
+    "admin.system-monitor.gil.enabled": False,
+}
+
+
+def configure() -> None:
+    _use_steady_clock()
+    import dask
+    import distributed  # noqa: F401  It sets up its logging when it is first imported.
+
+    dask.config.set({f"distributed.{key}": value for key, value in _CONFIG.items()})
+    # Dask logs every lost peer at length, but for us losing one is routine.
+    logger = logging.getLogger("distributed")
+    logger.handlers.clear()
+    logger.propagate = True
+    logger.setLevel(logging.ERROR)
+    warnings.filterwarnings("ignore", "Couldn't detect a suitable IP address")
+
+
+def _use_steady_clock() -> None:
+    """Make `time.time` advance with the monotonic clock in this process. Dates come from `datetime.now`.
+
+    Dask times its heartbeats and batches by `time.time`. If that stepped back, they would wait for it.
+    """
+    epoch = time.time() - time.monotonic()
+    time.time = lambda: epoch + time.monotonic()
+
+
+def mutual_tls(credentials: Credentials) -> "Security":
+    """Dask unpickles what it is sent, so this trusts only the CA that signs for nodes."""
+    from distributed import Security
+
+    files = {
+        f"tls_{role}_{kind}": str(path)
+        for role in ("client", "scheduler", "worker")
+        for kind, path in (("cert", credentials.cert), ("key", credentials.key))
+    }
+    return Security(require_encryption=True, tls_ca_file=str(credentials.ca), **files)
+
+
+def server_options(home: Home, node: Node, port: Port) -> dict[str, Any]:
+    """What a scheduler and a worker are both given."""
+    return {
+        "protocol": "tls",
+        "host": node.listen,
+        "port": node.port_of(port),
+        "security": mutual_tls(home.credentials),
+        "dashboard": False,
+        "dashboard_address": "127.0.0.1:0",
+    }
+
+
+async def _schedule(home: Home, name: str) -> None:
+    from distributed import Scheduler
+
+    async with Scheduler(
+        **server_options(home, home.require_cluster().node(name), Port.SCHEDULER)
+    ) as scheduler:
+        scheduler.http_server.stop()
+        await scheduler.finished()
+
+
+if __name__ == "__main__":
+    _, home_path, node_name = sys.argv
+    logs.configure(node=node_name, role="scheduler")
+    configure()
+    asyncio.run(_schedule(Home(home_path), node_name))

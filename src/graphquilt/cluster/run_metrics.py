@@ -1,0 +1,76 @@
+"""Prometheus metrics about the current run. Only the leader serves them, since a standby's would be stale."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import datetime
+from typing import Final
+
+from prometheus_client import REGISTRY, Metric
+from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.registry import Collector
+
+from graphquilt.pipeline.facts import Holdout, Recall
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.records import RunRecord
+
+REFRESH_SECONDS: Final = 5.0
+_HOLDOUT_FIGURES: Final = {
+    "edges": "Held-out edges that the current run was scored on.",
+    "recall": "Its Recall@20 on those edges, over the whole catalogue.",
+    "popular_recall": "The Recall@20 of ranking by popularity alone.",
+    "standard_error": "The sampling error of its recall.",
+}
+
+
+class RunMetrics(Collector):
+    """Answers each scrape from the last `refresh`, so that a scrape never waits for the catalog."""
+
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self._current: RunRecord | None = None
+        self._runs: list[RunRecord] = []
+
+    @contextmanager
+    def registered(self) -> Iterator[None]:
+        REGISTRY.register(self)
+        try:
+            yield
+        finally:
+            REGISTRY.unregister(self)
+
+    def refresh(self) -> None:
+        self._current, self._runs = self._ledger.current(), self._ledger.runs()
+
+    def collect(self) -> Iterator[Metric]:
+        run = self._current
+        queued = sum(other.state == "running" for other in self._runs)
+        held = sum(other.state == "held" and (run is None or other.order > run.order) for other in self._runs)
+        yield _gauge("runs_queued", "Runs that are queued or under way.", queued)
+        yield _gauge("runs_held", "Held runs that are newer than the current one.", held)
+        if run is None or run.facts is None:
+            return
+        # An age spans machines and restarts, so it needs the wall clock. No decision depends on it.
+        age = max(0.0, datetime.now().timestamp() - run.snapshot_cost.started)
+        yield _gauge("current_run_age_seconds", "Since the current run's snapshot was begun.", age)
+        yield _gauge("current_run_nodes", "Nodes of the current run.", run.facts.nodes)
+        yield _gauge("current_run_edges", "Rows of edges of the current run.", run.facts.edges)
+        if run.facts.drift is not None:
+            yield _gauge("current_run_drift", "Its drift from the run that it continues.", run.facts.drift)
+        if run.facts.holdout is not None:
+            yield from _holdout_gauges(run.facts.holdout)
+
+
+def _holdout_gauges(holdout: Holdout) -> Iterator[Metric]:
+    """One gauge for each figure. The series labelled by="all" covers the whole sample."""
+    breakdowns: dict[str, dict[str, Recall]] = {"all": {"all": holdout}, **holdout.breakdowns}
+    for figure, meaning in _HOLDOUT_FIGURES.items():
+        gauge = GaugeMetricFamily(f"graphquilt_current_run_holdout_{figure}", meaning, labels=("by", "group"))
+        for by, groups in breakdowns.items():
+            for group, recall in groups.items():
+                if (value := getattr(recall, figure)) is not None:
+                    gauge.add_metric((by, group), value)
+        yield gauge
+
+
+def _gauge(name: str, meaning: str, value: float) -> Metric:
+    return GaugeMetricFamily(f"graphquilt_{name}", meaning, value)

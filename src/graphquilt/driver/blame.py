@@ -1,0 +1,108 @@
+"""Decides whether a failure is the fault of the machine, or of the task and its input.
+
+One failure cannot tell us, so the task is tried on other machines, and the run fails only if they agree.
+Meanwhile each failure is a *strike* against its machine, which a success at the same step removes. A machine
+with several strikes is *rested*: it gets no tasks for a while, and others use its store last.
+"""
+
+from collections import Counter
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from typing import Final
+
+from graphquilt.driver.requests import TaskFailure
+from graphquilt.errors import BrokenPromiseError, GraphquiltError, UsageError, brief
+from graphquilt.export.places import OutOfReachError
+from graphquilt.runs.records import TaskId
+
+MACHINES_TO_TRY: Final = 4
+SECOND_MACHINE_SECONDS: Final = 60.0
+"""How long a task that has failed on the only machine that is up waits for another to join."""
+MAX_CRASHES: Final = 4
+"""How often a task's own process may crash before the run fails."""
+MAX_MACHINES_LOST: Final = 20
+"""How many machines may die while running one task. More cannot be bad luck, so the task is the cause."""
+STRIKES_TO_REST: Final = 3
+FIRST_REST_SECONDS: Final = 30.0
+LONGEST_REST_SECONDS: Final = 600.0
+_REASON_CHARACTERS: Final = 300
+"""Reasons are kept short, because those of all the machines go into one key of the catalog."""
+
+
+@dataclass
+class _Strikes:
+    steps: list[str | None] = field(default_factory=list)
+    """The step of each failure, or None if it had nothing to do with the step."""
+    reason: str = ""
+    rests: int = 0
+    rest_ends: float = float("-inf")
+
+
+class Health:
+    """Counts each machine's strikes. A leader keeps one of these from run to run."""
+
+    def __init__(self, machines: int = 1) -> None:
+        self.machines = machines
+        """How many machines the installation is known to have, whether they are up or not."""
+        self._strikes: dict[str, _Strikes] = {}
+
+    def strike(self, machine: str, step: str | None, reason: str, now: float) -> None:
+        strikes = self._strikes.setdefault(machine, _Strikes())
+        strikes.steps = [*strikes.steps, step][-STRIKES_TO_REST:]
+        strikes.reason = brief(reason)[:_REASON_CHARACTERS]
+        if len(strikes.steps) == STRIKES_TO_REST and strikes.rest_ends <= now:
+            seconds = FIRST_REST_SECONDS * 2 ** min(strikes.rests, 10)
+            strikes.rest_ends = now + min(seconds, LONGEST_REST_SECONDS)
+            strikes.rests += 1
+
+    def clear(self, machine: str, step: str) -> None:
+        if strikes := self._strikes.get(machine):
+            strikes.steps = [other for other in strikes.steps if other not in (step, None)]
+            if not strikes.steps:
+                del self._strikes[machine]
+
+    def with_strikes(self) -> Collection[str]:
+        return self._strikes.keys()
+
+    def resting(self, now: float) -> list[str]:
+        return [machine for machine, strikes in self._strikes.items() if strikes.rest_ends > now]
+
+    def failing(self) -> dict[str, str]:
+        """Each machine that was rested and has not yet recovered, with its latest failure."""
+        # It is copied first, because a background job calls this from another thread.
+        return {machine: strikes.reason for machine, strikes in self._strikes.copy().items() if strikes.rests}
+
+
+@dataclass
+class Trouble:
+    """Everything that has gone wrong with one task since it last succeeded."""
+
+    since: float
+    machines: set[str] = field(default_factory=set)
+    """Every machine on which it went wrong in any way."""
+    errors: dict[str, TaskFailure] = field(default_factory=dict)
+    """The latest crash, broken invariant or report of bad input from each machine."""
+    tries: int = 0
+    crashes: int = 0
+    machines_lost: int = 0
+    waiting_for: str | None = None
+    recovered_after: float = 0
+    """A retry that runs for this many seconds has got well past the point at which the last one failed."""
+
+    def verdict(self, task: TaskId, *, name_machines: bool) -> GraphquiltError | None:
+        """The error that most of the machines reported, or else that the task keeps crashing."""
+        where = f" (on {', '.join(self.errors)})" if name_machines else ""
+        kinds = Counter(error.kind for error in self.errors.values())
+        messages = {error.kind: error.message for error in self.errors.values()}
+        if 2 * kinds["usage"] > kinds.total():
+            return UsageError(messages["usage"] + where)
+        if 2 * kinds["out of reach"] > kinds.total():
+            return OutOfReachError(messages["out of reach"] + where)
+        if 2 * kinds["broken promise"] > kinds.total():
+            return BrokenPromiseError(f"task {task}: {messages['broken promise']}{where}")
+        if self.crashes >= MAX_CRASHES or not self.crashes:
+            *_, latest = self.errors.values()
+            return GraphquiltError(
+                f"task {task} failed {self.crashes or self.tries} times{where}: {latest.message}"
+            )
+        return None

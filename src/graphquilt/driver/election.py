@@ -1,0 +1,79 @@
+"""Elects one driver as the leader.
+
+The leader is whoever has written the catalog's key `leader`, which disappears if its lease is not renewed.
+The revision of that key is the *fence*, or fencing token: each of the leader's commits expects it, so a
+leader that has been replaced can write nothing.
+"""
+
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from graphquilt.errors import OutcomeUnknownError
+from graphquilt.runs.ledger import LEADER
+from graphquilt.settings import Frozen
+from graphquilt.storage.catalog import ABSENT, Catalog
+from graphquilt.storage.leases import Lease
+
+
+class DeposedError(Exception):
+    """Another driver has taken over, so this one can write nothing. No run fails by this."""
+
+
+class _Claim(Frozen):
+    name: str
+    address: str
+    lease: int
+    """This makes each claim unique, so a candidate can tell whether the claim that it reads is its own."""
+
+
+class Leader(NamedTuple):
+    name: str
+    address: str
+    """The address of its scheduler, on a cluster of our own."""
+    fence: int
+
+
+@dataclass(frozen=True)
+class Term:
+    """The period in which this process is the leader."""
+
+    name: str
+    fence: int
+    lease: Lease
+
+    @property
+    def alive(self) -> bool:
+        return self.lease.alive
+
+
+def leader(catalog: Catalog) -> Leader | None:
+    if (entry := catalog.get(LEADER)) is None:
+        return None
+    claim = _Claim.model_validate_json(entry.value)
+    return Leader(claim.name, claim.address, entry.revision)
+
+
+def campaign(
+    catalog: Catalog, name: str, address: str, *, seconds: int, is_dead: Callable[[Leader], bool]
+) -> Term | None:
+    """Try once to become the leader, and return None if someone else is.
+
+    A leader that is known to be dead is replaced before its lease ends. Fencing makes that safe.
+    """
+    incumbent = leader(catalog)
+    if incumbent and not is_dead(incumbent):
+        return None
+    lease, term = Lease(catalog, seconds), None
+    claim = _Claim(name=name, address=address, lease=lease.id).model_dump_json().encode()
+    try:
+        with suppress(OutcomeUnknownError):
+            expect = {LEADER: incumbent.fence if incumbent else ABSENT}
+            catalog.commit(expect=expect, put={LEADER: claim}, lease=lease.id)
+        if (entry := catalog.get(LEADER)) and entry.value == claim:
+            term = Term(name, entry.revision, lease)
+    finally:
+        if term is None:
+            lease.release()
+    return term

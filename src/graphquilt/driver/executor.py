@@ -1,0 +1,148 @@
+"""A task process's side of a request: it runs the task, measures it and reports the outcome."""
+
+import logging
+import os
+import resource
+import time
+from contextlib import suppress
+from functools import lru_cache, partial
+from pathlib import Path
+from typing import Final
+
+from graphquilt import logs
+from graphquilt.crashpoints import crash_point
+from graphquilt.dataflow.tasks import Result, RunSpec, Step, Task
+from graphquilt.driver.attempt_log import AttemptLog
+from graphquilt.driver.permits import Permits
+from graphquilt.driver.requests import (
+    REQUEST,
+    ChoreRequest,
+    Outcome,
+    Share,
+    TaskFailure,
+    TaskRequest,
+    TaskSuccess,
+)
+from graphquilt.driver.step_indexes import read_step_index
+from graphquilt.errors import BlobLostError, BrokenPromiseError, UnavailableError, UsageError, describe
+from graphquilt.export.places import OutOfReachError
+from graphquilt.runs.pipeline_loader import Pipeline
+from graphquilt.runs.records import PARTITION_STEP, Cost
+from graphquilt.storage.blobs import Blobs, is_scratch
+
+log = logging.getLogger(__name__)
+
+LONGEST_OUTCOME_BYTES: Final = 1 << 20
+"""Outcomes are limited because a result goes into the catalog, which refuses large values."""
+_STEP_INDEXES_CACHED: Final = 8
+
+
+class Executor:
+    def __init__(self, pipeline: Pipeline, blobs: Blobs, permits: Permits, data_dir: Path) -> None:
+        self._pipeline = pipeline
+        self._permits = permits
+        self._log = AttemptLog(data_dir, blobs)
+        self._blobs = self._log.blobs
+        self._step_index = lru_cache(_STEP_INDEXES_CACHED)(partial(read_step_index, self._blobs))
+        self._spec: RunSpec | None = None
+        self._steps: dict[str, Step] = {}
+        self.catalog = ""
+        """The catalog's identity, as the latest request gave it. It is empty until there is one."""
+
+    def answer(self, request: bytes) -> bytes:
+        """Take a request as JSON and return an outcome as JSON, whatever goes wrong."""
+        try:
+            outcome = self._outcome(REQUEST.validate_json(request)).model_dump_json().encode()
+            if len(outcome) > LONGEST_OUTCOME_BYTES:
+                raise ValueError(
+                    f"its result has {len(outcome):,} bytes, and may have {LONGEST_OUTCOME_BYTES:,}"
+                )
+        except Exception as error:
+            log.exception("task failed")
+            return TaskFailure(kind="crash", message=describe(error)).model_dump_json().encode()
+        return outcome
+
+    def _outcome(self, request: TaskRequest | ChoreRequest) -> Outcome:
+        started = time.time()
+        began = time.monotonic()
+        cpu = time.process_time()
+        with suppress(OSError):
+            Path("/proc/self/clear_refs").write_text("5")  # Resets the peak of resident memory.
+        try:
+            result = self._perform(request, started)
+        except OutOfReachError as error:
+            return TaskFailure(kind="out of reach", message=str(error))
+        except UsageError as error:
+            return TaskFailure(kind="usage", message=str(error))
+        except BrokenPromiseError as error:
+            return TaskFailure(kind="broken promise", message=str(error))
+        except UnavailableError as error:
+            return TaskFailure(kind="unavailable", message=str(error))
+        except BlobLostError as error:
+            return TaskFailure(kind="lost", message=str(error), digests=error.digests)
+        crash_point("before-reporting")
+        cost = Cost(
+            started=round(started, 4),
+            seconds=round(time.monotonic() - began, 4),
+            cpu_seconds=round(time.process_time() - cpu, 4),
+            peak_rss=resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024,
+        )
+        return TaskSuccess(result=result, cost=cost)
+
+    def _perform(self, request: TaskRequest | ChoreRequest, started: float) -> Result:
+        if (version := str(self._pipeline.CODE_VERSION)) != request.code_version:
+            raise UnavailableError(
+                f"waiting for a worker with code version {request.code_version}, not {version}"
+            )
+        self.catalog = request.catalog
+        self._blobs.follow(request.directions)
+        self._blobs.avoid(request.avoid)
+        if isinstance(request, ChoreRequest):
+            return self._do_chore(request)
+        # The start was timed before this check, so a pause between the two cannot log a late one.
+        task = request.task
+        if task.step == PARTITION_STEP and not self._permits.allow(request.work_space, task.number):
+            raise UnavailableError(
+                f"waiting for the driver to permit the training of partition {task.number}"
+            )
+        return self._run(request, started)
+
+    def _do_chore(self, request: ChoreRequest) -> Result:
+        if request.chore == "repair":
+            self._blobs.repair(Share.model_validate_json(request.task).refs, deep=False)
+            return Result()
+        from graphquilt.export import tasks  # Most processes never need it.
+
+        written = tasks.perform(self._blobs, tasks.ExportTask.model_validate_json(request.task))
+        return Result(facts=written.model_dump())
+
+    def _indexed_results(self, step: Step, request: TaskRequest) -> dict[str, list[Result]]:
+        """The results of the large steps that this step reads in full."""
+        return {
+            source: self._step_index(ref, tuple(blob for name, blob in step.reads_all if name == source))
+            for source, ref in request.step_indexes.items()
+        }
+
+    def _run(self, request: TaskRequest, started: float) -> Result:
+        if request.spec != self._spec:
+            self._steps = {step.name: step for step in self._pipeline.plan(request.spec)}
+            self._spec = request.spec
+        step = self._steps[request.task.step]
+        with (
+            logs.context(run=request.run_id, stage=step.stage, task=str(request.task)),
+            self._log.attempt(request, started),
+        ):
+            task = Task(
+                spec=request.spec,
+                index=request.task.number,
+                blobs=self._blobs,
+                space=request.space,
+                every=request.every | self._indexed_results(step, request),
+                own=request.own,
+                last_segment=request.last_segment,
+                threads=min(request.threads, len(os.sched_getaffinity(0))),  # Slots may outnumber cores.
+            )
+            result = step.work(task)
+        if any(is_scratch(ref.space) for name, ref in result.blobs.items() if name in step.keeps):
+            raise BrokenPromiseError("it passed scratch on as an output to be kept, and must write it again")
+        return result

@@ -1,0 +1,57 @@
+"""All that a driver works with while it leads: the engine's machines, the blobs and the catalog."""
+
+import threading
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from functools import cached_property
+
+from graphquilt.driver.blame import Health
+from graphquilt.driver.election import DeposedError, Term
+from graphquilt.driver.permits import Permits
+from graphquilt.engines import Engine
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.pipeline_loader import load_pipeline
+from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.ownership import catalog_identity
+
+
+@dataclass
+class Fleet:
+    engine: Engine
+    ledger: Ledger
+    blobs: Blobs
+    permits: Permits
+    term: Term
+    health: Health
+    directions: str = ""
+    """What a task needs in order to find the workers' stores, as of the last `note_stores`."""
+    _lock: threading.Lock = field(default_factory=threading.Lock)
+
+    @cached_property
+    def code_version(self) -> str:
+        return str(load_pipeline().CODE_VERSION)
+
+    @cached_property
+    def catalog(self) -> str:
+        """The catalog's identity, which stores demand of writers. Tasks get it from us."""
+        return catalog_identity(self.ledger.catalog)
+
+    def check_term(self) -> None:
+        if not self.term.alive:
+            raise DeposedError
+
+    def note_stores(self) -> None:
+        """Tell the blobs which workers serve scratch now. This may wait for the home."""
+        with self._lock:
+            machines = self.engine.machines().items()
+            self.blobs.note_stores(
+                {name: machine.store_url for name, machine in machines if machine.store_url}
+            )
+            self.directions = self.blobs.directions()
+
+    def homes_of(self, space: str) -> Sequence[str]:
+        """The machines that hold this space's blobs, in order. This may wait for the home."""
+        self.note_stores()
+        homes = self.blobs.homes_of(space)
+        self.note_stores()  # The directions now include the space.
+        return homes

@@ -1,0 +1,67 @@
+"""What the driver needs of an engine: someone else's program that queues calls and runs them on machines.
+
+local, dask, ray   the three adapters
+task_processes     what each of them puts on a machine: the processes in which our tasks run
+hangs              how a process that has hung is told from a slow one
+
+Requests and answers are short texts that name blobs. An engine never sees the data itself.
+"""
+
+from collections.abc import Callable, Mapping, Sequence
+from typing import Final, Literal, NamedTuple, Protocol
+
+STARTING: Final = "it is still loading graphquilt"
+
+
+class Machine(NamedTuple):
+    """One of the engine's workers. If any of this changes, it counts as another machine."""
+
+    slots: int
+    """How many calls it can run at once."""
+    code_version: str = ""
+    store_url: str = ""
+    """Where it serves its scratch, if the engine had to start a store there."""
+    problem: str = ""
+    """Why it can take no calls."""
+    address: str = ""
+
+
+class Call(NamedTuple):
+    """Asks for one request to be answered."""
+
+    id: int
+    step: str
+    """The name under which the engine shows it."""
+    request: str
+    machine: str
+    is_pinned: bool
+    """Whether it must run on that machine. Otherwise that is a hint, and the engine may choose another."""
+    is_urgent: bool
+    """Whether it goes before the calls that are queued."""
+
+
+class Report(NamedTuple):
+    """News of a call. It may start more than once, since an engine may rerun the calls of a lost machine."""
+
+    call: int
+    kind: Literal["started", "answered", "crashed", "lost"]
+    """It has *crashed* if its process died or hung, and is *lost* if the engine will never run it."""
+    machine: str = ""
+    text: str = ""
+    """The answer, or the reason that there is none."""
+
+
+class Engine(Protocol):
+    """Safe to share between threads. No method waits for a machine."""
+
+    def machines(self) -> Mapping[str, Machine]:
+        """The machines that have lately been heard from, by name."""
+
+    def submit(self, calls: Sequence[Call], listener: Callable[[Report], None]) -> None:
+        """`listener` may be called from any thread."""
+
+    def cancel(self, call: int) -> None:
+        """Take the call from its queue, or kill its process. It may have ended already."""
+
+    def close(self) -> None:
+        """Cancel every call, and take all that is ours off the machines."""

@@ -1,0 +1,73 @@
+"""Tells a process that has hung from one that is merely slow.
+
+The time that a task has run tells us nothing, since some tasks take an hour and an overloaded machine slows
+any of them. So we say that a process has hung if it is neither using a processor nor waiting for one.
+"""
+
+import time
+from contextlib import suppress
+from typing import Final, NamedTuple
+
+import psutil
+
+LOOK_SECONDS: Final = 1.0
+IDLE_SECONDS: Final = 300.0
+"""How long a process may be idle. This is several times the longest timeout of a request to storage."""
+STOPPED_SECONDS: Final = 10.0
+"""How long a process may stay stopped by a signal while its worker is running."""
+PROGRESS_CPU_SECONDS: Final = 0.1
+"""Less CPU time than this is not progress, since the timers of libraries' threads use a little."""
+
+
+class HungError(Exception):
+    pass
+
+
+class Sample(NamedTuple):
+    cpu_seconds: float
+    runnable: bool
+    """One of its threads is on a processor or in the queue for one."""
+    stopped: bool
+
+
+class HangDetector:
+    """Watches one process."""
+
+    def __init__(self, pid: int) -> None:
+        self._pid = pid
+        self._looked: float | None = None
+        self._cpu_seconds = self._idle_seconds = self._stopped_seconds = 0.0
+
+    def look(self) -> None:
+        """Sample the process if that is due, and raise `HungError` if it has hung."""
+        now = time.monotonic()
+        if self._looked is None or now >= self._looked + LOOK_SECONDS:
+            with suppress(psutil.Error):  # It has just ended, which its caller will soon hear.
+                self.judge(_sample(self._pid), now)
+
+    def note_progress(self) -> None:
+        self._idle_seconds = self._stopped_seconds = 0.0
+
+    def judge(self, sample: Sample, now: float) -> None:
+        """Take one sample into account, and raise `HungError` if the process has been idle for too long."""
+        # Time in which we could not look does not count, because the whole machine may have been paused.
+        passed = 0 if self._looked is None else min(now - self._looked, 2 * LOOK_SECONDS)
+        self._looked = now
+        if sample.runnable or sample.cpu_seconds >= self._cpu_seconds + PROGRESS_CPU_SECONDS:
+            self._cpu_seconds = sample.cpu_seconds
+            self.note_progress()
+            return
+        self._idle_seconds += passed
+        self._stopped_seconds = self._stopped_seconds + passed if sample.stopped else 0.0
+        if self._stopped_seconds >= STOPPED_SECONDS:
+            raise HungError(f"was stopped by a signal for {STOPPED_SECONDS:g} s")
+        if self._idle_seconds >= IDLE_SECONDS:
+            raise HungError(f"did nothing for {IDLE_SECONDS:g} s")
+
+
+def _sample(pid: int) -> Sample:
+    process = psutil.Process(pid)
+    states = {psutil.Process(thread.id).status() for thread in process.threads()}
+    cpu = process.cpu_times()
+    stopped = not states.isdisjoint({psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP})
+    return Sample(cpu.user + cpu.system, psutil.STATUS_RUNNING in states, stopped)

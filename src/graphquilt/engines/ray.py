@@ -1,0 +1,185 @@
+"""Stock Ray as the engine, through its public API.
+
+An actor on each node holds that node's task processes, and uses no CPU of its own. Each call is a Ray task of
+one CPU, so Ray queues it beside other people's work. The actors end with the driver, however that ends.
+"""
+
+import logging
+import secrets
+import tempfile
+import threading
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future, wait
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any, Final
+
+import ray
+from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+from graphquilt.engines import STARTING, Call, Machine, Report
+from graphquilt.engines.task_processes import Setup, TaskProcesses
+from graphquilt.errors import UnavailableError, describe
+
+CLIENT_PORT: Final = 10001
+LOOK_SECONDS: Final = 0.5
+SILENT_SECONDS: Final = 4.0
+"""A node is taken for gone while its actor takes this long to answer."""
+CLOSE_SECONDS: Final = 15
+
+
+class _Host:
+    """Our side of one node. Ray calls its methods from many threads."""
+
+    def __init__(self, setup: Setup, name: str, host: str, slots: int) -> None:
+        self._cancellations: dict[int, threading.Event] = {}
+        self._machine = Machine(slots, problem=STARTING)
+        self._processes: TaskProcesses | None = None
+        threading.Thread(target=self._start, args=[setup, name, host], daemon=True).start()
+
+    def describe(self) -> tuple[Machine, list[int]]:
+        """The machine, and the calls that it is running."""
+        return self._machine, list(self._cancellations)
+
+    def perform(self, call: int, request: str) -> Report:
+        if self._processes is None or self._machine.problem:
+            return Report(call, "lost", text=self._machine.problem)
+        cancelled = self._cancellations[call] = threading.Event()
+        report = self._processes.perform(call, request, cancelled)
+        del self._cancellations[call]
+        return report
+
+    def cancel(self, call: int) -> None:
+        if cancelled := self._cancellations.get(call):
+            cancelled.set()
+
+    def close(self) -> None:
+        if self._processes:
+            self._processes.close(remove_scratch=True)
+
+    def _start(self, setup: Setup, name: str, host: str) -> None:
+        try:
+            self._processes = setup(name=name, host=host, folder=Path(tempfile.gettempdir()))
+            self._machine = self._processes.warm(self._machine.slots)
+        except Exception as error:
+            self._machine = Machine(slots=0, problem=describe(error))
+
+
+def _machine_name(node_id: str) -> str:
+    return f"ray-{node_id[:12]}"
+
+
+def _perform(prefix: str, call: int, request: str) -> Any:
+    host = ray.get_actor(prefix + _machine_name(ray.get_runtime_context().get_node_id()))
+    # Unlike `ray.get`, waiting on a future does not lend our CPU to another task.
+    return host.perform.remote(call, request).future().result()
+
+
+@dataclass
+class _Submitted:
+    reference: Any
+    listener: Callable[[Report], None]
+    has_started: bool = False
+
+
+class RayEngine:
+    def __init__(self, address: str, setup: Setup) -> None:
+        """`ray://HOST:10001` is Ray Client. With any other port, this machine must be one of Ray's nodes."""
+        self._owns_connection = not ray.is_initialized()
+        if self._owns_connection:
+            target = address if address.endswith(f":{CLIENT_PORT}") else address.removeprefix("ray://")
+            try:
+                ray.init(target, log_to_driver=False, logging_level=logging.WARNING)
+            except ConnectionError as error:
+                raise UnavailableError(f"Ray does not answer at {address}: {error}") from error
+        self._setup = setup
+        self._prefix = f"graphquilt-{secrets.token_hex(4)}-"
+        self._perform = ray.remote(num_cpus=1, max_retries=0)(_perform)
+        self._hosts: dict[str, Any] = {}
+        self._machines: dict[str, Machine] = {}
+        self._submitted: dict[int, _Submitted] = {}
+        self._closed = threading.Event()
+        self._watcher = threading.Thread(target=self._watch, daemon=True)
+        self._watcher.start()
+
+    def machines(self) -> dict[str, Machine]:
+        return self._machines
+
+    def submit(self, calls: Sequence[Call], listener: Callable[[Report], None]) -> None:
+        """Ray has no priorities, so an urgent call waits its turn."""
+        for call in calls:
+            if (machine := self._machines.get(call.machine)) is None:
+                listener(Report(call.id, "lost", text=f"{call.machine} has gone"))
+                continue
+            there = NodeAffinitySchedulingStrategy(machine.address, soft=not call.is_pinned)
+            task = self._perform.options(name=f"graphquilt.{call.step}", scheduling_strategy=there)
+            reference = task.remote(self._prefix, call.id, call.request)
+            self._submitted[call.id] = _Submitted(reference, listener)
+            reference.future().add_done_callback(partial(self._on_done, call.id))
+
+    def cancel(self, call: int) -> None:
+        """If it has started, the next look kills its process."""
+        if (submitted := self._submitted.pop(call, None)) and not submitted.has_started:
+            ray.cancel(submitted.reference)
+
+    def close(self) -> None:
+        for call in list(self._submitted):
+            self.cancel(call)
+        self._closed.set()
+        self._watcher.join(CLOSE_SECONDS)
+        if closing := [
+            self._hosts[name].close.remote() for name in self._machines.keys() & self._hosts.keys()
+        ]:
+            ray.wait(closing, num_returns=len(closing), timeout=CLOSE_SECONDS)
+        for host in self._hosts.values():
+            ray.kill(host)
+        if self._owns_connection:
+            ray.shutdown()
+
+    def _on_done(self, call: int, future: Future[Report]) -> None:
+        if submitted := self._submitted.pop(call, None):
+            error = future.exception()
+            submitted.listener(Report(call, "lost", text=describe(error)) if error else future.result())
+
+    def _watch(self) -> None:
+        while not self._closed.is_set():
+            try:
+                self._look()
+            except Exception as error:
+                self._machines = {"Ray's head": Machine(slots=0, problem=describe(error))}
+            self._closed.wait(LOOK_SECONDS)
+
+    def _look(self) -> None:
+        nodes = [node for node in ray.nodes() if node["Alive"] and node["Resources"].get("CPU", 0) >= 1]
+        asked = {node["NodeID"]: self._host(node).describe.remote().future() for node in nodes}
+        wait(asked.values(), SILENT_SECONDS)
+        machines = {}
+        for node_id, answer in asked.items():
+            if answer.done() and not answer.exception():
+                machine, running = answer.result()
+                machines[_machine_name(node_id)] = machine._replace(address=node_id)
+                self._note_running(_machine_name(node_id), running)
+        self._machines = machines
+
+    def _note_running(self, name: str, calls: Sequence[int]) -> None:
+        for call in calls:
+            if (submitted := self._submitted.get(call)) is None:
+                self._hosts[name].cancel.remote(call)
+            elif not submitted.has_started:
+                submitted.has_started = True
+                submitted.listener(Report(call, "started", name))
+
+    def _host(self, node: dict[str, Any]) -> Any:
+        name = _machine_name(node["NodeID"])
+        if name not in self._hosts:
+            slots = int(node["Resources"]["CPU"])
+            host = ray.remote(_Host).options(
+                name=self._prefix + name,
+                num_cpus=0,
+                max_restarts=-1,
+                max_concurrency=2 * slots + 4,  # A cancelled call may linger beside the next one.
+                scheduling_strategy=NodeAffinitySchedulingStrategy(node["NodeID"], soft=False),
+            )
+            self._hosts[name] = host.remote(self._setup, name, node["NodeManagerAddress"], slots)
+        return self._hosts[name]

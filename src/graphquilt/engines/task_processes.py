@@ -1,0 +1,192 @@
+"""The long-lived processes in which a machine's tasks run.
+
+A task that holds the GIL, leaks memory or is killed for using too much then harms only its own process, and
+never the engine's worker. The processes are forked from a *nursery* that has already loaded the pipeline, so
+starting one takes only milliseconds.
+"""
+
+import math
+import os
+import signal
+import socket
+import subprocess
+import sys
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from multiprocessing.connection import Connection, Pipe
+from pathlib import Path
+from typing import Final, NamedTuple, TypeAlias
+
+from graphquilt.engines import Machine, Report
+from graphquilt.engines.hangs import HangDetector, HungError
+from graphquilt.errors import GraphquiltError, describe
+from graphquilt.home.guest import Invitation, WorkerStore
+from graphquilt.settings import Frozen
+
+WORKPLACE_VARIABLE: Final = "GRAPHQUILT_WORKPLACE"
+"""How a nursery learns its `Workplace`. That may hold keys, which anyone could read on a command line."""
+HOME_VARIABLE: Final = "GRAPHQUILT_HOME"
+_POLL_SECONDS: Final = 0.2
+_CLOSE_SECONDS: Final = 10.0
+_ENVIRONMENT: Final = {
+    # Each task is given its cores by the driver, so libraries must not start threads of their own.
+    "OMP_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    "MKL_NUM_THREADS": "1",
+    "ARROW_IO_THREADS": "1",
+    # By default glibc returns large arrays to the kernel at once, and the kernel must zero their pages again
+    # for the next ones. So all arrays come from the heap, which keeps what a task needs, in huge pages.
+    "MALLOC_MMAP_MAX_": "0",
+    "MALLOC_TRIM_THRESHOLD_": str(2 << 30),
+    "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
+    "ARROW_DEFAULT_MEMORY_POOL": "system",
+}
+
+
+class Workplace(Frozen):
+    """Where the tasks of one machine find their blobs."""
+
+    name: str
+    home: str
+    invitation: Invitation | None = None
+    """On someone else's worker, this gives the way to the other workers' stores."""
+    store_folder: Path | None = None
+
+
+class TaskProcessError(GraphquiltError):
+    """A task's process died, hung, was cancelled or could not be started."""
+
+
+class _TaskProcess(NamedTuple):
+    pid: int
+    line: Connection
+
+
+class TaskProcesses:
+    """Starts its nursery at once. Safe to share between threads."""
+
+    def __init__(self, workplace: Workplace, store: WorkerStore | None = None) -> None:
+        self.name = workplace.name
+        self._workplace = workplace
+        self._store = store
+        self._code_version = ""
+        self._idle: list[_TaskProcess] = []
+        self._nursery_lock = threading.Lock()
+        self._closed = threading.Event()
+        self._start_nursery()
+
+    @classmethod
+    def as_guest(cls, invitation: Invitation, *, name: str, host: str, folder: Path) -> "TaskProcesses":
+        """On someone else's worker, which needs a store for its scratch as well."""
+        store = WorkerStore(invitation, name=name, host=host, default_folder=folder)
+        workplace = Workplace(
+            name=store.name, home=invitation.home, invitation=invitation, store_folder=store.folder
+        )
+        return cls(workplace, store)
+
+    @classmethod
+    def on_node(cls, *, name: str, host: str, folder: Path) -> "TaskProcesses":
+        """On a node of our own cluster, which has its store already, and a copy of the home."""
+        return cls(Workplace(name=name, home=os.environ[HOME_VARIABLE]))
+
+    def warm(self, slots: int) -> Machine:
+        """Wait until the pipeline has loaded, and describe the machine."""
+        self._idle.append(self._fork(self._closed))
+        return Machine(slots, self._code_version, store_url=self._store.url if self._store else "")
+
+    def perform(self, call: int, request: str, cancelled: threading.Event) -> Report:
+        """Have an idle process answer the request. It is killed if it hangs or the call is cancelled."""
+        try:
+            return Report(call, "answered", self.name, self._ask(request, cancelled))
+        except (TaskProcessError, OSError) as error:
+            return Report(call, "lost" if self._closed.is_set() else "crashed", self.name, describe(error))
+
+    def close(self, *, remove_scratch: bool = False) -> None:
+        """The nursery kills its children and ends when its socket closes, as it also does if we die."""
+        self._closed.set()
+        self._socket.close()
+        if self._code_version:  # Otherwise it is still loading, and has no children to stop.
+            with suppress(subprocess.TimeoutExpired):
+                self._nursery.wait(_CLOSE_SECONDS)
+        self._nursery.kill()
+        self._nursery.wait()
+        while self._idle:
+            self._idle.pop().line.close()
+        if self._store:
+            self._store.close(remove=remove_scratch)
+
+    def _ask(self, request: str, cancelled: threading.Event) -> str:
+        process = self._take_idle() or self._fork(cancelled)
+        try:
+            process.line.send_bytes(request.encode())
+            answer = _receive(process.line, HangDetector(process.pid), cancelled)
+        except BaseException as error:
+            with suppress(ProcessLookupError):
+                os.kill(process.pid, signal.SIGKILL)
+            process.line.close()
+            if isinstance(error, HungError):
+                raise TaskProcessError(f"its process {error}, and was killed") from None
+            if isinstance(error, EOFError | OSError):
+                advice = "most likely for lack of memory; try more partitions"
+                raise TaskProcessError(f"its process died, {advice}") from None
+            raise
+        self._idle.append(process)
+        return answer
+
+    def _take_idle(self) -> _TaskProcess | None:
+        with suppress(IndexError):
+            while (process := self._idle.pop()).line.poll():  # An idle process says nothing, unless it died.
+                process.line.close()
+            return process
+        return None
+
+    def _fork(self, cancelled: threading.Event) -> _TaskProcess:
+        ours, theirs = Pipe()
+        with self._nursery_lock:
+            if self._nursery.poll() is not None and not self._closed.is_set():
+                self._socket.close()
+                self._start_nursery()
+            with theirs, suppress(OSError):
+                socket.send_fds(self._socket, [b"!"], [theirs.fileno()])
+            try:
+                greeting = _receive(ours, self._nursery_hangs, cancelled)
+            except HungError as error:
+                self._nursery.kill()
+                with suppress(subprocess.TimeoutExpired):  # A process that is stuck in the kernel lingers.
+                    self._nursery.wait(1)
+                raise TaskProcessError(f"the process that starts tasks {error}, and was killed") from None
+            except (EOFError, OSError):
+                raise TaskProcessError("no process could be started for tasks; see its log") from None
+        pid, self._code_version = greeting.split(" ", 1)
+        return _TaskProcess(int(pid), ours)
+
+    def _start_nursery(self) -> None:
+        environment = os.environ | _ENVIRONMENT | {WORKPLACE_VARIABLE: self._workplace.model_dump_json()}
+        command = [sys.executable, "-m", "graphquilt.cluster.nursery", self.name]
+        self._socket, theirs = socket.socketpair()
+        with theirs:
+            self._nursery = subprocess.Popen(command, stdin=theirs.fileno(), env=environment)
+        self._nursery_hangs = HangDetector(self._nursery.pid)
+
+
+Setup: TypeAlias = Callable[..., TaskProcesses]
+"""It is called on each worker, with the worker's `name` and `host`, and a `folder` on its disk."""
+
+
+def usable_cores() -> int:
+    """The cores that this process may run on, or fewer if its container has a CPU quota."""
+    cores = len(os.sched_getaffinity(0))
+    with suppress(OSError, ValueError):  # With no quota the file says "max".
+        quota, period = map(int, Path("/sys/fs/cgroup/cpu.max").read_text().split())
+        cores = min(cores, math.ceil(quota / period))
+    return cores
+
+
+def _receive(line: Connection, hangs: HangDetector, cancelled: threading.Event) -> str:
+    while not line.poll(_POLL_SECONDS):
+        if cancelled.is_set():
+            raise TaskProcessError("the driver no longer wanted it")
+        hangs.look()
+    hangs.note_progress()
+    return line.recv_bytes().decode()

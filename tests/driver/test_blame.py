@@ -1,0 +1,168 @@
+"""Whether a failure is held against the machine, or against the task and its input."""
+
+import pytest
+
+from graphquilt.driver import blame
+from graphquilt.driver.blame import Health
+from graphquilt.driver.recorder import End
+from tests.driver.bench import PATIENCE, Bench, ref, step
+
+
+def fleet(names):
+    return [(name, 1) for name in names]
+
+
+def play(bench, fails, kind="crash", seconds=10):
+    """An attempt for which `fails` is true does so at once. Any other takes so many seconds."""
+    began = {}
+    while not (bench.end or bench.schedule.backlog.is_empty()):
+        for start in bench.running():
+            if fails(start):
+                bench.fail(start, kind)
+            elif bench.now >= began.setdefault(start.call.id, bench.now) + seconds:
+                bench.finish(start)
+        bench.wait(0.5)
+    return bench
+
+
+def has_failed(bench):
+    return bench.end is not None and bench.end.state != "published"
+
+
+def workers_tried(bench):
+    return [start.worker for start in bench.starts]
+
+
+@pytest.mark.parametrize("kind", ["crash", "usage", "unavailable", "broken promise"])
+def test_a_sick_worker_is_rested_and_named_and_the_run_goes_on(kind):
+    bench = play(Bench(step("x", 30), workers=fleet("abc")), lambda start: start.worker == "a", kind)
+    assert not has_failed(bench)
+    [(name, reason)] = bench.health.failing().items()
+    assert name == "a"
+    assert "oh dear" in reason
+
+
+@pytest.mark.parametrize("kind", ["crash", "usage"])
+def test_a_failed_task_waits_for_a_healthy_worker_however_many_sick_ones_are_idle(kind):
+    bench = play(Bench(step("x", 9), workers=fleet("abcdefgh")), lambda start: start.worker != "h", kind)
+    assert not has_failed(bench)
+
+
+def test_a_worker_is_remembered_from_run_to_run_and_recovers_by_succeeding():
+    health = Health(2)
+    for _ in range(blame.STRIKES_TO_REST):
+        play(Bench(step("x", 1), health=health), lambda start: start.worker == "a", "usage")
+    assert list(health.failing()) == ["a"]
+    bench = Bench(step("x", 2), health=health)
+    assert workers_tried(bench) == ["b"]
+    play(bench, lambda start: False, seconds=2 * blame.FIRST_REST_SECONDS)
+    assert not health.failing()
+
+
+def test_the_last_worker_is_never_rested():
+    health = Health(2)
+    for _ in range(blame.STRIKES_TO_REST):
+        health.strike("a", "x", "oh dear", 0)
+    assert workers_tried(Bench(step("x", 1), workers=fleet("a"), health=health)) == ["a"]
+
+
+def test_bad_input_is_blamed_once_other_machines_agree():
+    bench = play(Bench(step("x", 1), workers=fleet("abcdefgh")), lambda start: True, "usage")
+    assert bench.end == End("failed", "oh dear (on a, b, c, d)", 2)
+    assert not bench.health.with_strikes()
+
+
+def test_bad_input_is_not_retried_where_there_is_one_machine():
+    bench = play(Bench(step("x", 1), workers=fleet("a")), lambda start: True, "usage")
+    assert (bench.end, workers_tried(bench)) == (End("failed", "oh dear", 2), ["a"])
+
+
+def test_the_first_worker_to_join_a_leader_cannot_fail_the_run_alone():
+    bench = Bench(step("x", 1), workers=fleet("a"), health=Health(3))
+    bench.fail(bench.latest("x"), "usage")
+    assert "failed on a: oh dear" in bench.schedule.waiting_for
+    play(bench, lambda start: True, "usage")
+    assert bench.now >= blame.SECOND_MACHINE_SECONDS
+
+
+def test_an_outage_of_storage_is_held_against_no_worker():
+    bench = Bench(step("x", 30), workers=fleet("abc"))
+    play(bench, lambda start: bench.now < 60, "unavailable", seconds=1)
+    assert not bench.health.with_strikes()
+
+
+def test_crashes_of_machines_are_not_held_against_a_task_as_its_own_are():
+    bench = Bench(step("x", 1))
+    for _ in range(3 * blame.MAX_CRASHES):
+        bench.restart(bench.latest("x").worker)
+    earlier = len(bench.starts) - 1
+    play(bench, lambda start: True)
+    assert len(bench.starts) - earlier == blame.MAX_CRASHES
+    assert (bench.end.state, bench.end.exit_code) == ("failed", 1)
+
+
+def test_a_task_that_kills_whole_machines_does_not_loop():
+    bench = Bench(step("x", 1))
+    for _ in range(blame.MAX_MACHINES_LOST):
+        bench.restart(bench.latest("x").worker)
+    assert bench.end.state == "failed"
+
+
+def test_one_machine_that_dies_under_every_task_does_not_fail_the_run():
+    bench = Bench(step("x", 2))
+    while bench.now < 2 * blame.LONGEST_REST_SECONDS:
+        bench.restart("a")
+        bench.wait(0.5)
+    assert not has_failed(bench)
+    assert "went down" in bench.health.failing()["a"]
+
+
+@pytest.mark.parametrize("kind", ["crash", "unavailable"])
+def test_a_sick_worker_is_named_before_any_long_task_has_finished_and_does_not_drain_the_queue(kind):
+    bench = Bench(step("x", 2000), workers=[(name, 8) for name in "abcdef"])
+    while bench.now < 300:
+        for start in bench.running():
+            if start.worker == "a":
+                bench.fail(start, kind)
+        bench.wait(1)
+    assert list(bench.health.failing()) == ["a"]
+    assert workers_tried(bench).count("a") < 100
+
+
+def test_a_worker_that_was_only_the_first_to_meet_bad_input_is_not_named():
+    bench = Bench(step("x", 100), workers=fleet("ab"))
+    play(bench, lambda start: start.worker == "a" or bench.now > 20, "usage", seconds=60)
+    assert bench.end.exit_code == 2
+    assert not bench.health.failing()
+
+
+def test_a_broken_invariant_ends_the_run_once_other_machines_agree():
+    bench = play(Bench(step("x", 1), workers=fleet("abcdef")), lambda start: True, "broken promise")
+    assert bench.end == End("failed", "task x/0/0: oh dear (on a, b, c, d)", 1)
+
+
+def play_missing(bench, misses, seconds):
+    """Like `play`, but an attempt fails for want of a blob of last night's run."""
+    began = {}
+    while not (bench.end or bench.schedule.backlog.is_empty()):
+        for start in bench.running():
+            if misses(start):
+                bench.fail(start, "lost", ref("previous"))
+            elif bench.now >= began.setdefault(start.call.id, bench.now) + seconds:
+                bench.finish(start)
+        bench.wait(1)
+    return bench
+
+
+@pytest.mark.parametrize(("tasks", "seconds"), [(60, 5), (4, 2 * PATIENCE)])
+def test_one_worker_that_cannot_reach_a_blob_does_not_fail_the_run(tasks, seconds):
+    bench = Bench(step("x", tasks), workers=fleet("abc"))
+    play_missing(bench, lambda start: start.worker == "a" and start.request.task.number % 3 == 0, seconds)
+    assert bench.now > PATIENCE
+    assert not has_failed(bench)
+
+
+def test_a_blob_that_no_worker_can_read_fails_the_run_when_patience_ends():
+    bench = play_missing(Bench(step("x", 9), workers=fleet("abcdef")), lambda start: True, 1)
+    assert "of the snapshot" in bench.end.reason
+    assert PATIENCE <= bench.now < 2 * PATIENCE

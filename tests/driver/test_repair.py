@@ -1,0 +1,55 @@
+"""A large repair is shared among the workers, and the leader does whatever they leave undone."""
+
+from unittest.mock import Mock
+
+from graphquilt.driver import chores
+from graphquilt.driver.executor import Executor
+from graphquilt.engines import Machine, Report
+from tests.driver.bench import ref
+from tests.runs import toy
+
+
+class Workers:
+    """An engine whose machines are named after what they do."""
+
+    def __init__(self, folder, *names):
+        self.machines = lambda: dict.fromkeys(names, Machine(1, "toy"))
+        self.cancel = Mock()
+        self._blobs = Mock()
+        self._executor = Executor(toy, self._blobs, Mock(), folder)
+
+    def submit(self, calls, listener):
+        for call in calls:
+            if call.machine == "dies":
+                listener(Report(call.id, "lost"))
+            elif call.machine != "hangs":
+                answer = self._executor.answer(call.request.encode()).decode()
+                listener(Report(call.id, "answered", call.machine, answer))
+
+    def shares(self):
+        return [call.args[0] for call in self._blobs.repair.call_args_list]
+
+
+def repaired_by_leader(workers, refs):
+    blobs = Mock(repair=lambda refs, deep: refs)
+    return chores.repair(
+        Mock(engine=workers, blobs=blobs, code_version="toy", catalog="", directions=""), refs
+    )
+
+
+def large_blobs(count):
+    return [ref("train", number)._replace(size=chores.BYTES_PER_REPAIR // 2) for number in range(count)]
+
+
+def test_each_blob_of_a_large_repair_goes_to_one_worker_and_a_small_one_needs_none(tmp_path):
+    workers, refs = Workers(tmp_path, "a", "b", "c"), large_blobs(6)
+    repaired_by_leader(workers, refs)
+    repaired_by_leader(workers, [ref("train")])
+    assert [len(share) for share in workers.shares()] == [2, 2, 2]
+    assert sorted(ref for share in workers.shares() for ref in share) == refs
+
+
+def test_the_leader_checks_every_blob_whatever_becomes_of_the_workers(tmp_path, monkeypatch):
+    monkeypatch.setattr(chores, "REPAIR_SECONDS", 0)
+    for workers in (Workers(tmp_path), Workers(tmp_path, "dies", "hangs")):
+        assert repaired_by_leader(workers, large_blobs(4)) == large_blobs(4)

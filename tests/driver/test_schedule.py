@@ -1,0 +1,328 @@
+"""The schedule's behaviour, with each race written out in order."""
+
+import pytest
+
+from graphquilt.dataflow.tasks import Output
+from graphquilt.driver import dispatcher
+from graphquilt.driver.recorder import Free
+from graphquilt.driver.schedule import FREED_WITHIN_SECONDS
+from graphquilt.driver.step_indexes import read_step_index
+from graphquilt.engines import Report
+from graphquilt.runs.records import GIVE_UP_SECONDS, Receipt, TaskId
+from graphquilt.storage.blobs import is_scratch
+from tests.driver.bench import PATIENCE, Bench, ref, step
+from tests.driver.fakes import COST
+
+CHAIN = step("x", 1), step("y", 1, reads_all=(Output("x", "out"),))
+
+
+def workers_tried(bench):
+    return [start.worker for start in bench.starts]
+
+
+def test_a_task_that_reads_its_own_number_does_not_wait_for_the_whole_step():
+    bench = Bench(step("x", 2), step("y", 2, reads_own=(Output("x", "out"),)))
+    bench.finish(bench.latest("x", 1))
+    assert bench.started()[-1] == "y/1/0"
+
+
+def test_a_single_task_goes_before_a_wide_step():
+    assert Bench(step("wide", 5), step("one", 1), workers=[("a", 1)]).started() == ["one/0/0"]
+
+
+def test_a_wide_step_is_read_through_its_step_index():
+    bench = Bench(step("x", 50), step("y", 1, reads_all=(Output("x", "out"),)), workers=[("a", 50)])
+    for start in bench.running():
+        bench.finish(start)
+    request = bench.latest("y").request
+    assert request.every == {}
+    results = read_step_index(bench.blobs, request.step_indexes["x"], ["out"])
+    assert [result.blobs["out"] for result in results] == [ref("x", n) for n in range(50)]
+
+
+def test_threaded_tasks_share_only_the_cores_that_would_be_idle():
+    def threads(tasks, workers=(("a", 8),)):
+        return [
+            start.request.threads for start in Bench(step("x", tasks, threaded=True), workers=workers).starts
+        ]
+
+    assert (threads(1), threads(3), threads(20)) == ([8], [2, 2, 2], [1] * 8)
+    assert threads(1, workers=[("a", 8), ("b", 8)]) == [8]
+
+
+def test_scratch_is_freed_after_the_receipt_of_its_last_reader():
+    bench = Bench(step("x", 1), step("y", 2, reads_all=(Output("x", "out"),), keeps=("out",)))
+    bench.finish(bench.latest("x"))
+    bench.finish(bench.latest("y", 0))
+    assert not bench.all(Free)
+    bench.finish(bench.latest("y", 1))
+    assert [type(item) for item in bench.recorded[-2:]] == [Receipt, Free]
+    assert bench.all(Free) == [Free([ref("x")])]
+
+
+def test_a_crash_loses_one_segment_at_most():
+    bench = Bench(step("x", 1))
+    bench.finish(bench.latest("x"), unfinished=True, facts={"at": 1})
+    bench.engine.leave(bench.latest("x").worker)
+    bench.wait(1)
+    assert bench.started() == ["x/0/0", "x/0/1", "x/0/1"]
+    assert bench.latest("x").request.last_segment.facts == {"at": 1}
+
+
+def test_the_tasks_of_a_silent_worker_start_elsewhere_and_its_store_is_avoided():
+    bench = Bench(step("x", 3), homes="ab")
+    del bench.engine.listed["a"]
+    bench.wait(1)
+    assert [start.worker for start in bench.engine.killed] == ["a"]
+    while bench.running():
+        bench.finish(bench.running()[0])
+    assert workers_tried(bench) == list("abbb")
+    assert bench.starts[-1].request.avoid == ("a",)
+
+
+def test_a_call_that_the_engine_has_lost_is_sent_again_and_blames_nobody():
+    bench = Bench(step("x", 1))
+    [start] = bench.running()
+    del bench.engine.running[start.call.id]
+    start.listener(Report(start.call.id, "lost", text="the scheduler was lost"))
+    bench.wait(1)
+    assert bench.started() == ["x/0/0"] * 2
+    assert not bench.health.with_strikes()
+
+
+def test_a_straggler_is_raced_once_and_has_one_receipt():
+    bench = Bench(step("x", 2), workers=[("a", 1), ("b", 1), ("c", 1)])
+    slow = bench.latest("x", 1)
+    bench.finish(bench.latest("x", 0))
+    bench.wait(10)
+    assert bench.started().count("x/1/0") == 2
+    bench.finish(bench.latest("x", 1))
+    bench.finish(slow)
+    assert [receipt.task for receipt in bench.all(Receipt)] == [TaskId("x", 0), TaskId("x", 1)]
+
+
+def test_a_lone_task_is_raced_sooner_the_more_machines_wait_for_it():
+    def threads(machines):
+        bench = Bench(step("one", 1, threaded=True), workers=[(str(n), 2) for n in range(machines)])
+        bench.wait(3)
+        return [start.request.threads for start in bench.starts]
+
+    assert (threads(3), threads(30)) == ([2], [2, 2])
+
+
+def test_a_machine_that_keeps_losing_races_is_rested_and_gets_another_chance():
+    bench = Bench(
+        *(step(f"x{n}", 2, reads_all=(Output(f"x{n - 1}"),) if n else ()) for n in range(50)), homes="ab"
+    )
+    while not bench.health.failing():
+        for start in bench.running():
+            if start.worker == "b":
+                bench.finish(start)
+        bench.wait(0.5)
+    assert "a later attempt elsewhere" in bench.health.failing()["a"]
+    earlier = len(bench.starts)
+    for _ in range(20):
+        for start in bench.running():
+            if start.worker == "b":
+                bench.finish(start)
+        bench.wait(0.5)
+    assert {(start.worker, start.request.avoid) for start in bench.starts[earlier:]} == {("b", ("a",))}
+    while bench.health.failing():
+        for start in bench.running():
+            bench.finish(start)
+        bench.wait(2)
+
+
+def test_a_duplicate_with_another_result_fails_the_run():
+    bench = Bench(*CHAIN)
+    bench.wait(dispatcher.RACE_BLIND_SECONDS + 1)
+    first, second = bench.starts
+    bench.finish(first)
+    bench.finish(second, facts={"differs": True})
+    assert bench.end.state == "failed"
+    assert "x/0/0 differs between a and b" in bench.end.reason
+
+
+def test_a_run_says_what_it_waits_for():
+    assert Bench(step("x", 1), workers=[]).schedule.waiting_for == "waiting for a worker"
+    bench = Bench(step("x", 1))
+    bench.fail(bench.latest("x"), "unavailable")
+    assert "oh dear" in bench.schedule.waiting_for
+    bench.wait(1)
+    bench.finish(bench.latest("x"))
+    assert bench.schedule.waiting_for is None
+
+
+def test_lost_scratch_is_remade_back_through_freed_inputs():
+    bench = Bench(*CHAIN, step("z", 1, reads_own=(Output("y", "out"),)))
+    bench.finish(bench.latest("x"))
+    bench.finish(bench.latest("y"))
+    bench.lost = {ref("y")}
+    bench.fail(bench.latest("z"), "lost", ref("y"))
+    assert bench.storage.audits == [[ref("y")]]
+    for name in "xy":
+        bench.wait(1)
+        bench.finish(bench.latest(name))
+    bench.wait(1)
+    assert bench.started()[3:] == ["x/0/0", "y/0/0", "z/0/0"]
+    assert len(bench.all(Receipt)) == 2
+
+
+def test_queued_tasks_whose_input_is_lost_wait_until_it_is_remade():
+    bench = Bench(step("x", 1), step("y", 20, reads_all=(Output("x", "out"),)), workers=[("a", 1)])
+    bench.finish(bench.latest("x"))
+    bench.lost = {ref("x")}
+    while bench.started().count("x/0/0") == 1:
+        bench.fail(bench.running()[0], "lost", ref("x"))
+    assert len(bench.starts) <= 4
+
+
+def test_a_saved_partition_is_waited_for_until_patience_ends():
+    bench = Bench(step("train", 1, keeps=("out",)), step("z", 1, reads_all=(Output("train", "out"),)))
+    bench.finish(bench.latest("train"))
+    bench.lost = {ref("train")}
+    while bench.started().count("train/0/0") == 1:
+        bench.fail(bench.latest("z"), "lost", ref("train"))
+        bench.wait(5)
+    assert bench.now > PATIENCE
+
+
+def test_nothing_is_published_while_a_kept_blob_lacks_a_copy():
+    bench = Bench(step("x", 1, keeps=("out",)))
+    bench.storage.short_of_copies = 1
+    bench.finish(bench.latest("x"))
+    bench.wait(1)
+    assert not bench.end
+    assert "storage" in bench.schedule.waiting_for
+    assert bench.storage.copy_checks == [[ref("x")]] * 2
+    bench.storage.short_of_copies = 0
+    bench.wait(1)
+    assert bench.end.state == "published"
+
+
+def test_a_run_that_waits_for_an_hour_gives_up_and_says_what_it_waited_for():
+    no_workers, no_storage = Bench(step("x", 1), workers=[]), Bench(step("x", 1))
+    no_workers.wait(GIVE_UP_SECONDS)
+    while not no_storage.end:
+        no_storage.fail(no_storage.latest("x"), "unavailable")
+        no_storage.wait(6)
+    assert "waiting for a worker" in no_workers.end.reason
+    assert "oh dear" in no_storage.end.reason
+    assert no_storage.now >= GIVE_UP_SECONDS
+
+
+def test_the_coordinators_own_waits_have_the_same_bound():
+    bench = Bench(step("x", 1))
+    bench.loop.later = lambda *_, **__: None
+    bench.loop.held_up = "waiting for a store"
+    bench.finish(bench.latest("x"))
+    bench.wait(GIVE_UP_SECONDS)
+    assert "waiting for a store" in bench.end.reason
+
+
+def test_a_task_that_is_merely_long_is_left_to_finish():
+    bench = Bench(step("x", 1), workers=[(name, 1) for name in "abcd"])
+    bench.wait(2 * GIVE_UP_SECONDS)
+    assert workers_tried(bench) == list("abc")
+    assert not (bench.end or bench.engine.killed)
+    assert bench.schedule.waiting_for == "waiting for task x/0/0, which has run for 120 minutes on a, b, c"
+
+
+def test_attempts_that_never_end_are_killed_once_a_third_has_finished():
+    bench = Bench(*CHAIN, workers=[(name, 1) for name in "abc"])
+    bench.wait(120)
+    first, second, third = bench.starts
+    bench.finish(third)
+    bench.wait(2 * dispatcher.UNWANTED_SECONDS)
+    assert bench.engine.killed == [first, second]
+
+
+def test_a_receipt_is_dated_by_the_coordinators_clock():
+    bench = Bench(step("x", 1))
+    bench.wait(5)
+    bench.finish(bench.latest("x"), cost=COST.model_copy(update={"started": 7200.0, "seconds": 2.0}))
+    assert bench.all(Receipt)[0].cost.started == 3
+
+
+def test_workers_of_another_code_version_get_no_tasks_and_the_run_says_so():
+    bench = Bench(step("x", 1), workers=[("a", 1, "next")])
+    assert bench.schedule.waiting_for == "waiting for a worker; a: it has code version next, not toy"
+    bench.engine.join("b", 1)
+    bench.wait(1)
+    assert [(start.worker, start.call.is_pinned) for start in bench.starts] == [("b", True)]
+
+
+def test_few_tasks_of_a_wide_step_are_raced_before_any_has_finished():
+    bench = Bench(step("x", 200), workers=[(str(n), 8) for n in range(100)])
+    bench.wait(120)
+    assert 200 < len(bench.starts) <= 210
+
+
+def test_a_retry_that_runs_well_is_not_said_to_wait_for_storage():
+    bench = Bench(step("x", 1))
+    bench.fail(bench.latest("x"), "unavailable")
+    bench.wait(20)
+    assert bench.schedule.waiting_for is None
+
+
+def test_retries_that_fail_slowly_are_still_reported_and_given_up():
+    bench = Bench(step("x", 1), workers=[("a", 1)])
+    while not bench.end:
+        bench.wait(100)
+        assert bench.now == 100 or "oh dear" in bench.schedule.waiting_for
+        bench.fail(bench.latest("x"), "unavailable")
+    assert GIVE_UP_SECONDS <= bench.now < 2 * GIVE_UP_SECONDS
+
+
+def test_each_saved_partition_that_goes_missing_is_waited_for_in_full():
+    bench = Bench(step("train", 8, keeps=("out",)), workers=[("a", 8)])
+    bench.storage.short_of_copies = 1
+    for start in bench.running():
+        bench.finish(start)
+    for number in range(8):
+        bench.lost = {ref("train", number)}
+        bench.wait(PATIENCE / 4)
+    assert len(bench.starts) == 8
+
+
+def test_a_task_goes_to_its_home_and_is_moved_only_to_a_worker_with_nothing_of_its_own():
+    bench = Bench(step("work", 6), homes=("b", "a"))
+    assert not any(start.call.is_pinned for start in bench.engine.submitted)
+    for number in (1, 3, 5):
+        bench.wait(1)
+        assert bench.latest("work", number).worker == "a"
+        bench.finish(bench.latest("work", number))
+    bench.wait(1.5)
+    assert [bench.latest("work", number).worker for number in (0, 4)] == ["b", "a"]
+
+
+def test_only_steps_that_keep_nothing_and_train_no_partition_write_scratch():
+    plan = step("passing", 1), step("keeping", 1, keeps=("out",)), step("train", 1)
+    bench = Bench(*plan, workers=[("a", 3)])
+    assert [is_scratch(bench.latest(each.name).request.space) for each in plan] == [True, False, False]
+
+
+def test_what_has_a_receipt_is_not_started_again_and_gets_no_second():
+    first = Bench(*CHAIN)
+    first.finish(first.latest("x"))
+    second = Bench(*CHAIN, receipts=first.all(Receipt))
+    assert (second.started(), second.all(Receipt)) == (["y/0/0"], [])
+
+
+@pytest.mark.parametrize(("seconds", "freed"), [(0, ["x", "y"]), (2 * FREED_WITHIN_SECONDS, ["y"])])
+def test_only_recent_scratch_is_freed_a_second_time_and_any_is_remade_when_needed(seconds, freed):
+    plan = (
+        *CHAIN,
+        step("z", 1, reads_all=(Output("y", "out"),)),
+        step("w", 1, reads_own=(Output("z", "out"),)),
+    )
+    first = Bench(*plan, workers=[("a", 1)])
+    first.finish(first.latest("x"))
+    first.finish(first.latest("y"))
+    first.wait(seconds)
+    first.finish(first.latest("z"))
+    second = Bench(*plan, receipts=first.all(Receipt))
+    assert second.all(Free) == [Free([ref(name)]) for name in freed]
+    second.lost = {ref("z")}
+    second.fail(second.latest("w"), "lost", ref("z"))
+    assert second.started()[-1] == "x/0/0"

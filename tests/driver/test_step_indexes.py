@@ -1,0 +1,33 @@
+"""A step index holds the results of a large step, in pages that are spread over the stores."""
+
+import pytest
+
+from graphquilt.dataflow.tasks import Result
+from graphquilt.driver.step_indexes import RESULTS_PER_PAGE, read_step_index, write_step_index
+from graphquilt.errors import BlobLostError
+from graphquilt.storage.folder import FolderBlobs
+from tests.driver.bench import ref
+
+OUTPUTS = ["a", None, "b"]
+RESULTS = [
+    Result(blobs={"a": ref("a", n), "b": ref("b", n)}, facts={"number": n})
+    for n in range(2 * RESULTS_PER_PAGE + 1)
+]
+
+
+def test_a_long_step_index_comes_back_in_order_with_the_outputs_that_were_asked_for(tmp_path):
+    blobs = FolderBlobs(tmp_path)
+    step_index = write_step_index(blobs, "step_indexes", RESULTS, OUTPUTS)
+    assert read_step_index(blobs, step_index, OUTPUTS) == RESULTS
+    assert read_step_index(blobs, step_index, ["b"]) == [Result(blobs={"b": r.blobs["b"]}) for r in RESULTS]
+
+
+def test_a_lost_page_is_reported_as_the_step_index_and_is_restored_with_it(tmp_path):
+    blobs = FolderBlobs(tmp_path)
+    step_index = write_step_index(blobs, "step_indexes", RESULTS, OUTPUTS)
+    blobs.sweep("step_indexes", keep=[step_index])
+    with pytest.raises(BlobLostError) as lost:
+        read_step_index(blobs, step_index, OUTPUTS)
+    assert list(lost.value.digests) == [step_index.digest]
+    assert write_step_index(blobs, "step_indexes", RESULTS, OUTPUTS) == step_index
+    assert read_step_index(blobs, step_index, OUTPUTS) == RESULTS

@@ -1,0 +1,201 @@
+"""Runs of the toy pipeline on someone else's Dask cluster, with a bucket as the home."""
+
+import os
+import signal
+import time
+from contextlib import closing, suppress
+
+import distributed
+import psutil
+import pyarrow.parquet as pq
+import pytest
+
+import graphquilt
+from graphquilt.home import DATA_DIR_VARIABLE, Home
+from tests.engines.stock_dask import StockDask
+from tests.local_cluster import eventually
+from tests.runs.calm_run import DIGEST, TRAIN_SEGMENTS, train_starts
+from tests.runs.commands import Commands, toy_environment
+
+WORKERS = ("pod/7f9c4 abcde", "b", "c")
+
+# Dask's client leaves sockets for the garbage collector to close.
+pytestmark = pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+
+
+@pytest.fixture
+def cli(tmp_path, s3_url):
+    return Commands(tmp_path, Home(s3_url))
+
+
+@pytest.fixture
+def gate(tmp_path):
+    """The toy's stitching waits until this file exists."""
+    return tmp_path / "go"
+
+
+@pytest.fixture
+def dask(tmp_path, cli, gate):
+    logs = cli.home.data_dir("all")
+    environment = toy_environment() | {"TOY_STITCH_AFTER": str(gate), DATA_DIR_VARIABLE: str(logs)}
+    with closing(StockDask(tmp_path / "dask", environment)) as dask:
+        start(dask)
+        yield dask
+
+
+def start(dask, workers=WORKERS):
+    dask.start_scheduler()
+    for name in workers:
+        dask.start_worker(name)
+    dask.wait_for_workers(len(workers))
+
+
+def run_until_saved(cli, dask):
+    driver = cli.start_run("a", "--scheduler", dask.address)
+    eventually(lambda: driver.poll() is not None or len(cli.receipted("a", "train")) == TRAIN_SEGMENTS)
+    return driver
+
+
+def assert_nothing_is_left(dask):
+    with dask.client() as client:
+        plugins = client.run(lambda dask_worker: list(dask_worker.plugins))
+        assert not [name for names in plugins.values() for name in names if "graphquilt" in name]
+        eventually(lambda: not client.run_on_scheduler(lambda dask_scheduler: list(dask_scheduler.tasks)))
+    assert not [child for each in dask.processes.values() for child in psutil.Process(each.pid).children()]
+    assert not list(dask.folder.rglob("graphquilt-*"))
+
+
+def test_a_run_shows_its_steps_disturbs_nobody_and_leaves_nothing(cli, dask, gate):
+    dask.start_worker("someone else's")
+    with dask.client() as client:
+        theirs = client.submit(time.sleep, 3600, workers=["someone else's"])
+        kept = client.submit(os.getpid, workers=["b"])
+        driver = run_until_saved(cli, dask)
+        gate.touch()
+        cli.finish(driver)
+        prefixes = client.run_on_scheduler(lambda dask_scheduler: list(dask_scheduler.task_prefixes))
+        assert (theirs.status, kept.result()) == ("pending", dask.processes["b"].pid)
+    assert {"graphquilt.scatter", "graphquilt.train", "graphquilt.stitch"} <= set(prefixes)
+    assert cli.status()["digest"] == DIGEST
+    cli.call("verify")
+    assert_nothing_is_left(dask)
+
+
+def test_every_worker_may_be_replaced_during_a_run(cli, dask, gate):
+    driver, starts = run_until_saved(cli, dask), train_starts(cli)
+    dask.kill(*WORKERS)
+    dask.start_worker("new")
+    gate.touch()
+    cli.finish(driver)
+    assert cli.status()["digest"] == DIGEST
+    assert train_starts(cli) == starts
+
+
+def test_a_paused_worker_holds_nothing_up_and_trains_nothing_when_it_wakes(cli, dask, gate):
+    driver, starts = run_until_saved(cli, dask), train_starts(cli)
+    dask.signal("b", signal.SIGSTOP)
+    gate.touch()
+    cli.finish(driver)
+    dask.signal("b", signal.SIGCONT)
+    cli.run("b", "--fresh", "--scheduler", dask.address)
+    assert cli.status("a")["digest"] == cli.status("b")["digest"] == DIGEST
+    assert train_starts(cli) == starts
+
+
+def test_a_run_outlasts_the_scheduler(cli, dask, gate):
+    driver, starts = run_until_saved(cli, dask), train_starts(cli)
+    dask.close()
+    gate.touch()
+    start(dask)
+    cli.finish(driver)
+    assert cli.status()["digest"] == DIGEST
+    assert train_starts(cli) == starts
+
+
+def test_repeating_the_command_resumes_and_finds_the_scratch(cli, dask, gate):
+    driver, finished = run_until_saved(cli, dask), cli.receipted("a")
+    starts = cli.starts("a")
+    driver.kill()
+    cli.finish(driver, -signal.SIGKILL)
+    gate.touch()
+    cli.run("a", "--scheduler", dask.address)
+    assert cli.status()["digest"] == DIGEST
+    assert all(cli.starts("a")[task] == starts[task] for task in finished)
+    assert_nothing_is_left(dask)
+
+
+def test_a_driver_that_was_paused_is_fenced_out_by_a_second(cli, dask, gate):
+    first, starts = run_until_saved(cli, dask), train_starts(cli)
+    first.send_signal(signal.SIGSTOP)
+    gate.touch()
+    cli.run("a", "--scheduler", dask.address)
+    published = cli.status()
+    first.send_signal(signal.SIGCONT)
+    cli.finish(first)
+    assert cli.status() == published
+    assert published["digest"] == DIGEST
+    assert train_starts(cli) == starts
+
+
+def test_cancelling_kills_the_tasks(cli, dask):
+    driver = run_until_saved(cli, dask)
+    cli.call("cancel", "a")
+    cli.finish(driver, 1)
+    assert_nothing_is_left(dask)
+
+
+def test_workers_that_cannot_take_part_are_named(cli, dask, gate):
+    dask.start_worker("newer", TOY_VERSION="next")
+    dask.start_worker("diskless")
+    dask.wait_for_workers(5)
+    with dask.client() as client:
+        [address] = (
+            at for at, each in client.scheduler_info(-1)["workers"].items() if each["name"] == "diskless"
+        )
+        client.run(
+            lambda dask_worker: setattr(dask_worker, "local_directory", "/proc/none"), workers=[address]
+        )
+    driver = run_until_saved(cli, dask)
+    said = ""
+    while "diskless" not in said or "newer" not in said:
+        said += driver.stderr.readline() or pytest.fail(said)
+    gate.touch()
+    cli.finish(driver)
+    assert "worker diskless cannot keep scratch in /proc/none" in said
+    assert "newer cannot take part: its code version is next" in said
+
+
+def test_a_worker_whose_store_cannot_be_reached_is_named(cli, dask, gate):
+    driver = run_until_saved(cli, dask)
+    children = psutil.Process(dask.processes["b"].pid).children()
+    [store] = (child for child in children if "graphquilt.home.guest" in child.cmdline())
+    os.killpg(store.pid, signal.SIGSTOP)
+    try:
+        while "b serves scratch at https://127.0.0.1" not in (line := driver.stderr.readline()):
+            assert line
+        gate.touch()
+        cli.finish(driver)
+    finally:
+        with suppress(psutil.NoSuchProcess):
+            store.kill()
+    assert cli.status()["digest"] == DIGEST
+
+
+def test_the_real_pipeline_gives_the_same_bits_through_a_client_and_the_workers_export(tmp_path, s3_url):
+    cli = Commands(tmp_path, Home(s3_url))
+    cli.call("synth", graph := tmp_path / "graph", "--edges", 50_000)
+    with graphquilt.embed(graph, tmp_path / "alone", partitions=4, progress=False) as alone:
+        digest, nodes = alone.digest, sum(len(batch) for batch in alone.scan())
+    with closing(StockDask(tmp_path / "dask", {})) as dask:
+        start(dask, workers="ab")
+        with dask.client() as client:
+            for home in (s3_url, tmp_path / "shared"):
+                with graphquilt.embed(graph, home, scheduler=client, partitions=4, progress=False) as run:
+                    assert run.digest == digest
+            assert client.submit(abs, -1).result() == 1
+            with distributed.get_task_stream(client) as stream:
+                flags = ["--scheduler", dask.address, "--export", tmp_path / "out"]
+                cli.call("run", graph, *flags, GRAPHQUILT_PIPELINE="graphquilt.pipeline.plan")
+        assert any("graphquilt.export" in task["key"][0] for task in stream.data)
+        assert pq.read_table(tmp_path / "out").num_rows == nodes
+        assert_nothing_is_left(dask)

@@ -1,0 +1,96 @@
+"""Runs of the toy pipeline on a Ray cluster of three nodes, with a bucket as the home."""
+
+import os
+import signal
+import socket
+import subprocess
+import sysconfig
+import tempfile
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+import pytest
+
+from graphquilt.home import DATA_DIR_VARIABLE, Home
+from tests.local_cluster import eventually
+from tests.runs.calm_run import DIGEST, TRAIN_SEGMENTS, train_starts
+from tests.runs.commands import Commands, toy_environment
+
+pytestmark = pytest.mark.integration
+
+
+@pytest.fixture
+def cli(tmp_path, s3_url):
+    return Commands(tmp_path, Home(s3_url))
+
+
+class StockRay:
+    def __init__(self, folder, environment):
+        self.nodes = []
+        self._folder = folder
+        self._environment = os.environ | environment | {"RAY_USAGE_STATS_ENABLED": "0"}
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            self.head = f"127.0.0.1:{probe.getsockname()[1]}"
+
+    def start(self, *options):
+        common = ["--node-ip-address=127.0.0.1", "--num-cpus=2", "--object-store-memory=100000000", "--block"]
+        command = [Path(sysconfig.get_path("scripts"), "ray"), "start", *common, *options]
+        environment = self._environment | {"TMPDIR": str(self._folder), "PYTHONUNBUFFERED": "1"}
+        log = self._folder / f"log-{len(self.nodes)}"
+        with log.open("w") as file:
+            node = subprocess.Popen(
+                command, env=environment, stdout=file, stderr=file, start_new_session=True
+            )
+        self.nodes.append(node)
+        eventually(lambda: "Ray runtime started" in log.read_text() or node.poll() is not None)
+        assert node.poll() is None, log.read_text()
+
+    def signal(self, node, number):
+        with suppress(psutil.NoSuchProcess):
+            for process in [parent := psutil.Process(node.pid), *parent.children(recursive=True)]:
+                with suppress(psutil.NoSuchProcess):
+                    process.send_signal(number)
+
+
+@pytest.fixture
+def ray(tmp_path, cli):
+    environment = {"TOY_STITCH_AFTER": str(tmp_path / "go"), DATA_DIR_VARIABLE: str(cli.home.data_dir("all"))}
+    with tempfile.TemporaryDirectory() as folder:  # Ray's sockets need a short path.
+        ray = StockRay(Path(folder), toy_environment() | environment)
+        try:
+            ray.start("--head", f"--port={ray.head.split(':')[1]}", "--include-dashboard=false")
+            for _ in range(2):
+                ray.start(f"--address={ray.head}")
+            yield ray
+        finally:
+            for node in ray.nodes:
+                ray.signal(node, signal.SIGKILL)
+                node.wait()
+
+
+@pytest.mark.parametrize("through", ["a node", "Ray Client"])
+def test_a_run_leaves_nothing(cli, ray, tmp_path, through):
+    (tmp_path / "go").touch()
+    cli.run("a", "--scheduler", f"ray://{ray.head}" if through == "a node" else "ray://127.0.0.1:10001")
+    assert cli.status()["digest"] == DIGEST
+    processes = [child for node in ray.nodes for child in psutil.Process(node.pid).children(recursive=True)]
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            assert not [word for word in process.cmdline() if word.startswith("graphquilt.")]
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_lost_node_and_a_killed_driver_cost_only_time(cli, ray, tmp_path, fault):
+    driver = cli.start_run("a", "--scheduler", f"ray://{ray.head}")
+    eventually(lambda: len(cli.receipted("a", "train")) == TRAIN_SEGMENTS)
+    starts = train_starts(cli)
+    ray.signal(ray.nodes[1], fault)
+    if fault == signal.SIGKILL:
+        driver.kill()
+        cli.finish(driver, -signal.SIGKILL)
+        driver = cli.start_run("a", "--scheduler", f"ray://{ray.head}")
+    (tmp_path / "go").touch()
+    cli.finish(driver)
+    assert cli.status()["digest"] == DIGEST
+    assert train_starts(cli) == starts
