@@ -1,6 +1,7 @@
 """Runs of the toy pipeline on a Ray cluster of three nodes, with a bucket as the home."""
 
 import os
+import secrets
 import signal
 import socket
 import subprocess
@@ -19,6 +20,9 @@ from tests.runs.commands import Commands, toy_environment
 
 pytestmark = pytest.mark.integration
 
+HOST = "127.0.0.2"
+"""Ray would replace 127.0.0.1 with an address that other machines can reach."""
+
 
 @pytest.fixture
 def cli(tmp_path, s3_url):
@@ -30,11 +34,11 @@ class StockRay:
         self.nodes = []
         self._folder = folder
         self._environment = os.environ | environment | {"RAY_USAGE_STATS_ENABLED": "0"}
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            self.head = f"127.0.0.1:{probe.getsockname()[1]}"
+        with socket.create_server((HOST, 0)) as probe:
+            self.head = f"{HOST}:{probe.getsockname()[1]}"
 
     def start(self, *options):
-        common = ["--node-ip-address=127.0.0.1", "--num-cpus=2", "--object-store-memory=100000000", "--block"]
+        common = [f"--node-ip-address={HOST}", "--num-cpus=2", "--object-store-memory=100000000", "--block"]
         command = [Path(sysconfig.get_path("scripts"), "ray"), "start", *common, *options]
         environment = self._environment | {"TMPDIR": str(self._folder), "PYTHONUNBUFFERED": "1"}
         log = self._folder / f"log-{len(self.nodes)}"
@@ -54,7 +58,9 @@ class StockRay:
 
 
 @pytest.fixture
-def ray(tmp_path, cli):
+def ray(tmp_path, cli, monkeypatch):
+    monkeypatch.setenv("RAY_AUTH_MODE", "token")
+    monkeypatch.setenv("RAY_AUTH_TOKEN", secrets.token_hex())
     environment = {"TOY_STITCH_AFTER": str(tmp_path / "go"), DATA_DIR_VARIABLE: str(cli.home.data_dir("all"))}
     with tempfile.TemporaryDirectory() as folder:  # Ray's sockets need a short path.
         ray = StockRay(Path(folder), toy_environment() | environment)
@@ -72,7 +78,7 @@ def ray(tmp_path, cli):
 @pytest.mark.parametrize("through", ["a node", "Ray Client"])
 def test_a_run_leaves_nothing(cli, ray, tmp_path, through):
     (tmp_path / "go").touch()
-    cli.run("a", "--scheduler", f"ray://{ray.head}" if through == "a node" else "ray://127.0.0.1:10001")
+    cli.run("a", "--scheduler", f"ray://{ray.head}" if through == "a node" else f"ray://{HOST}:10001")
     assert cli.status()["digest"] == DIGEST
     processes = [child for node in ray.nodes for child in psutil.Process(node.pid).children(recursive=True)]
     for process in processes:

@@ -1,10 +1,15 @@
-"""A large repair is shared among the workers, and the leader does whatever they leave undone."""
+"""Exports and repairs are shared among the workers, whatever becomes of some of them."""
 
 from unittest.mock import Mock
 
+import pytest
+
 from graphquilt.driver import chores
 from graphquilt.driver.executor import Executor
+from graphquilt.driver.requests import Share, TaskFailure
 from graphquilt.engines import Machine, Report
+from graphquilt.export import tasks
+from graphquilt.export.places import OutOfReachError
 from tests.driver.bench import ref
 from tests.runs import toy
 
@@ -22,7 +27,12 @@ class Workers:
         for call in calls:
             if call.machine == "dies":
                 listener(Report(call.id, "lost"))
-            elif call.machine != "hangs":
+            elif call.machine == "hangs":
+                listener(Report(call.id, "started", call.machine))
+            elif call.machine.startswith("blind"):
+                failure = TaskFailure(kind="out of reach", message="it has no such folder")
+                listener(Report(call.id, "answered", call.machine, failure.model_dump_json()))
+            else:
                 answer = self._executor.answer(call.request.encode()).decode()
                 listener(Report(call.id, "answered", call.machine, answer))
 
@@ -53,3 +63,20 @@ def test_the_leader_checks_every_blob_whatever_becomes_of_the_workers(tmp_path, 
     monkeypatch.setattr(chores, "REPAIR_SECONDS", 0)
     for workers in (Workers(tmp_path), Workers(tmp_path, "dies", "hangs")):
         assert repaired_by_leader(workers, large_blobs(4)) == large_blobs(4)
+
+
+def exported_by(workers, monkeypatch):
+    monkeypatch.setattr(tasks, "ExportTask", Share)
+    monkeypatch.setattr(tasks, "perform", lambda blobs, task: tasks.Written(bytes=len(task.refs)))
+    fleet = Mock(engine=workers, code_version="toy", catalog="", directions="")
+    return [written.bytes for written in chores.export(fleet, [Share(refs=large_blobs(n)) for n in range(6)])]
+
+
+@pytest.mark.parametrize("unfit", ["hangs", "blind", "dies"])
+def test_an_export_is_finished_by_the_one_worker_that_can_write_it(tmp_path, monkeypatch, unfit):
+    assert exported_by(Workers(tmp_path, unfit, "a"), monkeypatch) == [0, 1, 2, 3, 4, 5]
+
+
+def test_an_export_that_no_worker_can_reach_says_so(tmp_path, monkeypatch):
+    with pytest.raises(OutOfReachError, match="no such folder"):
+        exported_by(Workers(tmp_path, "blind-0", "blind-1"), monkeypatch)
