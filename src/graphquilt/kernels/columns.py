@@ -81,6 +81,9 @@ class Columns:
         """The given rows of every column. A record with a ragged column must override this."""
         return type(self)(*(getattr(self, column.name).take(rows, axis=0) for column in schema(type(self))))
 
+    def where(self, chosen: Mask) -> Self:
+        return self.take(np.flatnonzero(chosen))
+
     if not TYPE_CHECKING:  # A type checker that saw this would accept any misspelt column.
 
         def __getattr__(self, name):

@@ -8,7 +8,7 @@ import numpy as np
 from graphquilt.dataflow import Kept, Outputs, Shuffle, Table, Task, step
 from graphquilt.kernels import fixed_point, quantization
 from graphquilt.kernels.columns import I32, I64, U8, Columns
-from graphquilt.kernels.grouping import distinct, inverse
+from graphquilt.kernels.grouping import distinct, group, inverse
 from graphquilt.method import handles, recency
 from graphquilt.method.bias import Ranking
 from graphquilt.method.degrees import Degrees
@@ -98,8 +98,10 @@ class Timeline(Outputs):
 def collect_ages(
     task: Task, counts: Shuffle[EdgeCounts], latest: Shuffle[LatestEdges], labels: Labels
 ) -> Timeline:
-    """Join what the splits sent, which three later steps read."""
-    return Timeline(counts.rows, latest.rows.trimmed(labels.period.cutoff))
+    """Join what the splits sent. Three later steps read it, and go faster if it is in order of node."""
+    _, ranks = locate(counts.rows.numbers, layout(task.spec).shards)
+    order, _ = group(ranks, int(ranks.max(initial=0)) + 1)
+    return Timeline(counts.rows.take(order), latest.rows.trimmed(labels.period.cutoff))
 
 
 @step("publish", per="shard")
@@ -111,10 +113,10 @@ def share_vectors(task: Task, listing: Listing, vectors: BlobRef) -> Table[Coars
 
 def make_queries(codes: U8, ranks: I32, latest: LatestEdges, shared: Table[CoarseVectors], cutoff: int) -> U8:
     """The queries of a shard's nodes with these ascending ranks and these vectors, as of the cutoff."""
-    latest = latest.take(np.flatnonzero(np.isin(latest.source_ranks, ranks) & (latest.ages >= cutoff)))
+    latest = latest.where(np.isin(latest.source_ranks, ranks) & (latest.ages >= cutoff))
     latest = latest.take(recency.latest(latest.source_ranks, latest.ages))
     shares = recency.attention(latest.source_ranks, latest.ages)
-    latest = latest.take(np.flatnonzero(shares))
+    latest = latest.where(shares > 0)
 
     firsts, targets = distinct(latest.targets)
     parts, rows = locate(latest.targets[firsts], len(shared.parts))
