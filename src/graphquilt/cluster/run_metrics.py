@@ -63,6 +63,8 @@ class RunMetrics(Collector):
 def _holdout_gauges(holdout: Holdout) -> Iterator[Metric]:
     """One gauge for each figure. The series labelled by="all" covers the whole sample."""
     breakdowns: dict[str, dict[str, Recall]] = {"all": {"all": holdout}, **holdout.breakdowns}
+    if holdout.newest:
+        breakdowns["newest"] = {"all": holdout.newest, **holdout.newest.by_relation}
     for figure, meaning in _HOLDOUT_FIGURES.items():
         gauge = GaugeMetricFamily(f"graphquilt_current_run_holdout_{figure}", meaning, labels=("by", "group"))
         for by, groups in breakdowns.items():
