@@ -12,9 +12,11 @@ from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.home import Home
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.kernels.keys import Keys
-from graphquilt.kernels.quantization import decode, encode
+from graphquilt.kernels.quantization import decode, encode, normalise
 from graphquilt.method.bias import TEMPERATURE, Ranking
 from graphquilt.method.degrees import Degrees
+from graphquilt.method.recency import POPULARITY_STEPS
+from graphquilt.pipeline.cells import CellNodes, Directory, write_cells, write_directory
 from graphquilt.pipeline.facts import RunFacts
 from graphquilt.pipeline.published import (
     Manifest,
@@ -69,6 +71,22 @@ def _degrees(places) -> Degrees:
     return Degrees.count(nodes[None], relations, counts[nodes, relations], len(places))
 
 
+def _index(blobs, space, keys, vectors, type_count):
+    places = np.arange(len(keys))
+    degrees = _degrees(places)
+    popularity = Degrees(degrees.relation_counts, degrees.relations, POPULARITY_STEPS * degrees.edge_counts)
+    codes = encode(vectors)
+    normalise(codes)
+    nodes = CellNodes.of(keys, codes, base_bias_of(places), degrees, popularity)
+    ranking = Ranking(temperature=TEMPERATURE)
+    written = [
+        write_cells(blobs, space, at, nodes.take(places[at::4]), ranking, RELATIONS) for at in range(4)
+    ]
+    columns = zip(*(vars(directory).values() for _, directory in written), strict=True)
+    directory = Directory(*map(np.concatenate, columns))
+    return [cells for cells, _ in written], write_directory(blobs, space, directory, type_count)
+
+
 def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> RunRecord:
     """A node's partition is its place in `nodes`, modulo 4."""
     names, space = list(nodes), f"run-{run_id}"
@@ -90,6 +108,7 @@ def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> R
             shard_blobs = write_shard(blobs, space, shard, some, buckets)
             written.append(Shard(**shard_blobs._asdict(), signatures=shard_blobs.degrees))
         nothing = blobs.put_sections(space, [b"", b"", b""])
+        cells, directory = _index(blobs, space, keys, vectors, len(types))
         manifest = Manifest(
             types=types,
             relations=RELATIONS,
@@ -97,6 +116,8 @@ def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> R
             shards=written,
             partition_count=4,
             night=0,
+            cells=cells,
+            directory=directory,
             preview=nothing,
             unseen=nothing,
             latest=0,

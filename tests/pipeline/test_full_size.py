@@ -57,6 +57,8 @@ def manifest_of(nodes_per_shard):
         shards=[Shard(keys=ref, vectors=ref, degrees=refs[0], signatures=refs[0]) for ref in refs],
         partition_count=1,
         night=0,
+        cells=[refs[0]],
+        directory=refs[0],
         preview=refs[0],
         unseen=refs[0],
         latest=0,

@@ -112,7 +112,11 @@ def read_columns(blobs: Blobs, kind: type[T], refs: Sequence[BlobRef]) -> T:
 
 
 def write_shuffle(task: Task, shuffle: Shuffle[Any]) -> BlobRef:
-    """As one section for each receiver."""
+    return task.blobs.put_sections(task.space, pack_sections(shuffle), task.index)
+
+
+def pack_sections(shuffle: Shuffle[Any]) -> list[I64]:
+    """One section for each receiver."""
     pieces = []
     for column, array in _checked(shuffle.rows):
         bounds = shuffle.bounds
@@ -121,11 +125,16 @@ def write_shuffle(task: Task, shuffle: Shuffle[Any]) -> BlobRef:
         if bounds[-1] != len(array):
             raise ValueError(f"column {column.name} has {len(array)} rows, and its bounds say {bounds[-1]}")
         pieces.append((_as_integers(column, array), bounds * column.width))
-    return task.blobs.put_sections(task.space, bitpack.pack(pieces), task.index)
+    return bitpack.pack(pieces)
 
 
 def read_shuffle(blobs: Blobs, kind: type[T], refs: Sequence[BlobRef], receiver: int) -> Shuffle[T]:
-    packed, columns = bitpack.Unpacker(blobs.read_sections([(ref, receiver) for ref in refs])), schema(kind)
+    return unpack_sections(kind, blobs.read_sections([(ref, receiver) for ref in refs]))
+
+
+def unpack_sections(kind: type[T], sections: Sequence[memoryview]) -> Shuffle[T]:
+    packed = bitpack.Unpacker(sections)
+    columns = schema(kind)
     bounds = bounds_of(packed.counts() // columns[0].width)
     return Shuffle(kind(*(_next_column(packed, column) for column in columns)), bounds)
 

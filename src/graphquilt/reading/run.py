@@ -17,11 +17,11 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
 from graphquilt.pipeline.published import Manifest, NodeType
 from graphquilt.pipeline.scan import BiasFormula, batches
-from graphquilt.reading import shards
+from graphquilt.reading import index, shards
 from graphquilt.reading.ids import Id, Ids, id_array, listed, plain_ids, unknown
 from graphquilt.reading.pin import Pin
 from graphquilt.reading.results import Neighbour, Rankings
-from graphquilt.reading.search import SMALL_TYPE, Candidates, Search
+from graphquilt.reading.search import Candidates, Search
 from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import Blobs
 
@@ -56,7 +56,7 @@ class Run:
         self.manifest = Manifest.read(self.blobs, record.manifest)
         self.types = {kind.name: kind for kind in self.manifest.types}
         self.relations = self.manifest.relations
-        self._small_types: dict[tuple[str, str | None], Candidates] = {}
+        self._indexes: dict[tuple[str, BiasFormula], index.TypeIndex] = {}
 
     def vectors(self, type: str, ids: Ids) -> F32:
         """The nodes' unit vectors, of shape (len(ids), 128). An unknown id raises `UnknownNodeError`.
@@ -177,7 +177,8 @@ class Run:
                 sources to lists.
             only: The targets that are allowed, such as those in stock. Unknown ones are ignored.
             relation: The kind of edge to predict, such as "bought". By default, any.
-            exact: Scan a large type, instead of using the index.
+            exact: Compare with every target. Otherwise a type of over 250,000 nodes is searched through the
+                run's index, which may miss a few of the best.
         """
         ids = listed(ids)
         queries = self.queries(type, ids, relation)
@@ -255,18 +256,31 @@ class Run:
         if search.k < 1:
             raise UsageError(f"k must be at least 1, found {search.k}")
         kind = self.kind(search.type)
+        formula = self.bias_formula(search.relation)
         if only is not None:
-            allowed = id_array(kind, plain_ids(kind, only)).unique()
-            found = self.find(kind.name, allowed, search.relation)
-            ids = allowed.filter(found.known).to_numpy(zero_copy_only=False)
-            block = Candidates(ids=ids, vectors=found.vectors, biases=found.biases, degrees=found.degrees)
-            return search.best(queries, excluded, [block])
-        blocks = map(Candidates.of, self.scan(kind.name, search.relation))
-        if kind.nodes > SMALL_TYPE:
-            return search.best(queries, excluded, blocks)
-        if (kind.name, search.relation) not in self._small_types:
-            self._small_types[kind.name, search.relation] = Candidates.joined(blocks)
-        return search.best(queries, excluded, [self._small_types[kind.name, search.relation]])
+            return search.best(queries, excluded, [self._candidates(kind, only, formula)])
+        blobs = self.blobs  # A closed reader is refused here, even if its index is in memory.
+        if (kind.name, formula) not in self._indexes:
+            self._indexes[kind.name, formula] = index.TypeIndex(blobs, self.manifest, kind, formula)
+        cells = self._indexes[kind.name, formula]
+        if search.exact or kind.nodes <= index.SMALL_TYPE:
+            return search.best(queries, excluded, cells.everything())
+        rankings = []
+        for query, left_out in zip(queries, excluded, strict=True):
+            near = cells.near(query, results=search.k + len(left_out), with_bias=search.with_bias)
+            rankings += search.best(query[None], [left_out], [near])
+        return rankings
+
+    def _candidates(self, kind: NodeType, ids: Ids, formula: BiasFormula) -> Candidates:
+        """Those of these nodes that the run has."""
+        distinct = id_array(kind, plain_ids(kind, ids)).unique()
+        known, places = self._locate(kind.name, distinct, formula)
+        return Candidates(
+            ids=distinct.filter(known).to_numpy(zero_copy_only=False),
+            codes=shards.gather_codes(self.blobs, self.manifest.vector_tables, places.shards, places.rows),
+            biases=places.biases,
+            degrees=places.degrees,
+        )
 
     def fold_in(self, edges: Iterable[tuple[str, Id] | tuple[str, Id, float]]) -> F32:
         """Make a vector for a node that is newer than the run, as the weighted mean of its neighbours'.

@@ -4,40 +4,41 @@ from collections.abc import Iterable, Sequence, Set
 from typing import Any, Final, NamedTuple, Self
 
 import numpy as np
-import pyarrow as pa
 from numpy.typing import NDArray
 
-from graphquilt.kernels.columns import F32, I64
-from graphquilt.pipeline.scan import vectors_of
+from graphquilt.kernels.columns import F32, I64, U8
+from graphquilt.kernels.quantization import decode
 from graphquilt.reading.ids import Id
 from graphquilt.reading.results import Neighbour
 
-SMALL_TYPE: Final = 250_000
-"""A type of this size takes 128 MB, and comparing a query with all of its vectors takes milliseconds."""
-
 _QUERIES_AT_ONCE: Final = 128
+_CODES_AT_ONCE: Final = 1024
+"""Their floats stay in the processor's cache."""
 
 
 class Candidates(NamedTuple):
     """Some nodes of one type."""
 
     ids: NDArray[Any]
-    vectors: F32
+    codes: U8
     biases: F32
     degrees: I64
 
-    @classmethod
-    def of(cls, batch: pa.RecordBatch) -> Self:
-        return cls(
-            ids=batch["id"].to_numpy(zero_copy_only=False),
-            vectors=vectors_of(batch),
-            biases=batch["bias"].to_numpy(),
-            degrees=batch["degree"].to_numpy(),
-        )
+    def slice(self, start: int, end: int) -> Self:
+        return type(self)._make(column[start:end] for column in self)
 
     @classmethod
     def joined(cls, parts: Iterable[Self]) -> Self:
         return cls._make(np.concatenate(column) for column in zip(*parts, strict=True))
+
+
+def dot_products(queries: F32, codes: U8) -> F32:
+    """Of each query with the vector of each code."""
+    products = np.empty((len(queries), len(codes)), np.float32)
+    for first in range(0, len(codes), _CODES_AT_ONCE):
+        some = slice(first, first + _CODES_AT_ONCE)
+        products[:, some] = queries @ decode(codes[some]).T
+    return products
 
 
 class Search(NamedTuple):
@@ -56,7 +57,7 @@ class Search(NamedTuple):
         rankings: list[list[Neighbour]] = [[] for _ in queries]
         for block in blocks:
             for first in range(0, len(queries), _QUERIES_AT_ONCE):
-                cosines = queries[first : first + _QUERIES_AT_ONCE] @ block.vectors.T
+                cosines = dot_products(queries[first : first + _QUERIES_AT_ONCE], block.codes)
                 for query, row in enumerate(cosines, start=first):
                     self._improve(rankings[query], block, cosines=row, excluded=excluded[query])
         return rankings

@@ -5,15 +5,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphquilt.kernels.columns import F32, I32, I64
+from graphquilt.kernels.columns import F32, I32, I64, U8
 from graphquilt.kernels.keys import Keys
+from graphquilt.kernels.quantization import WIDTH_8
 from graphquilt.pipeline.published import (
     Manifest,
     published_vectors,
     read_buckets,
 )
 from graphquilt.pipeline.scan import BiasFormula
-from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 _BUCKETS_AT_ONCE = 4096
@@ -52,11 +52,15 @@ def find(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | No
 
 
 def gather(blobs: Blobs, tables: Sequence[BlobRef], shards: I64, rows: I32) -> F32:
-    """Read the vectors in these rows in one round trip. A row that is repeated is read only once."""
+    return published_vectors(gather_codes(blobs, tables, shards, rows))
+
+
+def gather_codes(blobs: Blobs, tables: Sequence[BlobRef], shards: I64, rows: I32) -> U8:
+    """Read the codes in these rows in one round trip. A row that is repeated is read only once."""
     if not len(rows):
-        return np.empty((0, DIMENSION), np.float32)
+        return np.empty((0, WIDTH_8), np.uint8)
     wanted, row_of = np.unique(shards << 32 | rows, return_inverse=True)
     numbers, starts = np.unique(wanted >> 32, return_index=True)
     parts = np.split(wanted.astype(np.uint32), starts[1:])
     tables = [tables[number] for number in numbers]
-    return published_vectors(blobs.gather_rows(list(zip(tables, parts, strict=True))))[row_of]
+    return blobs.gather_rows(list(zip(tables, parts, strict=True))).take(row_of, axis=0)

@@ -1,0 +1,90 @@
+"""Choosing and reading the cells of the search index. Its format is in `pipeline.cells`."""
+
+from collections.abc import Iterator
+from functools import cached_property
+from typing import Final
+
+import numpy as np
+
+from graphquilt.dataflow.transport import unpack_sections
+from graphquilt.kernels.columns import F32, I64
+from graphquilt.kernels.grouping import bounds_of
+from graphquilt.pipeline.cells import CellNodes, Directory
+from graphquilt.pipeline.published import Manifest, NodeType
+from graphquilt.pipeline.scan import BiasFormula
+from graphquilt.reading.search import Candidates, dot_products
+from graphquilt.storage.blobs import Blobs
+
+SMALL_TYPE: Final = 250_000
+"""A type of this size takes 40 MB, and comparing a query with all of its vectors takes milliseconds."""
+FEWEST_CANDIDATES: Final = 48_000
+FEWEST_CELLS: Final = 128
+"""A search reads at least so many cells of the mean size, since a larger graph has larger cells."""
+CANDIDATES_PER_RESULT: Final = 100
+_CACHED_NODES: Final = 4_000_000
+"""They take about 600 MB."""
+
+
+class TypeIndex:
+    """The cells of one type, with the biases of one formula. Threads may share it."""
+
+    def __init__(self, blobs: Blobs, manifest: Manifest, kind: NodeType, formula: BiasFormula) -> None:
+        self._blobs = blobs
+        self._parts = manifest.cells
+        self._kind = kind
+        self._formula = formula
+        sections = blobs.read_sections([(manifest.directory, manifest.types.index(kind))])
+        self._directory = unpack_sections(Directory, sections).rows
+        self._cache: dict[int, Candidates] = {}
+        self._cached_nodes = 0
+
+    def everything(self) -> Iterator[Candidates]:
+        """All the nodes, a block at a time. A small type is one block, which stays in memory."""
+        if self._kind.nodes <= SMALL_TYPE:
+            yield from self._in_memory
+        else:
+            yield from self._blocks()
+
+    def near(self, query: F32, results: int, *, with_bias: bool) -> Candidates:
+        """The nodes of the most promising cells, which very likely include the query's best results."""
+        [promise] = dot_products(query[None], self._directory.centres)
+        if with_bias:
+            promise += self._directory.top_bias(self._formula.relation)
+        order = np.argsort(-promise)
+        sizes = self._directory.sizes
+        enough = max(FEWEST_CANDIDATES, FEWEST_CELLS * sizes.mean(), CANDIDATES_PER_RESULT * results)
+        count = np.searchsorted(np.cumsum(sizes[order]), enough) + 1
+        return Candidates.joined(self._cached(np.sort(order[:count]).tolist()))
+
+    @cached_property
+    def _in_memory(self) -> list[Candidates]:
+        return list(self._blocks())
+
+    def _blocks(self) -> Iterator[Candidates]:
+        blocks = bounds_of(self._directory.sizes)[:-1] // SMALL_TYPE
+        for block in np.unique(blocks):
+            yield self._read(np.flatnonzero(blocks == block))
+
+    def _cached(self, cells: list[int]) -> list[Candidates]:
+        if self._cached_nodes > _CACHED_NODES:
+            self._cache = {}
+            self._cached_nodes = 0
+        cache = self._cache  # Another thread may replace it meanwhile.
+        if missing := [cell for cell in cells if cell not in cache]:
+            nodes = self._read(np.array(missing))
+            bounds = bounds_of(self._directory.sizes[missing]).tolist()
+            for at, cell in enumerate(missing):
+                cache[cell] = nodes.slice(bounds[at], bounds[at + 1])
+            self._cached_nodes += bounds[-1]
+        return [cache[cell] for cell in cells]
+
+    def _read(self, cells: I64) -> Candidates:
+        parts = [self._parts[partition] for partition in self._directory.partitions[cells].tolist()]
+        wanted = list(zip(parts, self._directory.sections[cells].tolist(), strict=True))
+        nodes = unpack_sections(CellNodes, self._blobs.read_sections(wanted)).rows
+        return Candidates(
+            ids=nodes.keys.ids(textual=self._kind.textual).to_numpy(zero_copy_only=False),
+            codes=nodes.codes,
+            biases=nodes.biases(self._formula.temperature, self._formula.relation),
+            degrees=nodes.degrees.of(self._formula.relation),
+        )
