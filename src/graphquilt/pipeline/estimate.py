@@ -1,193 +1,107 @@
-"""What a night would cost on a fleet: the steps of the real plan, priced by the measurements in `rates`.
+"""What a night would cost on a fleet, from a few measured totals for each edge.
 
-A task holds its slot while it computes and while its data moves. A step shares its tasks among the slots, and
-then waits for its stragglers. The steps run one after another.
+The reference is `synth`'s graph on machines of Zen 5 cores that are each a store and a worker. Disk and memory
+follow from the layout, and can be trusted. The time is that of the cores plus that of the links, and holds only
+for fleets like those in benchmarks/runs.csv.
 """
 
-import math
-from collections.abc import Sequence
-from typing import Final, NamedTuple, cast
+from typing import Final, NamedTuple
 
-from graphquilt.dataflow.planning import Call, StepFunction
-from graphquilt.dataflow.tasks import RunSpec, Stage, Step
-from graphquilt.inputs.splits import Snapshot
-from graphquilt.inputs.splitting import split_rows
-from graphquilt.pipeline import rates
-from graphquilt.pipeline.layout import Layout, layout
-from graphquilt.pipeline.plan import plan
-from graphquilt.pipeline.rates import Night
+from graphquilt.pipeline.layout import layout_for
 from graphquilt.settings import RunSettings
-from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.placement import COPIES
 
-MOST_MACHINES: Final = 4096
+EDGES_PER_NODE: Final = 19
+"""The shape of the reference graph."""
+
+# For each edge.
+_TASK_SECONDS: Final = 2.8e-6
+_EXCHANGE_SECONDS: Final = 4.7e-6
+"""What a fleet's cores spend besides, on moving data and on waiting for stragglers. Only this was fitted."""
+_MOVED_BYTES: Final = 295
+_PARTITION_BYTES: Final = 265
+_SHARD_BYTES: Final = 105
+"""These two are the memory of a task, for each edge of its share."""
+_INPUT_BYTES: Final = 5.0
+_KEPT_BYTES: Final = 19.5
+"""A published run, with its search index and its saved partitions."""
+_PEAK_BYTES: Final = 31.0
+"""The most that tonight's run has on the disks at once."""
+
+_START_SECONDS: Final = 5
+_IDLE_PROCESS_GIB: Final = 0.5
 _STORED_INPUTS: Final = 2
 """Tonight's graph is uploaded while last night's is still there."""
-_NO_BLOB: Final = BlobRef("", "", 0, 0, 0, 0)
+_EXPORT_BYTES_PER_NODE: Final = 541
+
+_MOST_MEASURED_MACHINES: Final = 250
+_MOST_MEASURED_EDGES: Final = 41e9
+_FEWEST_MEASURED_EDGES_PER_CORE: Final = 16e6
 
 
 class Fleet(NamedTuple):
-    """Identical machines. Each is a store, and a worker with a slot for each core."""
+    """Identical machines."""
 
     machines: int
     cores: int
+    memory_gib: float
     gbit: float
     slowness: float = 1.0
     """The CPU time that a task takes here, divided by what it takes on the reference machines."""
-    crashes_per_hour: float = 0.0
-
-    @property
-    def slots(self) -> int:
-        return self.machines * self.cores
-
-    @property
-    def copies(self) -> int:
-        return min(COPIES, self.machines)
 
 
-class Job:
-    """One night's run on a graph of which only the size is known."""
+class Estimate(NamedTuple):
+    partitions: int
+    seconds: float
+    memory_gib: float
+    disk_gb: float
+    """These two are for one machine. The disk holds two inputs, the kept runs, and tonight's at its peak."""
+    export_gb: float
+    warnings: list[str]
 
-    def __init__(self, nodes: int, edges: int, night: Night, settings: RunSettings) -> None:
-        rows = edges + nodes
-        splits = math.ceil(rows / split_rows(rows))
-        snapshot = Snapshot(
-            source="", fingerprint="", edge_rows=edges, node_rows=nodes, splits=splits, listing=_NO_BLOB
+
+def estimate(nodes: int, edges: int, fleet: Fleet, settings: RunSettings, kept_runs: int) -> Estimate:
+    """The totals do not tell nodes from edges, so a graph of another shape is priced as a larger one."""
+    size = max(edges, nodes * EDGES_PER_NODE)
+    layout = layout_for(edge_rows=edges, node_rows=nodes, nodes=0, settings=settings)
+    cores = min(fleet.machines * fleet.cores, layout.partitions)
+
+    seconds = _START_SECONDS + size * _TASK_SECONDS * fleet.slowness / cores
+    if fleet.machines > 1:
+        seconds += size * _EXCHANGE_SECONDS * fleet.slowness / cores
+        seconds += size * _MOVED_BYTES * 8 / (fleet.machines * fleet.gbit * 1e9)
+
+    # A process keeps its heap, so its largest task decides.
+    task_gib = size * max(_PARTITION_BYTES / layout.partitions, _SHARD_BYTES / layout.shards) / 2**30
+    memory_gib = min(fleet.cores, layout.partitions) * (_IDLE_PROCESS_GIB + task_gib)
+    one_copy = size * (_STORED_INPUTS * _INPUT_BYTES + kept_runs * _KEPT_BYTES + _PEAK_BYTES)
+    disk_gb = one_copy * min(COPIES, fleet.machines) / fleet.machines / 1e9
+
+    warnings = _beyond_the_measured(size, fleet)
+    if memory_gib > fleet.memory_gib:
+        warnings.append(
+            f"it would not fit in {fleet.memory_gib:g} GiB: lower task_memory_gib, or use fewer cores"
         )
-        previous = None if night == "full" else _NO_BLOB
-        spec = RunSpec(snapshot=snapshot, settings=settings, previous=previous, continuation=night)
-        self.nodes, self.night = nodes, night
-        self.layout: Layout = layout(spec)
-        self.steps = {step.name: step for step in plan(spec)}
-        self.size = max(edges, nodes * rates.EDGES_PER_NODE)
-        """The edges of the smallest graph of the reference's shape that is as large in edges and in nodes.
-
-        The rates do not tell the work on nodes from that on edges, so any other shape is priced too high.
-        """
-
-
-class StepCost(NamedTuple):
-    step: str
-    stage: Stage
-    tasks: int
-    seconds: float
-    bound_by: str
-    """What takes the largest share of those seconds."""
-    cpu_seconds: float
-    """This is the tasks' own, as in `status`."""
-    network_gb: float
-    """This is the traffic of the whole fleet."""
-
-
-class ExportCost(NamedTuple):
-    gb: float
-    seconds: float
-    bound_by: str
-    cpu_seconds: float
-
-
-class Disk(NamedTuple):
-    """The gigabytes on each machine at the peak of a night."""
-
-    inputs: float
-    kept_runs: float
-    tonight: float
-
-
-def step_costs(job: Job, fleet: Fleet) -> list[StepCost]:
-    return [_cost(step, job, fleet) for step in job.steps.values()]
-
-
-def run_seconds(job: Job, fleet: Fleet) -> float:
-    """From the command's start to the published run."""
-    snapshot = job.size * rates.SNAPSHOT_SECONDS_PER_EDGE * fleet.slowness
-    calm = rates.START_SECONDS + snapshot + sum(cost.seconds for cost in step_costs(job, fleet))
-    return calm / (1 - fleet.crashes_per_hour * rates.CRASH_SECONDS / 3600)
-
-
-def fewest_machines(job: Job, fleet: Fleet, seconds: float) -> int | None:
-    """The fewest machines of the fleet's kind that finish in time, or None if no number of them does."""
-    counts = range(1, MOST_MACHINES + 1)
-    return next((n for n in counts if run_seconds(job, fleet._replace(machines=n)) <= seconds), None)
-
-
-def memory_gib(job: Job, fleet: Fleet) -> float:
-    """The peak of one machine's task processes. A process keeps its heap, so its largest task decides."""
-
-    def in_use(step: Step) -> float:
-        one_task = job.size / step.tasks * rates.TASK_BYTES_PER_EDGE.get(_declared(step).per, 0)
-        return _at_once(step, fleet) * one_task / 2**30
-
-    return fleet.cores * rates.IDLE_PROCESS_GIB + max(map(in_use, job.steps.values()))
-
-
-def disk_gb(job: Job, fleet: Fleet, kept_runs: int) -> Disk:
-    """With the inputs stored in the cluster, and as many earlier runs as retention keeps."""
-    share = job.size / 1e9 * fleet.copies / fleet.machines
-    return Disk(
-        inputs=share * rates.INPUT_BYTES * _STORED_INPUTS,
-        kept_runs=share * rates.KEPT_BYTES * kept_runs,
-        tonight=share * rates.PEAK_BYTES[job.night],
+    return Estimate(
+        partitions=layout.partitions,
+        seconds=seconds,
+        memory_gib=memory_gib,
+        disk_gb=disk_gb,
+        export_gb=nodes * _EXPORT_BYTES_PER_NODE / 1e9,
+        warnings=warnings,
     )
 
 
-def export_cost(job: Job, fleet: Fleet, precision: str, destination_gbit: float | None) -> ExportCost:
-    """What an export adds to a run. Each task reads a shard that is stored on its own machine.
-
-    No time is taken off for its overlap with the scoring, which also needs the cores.
-    """
-    gb = job.nodes * rates.EXPORT_BYTES_PER_NODE[precision] / 1e9
-    cpu = fleet.slowness * job.nodes * rates.EXPORT_CPU_SECONDS_PER_NODE[precision]
-    needs = {
-        "cpu": cpu / min(fleet.slots, job.layout.shards),
-        "network": gb * 8 / fleet.gbit / min(fleet.machines, job.layout.shards),
-        "destination": gb * 8 / (destination_gbit or math.inf),
-    }
-    bound_by = max(needs, key=needs.__getitem__)
-    return ExportCost(gb, needs[bound_by] + rates.EXPORT_BARRIERS * rates.BARRIER_SECONDS, bound_by, cpu)
-
-
-def _cost(step: Step, job: Job, fleet: Fleet) -> StepCost:
-    rate = rates.RATES[job.night][_declared(step).function.__name__]
-    cpu = rate.cpu_ns * job.size / 1e9 * fleet.slowness
-    written_gb, fetched_gb = rate.written_bytes * job.size / 1e9, rate.fetched_bytes * job.size / 1e9
-    # The first copy of an output stays on the machine that made it.
-    moved_gb = written_gb * (fleet.copies - 1) + fetched_gb * (1 - 1 / fleet.machines)
-    sources = [job.steps[output.step].tasks for output in step.reads_all if output.blob]
-    slot_seconds = {
-        "cpu": cpu,
-        "network": moved_gb * _seconds_per_gb(step, fleet),
-        "requests": step.tasks * _asking_seconds(sources, fleet),
-    }
-    in_use = min(fleet.slots, step.tasks)
-    stragglers = rates.STRAGGLING * math.log(in_use) / step.tasks
-    shares = {use: seconds * (1 / in_use + stragglers) for use, seconds in slot_seconds.items()}
-    limits = {
-        max(shares, key=shares.__getitem__): sum(shares.values()),
-        "disk": written_gb * fleet.copies / fleet.machines / rates.DISK_GB_PER_SECOND,
-        "coordinator": step.tasks * rates.COORDINATOR_SECONDS_PER_TASK * fleet.slowness,
-    }
-    limit = max(limits, key=limits.__getitem__)
-    bound_by = limit if limits[limit] > rates.BARRIER_SECONDS else "barriers"
-    seconds = limits[limit] + rates.BARRIER_SECONDS
-    return StepCost(step.name, step.stage, step.tasks, seconds, bound_by, cpu, moved_gb)
-
-
-def _seconds_per_gb(step: Step, fleet: Fleet) -> float:
-    """A machine's tasks start together, so they want its link at the same time and each gets a share."""
-    return max(rates.SECONDS_PER_GB * fleet.slowness, _at_once(step, fleet) * 8 / fleet.gbit)
-
-
-def _asking_seconds(sources: Sequence[int], fleet: Fleet) -> float:
-    """What one task spends on asking for a part from every task of steps with these numbers of tasks."""
-    requests = sum(min(tasks, fleet.machines - 1) for tasks in sources)
-    return fleet.slowness * (requests * rates.SECONDS_PER_REQUEST + sum(sources) * rates.SECONDS_PER_PART)
-
-
-def _at_once(step: Step, fleet: Fleet) -> int:
-    """How many of the step's tasks a machine runs at a time."""
-    return min(fleet.cores, math.ceil(step.tasks / fleet.machines))
-
-
-def _declared(step: Step) -> StepFunction[..., object]:
-    return cast(Call, step.work).step
+def _beyond_the_measured(size: int, fleet: Fleet) -> list[str]:
+    reasons = []
+    if fleet.machines > _MOST_MEASURED_MACHINES:
+        reasons.append(
+            f"over {_MOST_MEASURED_MACHINES} machines (one run on 600 took five times its estimate)"
+        )
+    if fleet.machines > 1 and size / (fleet.machines * fleet.cores) < _FEWEST_MEASURED_EDGES_PER_CORE:
+        reasons.append("so little work for each core that waiting decides the time")
+    if size > _MOST_MEASURED_EDGES:
+        reasons.append("a graph of over 40 B edges or 2.1 B nodes")
+    if size * _PEAK_BYTES / fleet.machines > fleet.memory_gib * 2**30:
+        reasons.append("more scratch than memory, so that the disks may decide the time")
+    return [f"the time lies outside what was measured: {reason}" for reason in reasons]

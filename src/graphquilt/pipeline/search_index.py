@@ -3,8 +3,6 @@
 A partition is already a region of the space, so each can divide its own nodes into cells, alone.
 """
 
-
-
 from graphquilt.dataflow import Kept, Outputs, Shuffle, Task, step
 from graphquilt.kernels.grouping import group
 from graphquilt.kernels.keys import Keys
