@@ -79,3 +79,24 @@ We also raised an idle process from 0.4 to 0.5 GiB. Fitted again to all the calm
 What remains is mostly in `parse`, the votes and `assign`, which took up to twice their estimate on the fresh night. Their slots spent 20% to 40% of the time idle at the barrier, behind a few
 slow tasks. We did not find out why those were slow, and did not add a constant to hide it.
 No calm continued night was run at full size, so the cost of a crash is still the figure from smaller clusters.
+
+## Cut down to totals
+
+The model above priced each of 40 steps, with a rate for each, four fitted constants and 460 lines. It was 23% out at full size, 20% out on slow links
+and fivefold on 600 machines, and it repeated that last error without a word. Every new step also needed a rate that nobody had measured.
+
+So we tried the least that could work: `edges × (2.8 µs + 4.7 µs) / cores + edges × 295 bytes / all the links`, plus 5 s. The 4.7 µs is what a fleet's cores
+spend beyond their tasks, and is the only fitted number.
+
+| Edges | Fleet | Measured, s | Totals, s |
+|---|---|---|---|
+| 1.07 B | 16 × 4 cores | 123 | 147 |
+| 4 B | 60 × 4 | 122 to 129 | 146 |
+| 40 B | 250 × 4 | 394 | 344 |
+| 4 B | 60 × 4, 1 Gbit/s | 323 | 289 |
+| 4 B | 600 × 1 | 425 | 57, with two warnings |
+
+That is as good as the large model wherever either is any good, so the large one is gone (it is in commit 2985486). With it went the stages, the
+incremental run, crashes, the export's time and "the fewest machines", which answered with fleets whose disks had never been measured.
+The last two rows were not fitted to. All the runs are of earlier commits, before the search index and the stock engine, so this is a weak check:
+add today's nights to `benchmarks/runs.csv` and fit the one constant again.

@@ -43,11 +43,12 @@ def centres(vectors: F32, order: I32, bounds: I64) -> F32:
 
 
 def _cluster(vectors: F32) -> I64:
-    """Bisect a sample, and give each vector to the nearest centre, which mends what the planes cut through."""
+    """Bisect a sample. Each vector then goes to the nearest centre, which mends what a plane cut through."""
     count = min(-(-len(vectors) // _CELL_SIZE), _MOST_CELLS)
     sample = vectors[:: -(-len(vectors) // (count * _SAMPLE_OF_A_CELL))].copy()
     labels = bisect(sample, work=np.ones(len(sample), np.int64), partitions=count, seed=0)
     order, bounds = group(labels, count)
     columns = np.zeros((DIMENSION, DIMENSION), np.float32)
     columns[:, :count] = centres(sample, order, bounds).T
-    return multiply(vectors, columns)[:, :count].argmax(axis=1)
+    nearest: I64 = multiply(vectors, columns)[:, :count].argmax(axis=1)
+    return nearest

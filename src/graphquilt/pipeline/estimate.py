@@ -1,8 +1,8 @@
 """What a night would cost on a fleet, from a few measured totals for each edge.
 
-The reference is `synth`'s graph on machines of Zen 5 cores that are each a store and a worker. Disk and memory
-follow from the layout, and can be trusted. The time is that of the cores plus that of the links, and holds only
-for fleets like those in benchmarks/runs.csv.
+The reference is `synth`'s graph on machines of Zen 5 cores that are each a store and a worker. Disk and
+memory follow from the layout. The time is that of the cores plus that of the links, and holds only for fleets
+like those in benchmarks/runs.csv.
 """
 
 from typing import Final, NamedTuple
@@ -95,9 +95,7 @@ def estimate(nodes: int, edges: int, fleet: Fleet, settings: RunSettings, kept_r
 def _beyond_the_measured(size: int, fleet: Fleet) -> list[str]:
     reasons = []
     if fleet.machines > _MOST_MEASURED_MACHINES:
-        reasons.append(
-            f"over {_MOST_MEASURED_MACHINES} machines (one run on 600 took five times its estimate)"
-        )
+        reasons.append(f"over {_MOST_MEASURED_MACHINES} machines (a run on 600 took seven times as long)")
     if fleet.machines > 1 and size / (fleet.machines * fleet.cores) < _FEWEST_MEASURED_EDGES_PER_CORE:
         reasons.append("so little work for each core that waiting decides the time")
     if size > _MOST_MEASURED_EDGES:
