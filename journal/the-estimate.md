@@ -93,7 +93,7 @@ spend beyond their tasks, and is the only fitted number.
 | 1.07 B | 16 × 4 cores | 123 | 147 |
 | 4 B | 60 × 4 | 122 to 129 | 146 |
 | 40 B | 250 × 4 | 394 | 344 |
-| 4 B | 60 × 4, 1 Gbit/s | 323 | 289 |
+| 4 B | 60 × 4, 1 Gbit/s | 323 | 288 |
 | 4 B | 600 × 1 | 425 | 57, with two warnings |
 
 That is as good as the large model wherever either is any good, so the large one is gone (it is in commit 2985486). With it went the stages, the
