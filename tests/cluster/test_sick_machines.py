@@ -18,9 +18,9 @@ from graphquilt.driver.election import campaign
 from graphquilt.driver.executor import Executor
 from graphquilt.driver.permits import Permits
 from graphquilt.driver.requests import OUTCOME, TaskRequest
-from graphquilt.engines import hangs
+from graphquilt.engines import hangs, task_processes
 from graphquilt.engines.hangs import HangDetector, HungError, Sample
-from graphquilt.engines.task_processes import TaskProcessError, TaskProcesses, Workplace
+from graphquilt.engines.task_processes import TaskProcesses, Workplace
 from graphquilt.errors import LONGEST_MESSAGE, UnavailableError
 from graphquilt.home import Home
 from graphquilt.runs.records import TaskId
@@ -113,12 +113,13 @@ def test_a_hung_fork_server_is_replaced(tmp_path, monkeypatch):
     for name, value in toy_environment().items():
         monkeypatch.setenv(name, value)
     monkeypatch.setattr(hangs, "STOPPED_SECONDS", 1)
+    monkeypatch.setattr(task_processes, "WARM_AGAIN_SECONDS", 0)
 
     with closing(TaskProcesses(Workplace(name="local", home=str(tmp_path)))) as processes:
         processes._nursery.send_signal(signal.SIGSTOP)
-        with pytest.raises(TaskProcessError, match="stopped by a signal"):
-            processes.warm(slots=1)
-        assert processes.warm(slots=1).code_version == "toy"
+        hung, replaced = processes.warm(slots=1)
+    assert "stopped by a signal" in hung.problem
+    assert replaced.code_version == "toy"
 
 
 def test_a_task_process_that_wakes_to_an_old_request_does_not_start_the_partition(tmp_path):

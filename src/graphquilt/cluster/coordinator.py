@@ -74,7 +74,9 @@ def serve(home: Home, name: str) -> NoReturn:
     while True:
         term = _win_election(ledger, name, address)
         log.info("elected", extra={"fence": term.fence})
-        engine = DaskEngine(address, TaskProcesses.on_node, name=dask_setup.ENGINE_NAME, security=tls)
+        engine = DaskEngine(
+            address, TaskProcesses.on_node, name=dask_setup.ENGINE_NAME, term=term, security=tls
+        )
         health = Health(machines=len(home.require_cluster().having("worker")))
         leader = Leader(home, Fleet(engine, ledger, blobs, Permits(home), term, health))
         with LEADING.track_inprogress(), suppress(DeposedError):

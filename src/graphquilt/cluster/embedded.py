@@ -23,7 +23,7 @@ from graphquilt.engines.local import LocalEngine
 from graphquilt.engines.task_processes import TaskProcesses, Workplace, usable_cores
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home
-from graphquilt.home.guest import guest_blobs, invite
+from graphquilt.home.guest import Invitation, guest_blobs, invite
 from graphquilt.runs.exporting.exporter import end_due, patiently
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import Ledger
@@ -137,9 +137,7 @@ class Embedded:
                 invitation = patiently(partial(invite, self._home))
                 blobs = guest_blobs(invitation, here=None, catalog_identity=self._home.catalog_identity)
                 stack.callback(blobs.close)
-                engine = _connect(
-                    self._scheduler, partial(TaskProcesses.as_guest, invitation), invitation.catalog
-                )
+                engine = _connect(self._scheduler, invitation, term)
             stack.callback(engine.close)
             fleet = Fleet(engine, self._ledger, blobs, Permits(self._home), term, Health())
             if self._scheduler:
@@ -198,17 +196,18 @@ class _Lookout:
             self._say(f"warning: {message}")
 
 
-def _connect(scheduler: "Scheduler | None", setup: Callable[..., TaskProcesses], catalog: str) -> Engine:
+def _connect(scheduler: "Scheduler | None", invitation: Invitation, term: Term) -> Engine:
     assert scheduler
+    setup = partial(TaskProcesses.as_guest, invitation)
     if isinstance(scheduler, str) and scheduler.startswith("ray://"):
         try:
             from graphquilt.engines.ray import RayEngine
         except ModuleNotFoundError as error:
             raise UsageError(f"{scheduler} needs Ray: pip install 'graphquilt[ray]'") from error
-        return RayEngine(scheduler, setup)
+        return RayEngine(scheduler, setup, term=term)
     from graphquilt.engines.dask import DaskEngine
 
-    engine = DaskEngine(scheduler, setup, name=f"graphquilt-{catalog}")
+    engine = DaskEngine(scheduler, setup, name=f"graphquilt-{invitation.catalog}", term=term)
     if not engine.has_connected.wait(CONNECT_SECONDS):
         problems = "".join(f": {machine.problem}" for machine in engine.machines().values())
         engine.close()

@@ -51,6 +51,13 @@ class Report(NamedTuple):
     """The answer, or the reason that there is none."""
 
 
+class Term(Protocol):
+    """A driver's turn to lead. Once it is over, what is on the machines may be another driver's."""
+
+    @property
+    def alive(self) -> bool: ...
+
+
 class Engine(Protocol):
     """Safe to share between threads. No method waits for a machine."""
 

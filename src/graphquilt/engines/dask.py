@@ -7,8 +7,10 @@ would hold up the results of all the others.
 
 import itertools
 import logging
+import pickle
 import secrets
 import threading
+import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -17,7 +19,7 @@ from typing import Any, Final
 import distributed
 from dask.base import annotate
 
-from graphquilt.engines import STARTING, Call, Machine, Report
+from graphquilt.engines import STARTING, Call, Machine, Report, Term
 from graphquilt.engines.task_processes import Setup, TaskProcesses
 from graphquilt.errors import describe
 
@@ -28,6 +30,8 @@ SILENT_LOOKS: Final = 6
 """A worker is taken for gone after so many looks with no heartbeat. Dask would wait for five minutes."""
 WORKERS_PER_LOOK_SECOND: Final = 80
 """In a larger fleet the looks are further apart, as Dask's heartbeats are."""
+SILENT_SCHEDULER_SECONDS: Final = 60
+"""A scheduler that answers no look for this long has no machines for us. Dask would wait for ever."""
 CONNECT_SECONDS: Final = 10
 CLOSE_SECONDS: Final = 15
 CALLS_PER_GRAPH: Final = 1000
@@ -46,12 +50,13 @@ class Plugin(distributed.WorkerPlugin):
     def setup(self, worker: distributed.Worker) -> None:
         self._cancellations: dict[object, threading.Event] = {}
         self._is_torn_down = False
+        self.removes_scratch = False
         threading.Thread(target=self._start, args=[worker], daemon=True).start()
 
     def teardown(self, worker: distributed.Worker) -> None:
         self._is_torn_down = True
         if self.processes:
-            self.processes.close()
+            self.processes.close(remove_scratch=self.removes_scratch)
 
     def transition(self, key: object, start: str, finish: str, **_: Any) -> None:
         """Dask cannot stop a task that it has begun, but we can kill its process."""
@@ -61,47 +66,81 @@ class Plugin(distributed.WorkerPlugin):
     def perform(self, worker: distributed.Worker, call: int, request: str) -> None:
         key = worker.get_current_task()
         if self.processes is None or self.machine is None:
-            self._send(worker, report=Report(call, "lost", text=STARTING))
+            self._send(worker, report=Report(call, "lost", text=STARTING)._asdict())
             return
         cancelled = self._cancellations[key] = threading.Event()
-        self._send(worker, report=Report(call, "started", self.processes.name))
-        self._send(worker, report=self.processes.perform(call, request, cancelled))
+        self._send(worker, report=Report(call, "started", self.processes.name)._asdict())
+        self._send(worker, report=self.processes.perform(call, request, cancelled)._asdict())
         del self._cancellations[key]
 
     def _start(self, worker: distributed.Worker) -> None:
         name = str(worker.name)
         try:
             self.processes = self._setup(name=name, host=worker.ip, folder=Path(worker.local_directory))
-            name = self.processes.name
-            if self._is_torn_down:
-                self.processes.close()
-            machine = self.machine = self.processes.warm(slots=worker.state.nthreads)
         except Exception as error:
-            machine = Machine(slots=0, problem=describe(error))
+            self._greet(worker, name, Machine(slots=0, problem=describe(error)))
+            return
+        if self._is_torn_down:
+            self.teardown(worker)
+        for machine in self.processes.warm(slots=worker.state.nthreads):
+            self.machine = None if machine.problem else machine
+            self._greet(worker, self.processes.name, machine)
+
+    def _greet(self, worker: distributed.Worker, name: str, machine: Machine) -> None:
         if not self._is_torn_down:
-            self._send(worker, name=name, machine=machine._replace(address=worker.address))
+            self._send(worker, name=name, machine=machine._replace(address=worker.address)._asdict())
 
     def _send(self, worker: distributed.Worker, **message: object) -> None:
-        plain = {key: list(value) if isinstance(value, tuple) else value for key, value in message.items()}
-        worker.log_event(self.name, {"token": self.token, **plain})
+        worker.log_event(self.name, {"token": self.token, **message})
+
+
+def _wrapped(plugin: Plugin) -> distributed.WorkerPlugin:
+    """A worker that cannot unpickle a plugin dies as it joins, and it may be meant for other people's work.
+
+    Local functions and classes are sent whole, so these need no graphquilt on the worker.
+    """
+    pickled = pickle.dumps(plugin)
+    topic = plugin.name
+    token = plugin.token
+
+    class Excuse(distributed.WorkerPlugin):
+        problem = ""
+
+        def setup(self, worker: distributed.Worker) -> None:
+            machine = {"slots": 0, "problem": self.problem, "address": worker.address}
+            worker.log_event(topic, {"token": token, "name": str(worker.name), "machine": machine})
+
+    def unwrap() -> object:
+        try:
+            return pickle.loads(pickled)
+        except Exception as error:
+            Excuse.problem = f"it cannot load graphquilt: {error}"
+            return Excuse()
+
+    class Wrapping(distributed.WorkerPlugin):
+        def __reduce__(self) -> tuple[Callable[[], object], tuple[()]]:
+            return unwrap, ()
+
+    return Wrapping()
+
+
+def _our_plugin(worker: distributed.Worker, name: str, token: str) -> Plugin | None:
+    """Another driver may have replaced it. That driver would take the answers to our calls for its own."""
+    plugin = worker.plugins.get(name)
+    return plugin if isinstance(plugin, Plugin) and plugin.token == token else None
 
 
 def _perform(arguments: bytes) -> None:
-    plugin_name, call, request = arguments.decode().split(" ", 2)
+    name, token, call, request = arguments.decode().split(" ", 3)
     worker = distributed.get_worker()
-    plugin = worker.plugins[plugin_name]
-    assert isinstance(plugin, Plugin)
-    plugin.perform(worker, int(call), request)
+    if plugin := _our_plugin(worker, name, token):
+        plugin.perform(worker, int(call), request)
 
 
-def _remove_scratch(plugin_name: str, token: str, dask_worker: distributed.Worker) -> bool:
-    """Returns False if another driver has taken over this worker, whose scratch it then needs."""
-    plugin = dask_worker.plugins.get(plugin_name)
-    if not isinstance(plugin, Plugin):
-        return True
-    if plugin.token == token and plugin.processes:
-        plugin.processes.close(remove_scratch=True)
-    return plugin.token == token
+def _remove_scratch(name: str, token: str, dask_worker: distributed.Worker) -> None:
+    if plugin := _our_plugin(dask_worker, name, token):
+        plugin.removes_scratch = True
+        plugin.teardown(dask_worker)
 
 
 class DaskEngine:
@@ -111,9 +150,14 @@ class DaskEngine:
         setup: Setup,
         *,
         name: str,
+        term: Term,
         security: distributed.Security | None = None,
     ) -> None:
-        """Engines that have the same `name` replace each other on the workers. Others work side by side."""
+        """Engines that have the same `name` replace each other on the workers. Others work side by side.
+
+        So an engine changes nothing on the workers once its driver has been deposed.
+        """
+        self._term = term
         self._scheduler = scheduler
         self._security = security
         self._plugin = Plugin(name, secrets.token_hex(4), setup)
@@ -126,12 +170,17 @@ class DaskEngine:
         self._heartbeats: dict[str, tuple[float, int]] = {}
         """The time of each worker's latest heartbeat, and for how many looks that has stayed the same."""
         self._machines: dict[str, Machine] = {}
+        self._looked = time.monotonic()
+        self._rivals: set[str] = set()
+        """The tokens of the other drivers whose plugins we have had to replace."""
         self._closed = threading.Event()
         self.has_connected = threading.Event()
         self._watcher = threading.Thread(target=self._keep_connected, daemon=True)
         self._watcher.start()
 
     def machines(self) -> dict[str, Machine]:
+        if time.monotonic() - self._looked > SILENT_SCHEDULER_SECONDS:
+            return {"the scheduler": Machine(slots=0, problem="it does not answer")}
         return self._machines
 
     def submit(self, calls: Sequence[Call], listener: Callable[[Report], None]) -> None:
@@ -160,7 +209,8 @@ class DaskEngine:
         # Dask's dashboard shows a key up to its first hyphen.
         keys = [(f"graphquilt.{c.step.replace('-', '_')}-{self._plugin.token}", c.id) for c in calls]
         workers = {key: [self._machines[c.machine].address] for key, c in zip(keys, calls, strict=True)}
-        arguments = [f"{self._plugin.name} {call.id} {call.request}".encode() for call in calls]
+        sender = f"{self._plugin.name} {self._plugin.token}"
+        arguments = [f"{sender} {call.id} {call.request}".encode() for call in calls]
         with annotate(workers=workers.get, allow_other_workers=not calls[0].is_pinned):
             futures = client.map(_perform, arguments, key=keys, priority=int(calls[0].is_urgent))
         self._futures.update(zip((call.id for call in calls), futures, strict=True))
@@ -168,13 +218,14 @@ class DaskEngine:
     def _receive(self, event: tuple[float, dict[str, Any]]) -> None:
         _, message = event
         if message["token"] != self._plugin.token:
-            if "machine" in message and not self._closed.is_set():
+            if "machine" in message and message["token"] not in self._rivals:
+                self._rivals.add(message["token"])
                 self._install()  # A driver that has been replaced put its plugin back.
         elif "machine" in message:
-            machine = Machine(*message["machine"])
+            machine = Machine(**message["machine"])
             self._greetings[machine.address] = (message["name"], machine)
         else:
-            self._pass_on(Report(*message["report"]))
+            self._pass_on(Report(**message["report"]))
 
     def _pass_on(self, report: Report) -> None:
         find = self._listeners.get if report.kind == "started" else self._listeners.pop
@@ -188,6 +239,7 @@ class DaskEngine:
             except Exception as error:
                 log.warning("lost the scheduler", extra={"reason": describe(error)})
                 self._machines = {"the scheduler": Machine(slots=0, problem=describe(error))}
+                self._looked = time.monotonic()
                 self._disconnect()
                 self._closed.wait(LOOK_SECONDS)
 
@@ -199,7 +251,6 @@ class DaskEngine:
                 client, timeout=CONNECT_SECONDS, security=self._security, set_as_default=False
             )
         self._client = client
-        self._greetings = {}
         scheduler_id = client.scheduler_info()["id"]
         client.subscribe_topic(self._plugin.name, self._receive)
         self.has_connected.set()
@@ -208,13 +259,17 @@ class DaskEngine:
             scheduler = client.scheduler_info(n_workers=-1)
             if client.status != "running" or scheduler["id"] != scheduler_id:
                 raise ConnectionError("the connection to it was broken")  # A client reconnects silently.
-            self._note_workers(scheduler["workers"])
+            # Some releases may give the answer to the client's own question, which lists five workers.
+            if len(scheduler["workers"]) == scheduler["n_workers"]:
+                self._note_workers(scheduler["workers"])
             self._release_ended()
             self._closed.wait(self._look_seconds())
-        self._leave(client)
+        if self._term.alive:
+            self._leave(client)
+        client.unsubscribe_topic(self._plugin.name)
 
     def _look_seconds(self) -> float:
-        if not any(machine.code_version for machine in self._machines.values()):
+        if not self._greetings:
             self._heartbeats = {}
             return LOOK_SECONDS / 5  # A run is waiting for its first workers.
         return LOOK_SECONDS + len(self._machines) / WORKERS_PER_LOOK_SECOND
@@ -223,10 +278,11 @@ class DaskEngine:
         """Dask waits for every worker to take the plugin, but we use each as soon as it has greeted us."""
 
         def install(client: distributed.Client | None) -> None:
-            with suppress(Exception):  # A worker that lacks graphquilt stays listed as still loading it.
-                if client:
-                    client.register_plugin(self._plugin, name=self._plugin.name)
+            with suppress(Exception):  # A worker may die meanwhile.
+                if client and self._term.alive and not self._closed.is_set():
+                    client.register_plugin(_wrapped(self._plugin), name=self._plugin.name)
 
+        self._greetings = {}
         threading.Thread(target=install, args=[self._client], daemon=True).start()
 
     def _note_workers(self, workers: dict[str, dict[str, Any]]) -> None:
@@ -242,6 +298,7 @@ class DaskEngine:
                 machines[name] = machine
         self._heartbeats = heartbeats
         self._machines = machines
+        self._looked = time.monotonic()
 
     def _release_ended(self) -> None:
         """A call's last report arrives before its future is done. If there was none, the call is lost."""
@@ -254,13 +311,10 @@ class DaskEngine:
         for call in list(self._futures):
             self.cancel(call)
         name = self._plugin.name
-        addresses = [machine.address for machine in self._machines.values() if machine.code_version]
-        were_ours = client.run(
-            _remove_scratch, name, self._plugin.token, workers=addresses, on_error="ignore"
-        )
-        if all(were_ours.values()):
+        addresses = [machine.address for machine in self._machines.values() if machine.slots]
+        client.run(_remove_scratch, name, self._plugin.token, workers=addresses, on_error="ignore")
+        if self._term.alive:
             client.unregister_worker_plugin(name)
-        client.unsubscribe_topic(name)
 
     def _disconnect(self) -> None:
         client, self._client = self._client, None

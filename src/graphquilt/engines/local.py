@@ -5,7 +5,7 @@ import threading
 from collections.abc import Callable, Sequence
 
 from graphquilt.engines import STARTING, Call, Machine, Report
-from graphquilt.engines.task_processes import TaskProcessError, TaskProcesses
+from graphquilt.engines.task_processes import TaskProcesses
 
 
 class LocalEngine:
@@ -40,11 +40,8 @@ class LocalEngine:
             self._queue.put((False, -1))  # This wakes a thread, so that it ends.
 
     def _warm(self) -> None:
-        try:
-            self._machine = self._processes.warm(self._machine.slots)
-        except TaskProcessError as error:
-            self._machine = self._machine._replace(problem=str(error))
-            return
+        for machine in self._processes.warm(self._machine.slots):
+            self._machine = machine
         for _ in range(self._machine.slots):
             threading.Thread(target=self._work, daemon=True).start()
 

@@ -18,7 +18,7 @@ from typing import Any, Final
 import ray
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-from graphquilt.engines import STARTING, Call, Machine, Report
+from graphquilt.engines import STARTING, Call, Machine, Report, Term
 from graphquilt.engines.task_processes import Setup, TaskProcesses
 from graphquilt.errors import UnavailableError, describe
 
@@ -54,14 +54,15 @@ class _Host:
         if cancelled := self._cancellations.get(call):
             cancelled.set()
 
-    def close(self) -> None:
+    def close(self, remove_scratch: bool) -> None:
         if self._processes:
-            self._processes.close(remove_scratch=True)
+            self._processes.close(remove_scratch=remove_scratch)
 
     def _start(self, setup: Setup, name: str, host: str) -> None:
         try:
             self._processes = setup(name=name, host=host, folder=Path(tempfile.gettempdir()))
-            self._machine = self._processes.warm(self._machine.slots)
+            for machine in self._processes.warm(self._machine.slots):
+                self._machine = machine
         except Exception as error:
             self._machine = Machine(slots=0, problem=describe(error))
 
@@ -84,7 +85,7 @@ class _Submitted:
 
 
 class RayEngine:
-    def __init__(self, address: str, setup: Setup) -> None:
+    def __init__(self, address: str, setup: Setup, *, term: Term) -> None:
         """`ray://HOST:10001` is Ray Client. With any other port, this machine must be one of Ray's nodes."""
         self._owns_connection = not ray.is_initialized()
         if self._owns_connection:
@@ -94,6 +95,7 @@ class RayEngine:
             except ConnectionError as error:
                 raise UnavailableError(f"Ray does not answer at {address}: {error}") from error
         self._setup = setup
+        self._term = term
         self._prefix = f"graphquilt-{secrets.token_hex(4)}-"
         self._perform = ray.remote(num_cpus=1, max_retries=0)(_perform)
         self._hosts: dict[str, Any] = {}
@@ -128,9 +130,9 @@ class RayEngine:
             self.cancel(call)
         self._closed.set()
         self._watcher.join(CLOSE_SECONDS)
-        if closing := [
-            self._hosts[name].close.remote() for name in self._machines.keys() & self._hosts.keys()
-        ]:
+        # A driver that has replaced us keeps its scratch in the same folders.
+        hosts = [host for name, host in self._hosts.items() if name in self._machines]
+        if closing := [host.close.remote(remove_scratch=self._term.alive) for host in hosts]:
             ray.wait(closing, num_returns=len(closing), timeout=CLOSE_SECONDS)
         for host in self._hosts.values():
             ray.kill(host)

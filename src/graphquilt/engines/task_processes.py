@@ -12,7 +12,7 @@ import socket
 import subprocess
 import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from multiprocessing.connection import Connection, Pipe
 from pathlib import Path
@@ -29,6 +29,7 @@ WORKPLACE_VARIABLE: Final = "GRAPHQUILT_WORKPLACE"
 HOME_VARIABLE: Final = "GRAPHQUILT_HOME"
 _POLL_SECONDS: Final = 0.2
 _CLOSE_SECONDS: Final = 10.0
+WARM_AGAIN_SECONDS: Final = 5.0
 _ENVIRONMENT: Final = {
     # Each task is given its cores by the driver, so libraries must not start threads of their own.
     "OMP_NUM_THREADS": "1",
@@ -90,10 +91,17 @@ class TaskProcesses:
         """On a node of our own cluster, which has its store already, and a copy of the home."""
         return cls(Workplace(name=name, home=os.environ[HOME_VARIABLE]))
 
-    def warm(self, slots: int) -> Machine:
-        """Wait until the pipeline has loaded, and describe the machine."""
-        self._idle.append(self._fork(self._closed))
-        return Machine(slots, self._code_version, store_url=self._store.url if self._store else "")
+    def warm(self, slots: int) -> Iterator[Machine]:
+        """Describe the machine after each try at loading the pipeline, until one succeeds or we close."""
+        while not self._closed.is_set():
+            try:
+                self._idle.append(self._fork(self._closed))
+            except (TaskProcessError, OSError) as error:
+                yield Machine(slots, problem=describe(error))
+                self._closed.wait(WARM_AGAIN_SECONDS)
+            else:
+                yield Machine(slots, self._code_version, store_url=self._store.url if self._store else "")
+                return
 
     def perform(self, call: int, request: str, cancelled: threading.Event) -> Report:
         """Have an idle process answer the request. It is killed if it hangs or the call is cancelled."""

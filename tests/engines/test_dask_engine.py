@@ -1,0 +1,176 @@
+"""The Dask engine alone, on a stock cluster, with tasks that echo their requests."""
+
+import signal
+import time
+from contextlib import ExitStack, closing
+from types import SimpleNamespace
+
+import distributed
+import pytest
+
+from graphquilt.engines import Call, Machine, Report
+from graphquilt.engines import dask as adapter
+from graphquilt.engines.dask import DaskEngine
+from tests.engines.stock_dask import StockDask
+from tests.local_cluster import eventually
+from tests.runs.commands import toy_environment
+
+# Dask's client leaves sockets for the garbage collector to close.
+pytestmark = pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+
+
+class Echo:
+    """Stands in for a worker's task processes, and keeps a diary in place of scratch."""
+
+    def __init__(self, *, name, host, folder):
+        self.name = name
+        self._diary = folder.parent.parent / "diary"
+        self._note("started")
+
+    def warm(self, slots):
+        yield Machine(slots, "toy")
+
+    def perform(self, call, request, cancelled):
+        return Report(call, "answered", self.name, request)
+
+    def close(self, *, remove_scratch=False):
+        self._note("removed" if remove_scratch else "closed")
+
+    def _note(self, word):
+        with self._diary.open("a") as file:
+            print(word, file=file)
+
+
+class Driver:
+    def __init__(self, dask):
+        self.term = SimpleNamespace(alive=True)
+        self.engine = DaskEngine(dask.address, Echo, name="ours", term=self.term)
+        self.reports = []
+        eventually(lambda: self.sees("a").code_version)
+
+    def sees(self, name):
+        return self.engine.machines().get(name, Machine(0))
+
+    def ask(self, request):
+        self.engine.submit([Call(0, "echo", request, "a", True, False)], self.reports.append)
+
+    def answer(self):
+        eventually(lambda: self.reports and self.reports[-1].kind != "started")
+        return self.reports[-1].text
+
+
+@pytest.fixture
+def dask(tmp_path):
+    with closing(StockDask(tmp_path, toy_environment())) as dask:
+        dask.start_scheduler()
+        dask.start_worker("a")
+        dask.wait_for_workers(1)
+        yield dask
+
+
+@pytest.fixture
+def elect(dask):
+    with ExitStack() as stack:
+
+        def elect():
+            driver = Driver(dask)
+            stack.callback(driver.engine.close)
+            return driver
+
+        yield elect
+
+
+def diary(dask):
+    [path] = dask.folder.rglob("diary")
+    return path.read_text().split()
+
+
+def test_a_driver_never_gets_the_answer_to_a_call_of_the_one_that_it_replaced(dask, elect):
+    """Both number their calls from zero, and the old call is queued behind someone else's work."""
+
+    def wait(folder):
+        (folder / "waiting").touch()
+        while not (folder / "go").exists():
+            time.sleep(0.05)
+
+    with dask.client() as client:
+        old = elect()
+        theirs = client.submit(wait, dask.folder)
+        eventually((dask.folder / "waiting").exists)
+        old.ask("old")
+        old.term.alive = False
+        new = elect()
+        new.ask("new")
+        eventually(lambda: sum(map(len, client.processing().values())) == 3)
+        (dask.folder / "go").touch()
+        theirs.result()
+        assert new.answer() == "new"
+
+
+def test_a_deposed_driver_leaves_the_workers_to_its_successor(dask, elect):
+    old = elect()
+    old.term.alive = False
+    new = elect()
+    old.engine.close()
+    new.ask("new")
+    assert new.answer() == "new"
+    assert diary(dask) == ["started", "closed", "started"]
+    new.engine.close()
+    assert diary(dask)[-1] == "removed"
+
+
+def test_a_driver_takes_back_its_workers_if_a_deposed_one_was_late_with_its_plugin(dask, elect):
+    new = elect()
+    with dask.client() as client:
+        client.register_plugin(adapter.Plugin("ours", "old", Echo), name="ours")
+    eventually(lambda: diary(dask).count("started") == 3)
+    new.ask("new")
+    assert new.answer() == "new"
+
+
+def test_a_worker_without_graphquilt_may_join_and_is_named(dask, elect):
+    driver = elect()
+    (shadow := dask.folder / "shadow").mkdir()
+    (shadow / "graphquilt.py").write_text("raise ImportError('it is not installed')")
+    dask.start_worker("theirs", PYTHONPATH=str(shadow))
+    eventually(lambda: "not installed" in driver.sees("theirs").problem or dask.processes["theirs"].poll())
+    assert dask.processes["theirs"].poll() is None
+    with dask.client() as client:
+        assert client.submit(abs, -1, workers=["theirs"]).result() == 1
+
+
+def test_a_scheduler_that_hangs_is_named_and_waited_for(dask, elect, monkeypatch):
+    driver = elect()
+    monkeypatch.setattr(adapter, "SILENT_SCHEDULER_SECONDS", 2)
+    dask.signal("scheduler", signal.SIGSTOP)
+    eventually(lambda: driver.sees("the scheduler").problem)
+    dask.signal("scheduler", signal.SIGCONT)
+    eventually(lambda: driver.sees("a").code_version)
+
+
+def test_a_worker_stays_gone_while_it_is_silent_even_if_it_was_the_last(dask, elect):
+    driver = elect()
+    dask.signal("a", signal.SIGSTOP)
+    eventually(lambda: not driver.engine.machines())
+    for _ in range(30):
+        time.sleep(adapter.LOOK_SECONDS / 10)
+        assert not driver.engine.machines()
+    dask.signal("a", signal.SIGCONT)
+    eventually(lambda: driver.sees("a").code_version)
+
+
+def test_a_driver_that_stood_still_or_was_given_a_short_list_takes_no_worker_for_gone(elect, monkeypatch):
+    driver = elect()
+    scheduler_info = distributed.Client.scheduler_info
+    seen = []
+
+    def unreliable(client, n_workers):
+        seen.append(driver.sees("a").code_version)
+        answer = scheduler_info(client, n_workers)
+        if len(seen) == 1:
+            time.sleep(adapter.SILENT_LOOKS * adapter.LOOK_SECONDS + 1)
+        return answer | {"workers": {}} if len(seen) == 2 else answer
+
+    monkeypatch.setattr(distributed.Client, "scheduler_info", unreliable)
+    eventually(lambda: len(seen) > 3)
+    assert set(seen) == {"toy"}
