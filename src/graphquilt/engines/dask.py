@@ -173,6 +173,7 @@ class DaskEngine:
         self._looked = time.monotonic()
         self._rivals: set[str] = set()
         """The tokens of the other drivers whose plugins we have had to replace."""
+        self._echoed = threading.Event()
         self._closed = threading.Event()
         self.has_connected = threading.Event()
         self._watcher = threading.Thread(target=self._keep_connected, daemon=True)
@@ -224,8 +225,10 @@ class DaskEngine:
         elif "machine" in message:
             machine = Machine(**message["machine"])
             self._greetings[machine.address] = (message["name"], machine)
-        else:
+        elif "report" in message:
             self._pass_on(Report(**message["report"]))
+        else:
+            self._echoed.set()
 
     def _pass_on(self, report: Report) -> None:
         find = self._listeners.get if report.kind == "started" else self._listeners.pop
@@ -252,7 +255,7 @@ class DaskEngine:
             )
         self._client = client
         scheduler_id = client.scheduler_info()["id"]
-        client.subscribe_topic(self._plugin.name, self._receive)
+        self._subscribe(client)
         self.has_connected.set()
         self._install()
         while not self._closed.is_set():
@@ -267,6 +270,13 @@ class DaskEngine:
         if self._term.alive:
             self._leave(client)
         client.unsubscribe_topic(self._plugin.name)
+
+    def _subscribe(self, client: distributed.Client) -> None:
+        """Dask does not confirm a subscription, and a greeting that came before it would be lost."""
+        self._echoed.clear()
+        client.subscribe_topic(self._plugin.name, self._receive)
+        while not (self._echoed.wait(LOOK_SECONDS / 20) or self._closed.is_set()):
+            client.log_event(self._plugin.name, {"token": self._plugin.token})
 
     def _look_seconds(self) -> float:
         if not self._greetings:
