@@ -1,5 +1,8 @@
 """A leader's duties, run in this process. No error in one of them may end its term or block the queue."""
 
+import os
+import subprocess
+import sys
 import threading
 from collections import Counter
 from contextlib import closing, suppress
@@ -13,16 +16,19 @@ from graphquilt.driver.blame import Health
 from graphquilt.driver.election import DeposedError, campaign
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.recorder import Recorder
+from graphquilt.driver.requests import TaskRequest
 from graphquilt.driver.schedule import Schedule
 from graphquilt.driver.upkeep import Jobs
+from graphquilt.engines import Machine, Report
 from graphquilt.runs.ledger import Ledger, queue_key, run_key
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.runs.records import HistoryEntry
 from graphquilt.storage.folder import FolderBlobs
 from graphquilt.storage.sqlite import SqliteCatalog
-from tests.driver.fakes import MemoryBlobs, toy_run
+from tests.driver.fakes import FakeStorage, MemoryBlobs, toy_run
 from tests.driver.simulation import Simulation
 from tests.local_cluster import eventually
+from tests.runs.commands import toy_environment
 
 
 @pytest.fixture
@@ -146,6 +152,42 @@ def test_a_cluster_that_is_never_idle_is_still_scrubbed(ledger, elect, monkeypat
         leader._scrub()
         scrubs.append(blobs.repair.call_count)
     assert scrubs == [0, 0, 0, 1, 1, 1, 1, 2]
+
+
+def test_a_partition_may_no_longer_be_started_by_the_time_that_its_receipt_is_written(
+    ledger, elect, monkeypatch
+):
+    class Saving(Mock):
+        """An engine that answers every call at once."""
+
+        def submit(self, calls, listener):
+            for call in calls:
+                outcome = simulation._perform(TaskRequest.model_validate_json(call.request))
+                listener(Report(call.id, "answered", "a", outcome.model_dump_json()))
+
+    def write(self, receipts, history, progress):
+        *_, unsaved = permits.post.call_args.args
+        saved = [r.task.number for r in receipts if r.task.step == "train" and not r.result.unfinished]
+        were_permitted.extend(number in unsaved for number in saved)
+        if were_permitted:
+            raise DeposedError
+
+    run, simulation, permits, were_permitted = queue(ledger, 1), Simulation(0, faults=0), Mock(), []
+    monkeypatch.setenv(PIPELINE_VARIABLE, "tests.runs.toy")
+    monkeypatch.setattr(Recorder, "write", write)
+    monkeypatch.setattr(driver, "_Storage", lambda *_: FakeStorage(simulation.blobs, patience=0))
+    engine = Saving(machines=lambda: {"a": Machine(1, "toy")})
+    with pytest.raises(DeposedError):
+        driver.Driver(
+            run, Fleet(engine, ledger, Mock(delete=lambda _: ()), permits, elect(), Health())
+        ).drive()
+    assert set(were_permitted) == {False}
+
+
+def test_a_fleet_waits_for_a_busy_new_leader_and_abandons_no_handshake():
+    """Abandoned handshakes stay in its queue, and with hundreds of workers it never catches up."""
+    command = [sys.executable, "-m", "tests.cluster.joining_fleet"]
+    subprocess.run(command, check=True, env=os.environ | toy_environment())
 
 
 def test_a_large_fleet_spreads_its_joins():

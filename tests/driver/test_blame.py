@@ -66,6 +66,21 @@ def test_the_last_worker_is_never_rested():
     assert workers_tried(Bench(step("x", 1), workers=fleet("a"), health=health)) == ["a"]
 
 
+def test_at_most_half_of_the_workers_are_avoided_at_once():
+    health = Health(4)
+    for name in "abc" * blame.STRIKES_TO_REST:
+        health.strike(name, "x", "oh dear", 0)
+    bench = Bench(step("x", 4), workers=fleet("abcd"), health=health)
+    assert {start.request.avoid for start in bench.starts} == {("a", "b")}
+    assert set(workers_tried(bench)) == {"c", "d"}
+
+
+def test_nobody_is_blamed_when_all_are_equally_slow():
+    bench = play(Bench(step("x", 3), workers=fleet("abcdef")), lambda start: False, seconds=200)
+    assert len(bench.starts) > 3
+    assert not bench.health.with_strikes()
+
+
 def test_bad_input_is_blamed_once_other_machines_agree():
     bench = play(Bench(step("x", 1), workers=fleet("abcdefgh")), lambda start: True, "usage")
     assert bench.end == End("failed", "oh dear (on a, b, c, d)", 2)

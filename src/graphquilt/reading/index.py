@@ -29,6 +29,7 @@ class TypeIndex:
     """The cells of one type, with the biases of one formula. Threads may share it."""
 
     def __init__(self, blobs: Blobs, manifest: Manifest, kind: NodeType, formula: BiasFormula) -> None:
+        assert manifest.directory
         self._blobs = blobs
         self._parts = manifest.cells
         self._kind = kind

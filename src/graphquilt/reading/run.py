@@ -259,6 +259,9 @@ class Run:
         formula = self.bias_formula(search.relation)
         if only is not None:
             return search.best(queries, excluded, [self._candidates(kind, only, formula)])
+        if self.manifest.directory is None:
+            every_id = (batch["id"] for batch in self.scan(kind.name))
+            return search.best(queries, excluded, (self._candidates(kind, ids, formula) for ids in every_id))
         blobs = self.blobs  # A closed reader is refused here, even if its index is in memory.
         if (kind.name, formula) not in self._indexes:
             self._indexes[kind.name, formula] = index.TypeIndex(blobs, self.manifest, kind, formula)

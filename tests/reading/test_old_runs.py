@@ -1,0 +1,55 @@
+"""A run that version 0.2 published must stay readable, and the next run must continue it.
+
+The fixture is a home in which commit 2985486 ran on its `orders.csv`, with `--run-id old --partitions 1`, and
+wrote `export`. Shoppers with even numbers bought products 0 to 4, and the others 10 to 14.
+"""
+
+import tarfile
+from pathlib import Path
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+import graphquilt
+from graphquilt.pipeline.scan import vectors_of
+
+SHOPPERS = [f"s{number}" for number in range(12)]
+
+
+@pytest.fixture
+def home(tmp_path):
+    with tarfile.open(Path(__file__).parents[1] / "fixtures/home-0.2.tar.xz") as archive:
+        archive.extractall(tmp_path / "home", filter="data")
+    return tmp_path / "home"
+
+
+@pytest.fixture
+def run(home):
+    with graphquilt.open(home) as run:
+        yield run
+
+
+def test_it_can_be_searched_though_it_has_no_index(run):
+    assert {int(other.id) for other in run.similar("shopper", "s0", among="product", k=3)} <= {0, 1, 2, 3, 4}
+    assert "s0" not in {other.id for other in run.similar("shopper", "s0", k=20)}
+
+
+def test_its_export_is_what_that_version_wrote(run, home, tmp_path):
+    run.export(tmp_path / "out")
+    [then], [now] = (
+        pq.read_table(place).combine_chunks().to_batches() for place in (home / "export", tmp_path / "out")
+    )
+    assert now["id"] == then["id"]
+    assert np.array_equal(vectors_of(now), vectors_of(then))
+    np.testing.assert_allclose(now["bias"], then["bias"], atol=1e-6)
+
+
+@pytest.mark.parametrize("incremental", [False, True])
+def test_the_next_run_continues_it(run, home, incremental):
+    with graphquilt.embed(
+        home / "orders.csv", home, partitions=1, incremental=incremental, progress=False
+    ) as new:
+        assert new.id != "old"
+        # Vectors in two unrelated spaces would have cosines near zero.
+        assert (new.vectors("shopper", SHOPPERS) * run.vectors("shopper", SHOPPERS)).sum(1).mean() > 0.5
