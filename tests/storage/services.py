@@ -20,32 +20,28 @@ from cryptography.x509.oid import NameOID
 
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.connections import Timing
-from graphquilt.storage.own_disk import OwnDisk
+from graphquilt.storage.disk import OwnDisk
 from graphquilt.storage.replicated import ReplicatedBlobs
-from graphquilt.storage.wire import READER, WRITER
+from graphquilt.storage.wire import READER, WRITER, Keys
 
 NODE = """
-import json, ssl, sys
+import ssl, sys
 from graphquilt.storage.node import serve
-from graphquilt.storage.relay import Relay
 from graphquilt.storage.wire import listen
-name, folder, port, ca, identity, *urls = sys.argv[1:]
+name, folder, port, ca, identity = sys.argv[1:]
 tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=ca)
 tls.load_cert_chain(identity)
-onward = ssl.create_default_context(cafile=ca)
-onward.verify_flags &= ~ssl.VERIFY_X509_STRICT
-onward.load_cert_chain(identity)
 listener = listen("127.0.0.1", int(port))
-serve(name, folder, listener, tls, relay=Relay(json.loads(*urls), onward) if urls else None)
+serve(name, folder, listener, tls)
 """
 PUT = """
-import json, ssl, sys
+import json, pathlib, sys
 from graphquilt.storage.replicated import ReplicatedBlobs
+from graphquilt.storage.wire import Keys
 urls, ca, identity = sys.argv[1:]
-tls = ssl.create_default_context(cafile=ca)
-tls.verify_flags &= ~ssl.VERIFY_X509_STRICT
-tls.load_cert_chain(identity)
-ReplicatedBlobs(json.loads(urls), tls, lambda: "ours").put_sections("run", [sys.stdin.buffer.read()])
+pem = pathlib.Path(identity).read_bytes()
+keys = Keys(trusted=pathlib.Path(ca).read_bytes(), certificate=pem, key=pem)
+ReplicatedBlobs(json.loads(urls), keys, lambda: "ours").put_sections("run", [sys.stdin.buffer.read()])
 """
 
 
@@ -80,6 +76,10 @@ class Authority:
         if role:
             tls.load_cert_chain(self.identity(role))
         return tls
+
+    def keys(self, role: str = WRITER) -> Keys:
+        identity = self.identity(role).read_bytes()
+        return Keys(trusted=self.ca.read_bytes(), certificate=identity, key=identity)
 
     def _sign(self, name: str, key: ec.EllipticCurvePrivateKey) -> bytes:
         now, day = datetime.datetime.now(datetime.UTC), datetime.timedelta(days=1)
@@ -177,7 +177,6 @@ class Stores:
         self.workers: dict[str, str] = {}
         self._clients: list[ReplicatedBlobs] = []
         for node in self.nodes:
-            node.command.append(json.dumps(self.urls))
             node.start()
         for node in self.nodes:
             eventually(node.listens)
@@ -189,9 +188,9 @@ class Stores:
         catalog: str = "ours",
         here: Store | None = None,
     ) -> ReplicatedBlobs:
-        tls, disk = self.authority.client(role), here and OwnDisk(here.folder.name, here.folder)
+        keys, disk = self.authority.keys(role), here and OwnDisk(here.folder.name, here.folder)
         self._clients.append(
-            ReplicatedBlobs(self.urls, tls, lambda: catalog, timing, workers=self.workers, here=disk)
+            ReplicatedBlobs(self.urls, keys, lambda: catalog, timing, workers=self.workers, here=disk)
         )
         return self._clients[-1]
 

@@ -9,8 +9,8 @@ import pytest
 
 from graphquilt.errors import BlobLostError
 from graphquilt.storage.connections import Call, RequestGroup, StoreConnections, Timing
-from graphquilt.storage.links import Request
-from graphquilt.storage.own_disk import OwnDisk
+from graphquilt.storage.disk import OwnDisk
+from graphquilt.storage.links import Address, Exchange, Links, Request
 from graphquilt.storage.replicated import ReplicatedBlobs
 from graphquilt.storage.wire import READER, WRITER, request_body
 from tests.storage.services import Stores, eventually
@@ -26,18 +26,29 @@ def dead_end() -> Iterator[socket.socket]:
         yield listener
 
 
-def worker_cut_off_from_two(stores: Stores, dead_end: socket.socket, folder: Path) -> ReplicatedBlobs:
-    urls = stores.urls | dict.fromkeys(["store0", "store1"], f"https://127.0.0.1:{dead_end.getsockname()[1]}")
+def worker_cut_off_from_two(
+    stores: Stores, dead_end: socket.socket, folder: Path, monkeypatch: pytest.MonkeyPatch
+) -> ReplicatedBlobs:
+    begin = Links.begin
+
+    def begin_unless_dead(links: Links, node: Address, request: Request, relay: Address | None) -> Exchange:
+        if (relay or node).name == "store2":
+            return begin(links, node, request, relay)
+        return begin(
+            links, node._replace(url=f"https://127.0.0.1:{dead_end.getsockname()[1]}"), request, None
+        )
+
+    monkeypatch.setattr(Links, "begin", begin_unless_dead)
     here = OwnDisk("worker", folder / "worker")
-    return ReplicatedBlobs(urls, stores.authority.client(), lambda: "ours", PATIENT, here=here)
+    return ReplicatedBlobs(stores.urls, stores.authority.keys(), lambda: "ours", PATIENT, here=here)
 
 
 def test_a_worker_that_can_reach_neither_copy_reads_and_writes_through_a_third_node(
-    stores: Stores, dead_end: socket.socket, tmp_path: Path
+    stores: Stores, dead_end: socket.socket, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     refs = put_some(stores.client(), count=40)
     assert any(stores.nodes[2] not in stores.holders(ref) for ref in refs)
-    with closing(worker_cut_off_from_two(stores, dead_end, tmp_path)) as blobs:
+    with closing(worker_cut_off_from_two(stores, dead_end, tmp_path, monkeypatch)) as blobs:
         assert read_back(blobs, refs)
         large = bytes(range(256)) * 40_000
         ref = blobs.put_sections("later", [large])
@@ -46,7 +57,9 @@ def test_a_worker_that_can_reach_neither_copy_reads_and_writes_through_a_third_n
         assert blobs.read_sections([(ref, 0)]) == [large]
 
 
-def test_a_link_that_refuses_connections_is_relayed_too(stores: Stores, tmp_path: Path) -> None:
+def test_a_link_that_refuses_connections_is_relayed_too(
+    stores: Stores, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
     refs = put_some(stores.client(), count=40)
 
     def can_read() -> bool:
@@ -56,13 +69,13 @@ def test_a_link_that_refuses_connections_is_relayed_too(stores: Stores, tmp_path
 
     with socket.socket() as refusing:
         refusing.bind(("127.0.0.1", 0))
-        with closing(worker_cut_off_from_two(stores, refusing, tmp_path)) as blobs:
+        with closing(worker_cut_off_from_two(stores, refusing, tmp_path, monkeypatch)) as blobs:
             eventually(can_read)
 
 
 @pytest.mark.parametrize(("role", "relayed"), [(WRITER, True), (READER, False), ("guest", False)])
 def test_only_a_node_may_use_a_relay(shared_stores: Stores, role: str, relayed: bool) -> None:
-    connections = StoreConnections(shared_stores.urls, shared_stores.authority.client(role), Timing())
+    connections = StoreConnections(shared_stores.urls, shared_stores.authority.keys(role), Timing())
     connections.routes["store0"] = "store1"
     with closing(connections), RequestGroup(connections, FOREVER) as group:
         call: Call = group.start("store0", Request("POST", "/audit", request_body([])))

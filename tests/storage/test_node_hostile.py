@@ -12,7 +12,8 @@ import pytest
 from graphquilt.errors import UsageError
 from graphquilt.storage import wire
 from graphquilt.storage.formats import seal_sections, seal_table
-from tests.storage.services import Store, Stores
+from graphquilt.storage.replicated import ReplicatedBlobs
+from tests.storage.services import Authority, Store, Stores
 
 SECTIONS = seal_sections("run", [b"abc"])
 TABLE = seal_table("run", np.zeros((4, 8), np.uint8))
@@ -83,8 +84,8 @@ def test_hostile_digests_are_refused(node: Store, digest: str) -> None:
     assert ask(node, "POST", "/blobs", wire.request_body([["run", digest]]))[0] == 400
 
 
-def test_a_client_of_the_previous_version_may_put_and_may_not_delete(node: Store) -> None:
-    assert ask(node, "PUT", f"/blobs/run/{TABLE.ref.digest}", TABLE.data, catalog="")[0] == 200
+def test_a_client_that_names_no_catalog_may_change_nothing(node: Store) -> None:
+    assert ask(node, "PUT", f"/blobs/run/{TABLE.ref.digest}", TABLE.data, catalog="")[0] == 409
     for route, item in (("delete", ["run", TABLE.ref.digest]), ("sweep", "run"), ("adopt", "")):
         assert ask(node, "POST", f"/{route}", wire.request_body([item]), catalog="")[0] == 409
 
@@ -133,3 +134,18 @@ def test_strangers_who_stall_hold_up_nobody(node: Store) -> None:
         status, text = ask(node, "GET", "/metrics", role=wire.READER)
     assert status == 200 and b"graphquilt_store_stored_bytes_total" in text
     assert b"graphquilt_store_stored_bytes_total 0.0" not in text
+
+
+def test_a_client_trusts_no_store_but_its_own_authoritys(
+    node: Store, shared_stores: Stores, tmp_path, monkeypatch
+) -> None:
+    for variable in ("SSL_CERT_FILE", "CURL_CA_BUNDLE"):
+        monkeypatch.setenv(variable, str(node.authority.ca))
+    keys = node.authority.keys()._replace(trusted=Authority(tmp_path).ca.read_bytes())
+    with closing(ReplicatedBlobs(shared_stores.urls, keys, str)) as blobs:
+        assert blobs.unreachable(60) == list(shared_stores.urls)
+
+
+def test_a_client_ignores_the_proxy_in_its_environment(shared_stores: Stores, monkeypatch) -> None:
+    monkeypatch.setenv("https_proxy", "http://127.0.0.1:1")
+    assert shared_stores.client().unreachable(60) == []

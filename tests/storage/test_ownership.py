@@ -43,7 +43,7 @@ def test_two_names_that_lead_to_one_store_do_not_make_two_copies(stores: Stores)
     ref = stores.client().put_sections("run", [b"ours"])
     holder = stores.holders(ref)[0]
     urls = {holder.folder.name: holder.url, "alias": holder.url}
-    with closing(ReplicatedBlobs(urls, stores.authority.client(), lambda: "ours")) as blobs:
+    with closing(ReplicatedBlobs(urls, stores.authority.keys(), lambda: "ours")) as blobs:
         assert blobs.audit([ref], deep=True) == [1]
         assert blobs.unreachable(60) == ["alias"]
         with pytest.raises(UnavailableError, match=f"this address leads to {holder.folder.name}"):

@@ -174,12 +174,12 @@ class Home:
         if self.cluster is None:
             return self.precious_blobs(catalog_identity)
         from graphquilt.storage.connections import Timing
-        from graphquilt.storage.own_disk import OwnDisk
+        from graphquilt.storage.disk import OwnDisk
         from graphquilt.storage.replicated import ReplicatedBlobs
 
         return ReplicatedBlobs(
             {node.name: node.url(Port.STORE) for node in self.cluster.having("store")},
-            self.credentials.client_context(),
+            self.credentials.keys(),
             catalog_identity,
             Timing(late) if late else None,
             workers={node.name: node.url(Port.STORE) for node in self.cluster.having("worker")},

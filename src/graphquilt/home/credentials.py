@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Final
 
 from graphquilt.errors import UsageError
+from graphquilt.storage.wire import Keys
 
 NODE: Final = "graphquilt-node"
 READER: Final = "graphquilt-reader"
@@ -58,6 +59,12 @@ class Credentials:
         # All machines share one identity, so checking the host name would prove nothing more.
         context.check_hostname = False
         return context
+
+    def keys(self) -> Keys:
+        self.client_context()  # It explains what is wrong with the files, if anything is.
+        return Keys(
+            trusted=self.ca.read_bytes(), certificate=self.cert.read_bytes(), key=self.key.read_bytes()
+        )
 
     def server_context(self, *, admit_readers: bool) -> ssl.SSLContext:
         return self._context(ssl.PROTOCOL_TLS_SERVER, self.ca_with_readers if admit_readers else self.ca)

@@ -45,9 +45,12 @@ class Invitation(Frozen):
     """The only one that the stores and their clients trust."""
     key: str = Field(repr=False)
 
-    def tls(self, protocol: int) -> ssl.SSLContext:
-        context = ssl.SSLContext(protocol)
-        context.check_hostname = False
+    def keys(self) -> wire.Keys:
+        certificate = self.certificate.encode()
+        return wire.Keys(trusted=certificate, certificate=certificate, key=self.key.encode())
+
+    def server_context(self) -> ssl.SSLContext:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         context.verify_mode = ssl.CERT_REQUIRED
         context.load_verify_locations(cadata=self.certificate)
         # The library loads a key only from a file. This file is in memory.
@@ -129,15 +132,13 @@ def guest_blobs(
     invitation: Invitation, *, here: tuple[str, Path] | None, catalog_identity: Callable[[], str]
 ) -> "Blobs":
     """`here` is the name and folder of the store on this task's worker, or None on the driver."""
+    from graphquilt.storage.disk import OwnDisk
     from graphquilt.storage.guest_blobs import GuestBlobs
-    from graphquilt.storage.own_disk import OwnDisk
     from graphquilt.storage.replicated import ReplicatedBlobs
 
     home = Home(invitation.home)
     disk = OwnDisk(*here) if here else None
-    stores = ReplicatedBlobs(
-        {}, invitation.tls(ssl.PROTOCOL_TLS_CLIENT), lambda: invitation.catalog, here=disk
-    )
+    stores = ReplicatedBlobs({}, invitation.keys(), lambda: invitation.catalog, here=disk)
     return GuestBlobs(
         home=home.precious_blobs(catalog_identity), stores=stores, here=disk, catalog=home.catalog
     )
@@ -178,7 +179,7 @@ def _serve(name: str, folder: str, listener: str) -> None:
         name,
         Path(folder),
         socket.socket(fileno=int(listener)),
-        invitation.tls(ssl.PROTOCOL_TLS_SERVER),
+        invitation.server_context(),
         fill=fill_from(home, Disk(Path(folder))),
     )
 

@@ -9,11 +9,9 @@ through a relay, which is another node, and keeps that route until the node answ
 """
 
 import random
-import selectors
-import ssl
 import threading
 import time
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -22,7 +20,8 @@ from typing import NamedTuple, Self
 
 from graphquilt.errors import UsageError
 from graphquilt.storage import wire
-from graphquilt.storage.links import Link, Request, StatusError, Steps
+from graphquilt.storage.links import Address, Exchange, Links, Request, StatusError
+from graphquilt.storage.wire import Keys
 
 _IN_FLIGHT = 64
 _DEEP_IN_FLIGHT = 2048
@@ -58,9 +57,9 @@ class _Penalty(NamedTuple):
 class StoreConnections:
     """One client's connections, and what it has learnt about each node. Threads may share it."""
 
-    def __init__(self, urls: Mapping[str, str], tls: ssl.SSLContext, timing: Timing) -> None:
+    def __init__(self, urls: Mapping[str, str], keys: Keys, timing: Timing) -> None:
         wire.allow_many_sockets()
-        self._urls = dict(urls)
+        self.urls = dict(urls)
         self.timing = timing
         self.avoided: Collection[str] = ()
         """The nodes that other clients have found to be slow."""
@@ -69,8 +68,8 @@ class StoreConnections:
         self._relays: set[str] = set()
         self._unrouted: set[str] = set()
         """The nodes that a request has missed since a route to them was last looked for."""
-        self._tls = tls
-        self._idle: defaultdict[str, list[Link]] = defaultdict(list)
+        self._keys = keys
+        self._idle: list[Links] = []
         self._silent: set[str] = set()
         self._penalties: dict[str, _Penalty] = {}
         self._lock = threading.Lock()
@@ -81,12 +80,10 @@ class StoreConnections:
     def use(self, urls: Mapping[str, str], relays: Collection[str]) -> None:
         """Forget the nodes that have left or moved. The `relays` may be asked to pass a connection on."""
         with self._lock:
-            for node, _ in self._urls.items() - urls.items():
+            for node, _ in self.urls.items() - urls.items():
                 self._silent.discard(node)
-                for link in self._idle.pop(node, ()):
-                    link.close()
             # The old addresses stay, since a request that is under way may still turn to them.
-            self._urls |= urls
+            self.urls |= urls
             self._relays = set(relays)
 
     def silent(self) -> set[str]:
@@ -146,26 +143,21 @@ class StoreConnections:
                 pass
         return [call.node for call in calls if not call.succeeded]
 
-    def borrow(self, node: str, via: str | None) -> Link:
+    def borrow(self) -> Links:
         with self._lock:
-            idle = self._idle[node]
-            url = self._urls[via or node]
-            if link := next((link for link in reversed(idle) if link.url == url), None):
-                idle.remove(link)
-            return link or Link(node, url, self._tls, via)
+            return self._idle.pop() if self._idle else Links(self._keys)
 
-    def give_back(self, node: str, link: Link) -> None:
+    def give_back(self, links: Links) -> None:
         with self._lock:
-            self._idle[node].append(link)
-            if len(self._idle[node]) > _IDLE_LINKS or self._closed.is_set():
-                self._idle[node].pop(0).close()
+            self._idle.append(links)
+            if len(self._idle) > _IDLE_LINKS or self._closed.is_set():
+                self._idle.pop(0).close()
 
     def close(self) -> None:
         self._closed.set()
         with self._lock:
-            for links in self._idle.values():
-                while links:
-                    links.pop().close()
+            while self._idle:
+                self._idle.pop().close()
 
     def _keep_probing(self) -> None:
         """The caller holds the lock."""
@@ -228,13 +220,11 @@ class Call:
 
 @dataclass
 class _ActiveCall:
-    link: Link
-    steps: Steps
-    heard_at: float = 0
+    exchange: Exchange
+    heard_at: float = field(default_factory=time.monotonic)
+    heard_to: int = 0
     progressed_at: float = field(default_factory=time.monotonic)
     progressed_to: int = 0
-    watched: int | None = None
-    """The file descriptor that is registered with the selector. The link may have closed it since."""
 
 
 class RequestGroup:
@@ -253,7 +243,7 @@ class RequestGroup:
         """
         self._stores = stores
         self._patience = patience
-        self._selector = selectors.PollSelector()
+        self._links = stores.borrow()
         self._waiting: deque[Call] = deque()
         self._active: dict[Call, _ActiveCall] = {}
         self._to_yield: deque[Call] = deque()
@@ -263,7 +253,8 @@ class RequestGroup:
 
     def __exit__(self, *_: object) -> None:
         for active in self._active.values():
-            active.link.close()
+            self._links.drop(active.exchange)
+        self._stores.give_back(self._links)
 
     def start(self, node: str, request: Request) -> Call:
         self._waiting.append(Call(node, request, self._stores.routes.get(node)))
@@ -278,10 +269,9 @@ class RequestGroup:
             else:
                 # Timeouts are judged by the time before the poll, so no node is blamed for our own slowness.
                 now = time.monotonic()
-                ready = self._selector.select(_TICK_SECONDS)
-                for key, _ in ready:
-                    self._advance(key.data)
-                self._check_clocks(now)
+                self._links.advance(_TICK_SECONDS)
+                for call, active in list(self._active.items()):
+                    self._check(call, active, now)
 
     def until_late(self) -> Iterator[Call]:
         """Like iterating, but it stops once only late calls are left."""
@@ -291,54 +281,44 @@ class RequestGroup:
                 return
 
     def _begin(self, call: Call) -> None:
-        link = self._stores.borrow(call.node, call.via)
-        self._active[call] = _ActiveCall(link, link.exchange(call.request), progressed_to=link.moved)
-        self._advance(call)
+        node = Address(call.node, self._stores.urls[call.node])
+        relay = Address(call.via, self._stores.urls[call.via]) if call.via else None
+        self._active[call] = _ActiveCall(self._links.begin(node, call.request, relay))
 
-    def _advance(self, call: Call) -> None:
-        active = self._active[call]
-        self._unwatch(active)
-        try:
-            event = next(active.steps)
-        except StopIteration:
-            self._finish(call, None)
-        except OSError as error:
-            self._finish(call, error)
-        else:
-            active.watched = self._selector.register(active.link.fileno(), event, call).fd
+    def _check(self, call: Call, active: _ActiveCall, now: float) -> None:
+        if active.exchange.ended:
+            self._finish(call, active.exchange.error)
+            return
+        if (moved := active.exchange.moved) > active.heard_to:
             active.heard_at = time.monotonic()
-            if active.link.moved - active.progressed_to > self.stride / len(self._active):
-                active.progressed_at, active.progressed_to = active.heard_at, active.link.moved
-
-    def _check_clocks(self, now: float) -> None:
-        for call, active in list(self._active.items()):
-            if now - active.heard_at > self._patience:
-                self._finish(call, TimeoutError(f"silent for {self._patience:g} s"))
-            elif not call.late and now - active.progressed_at > self.late_after:
-                call.late = True
-                self._stores.penalise(call.node)
-                self._stores.mark_silent(call.node, by_probe=call.request is _PING)
-                self._to_yield.append(call)
-            elif call.late and not active.link.answered and call.request is not _PING:
-                self._follow_route(call)
+            active.heard_to = moved
+            if moved - active.progressed_to > self.stride / len(self._active):
+                active.progressed_at = active.heard_at
+                active.progressed_to = moved
+        if now - active.heard_at > self._patience:
+            self._finish(call, TimeoutError(f"silent for {self._patience:g} s"))
+        elif not call.late and now - active.progressed_at > self.late_after:
+            call.late = True
+            self._stores.penalise(call.node)
+            self._stores.mark_silent(call.node, by_probe=call.request is _PING)
+            self._to_yield.append(call)
+        elif call.late and not active.exchange.status and call.request is not _PING:
+            self._follow_route(call)
 
     def _follow_route(self, call: Call) -> None:
         """Send an unanswered request again if a new relay for its node has been found."""
         if (via := self._stores.routes.get(call.node)) and via != call.via:
-            active, call.via = self._active.pop(call), via
-            self._unwatch(active)
-            active.link.close()
+            call.via = via
+            self._links.drop(self._active.pop(call).exchange)
             self._begin(call)
 
     def _finish(self, call: Call, error: OSError | None) -> None:
-        active = self._active.pop(call)
-        self._unwatch(active)
-        call.ended, call.error = True, error
+        self._links.drop(self._active.pop(call).exchange)
+        call.ended = True
+        call.error = error
         self._to_yield.append(call)
         if error is None:
-            self._stores.give_back(call.node, active.link)
             return
-        active.link.close()
         # If another store answers at a node's address, then the node itself is as good as silent.
         if not isinstance(error, StatusError) or error.status == HTTPStatus.MISDIRECTED_REQUEST:
             self._stores.mark_silent(call.node, by_probe=call.request is _PING)
@@ -346,8 +326,3 @@ class RequestGroup:
             raise UsageError(f"{call.node} does not allow this: {error}")
         else:
             self._stores.penalise(call.node)
-
-    def _unwatch(self, active: _ActiveCall) -> None:
-        if active.watched is not None:
-            self._selector.unregister(active.watched)
-            active.watched = None

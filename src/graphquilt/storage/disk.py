@@ -5,14 +5,18 @@ import errno
 import fcntl
 import hashlib
 import itertools
+import logging
+import mmap
 import os
 import re
 import shutil
 import struct
+import threading
 import time
 import uuid
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
 
@@ -21,10 +25,12 @@ from numpy.typing import NDArray
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UsageError
-from graphquilt.storage.blobs import BlobRef, is_scratch
+from graphquilt.storage.blobs import BlobRef, Sealed, is_scratch
 from graphquilt.storage.durable import make_folder, sync_folder
-from graphquilt.storage.formats import HEADER, OFFSET
-from graphquilt.storage.mapped_tables import TableCache, map_table
+from graphquilt.storage.formats import HEADER, OFFSET, ROW_CHECKSUM_BYTES
+from graphquilt.storage.ownership import Stamp, WrongOwnerError
+
+log = logging.getLogger(__name__)
 
 _SPACE = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}")
 _DIGEST = re.compile(r"[0-9a-f]{64}")
@@ -36,6 +42,9 @@ _RESERVE_BYTES = 256 << 20
 """Blobs leave this much free, or a fifth of a tiny disk. A catalog that shares the disk must be able to
 record a failure, a cancellation or a reader's hold.
 """
+_IDLE_SECONDS = 2.0
+_MOST_TABLES = 4096
+"""Each mapped table holds a file descriptor."""
 NOTHING = memoryview(b"")
 """What a read gives for a part that is missing or unreadable. No stored part is empty."""
 
@@ -70,7 +79,7 @@ class Disk:
     def __init__(self, root: Path, *, cache_tables: bool = False) -> None:
         self.root = root.absolute()
         self._incoming = self.root / ".incoming"
-        self._open_table = TableCache().table if cache_tables else map_table
+        self._open_table = _TableCache().table if cache_tables else _map_table
 
     def write(self, space: str, digest: str, chunks: Iterable[memoryview]) -> None:
         """Store a blob over any copy that is there. If `chunks` raises, nothing is stored.
@@ -202,6 +211,25 @@ class Disk:
         return f"{self.root}/{space}/{digest}"
 
 
+class OwnDisk(Disk):
+    """The folder that this machine's store serves. Its tasks use it directly, with no TLS or second hash."""
+
+    def __init__(self, name: str, folder: Path) -> None:
+        super().__init__(folder)
+        self.name = name
+        self._stamp = Stamp(folder, name)
+
+    def put(self, blob: Sealed, catalog: str) -> bool:
+        """Write a copy as the node would. Returns False if the disk is full, broken or another's."""
+        try:
+            self._stamp.claim(catalog)
+            self.write(blob.ref.space, blob.ref.digest, [blob.data])
+        except (OSError, WrongOwnerError) as error:
+            log.warning("cannot store %s/%s: %s", blob.ref.space, blob.ref.digest, error)
+            return False
+        return True
+
+
 def _read(fd: int, start: int, end: int) -> memoryview:
     if end - start <= _ONE_READ:
         return memoryview(os.pread(fd, end - start, start))
@@ -223,3 +251,62 @@ def _move(draft: Path, target: Path) -> bool:
             target.parent.mkdir()
         return False
     return True
+
+
+def _map_table(path: str, width: int) -> NDArray[np.uint8]:
+    """The rows that the file has now, each with its checksum. The map ends when the array is dropped."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        mapped = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
+    finally:
+        os.close(descriptor)
+    stride = width + ROW_CHECKSUM_BYTES
+    return np.ndarray(((len(mapped) - HEADER.size) // stride, stride), np.uint8, mapped, HEADER.size)
+
+
+@dataclass(slots=True)
+class _MappedTable:
+    version: tuple[int, int, int]
+    table: NDArray[np.uint8]
+    used: bool = True
+
+
+class _TableCache:
+    """Keeps tables mapped while they are being read. Safe to share between threads.
+
+    Thousands of tasks each gather a few scattered rows from a table. Through a new map, nearly every such row
+    costs a page fault, which is far more than copying it.
+    """
+
+    def __init__(self) -> None:
+        self._entries: dict[str, _MappedTable] = {}
+        self._lock = threading.Lock()
+
+    def table(self, path: str, width: int) -> NDArray[np.uint8]:
+        # The file may have been deleted, repaired or cut short, and reading past its end would kill us.
+        status = os.stat(path)  # noqa: PTH116  # A Path would take longer than reading the rows.
+        version = status.st_ino, status.st_size, width
+        entry = self._entries.get(path)
+        if entry is None or entry.version != version:
+            entry = _MappedTable(version, _map_table(path, width))
+            self._keep(path, entry)
+        entry.used = True
+        return entry.table
+
+    def _keep(self, path: str, entry: _MappedTable) -> None:
+        with self._lock:
+            if not self._entries:
+                threading.Thread(target=self._expire, name="unmap-tables", daemon=True).start()
+            if len(self._entries) < _MOST_TABLES:
+                self._entries[path] = entry
+
+    def _expire(self) -> None:
+        """Unmap the tables that nobody reads, since a deleted file keeps its disk space while mapped."""
+        while True:
+            time.sleep(_IDLE_SECONDS)
+            with self._lock:
+                self._entries = {path: entry for path, entry in self._entries.items() if entry.used}
+                if not self._entries:
+                    return
+                for path in self._entries:
+                    self._entries[path].used = False

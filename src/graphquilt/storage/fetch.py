@@ -8,9 +8,8 @@ from functools import partial
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.connections import Call, RequestGroup, StoreConnections
-from graphquilt.storage.disk import Disk
+from graphquilt.storage.disk import Disk, OwnDisk
 from graphquilt.storage.links import Request
-from graphquilt.storage.own_disk import OwnDisk
 from graphquilt.storage.placement import Ring
 
 _ITEMS_PER_REQUEST = 4096

@@ -18,8 +18,8 @@ from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs, step_space
 from graphquilt.storage.catalog import ABSENT, Catalog
+from graphquilt.storage.disk import OwnDisk
 from graphquilt.storage.folder import FolderBlobs, SingleCopyBlobs
-from graphquilt.storage.own_disk import OwnDisk
 from graphquilt.storage.placement import Rosters
 from graphquilt.storage.replicated import ReplicatedBlobs
 from graphquilt.storage.split import SplitBlobs, fill_from

@@ -1,27 +1,27 @@
-"""Makes one request to one storage node, as a coroutine over a non-blocking TLS socket.
+"""Makes many requests to storage nodes at once, in the calling thread, through libcurl."""
 
-This implements only the small part of HTTP that our own nodes use. The usual clients either take twice the
-CPU time for each byte, or block and so need a thread for each request. See journal/storage-transport.md.
-"""
+import selectors
+from collections.abc import Callable
+from http import HTTPStatus
+from typing import NamedTuple
 
-import os
-import socket
-import ssl
-from collections.abc import Callable, Generator
-from selectors import EVENT_READ, EVENT_WRITE
-from typing import NamedTuple, TypeAlias
-from urllib.parse import urlsplit
-
-import numpy as np
+import pycurl
 
 from graphquilt.storage import wire
+from graphquilt.storage.wire import Keys
 
-Steps: TypeAlias = Generator[int, None, None]
-"""A coroutine that yields the selector event that it needs before it can go on."""
+_BUFFER_BYTES = 512 << 10
+_MOST_CONNECTIONS = 1 << 16
+_EVENTS = {
+    pycurl.POLL_IN: selectors.EVENT_READ,
+    pycurl.POLL_OUT: selectors.EVENT_WRITE,
+    pycurl.POLL_INOUT: selectors.EVENT_READ | selectors.EVENT_WRITE,
+}
 
-_RECORD_BYTES = 16 << 10
-_SEND_BYTES = 256 << 10
-_CHUNK_LINE_BYTES = len(wire.CHUNK_LINE % 0)
+
+class Address(NamedTuple):
+    name: str
+    url: str
 
 
 class Request(NamedTuple):
@@ -41,138 +41,150 @@ class StatusError(OSError):
         self.status = status
 
 
-class Link:
-    """A connection that is made when it is first needed, and kept. One thread uses it at a time."""
+class Exchange:
+    """One request that is under way, and what has arrived of its reply."""
 
-    def __init__(self, name: str, url: str, tls: ssl.SSLContext, via: str | None = None) -> None:
-        """With `via`, the URL is that of this other node, which relays the connection."""
-        self._name, self.via = name, via
-        self.url = url
-        self._url = urlsplit(url)
-        self._tls = tls
-        self._socket: socket.socket | None = None
-        self._ahead = memoryview(b"")
-        self.answered = False
-        """Whether any of the reply to the latest request has arrived."""
-        self.moved = 0
-        """Bytes sent and received so far."""
+    def __init__(self, curl: pycurl.Curl, request: Request) -> None:
+        self.curl = curl
+        self.pieces: list[bytes | memoryview] = []
+        self.ended = False
+        self.error: OSError | None = None
+        self._request = request
+        self._sent = 0
+        self._delivered = 0
+        self._needed = wire.LENGTH.size
+        """How many more bytes than those delivered must arrive before there is a part to hand on."""
 
-    def fileno(self) -> int:
-        return self._socket.fileno() if self._socket else -1
+    @property
+    def status(self) -> int:
+        """This is 0 until the reply begins."""
+        return int(self.curl.getinfo(pycurl.RESPONSE_CODE))
+
+    @property
+    def moved(self) -> int:
+        return int(self.curl.getinfo(pycurl.SIZE_UPLOAD_T) + self.curl.getinfo(pycurl.SIZE_DOWNLOAD_T))
+
+    def read_body(self, size: int) -> memoryview:
+        piece = self._request.body[self._sent : self._sent + size]
+        self._sent += len(piece)
+        return piece
+
+    def rewind_body(self, offset: int, _origin: int) -> None:
+        """A request is sent again if its node has restarted while the connection lay idle."""
+        self._sent = offset
+
+    def deliver(self) -> None:
+        """Hand on the parts that have arrived whole."""
+        arrived = self.curl.getinfo(pycurl.SIZE_DOWNLOAD_T) - self._delivered
+        if arrived < self._needed or self.status != HTTPStatus.OK:
+            return
+        data = memoryview(b"".join(self.pieces))
+        at = 0
+        while True:
+            start = at + wire.LENGTH.size
+            end = start + wire.LENGTH.unpack_from(data, at)[0] if start <= len(data) else start
+            if end > len(data):
+                break
+            self._request.on_part(data[start:end])
+            at = end
+        self._needed = end - at
+        self._delivered += at
+        self.pieces[:] = [data[at:]]
+
+
+class Links:
+    """A connection to each node, made when it is first needed, and kept. One thread uses them at a time."""
+
+    def __init__(self, keys: Keys) -> None:
+        self._keys = keys
+        self._selector = selectors.PollSelector()
+        self._multi = pycurl.CurlMulti()
+        self._multi.setopt(pycurl.M_MAXCONNECTS, _MOST_CONNECTIONS)
+        # The library's own way to wait stops at 1,024 file descriptors, so it tells us what to wait for.
+        self._multi.setopt(pycurl.M_SOCKETFUNCTION, self._watch)
+        self._multi.setopt(pycurl.M_TIMERFUNCTION, lambda _: None)
+        self._spare: list[pycurl.Curl] = []
+        self._running: dict[pycurl.Curl, Exchange] = {}
+
+    def begin(self, node: Address, request: Request, relay: Address | None) -> Exchange:
+        curl = self._spare.pop() if self._spare else self._new_handle()
+        exchange = self._running[curl] = Exchange(curl, request)
+        headers = [
+            f"{wire.STORE_HEADER}: {node.name}",
+            f"{wire.CATALOG_HEADER}: {request.catalog}",
+            "Expect:",
+        ]
+        curl.setopt(pycurl.URL, node.url + request.path)
+        curl.setopt(pycurl.PROXY, relay.url if relay else "")
+        curl.setopt(pycurl.CUSTOMREQUEST, request.method)
+        curl.setopt(pycurl.HTTPHEADER, headers)
+        curl.setopt(pycurl.INFILESIZE_LARGE, len(request.body))
+        curl.setopt(pycurl.READFUNCTION, exchange.read_body)
+        curl.setopt(pycurl.SEEKFUNCTION, exchange.rewind_body)
+        curl.setopt(pycurl.WRITEFUNCTION, exchange.pieces.append)
+        self._multi.add_handle(curl)
+        return exchange
+
+    def advance(self, seconds: float) -> None:
+        """Wait this long at most for something to do, and do it."""
+        due = self._multi.timeout()
+        for key, _ in self._selector.select(seconds if due < 0 else min(seconds, due / 1000)):
+            self._multi.socket_action(key.fd, 0)
+        self._multi.socket_action(pycurl.SOCKET_TIMEOUT, 0)
+        for exchange in self._running.values():
+            if exchange.pieces:
+                exchange.deliver()
+        _, answered, failed = self._multi.info_read()
+        for curl in answered:
+            exchange = self._running[curl]
+            exchange.ended = True
+            if exchange.status != HTTPStatus.OK:
+                exchange.error = StatusError(
+                    exchange.status, b"".join(exchange.pieces).decode(errors="replace")
+                )
+        for curl, _, reason in failed:
+            self._running[curl].ended = True
+            self._running[curl].error = ConnectionError(reason)
+
+    def drop(self, exchange: Exchange) -> None:
+        """If the exchange has not ended, this closes its connection."""
+        self._multi.remove_handle(exchange.curl)
+        for callback in (pycurl.READFUNCTION, pycurl.SEEKFUNCTION, pycurl.WRITEFUNCTION):
+            exchange.curl.setopt(callback, None)  # Or the spare handle would keep a blob in memory.
+        del self._running[exchange.curl]
+        self._spare.append(exchange.curl)
 
     def close(self) -> None:
-        if self._socket:
-            self._socket.close()
-            self._socket = None
+        self._multi.close()
 
-    def exchange(self, request: Request) -> Steps:
-        """Send the request and receive its reply. After an OSError the link must be closed."""
-        if self._socket:
-            try:
-                return (yield from self._send_and_receive(self._socket, request))
-            except OSError:
-                # The node may have restarted while the connection lay idle. Every request is safe to repeat.
-                if self.answered:
-                    raise
-                self.close()
-        connection = yield from self._connect()
-        if self.via:
-            yield from self._send(connection, memoryview(f"CONNECT {self._name} HTTP/1.1\r\n\r\n".encode()))
-            yield from self._receive_head(connection)
-        return (yield from self._send_and_receive(connection, request))
+    def _new_handle(self) -> pycurl.Curl:
+        curl = pycurl.Curl()
+        options = {
+            pycurl.HTTP_VERSION: pycurl.CURL_HTTP_VERSION_1_1,
+            pycurl.UPLOAD: True,
+            pycurl.NOSIGNAL: True,
+            pycurl.MAXAGE_CONN: wire.IDLE_SECONDS,
+            pycurl.NOPROXY: "",
+            pycurl.BUFFERSIZE: _BUFFER_BYTES,
+            pycurl.UPLOAD_BUFFERSIZE: _BUFFER_BYTES,
+            pycurl.CAINFO_BLOB: self._keys.trusted,
+            pycurl.SSLCERT_BLOB: self._keys.certificate,
+            pycurl.SSLKEY_BLOB: self._keys.key,
+            pycurl.PROXY_CAINFO_BLOB: self._keys.trusted,
+            pycurl.PROXY_SSLCERT_BLOB: self._keys.certificate,
+            pycurl.PROXY_SSLKEY_BLOB: self._keys.key,
+            # No CA of the system's is trusted. All nodes share one identity, so a host's name proves nothing.
+            pycurl.CAPATH: None,
+            pycurl.PROXY_CAPATH: None,
+            pycurl.SSL_VERIFYHOST: 0,
+            pycurl.PROXY_SSL_VERIFYHOST: 0,
+        }
+        for option, value in options.items():
+            curl.setopt(option, value)
+        return curl
 
-    def _connect(self) -> Generator[int, None, socket.socket]:
-        host = self._url.hostname or ""
-        plain = self._socket = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
-        plain.setblocking(False)
-        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        try:
-            plain.connect((host, self._url.port))
-        except BlockingIOError:
-            yield EVENT_WRITE
-        if code := plain.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
-            raise OSError(code, os.strerror(code))
-        secure = self._socket = self._tls.wrap_socket(
-            plain, server_hostname=host, do_handshake_on_connect=False
-        )
-        while True:
-            try:
-                secure.do_handshake()
-                return secure
-            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as blocked:
-                yield _needs(blocked)
-
-    def _send_and_receive(self, connection: socket.socket, request: Request) -> Steps:
-        self.answered = False
-        method, path, body, on_part, catalog = request
-        head = (
-            f"{method} {path} HTTP/1.1\r\nHost: {self._url.netloc}\r\nContent-Length: {len(body)}\r\n"
-            f"{wire.STORE_HEADER}: {self._name}\r\n{wire.CATALOG_HEADER}: {catalog}\r\n\r\n"
-        )
-        with wire.full_packets(connection):
-            yield from self._send(connection, memoryview(head.encode() + body[:_RECORD_BYTES]))
-            yield from self._send(connection, body[_RECORD_BYTES:])
-        yield from self._receive_head(connection)
-        line = memoryview(bytearray(_CHUNK_LINE_BYTES))
-        size = -1
-        while size:
-            yield from self._fill(connection, line)
-            size = _number(bytes(line), 16)
-            chunk = np.empty(size + len(b"\r\n"), np.uint8).data
-            yield from self._fill(connection, chunk)
-            for part in wire.parts(chunk[:size]):
-                on_part(part)
-
-    def _send(self, connection: socket.socket, data: memoryview) -> Steps:
-        while data:
-            try:
-                sent = connection.send(data[:_SEND_BYTES])
-            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as blocked:
-                yield _needs(blocked)
-            else:
-                data = data[sent:]
-                self.moved += sent
-
-    def _receive_head(self, connection: socket.socket) -> Steps:
-        """Read the status line and headers. The node puts them at the start of a TLS record, so one read
-        is enough.
-        """
-        while True:
-            try:
-                record = connection.recv(_RECORD_BYTES)
-                break
-            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as blocked:
-                yield _needs(blocked)
-        if not record:
-            raise ConnectionResetError("the node closed the connection")
-        self.answered = True
-        head, _, rest = record.partition(b"\r\n\r\n")
-        status = _number(head.removeprefix(b"HTTP/1.1 ")[:3], 10)
-        if status != 200:
-            raise StatusError(status, rest.decode(errors="replace"))
-        self._ahead = memoryview(rest)
-
-    def _fill(self, connection: socket.socket, view: memoryview) -> Steps:
-        size, filled = len(view), min(len(view), len(self._ahead))
-        view[:filled], self._ahead = self._ahead[:filled], self._ahead[filled:]
-        while filled < size:
-            try:
-                got = connection.recv_into(view[filled:], min(size - filled, _RECORD_BYTES))
-            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as blocked:
-                yield _needs(blocked)
-                continue
-            if not got:
-                raise ConnectionResetError("the node closed the connection")
-            filled += got
-            self.moved += got
-
-
-def _needs(blocked: ssl.SSLError) -> int:
-    return EVENT_READ if isinstance(blocked, ssl.SSLWantReadError) else EVENT_WRITE
-
-
-def _number(text: bytes, base: int) -> int:
-    try:
-        return int(text, base)
-    except ValueError:
-        raise ConnectionError(f"this is no storage node: it said {text!r}") from None
+    def _watch(self, wanted: int, descriptor: int, *_: object) -> None:
+        if descriptor in self._selector.get_map():
+            self._selector.unregister(descriptor)
+        if wanted in _EVENTS:
+            self._selector.register(descriptor, _EVENTS[wanted])

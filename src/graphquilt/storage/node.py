@@ -1,11 +1,20 @@
-"""Serves the disk of a storage node or a worker over mutual TLS. It keeps no state about other nodes."""
+"""Serves the disk of a storage node or a worker over mutual TLS. It keeps no state about other nodes.
+
+A few processes share the listening socket, with a thread for each connection. Reading a small section takes
+four system calls, and the threads of one process would spend longer on passing the GIL at each of them.
+"""
 
 import errno
 import hashlib
 import logging
+import mmap
 import os
+import selectors
+import shutil
+import signal
 import socket
 import ssl
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -13,10 +22,12 @@ from contextlib import suppress
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
-from typing import Annotated, Any, ClassVar
+from typing import Annotated, Any, ClassVar, NoReturn
+from urllib.parse import urlsplit
 
 import numpy as np
 from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from pydantic import Field, TypeAdapter, ValidationError
 
 from graphquilt.crashpoints import crash_point
@@ -25,15 +36,13 @@ from graphquilt.storage import wire
 from graphquilt.storage.blobs import BlobRef, is_scratch
 from graphquilt.storage.disk import NOTHING, Copy, Disk, Fill
 from graphquilt.storage.ownership import Stamp, WrongOwnerError
-from graphquilt.storage.prefork import accept_forever, fork_together
-from graphquilt.storage.relay import Relay, splice
-from graphquilt.storage.store_metrics import StoreMetrics
 
 log = logging.getLogger(__name__)
 
 _MAX_PROCESSES = 8
 _HANDSHAKE_SECONDS = 30
-_IDLE_SECONDS = 600
+_RELAY_CONNECT_SECONDS = 5
+_TLS_RECORD_BYTES = 16 << 10
 _STALLED_SECONDS = 120
 _CHUNK_BYTES = 512 << 10
 _CHUNK_SECONDS = 0.25
@@ -41,6 +50,14 @@ _CHUNK_SECONDS = 0.25
 _MAX_PART_OF_ROWS = 2 * wire.MAX_WIDTH
 _DISK_FULL = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _CHANGING_ROUTES = ("put", "delete", "sweep", "adopt", "fill", "refill")
+_COUNTERS = {
+    "requests": "Requests received.",
+    "refusals": "Requests answered with an error.",
+    "stored_bytes": "Bytes stored for clients.",
+    "sent_bytes": "Bytes read for clients.",
+    "rotten_copies": "Times that an audit found a corrupt copy.",
+}
+_SLOTS = {name: slot for slot, name in enumerate(_COUNTERS)}
 
 _Number = Annotated[int, Field(ge=0, le=wire.MAX_BLOB_BYTES)]
 _NAMES = TypeAdapter(list[str])
@@ -58,41 +75,92 @@ class _RefusalError(Exception):
         self.status = status
 
 
+class _Metrics:
+    """A Prometheus collector. Create it before forking, since each process counts in its own shared row."""
+
+    def __init__(self, data_dir: Path, processes: int) -> None:
+        self.process = 0
+        """Which row this process counts in."""
+        self._data_dir = data_dir
+        self._counts = memoryview(mmap.mmap(-1, 8 * processes * len(_COUNTERS))).cast("Q")
+        self._lock = threading.Lock()
+
+    def add(self, name: str, amount: int = 1) -> None:
+        with self._lock:
+            self._counts[self.process * len(_COUNTERS) + _SLOTS[name]] += amount
+
+    def collect(self) -> Iterator[Metric]:
+        for name, slot in _SLOTS.items():
+            total = sum(self._counts[slot :: len(_COUNTERS)])
+            yield CounterMetricFamily(f"graphquilt_store_{name}", _COUNTERS[name], total)
+        if self._data_dir.exists():
+            free = shutil.disk_usage(self._data_dir).free
+            yield GaugeMetricFamily("graphquilt_store_free_bytes", "Room left on the disk.", free)
+
+
 def serve(
     name: str,
     data_dir: Path | str,
     listener: socket.socket,
     tls: ssl.SSLContext,
     cores: int | None = None,
-    relay: Relay | None = None,
     fill: Fill | None = None,
-) -> None:
-    """Serve until killed, as there is nothing to flush.
+) -> NoReturn:
+    """Serve until killed, as there is nothing to flush. A store that caches a home's blobs has a `fill`.
 
     This forks a process for each of the `cores` that it may use, so call it in a fresh process.
     """
     wire.allow_many_sockets()
     tls.verify_mode = ssl.CERT_REQUIRED
     tls.num_tickets = 0  # Clients keep their connections and never resume a session.
-    with listener:
-        disk, stamp = Disk(Path(data_dir), cache_tables=True), Stamp(Path(data_dir), name)
-        with suppress(OSError):  # A disk too full for a stamp can still be read.
-            stamp.claim()
-        disk.drop_drafts(older_than=0)
-        processes = min(cores or _MAX_PROCESSES, _MAX_PROCESSES, len(os.sched_getaffinity(0)))
-        metrics = StoreMetrics(Path(data_dir), processes)
-        REGISTRY.register(metrics)  # So that the node's supervisor serves them too.
-        metrics.process = fork_together(processes)
+    disk = Disk(Path(data_dir), cache_tables=True)
+    stamp = Stamp(disk.root, name)
+    with suppress(OSError):  # A disk too full for a stamp can still be read.
+        stamp.claim()
+    disk.drop_drafts(older_than=0)
+    processes = min(cores or _MAX_PROCESSES, _MAX_PROCESSES, len(os.sched_getaffinity(0)))
+    metrics = _Metrics(disk.root, processes)
+    REGISTRY.register(metrics)  # So that the node's supervisor serves them too.
+    metrics.process = _fork_together(processes)
 
-        def handle(plain: socket.socket) -> None:
-            # The handshake runs in the connection's own thread, so a stranger who stalls holds up nobody.
-            with suppress(OSError), plain:
-                plain.settimeout(_HANDSHAKE_SECONDS)
-                plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                with tls.wrap_socket(plain, server_side=True) as connection:
-                    _Handler(connection, disk, stamp, metrics, relay, fill)
+    def handle(plain: socket.socket) -> None:
+        # The handshake runs in the connection's own thread, so a stranger who stalls holds up nobody.
+        with suppress(OSError), plain:
+            plain.settimeout(_HANDSHAKE_SECONDS)
+            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            with tls.wrap_socket(plain, server_side=True) as connection:
+                _Handler(connection, disk, stamp, metrics, fill)
 
-        accept_forever(listener, handle)
+    while True:
+        try:
+            # Linux wakes those that block here in turn, which spreads the connections evenly.
+            connection, _ = listener.accept()
+            threading.Thread(target=handle, args=[connection], daemon=True).start()
+        except (OSError, RuntimeError):
+            time.sleep(0.1)  # Out of descriptors or threads, until some connection ends.
+
+
+def _fork_together(processes: int) -> int:
+    """Fork into this many processes, and return each one's number. When any of them ends, they all do."""
+    parent_alive, held_by_parent = os.pipe()
+    children_alive = []
+    for number in range(1, processes):
+        child_alive, held_by_child = os.pipe()
+        if os.fork() == 0:
+            os.close(held_by_parent)
+            threading.Thread(target=_die_with, args=[parent_alive], daemon=True).start()
+            return number
+        os.close(held_by_child)
+        children_alive.append(child_alive)
+    for pipe in children_alive:
+        threading.Thread(target=_die_with, args=[pipe], daemon=True).start()
+    return 0
+
+
+def _die_with(pipe: int) -> None:
+    """Nothing is ever written to the pipe: the read returns when the process at its other end is gone."""
+    os.read(pipe, 1)
+    os.kill(os.getpid(), signal.SIGKILL)
 
 
 class _Handler(BaseHTTPRequestHandler):
@@ -100,23 +168,19 @@ class _Handler(BaseHTTPRequestHandler):
     connection: ssl.SSLSocket
 
     def __init__(
-        self,
-        connection: ssl.SSLSocket,
-        disk: Disk,
-        stamp: Stamp,
-        metrics: StoreMetrics,
-        relay: Relay | None,
-        fill: Fill | None,
+        self, connection: ssl.SSLSocket, disk: Disk, stamp: Stamp, metrics: _Metrics, fill: Fill | None
     ) -> None:
+        self._disk = disk
+        self._stamp = stamp
+        self._metrics = metrics
         self._fill = fill
-        self._disk, self._stamp, self._metrics, self._relay = disk, stamp, metrics, relay
         self._role = wire.common_name(connection)
         self._unread = 0
         self._replying = False
         super().__init__(connection, connection.getpeername(), server=None)  # type: ignore[arg-type]
 
     def handle_one_request(self) -> None:
-        self.connection.settimeout(_IDLE_SECONDS)
+        self.connection.settimeout(wire.IDLE_SECONDS)
         super().handle_one_request()
 
     def log_message(self, format: str, *args: Any) -> None:
@@ -133,14 +197,17 @@ class _Handler(BaseHTTPRequestHandler):
         self._answer(route if route in self._ROUTES else "unknown", lambda: self._batch(route))
 
     def do_CONNECT(self) -> None:
-        """Relay the connection. Readers may not ask for this, since it goes on with a node's certificate."""
+        """Be a relay, for a task whose own link to another node is dead. Its TLS passes through unread."""
         self.close_connection = True
-        if self._role != wire.WRITER or self._relay is None:
-            self._refuse(HTTPStatus.NOT_IMPLEMENTED, "this node does not relay for you")
+        if self._role != wire.WRITER:
+            self._refuse(HTTPStatus.FORBIDDEN, f"relaying needs the certificate of a {wire.WRITER}")
             return
-        with self._relay.connect(self.path) as onward:
-            self.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n")
-            splice(self.connection, onward)
+        target = urlsplit(f"//{self.path}")
+        with socket.create_connection((target.hostname, target.port or 0), _RELAY_CONNECT_SECONDS) as onward:
+            onward.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self.send_response_only(HTTPStatus.OK)
+            self.end_headers()
+            _splice(self.connection, onward)
 
     def _answer(self, route: str, act: Callable[[], None]) -> None:
         self.connection.settimeout(_STALLED_SECONDS)
@@ -171,16 +238,13 @@ class _Handler(BaseHTTPRequestHandler):
             raise _RefusalError(HTTPStatus.NOT_FOUND, "no such route")
 
     def _check_identities(self, route: str) -> None:
-        """Check that the client means this store, and acts for the catalog that owns it.
-
-        A client of version 0.1 names neither, so it may read and put but not delete.
-        """
-        meant, catalog = self.headers.get(wire.STORE_HEADER), self.headers.get(wire.CATALOG_HEADER, "")
-        if meant not in (None, self._stamp.store):
+        """Check that the client means this store, and acts for the catalog that owns it."""
+        catalog = self.headers.get(wire.CATALOG_HEADER, "")
+        if self.headers.get(wire.STORE_HEADER) not in (None, self._stamp.store):
             raise _RefusalError(HTTPStatus.MISDIRECTED_REQUEST, f"this address leads to {self._stamp.store}")
         if route not in _CHANGING_ROUTES:
             return
-        if not catalog.isalnum() and (catalog or route != "put"):
+        if not catalog.isalnum():
             raise _RefusalError(HTTPStatus.CONFLICT, f"{route} needs the identity of a catalog")
         try:
             self._stamp.claim(catalog, take_over=route == "adopt")
@@ -324,48 +388,58 @@ class _Handler(BaseHTTPRequestHandler):
             yield buffer[:got]
 
     def _send_whole(self, status: HTTPStatus, content_type: str, body: bytes) -> None:
-        head = f"HTTP/1.1 {status.value} {status.phrase}\r\nContent-Type: {content_type}\r\n"
-        self.close_connection = True
-        self.wfile.write(f"{head}Connection: close\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body)
+        self.send_response_only(status)
+        self.send_header("Connection", "close")
+        self.send_header("Content-Type", content_type)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
 
     def _send_parts(self, parts: _Parts) -> None:
         # The headers go out with the first chunk. A small reply then takes a single write, and a request that
         # turns out to be bad can still be refused.
-        framing = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
-        for pieces, size, last in _chunks(parts):
+        head = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
+        for pieces, size, is_last in _chunks(parts):
             self._replying = True
-            pieces = [framing, wire.CHUNK_LINE % size, *pieces, b"\r\n"] if size else [framing]
-            if last:
-                pieces.append(wire.CHUNK_LINE % 0 + b"\r\n")
-            self._write(pieces)
+            chunk = [b"%x\r\n" % size, *pieces, b"\r\n"] if size else []
+            # Without the cork, each TLS record would travel in a packet of its own.
+            self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+            self.connection.sendall(b"".join([head, *chunk, b"0\r\n\r\n" if is_last else b""]))
+            self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
             self._metrics.add("sent_bytes", size)
-            framing = b""
-
-    def _write(self, pieces: list[bytes | memoryview]) -> None:
-        """Small pieces are joined, to fill TLS records. Large ones are not worth copying."""
-        small: list[bytes | memoryview] = []
-        with wire.full_packets(self.connection):
-            for piece in pieces:
-                if len(piece) < _CHUNK_BYTES // 4:
-                    small.append(piece)
-                else:
-                    self.connection.sendall(b"".join(small))
-                    self.connection.sendall(piece)
-                    small.clear()
-            self.connection.sendall(b"".join(small))
+            head = b""
 
 
 def _chunks(parts: _Parts) -> Iterator[tuple[list[bytes | memoryview], int, bool]]:
     """Each chunk's pieces, its size, and whether it is the last, which may be empty."""
     pieces: list[bytes | memoryview] = []
-    size, due = 0, time.monotonic() + _CHUNK_SECONDS
+    size = 0
+    due = time.monotonic() + _CHUNK_SECONDS
     for part in parts:
         pieces += wire.LENGTH.pack(len(part)), part
         size += wire.LENGTH.size + len(part)
         if size >= _CHUNK_BYTES or time.monotonic() > due:
             yield pieces, size, False
-            pieces, size, due = [], 0, time.monotonic() + _CHUNK_SECONDS
+            pieces = []
+            size = 0
+            due = time.monotonic() + _CHUNK_SECONDS
     yield pieces, size, True
+
+
+def _splice(client: socket.socket, node: socket.socket) -> None:
+    """Copy what either side sends to the other, until one of them closes or both are idle."""
+    with selectors.PollSelector() as selector:
+        selector.register(client, selectors.EVENT_READ, (client, node))
+        selector.register(node, selectors.EVENT_READ, (node, client))
+        while ready := selector.select(wire.IDLE_SECONDS):
+            for key, _ in ready:
+                source, target = key.data
+                source.setblocking(False)  # What has arrived may be only a part of a TLS record.
+                target.settimeout(_STALLED_SECONDS)
+                with suppress(ssl.SSLWantReadError):
+                    if not (data := source.recv(_TLS_RECORD_BYTES)):
+                        return
+                    target.sendall(data)
 
 
 def _checked(pieces: _Parts, digest: str) -> _Parts:

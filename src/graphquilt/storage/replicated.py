@@ -4,7 +4,7 @@ import functools
 import hashlib
 import itertools
 import logging
-import ssl
+import random
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
@@ -18,13 +18,12 @@ from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage import formats, wire
 from graphquilt.storage.blobs import BlobRef, Blobs, Copies, Sealed, is_scratch
 from graphquilt.storage.connections import Call, RequestGroup, StoreConnections, Timing
-from graphquilt.storage.disk import Disk, check_space
+from graphquilt.storage.disk import Disk, OwnDisk, check_space
 from graphquilt.storage.fetch import Fetch
 from graphquilt.storage.gather import Gather
 from graphquilt.storage.links import Request
-from graphquilt.storage.own_disk import OwnDisk
 from graphquilt.storage.ownership import check_same_catalog
-from graphquilt.storage.placement import COPIES, LIKELY_HOLDERS, Ring
+from graphquilt.storage.placement import COPIES, Ring
 from graphquilt.storage.survey import Findings, survey
 
 log = logging.getLogger(__name__)
@@ -40,7 +39,7 @@ class ReplicatedBlobs(Blobs):
     def __init__(
         self,
         stores: Mapping[str, str],
-        tls: ssl.SSLContext,
+        keys: wire.Keys,
         catalog_identity: Callable[[], str],
         timing: Timing | None = None,
         *,
@@ -50,7 +49,7 @@ class ReplicatedBlobs(Blobs):
         """`catalog_identity` is called only for writes. `here` is this machine's disk, if it is a worker."""
         workers = workers or {}
         self._catalog_identity = functools.cache(catalog_identity)
-        self._stores = StoreConnections({}, tls, timing or Timing())
+        self._stores = StoreConnections({}, keys, timing or Timing())
         self._here = here
         self.use({**workers, **stores}, Ring(stores, workers))
 
@@ -115,15 +114,19 @@ class ReplicatedBlobs(Blobs):
 
     def fill(self, refs: Sequence[BlobRef], *, deep: bool) -> None:
         """Have the first store that will fetch each of these cached blobs from the home, unless it has it."""
-        candidates = {ref: itertools.islice(self._writable(ref), LIKELY_HOLDERS) for ref in refs}
         route = "/refill" if deep else "/fill"
+        failed: set[str] = set()
         while refs:
+            suspects = self._stores.suspects()
             shares = defaultdict(list)
             for ref in refs:
-                for node in itertools.islice(candidates[ref], 1):
-                    shares[node].append(ref)
-            unheard = self._stores.broadcast((node, self._change(route, shares[node])) for node in shares)
+                if holders := [node for node in self._ring.likely_holders(ref) if node not in failed]:
+                    shares[min(holders, key=suspects.__contains__)].append(ref)
+            # If every task asked in the same order, only the first few stores would be fetching.
+            nodes = random.sample(list(shares), len(shares))
+            unheard = self._stores.broadcast((node, self._change(route, shares[node])) for node in nodes)
             refs = [ref for node in unheard for ref in shares[node]]
+            failed |= unheard
 
     def delete(self, refs: Sequence[BlobRef]) -> set[BlobRef]:
         def request(some: Sequence[BlobRef]) -> Request:

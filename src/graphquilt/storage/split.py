@@ -23,12 +23,14 @@ Part = TypeVar("Part")
 
 def fill_from(home: SingleCopyBlobs, disk: Disk) -> Fill:
     def fill(refs: Sequence[BlobRef], *, deep: bool) -> None:
-        for ref in refs:
+        def lacks(ref: BlobRef) -> bool:
+            return disk.inspect(ref.space, ref.digest, ref.size, deep=deep) is not Copy.SOUND
+
+        for ref in filter(lacks, refs):
+            original = ref._replace(space=ref.space.removesuffix(CACHED))
             # Thousands of tasks may miss the same blob at once, and only the first is to fetch it.
             with disk.locked(ref.digest):
-                if disk.inspect(ref.space, ref.digest, ref.size, deep=deep) is Copy.SOUND:
-                    continue
-                if data := home.read_whole(ref._replace(space=ref.space.removesuffix(CACHED))):
+                if lacks(ref) and (data := home.read_whole(original)):
                     disk.write(ref.space, ref.digest, [data])
 
     return fill

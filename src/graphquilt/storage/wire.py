@@ -1,17 +1,16 @@
 """What a storage node and its clients say to each other. docs/formats.md describes it in full.
 
-A request lists items as JSON. The reply is chunked HTTP with one *part* for each item, in order, and each
-chunk holds whole parts. So a node streams any amount in little memory, and a client uses each chunk where
-it landed.
+A request lists items as JSON. The reply streams one *part* for each item, in order, so that neither side
+needs memory for all of it.
 """
 
 import resource
 import socket
 import ssl
 import struct
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
-from typing import Any
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import Any, NamedTuple
 
 from pydantic_core import to_json
 
@@ -30,8 +29,16 @@ MAX_BLOB_BYTES = 1 << 40
 MAX_WIDTH = 16 << 20
 
 LENGTH = struct.Struct("<Q")
-CHUNK_LINE = b"%016x\r\n"
-"""A chunk's size has a fixed width, so a client can read just that and then read the chunk into place."""
+IDLE_SECONDS = 600
+"""How long both sides keep a connection that is not in use."""
+
+
+class Keys(NamedTuple):
+    """A client's side of mutual TLS, each part as PEM."""
+
+    trusted: bytes
+    certificate: bytes
+    key: bytes
 
 
 def request_body(items: Sequence[object], tail: Sequence[memoryview] = ()) -> memoryview:
@@ -43,22 +50,6 @@ def request_body(items: Sequence[object], tail: Sequence[memoryview] = ()) -> me
 def split_request(body: bytes) -> tuple[bytes, memoryview]:
     end = LENGTH.size + int.from_bytes(body[: LENGTH.size], "little")
     return body[LENGTH.size : end], memoryview(body)[end:]
-
-
-def parts(chunk: memoryview) -> Iterator[memoryview]:
-    at = 0
-    while at + LENGTH.size <= len(chunk):
-        start = at + LENGTH.size
-        at = start + LENGTH.unpack_from(chunk, at)[0]
-        yield chunk[start:at]
-
-
-@contextmanager
-def full_packets(connection: socket.socket) -> Iterator[None]:
-    """Send only full packets until the block ends. Otherwise each TLS record of 16 KiB travels by itself."""
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-    yield
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
 
 
 def common_name(connection: ssl.SSLSocket) -> str | None:

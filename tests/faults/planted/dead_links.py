@@ -4,45 +4,37 @@ DEAD_LINKS names a folder, in which a file named `FROM TO` stands for a dead lin
 gets no answer at all, as when packets are dropped, even if its connection was made earlier.
 """
 
+import functools
+import itertools
 import os
 import socket
-import time
 from pathlib import Path
-from selectors import EVENT_READ
 
 import stepped_clock
 
 
-def is_dead(node):
-    folder, here = Path(os.environ["DEAD_LINKS"]), stepped_clock.node_name()
-    return (folder / f"{here} {node}").exists() or (folder / f"{node} {here}").exists()
+def is_dead(one, other):
+    folder = Path(os.environ["DEAD_LINKS"])
+    return (folder / f"{one} {other}").exists() or (folder / f"{other} {one}").exists()
+
+
+@functools.cache
+def dead_end():
+    """A port that never answers."""
+    return socket.create_server(("127.0.0.1", 0))
 
 
 def cut_requests(links):
-    exchange = links.Link.exchange
+    begin = links.Links.begin
 
-    def unless_dead(self, request):
-        if is_dead(self.via or self._name):
-            self.close()
-            self.answered = False
-            self._socket, self._silent_end = socket.socketpair()
-            while True:
-                yield EVENT_READ
-        yield from exchange(self, request)
+    def unless_dead(self, node, request, relay):
+        way = [stepped_clock.node_name(), *([relay.name] if relay else []), node.name]
+        if any(is_dead(one, other) for one, other in itertools.pairwise(way)):
+            nowhere = node._replace(url=f"https://127.0.0.1:{dead_end().getsockname()[1]}")
+            return begin(self, nowhere, request, None)
+        return begin(self, node, request, relay)
 
-    links.Link.exchange = unless_dead
+    links.Links.begin = unless_dead
 
 
-def cut_relays(relay):
-    connect = relay.Relay.connect
-
-    def unless_dead(self, node):
-        if is_dead(node):
-            time.sleep(relay._CONNECT_SECONDS)
-            raise TimeoutError
-        return connect(self, node)
-
-    relay.Relay.connect = unless_dead
-
-
-PLANTS = {"storage.links": cut_requests, "storage.relay": cut_relays}
+PLANTS = {"storage.links": cut_requests}

@@ -15,16 +15,13 @@ def main(role: str, home_path: str, name: str, pipe: str) -> None:
     threading.Thread(target=metrics.answer_scrapes, args=(Connection(int(pipe)),), daemon=True).start()
     if role == "store":
         from graphquilt.storage.node import serve
-        from graphquilt.storage.relay import Relay
         from graphquilt.storage.wire import listen
 
         node = home.require_cluster().node(name)
         tls = home.credentials.server_context(admit_readers=True)
         cores = None if "store" in node.roles else node.slots
-        urls = {other.name: other.url(Port.STORE) for other in home.require_cluster().nodes}
-        relay = Relay(urls, home.credentials.client_context())
         listener = listen(node.listen, node.port_of(Port.STORE))
-        serve(name, home.data_dir(name) / "store", listener, tls, cores, relay)
+        serve(name, home.data_dir(name) / "store", listener, tls, cores)
     elif role == "coordinator":
         from graphquilt.cluster import coordinator
 
