@@ -136,6 +136,7 @@ def test_a_resumed_run_has_new_keys_and_finds_its_scratch_and_rosters(fleet):
     with closing(Fleet(fleet.home, fleet.folder)) as resumed:
         resumed.join("a", "b", "c")
         assert resumed.driver.homes_of(SCRATCH) == ["a", "b"]
+        assert resumed.driver.homes_of("run-1-later") == ["a", "b", "c"]
         assert reads_back(resumed.task_on("c"), refs)
         fleet.driver.note_stores({"a": resumed.stores["a"].url})
         assert fleet.driver.unreachable(60) == ["a"]
@@ -203,13 +204,20 @@ def test_sweeping_and_closing_leave_only_what_is_kept(fleet):
     fleet.close()
     assert not list(fleet.folder.iterdir())
     assert [path.name for path in fleet.home.path.glob("blobs/*/*")] == [kept.digest]
-    with closing(fleet.home.catalog()) as catalog:
-        assert not catalog.scan("rosters/")
+
+
+def test_a_new_step_costs_no_request_while_the_workers_stay_the_same(bucket_fleet, bucket_proxy):
+    bucket_fleet.join("a", "b")
+    bucket_fleet.driver.homes_of(SCRATCH)
+    directions = bucket_fleet.driver.directions()
+    bucket_proxy.requests.clear()
+    assert bucket_fleet.driver.homes_of("run-1-later") == ["a", "b"]
+    assert bucket_fleet.driver.directions() == directions
+    assert not bucket_proxy.requests
 
 
 def test_directions_are_short_for_600_workers(fleet):
     fleet.driver.note_stores({f"worker-{n}": f"https://10.0.{n // 200}.{n % 200}:7401" for n in range(600)})
-    fleet.driver.homes_of(STEP)
     assert len(fleet.driver.directions()) < 200
 
 

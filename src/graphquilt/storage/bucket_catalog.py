@@ -29,6 +29,7 @@ COMMITS_PER_CHECKPOINT: Final = 128
 _CHECKPOINT: Final = ".checkpoint"
 _PROBE: Final = "conditional-write-probe"
 _CATCH_UP_TRIES: Final = 5
+_RECENT_SECONDS: Final = 0.5
 _CLOCK_SLACK_SECONDS: Final = 10
 """An object store's timestamps are coarse, come from many servers, and may give the start of a slow write."""
 
@@ -169,12 +170,16 @@ class BucketCatalog:
         """Append what `decide` makes of the present state, and ask it again if another writer was first."""
         asked = time.monotonic()
         with self._lock:
-            self._refresh(asked)
-            while commit := decide():
-                if revision := self._append(commit):
-                    break
-            else:
-                return None
+            # If the state is stale, appending fails. So only a refusal needs a listing as new as the call.
+            self._refresh(asked - _RECENT_SECONDS)
+            revision = None
+            while revision is None:
+                if commit := decide():
+                    revision = self._append(commit)
+                elif self._listed_at > asked:
+                    return None
+                else:
+                    self._refresh(asked)
             if revision < self._checkpoint + COMMITS_PER_CHECKPOINT or not threading.main_thread().is_alive():
                 return revision
             self._checkpoint = self._state.revision

@@ -1,15 +1,16 @@
 """Blobs whose scratch lies on workers that come and go.
 
-The driver keeps the *directory*: each store's address, and each space's roster. It puts every new version in
-the home as a blob, and the *directions* that it gives a task are that blob's ref. A worker fetches it once.
+The driver keeps the *directory*: each store's address, and the rosters. It puts every new version in the home
+as a blob, and the *directions* that it gives a task are that blob's ref. A worker fetches each version once.
+While the workers stay the same, so does the directory, and a new step costs no request at all.
 """
 
 import secrets
 import threading
 import zlib
-from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
-from functools import cached_property
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import closing, suppress
 from typing import Final
 
 from pydantic import TypeAdapter
@@ -17,21 +18,36 @@ from pydantic import TypeAdapter
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs, step_space
-from graphquilt.storage.catalog import ABSENT, Catalog
+from graphquilt.storage.catalog import Catalog
 from graphquilt.storage.disk import OwnDisk
 from graphquilt.storage.folder import FolderBlobs, SingleCopyBlobs
-from graphquilt.storage.placement import Rosters
+from graphquilt.storage.placement import ChangingRing, Roster
 from graphquilt.storage.replicated import ReplicatedBlobs
 from graphquilt.storage.split import SplitBlobs, fill_from
 
-_ROSTERS: Final = "rosters/"
+_ROSTERS_KEY: Final = "rosters"
 _REF: Final = TypeAdapter(BlobRef)
 
 
+class _Rosters(Frozen):
+    latest: Roster = ()
+    earlier: tuple[tuple[Roster, frozenset[str]], ...] = ()
+    """Each earlier roster, with its spaces. Every other space has the latest."""
+
+    def of(self, space: str) -> Roster:
+        return next((roster for roster, spaces in self.earlier if space in spaces), self.latest)
+
+    def followed_by(self, roster: Roster, *, in_use: Iterable[str]) -> "_Rosters":
+        """The spaces that are in use keep the rosters that they have. The others are forgotten."""
+        kept = defaultdict(set)
+        for space in in_use:
+            kept[self.of(space)].add(space)
+        return _Rosters(latest=roster, earlier=tuple((old, frozenset(kept[old])) for old in kept if old))
+
+
 class _Directory(Frozen):
-    urls: Mapping[str, str]
-    rosters: Mapping[str, str]
-    """The names in each space's roster, with spaces between them."""
+    urls: Mapping[str, str] = {}
+    rosters: _Rosters = _Rosters()
 
 
 class GuestBlobs(SplitBlobs):
@@ -49,8 +65,10 @@ class GuestBlobs(SplitBlobs):
         self._open_catalog = catalog
         self._lock = threading.Lock()
         """Never held during a request, so `note_stores` never waits."""
-        self._loading = threading.Lock()
-        self._directory = _Directory(urls={}, rosters={})
+        self._opening = threading.Lock()
+        self._opened: set[str] = set()
+        """The spaces whose rosters this driver has given out."""
+        self._directory = _Directory()
         self._directions = ""
         self._own_space = f"directions-{secrets.token_hex(4)}"
         self._has_published = False
@@ -66,13 +84,14 @@ class GuestBlobs(SplitBlobs):
 
     def homes_of(self, space: str) -> Sequence[str]:
         space = step_space(space)
-        while space not in self._directory.rosters:
-            if not (names := " ".join(sorted(self._directory.urls))):
+        with self._opening:
+            present = tuple(sorted(self._directory.urls))
+            if space not in self._opened and not present:
                 raise UnavailableError("waiting for a worker that can keep scratch")
-            key = _ROSTERS + space
-            self._catalog.commit(expect={key: ABSENT}, put={key: names.encode()})
-            self._load_rosters()
-        return self._directory.rosters[space].split()
+            if space not in self._opened and present != self._directory.rosters.latest:
+                self._begin_roster(present)
+            self._opened.add(space)
+            return list(self._directory.rosters.of(space))
 
     def directions(self) -> str:
         with self._lock:
@@ -80,7 +99,7 @@ class GuestBlobs(SplitBlobs):
             directions = self._directions
         if not directions:
             self._has_published = True
-            ref = self.put_sections(self._own_space, [zlib.compress(directory.model_dump_json().encode())])
+            ref = self.put_sections(self._own_space, [_compressed(directory)])
             directions = _REF.dump_json(ref).decode()
             with self._lock:
                 if self._directory is directory:
@@ -97,40 +116,30 @@ class GuestBlobs(SplitBlobs):
         self._use(_Directory.model_validate_json(zlib.decompress(section)))
         self._directions = directions
 
-    def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: str | None = None) -> None:
-        """Only spaces whose run has ended are swept, so their rosters are of no more use."""
-        super().sweep(space, keep, decided_by=decided_by)
-        if (key := _ROSTERS + step_space(space)) in self._catalog.scan(_ROSTERS):
-            self._catalog.commit(expect={}, delete=[key])
-            self._load_rosters()
-
-    def spaces(self) -> set[str]:
-        """A space may have nothing left but its roster."""
-        return super().spaces() | {key.removeprefix(_ROSTERS) for key in self._catalog.scan(_ROSTERS)}
-
     def close(self) -> None:
         if self._has_published:
             with suppress(UnavailableError):
                 self._home.sweep(self._own_space)
-        if "_catalog" in vars(self):
-            self._catalog.close()
         super().close()
 
-    @cached_property
-    def _catalog(self) -> Catalog:
-        return self._open_catalog()
-
-    def _load_rosters(self) -> None:
-        """This also finds the rosters of an earlier driver, whose blobs our tasks may read."""
-        with self._loading:
-            entries = self._catalog.scan(_ROSTERS)
-            rosters = {key.removeprefix(_ROSTERS): entry.value.decode() for key, entry in entries.items()}
-            with self._lock:
-                self._use(_Directory(urls=self._directory.urls, rosters=rosters))
+    def _begin_roster(self, roster: Roster) -> None:
+        """A driver that resumes a run finds the rosters in the catalog, and the spaces on the stores."""
+        in_use = self._opened | {step_space(space) for space in self._stores.spaces()}
+        with closing(self._open_catalog()) as catalog:
+            rosters = self._directory.rosters
+            if not self._opened and (entry := catalog.get(_ROSTERS_KEY)):
+                rosters = _Rosters.model_validate_json(zlib.decompress(entry.value))
+            rosters = rosters.followed_by(roster, in_use=in_use)
+            catalog.commit(expect={}, put={_ROSTERS_KEY: _compressed(rosters)})
+        with self._lock:
+            self._use(_Directory(urls=self._directory.urls, rosters=rosters))
 
     def _use(self, directory: _Directory) -> None:
         if directory != self._directory:
             self._directory = directory
             self._directions = ""
-            rosters = {space: tuple(names.split()) for space, names in directory.rosters.items()}
-            self._stores.use(directory.urls, Rosters(directory.urls, rosters))
+            self._stores.use(directory.urls, ChangingRing(directory.urls, directory.rosters.of))
+
+
+def _compressed(document: Frozen) -> bytes:
+    return zlib.compress(document.model_dump_json().encode())

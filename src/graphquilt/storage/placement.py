@@ -5,11 +5,15 @@ import hashlib
 import itertools
 import zlib
 from bisect import bisect
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator
+from typing import TypeAlias
 
 import numpy as np
 
 from graphquilt.storage.blobs import BlobRef, is_scratch, step_space
+
+Roster: TypeAlias = tuple[str, ...]
+"""The names of the workers that were there when a space was begun."""
 
 COPIES = 2
 LIKELY_HOLDERS = 4
@@ -84,19 +88,19 @@ class Ring:
         return self.names[first], self.names[second]
 
 
-class Rosters(Ring):
+class ChangingRing(Ring):
     """Placement on workers that come and go.
 
     A blob prefers the workers of its space's *roster*, which never changes, as if they were the whole
     cluster. Those that have left are skipped, and those that joined later come last, for repairs to use.
     """
 
-    def __init__(self, present: Collection[str], rosters: Mapping[str, tuple[str, ...]]) -> None:
+    def __init__(self, present: Collection[str], roster_of: Callable[[str], Roster]) -> None:
         super().__init__(present)
-        self._rosters = rosters
+        self._roster_of = roster_of
 
     def order(self, ref: BlobRef) -> Iterator[str]:
-        roster = self._rosters.get(step_space(ref.space), ())
+        roster = self._roster_of(step_space(ref.space))
         yield from (name for name in _ring_of(roster).order(ref) if name in self._numbers)
         # Hashing alone keeps these in the same order, whoever else comes or goes.
         members = set(roster)
@@ -104,5 +108,5 @@ class Rosters(Ring):
 
 
 @functools.lru_cache(_ROSTERS_REMEMBERED)
-def _ring_of(roster: tuple[str, ...]) -> Ring:
+def _ring_of(roster: Roster) -> Ring:
     return Ring(roster, roster)
