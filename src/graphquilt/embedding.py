@@ -48,6 +48,8 @@ def carried_out(
 
     Retention spares the run inside the block.
     """
+    if scheduler == "":  # An unset shell variable must not bring a fleet's work onto this machine.
+        raise UsageError("the scheduler's address is empty")
     if scheduler and home.cluster:
         raise UsageError(f"{home.location} is a cluster with a scheduler of its own, so it takes no other")
     with ExitStack() as stack:

@@ -15,6 +15,8 @@ def local_path(given: str | os.PathLike[str], expected: str) -> Path:
 
     `expected` tells the user what to give instead.
     """
+    if not os.fspath(given):  # An unset shell variable gives this, and the system would take it for ".".
+        raise UsageError(f"an empty name was given, but {expected}")
     if url := _URL.match(os.fspath(given)):
         raise UsageError(f"{given}: this is taken for a URL ({url[1]}://), but {expected}")
     return Path(given)

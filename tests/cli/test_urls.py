@@ -50,6 +50,23 @@ def test_every_command_refuses_a_url_where_it_needs_a_folder(tmp_path, monkeypat
     assert not any(tmp_path.iterdir())
 
 
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ["runs", "--home="],
+        ["runs", "--home=s3:///"],
+        ["synth", "", "--edges=1000"],
+        ["run", "edges.csv", "--home=h", "--scheduler="],
+    ],
+    ids=" ".join,
+)
+def test_what_an_unset_shell_variable_leaves_is_refused(tmp_path, monkeypatch, arguments):
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(graphquilt.UsageError, match=r"empty|names no bucket"):
+        CliRunner().invoke(app, arguments, catch_exceptions=False)
+    assert not any(tmp_path.iterdir())
+
+
 def test_open_refuses_a_url():
     with pytest.raises(graphquilt.UsageError, match="a home must be a folder"):
         graphquilt.open(UNKNOWN_URL)

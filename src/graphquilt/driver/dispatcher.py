@@ -376,14 +376,15 @@ class Dispatcher:
             running = []  # The idle slots will soon have better things to do.
         for attempt in queued + running:
             task = attempt.task
-            if not (idle and self._work.is_ready(task)):
+            may_race = self._has_median(task.step) or duplicates[task.step] < self._blind_races(task.step)
+            if not (idle and (may_race or attempt.started is None) and self._work.is_ready(task)):
                 continue
             if (machine := self._place_duplicate(attempt, idle)) is None:
                 continue
             if attempt.started is None:
                 self._cancel(attempt)
                 self._send(task, machine, is_pinned=True, is_urgent=False).moves = attempt.moves + 1
-            elif self._has_median(task.step) or duplicates[task.step] < self._blind_races(task.step):
+            else:
                 duplicates[task.step] += 1
                 self._work.record(HistoryEntry(now, "raced", machine, task))
                 self._send(task, machine, is_pinned=True, is_urgent=False)

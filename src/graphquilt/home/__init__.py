@@ -51,6 +51,8 @@ class Home:
         if isinstance(location, str) and is_object_url(location):
             from graphquilt.storage import bucket
 
+            if not location.split("/")[2]:
+                raise UsageError(f"{location} names no bucket")
             self._bucket = bucket.Bucket(location)
             name = hashlib.sha256(self._bucket.url.encode()).hexdigest()[:16]
             self.path = Path(os.environ.get("TMPDIR") or "/tmp", f"graphquilt-{os.getuid()}-{name}")
