@@ -81,3 +81,13 @@ def test_a_search_reads_only_a_few_cells_and_only_once(run, monkeypatch):
     assert 0 < count < sum(ref.count for ref in run.manifest.cells) / 4
     assert run.similar("product", "p0") == first
     assert len(read) == count
+
+
+def test_after_preloading_a_search_reads_nothing(run, monkeypatch):
+    queries = run.vectors("shopper", range(50))
+    expected = run.nearest(queries, "product")
+    monkeypatch.setattr(index, "_CACHED_NODES", 0)
+    assert run.nearest(queries, "product") == expected, "a full cache is emptied, and changes no answer"
+    run.preload("product")
+    monkeypatch.setattr(FolderBlobs, "read_sections", None)
+    assert run.nearest(queries, "product") == expected

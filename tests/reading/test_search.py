@@ -1,6 +1,7 @@
 import json
 
 import numpy as np
+import pandas as pd
 import pytest
 from typer.testing import CliRunner
 
@@ -91,7 +92,8 @@ def test_recommendations_are_ranked_by_the_query_and_the_bias(run, relation):
 def test_each_source_has_its_own_exclusions_and_still_gets_k_targets(run):
     first, second = ids_of(run.recommend("term", ["1", "2"], among="product", k=500))
     seen = np.array([*first[:400], 10**9])
-    for exclude in ([seen, []], {"1": seen}):
+    grouped = pd.DataFrame({"term": ["0"] + ["1"] * 401, "product": [5, *seen]}).groupby("term")["product"]
+    for exclude in ([seen, []], {"1": seen}, grouped.agg(list), pd.Series([seen, []])):
         found = run.recommend("term", ["1", "2"], among="product", k=5, exclude=exclude)
         assert ids_of(found) == [first[400:405], second[:5]]
 

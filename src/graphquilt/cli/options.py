@@ -15,5 +15,5 @@ ClusterHomeOption = Annotated[
 ]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 PrecisionOption = Annotated[Precision, typer.Option(help="Of the exported vectors.")]
-RunOption = Annotated[str | None, typer.Option("--run", help="By default, the current run.")]
+RunOption = Annotated[str | None, typer.Option("--run", "--run-id", help="By default, the current run.")]
 RelationOption = Annotated[str | None, typer.Option(help="Export biases and degrees for this relation only.")]

@@ -25,7 +25,9 @@ RunArgument = Annotated[str, typer.Argument(metavar="RUN", help="The run's ID.")
 def run(
     graph: Annotated[str, typer.Argument(help="A file, a folder, a URL, or a .toml file of tables.")],
     home: HomeOption,
-    run_id: Annotated[str | None, typer.Option(help="Repeat an ID to resume or rejoin its run.")] = None,
+    run_id: Annotated[
+        str | None, typer.Option("--run-id", "--run", help="Repeat an ID to resume or rejoin its run.")
+    ] = None,
     partitions: Annotated[int | None, typer.Option(help="By default, chosen from the graph's size.")] = None,
     seed: Annotated[int | None, typer.Option(help="Seeds every random choice.")] = None,
     max_alignment_error: Annotated[float | None, typer.Option(help="The gate's threshold.")] = None,

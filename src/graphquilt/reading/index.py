@@ -44,7 +44,7 @@ class TypeIndex:
         if self._kind.nodes <= SMALL_TYPE:
             yield from self._in_memory
         else:
-            yield from self._blocks()
+            yield from map(self._read, self._blocks())
 
     def near(self, query: F32, results: int, *, with_bias: bool) -> Candidates:
         """The nodes of the most promising cells, which very likely include the query's best results."""
@@ -57,14 +57,25 @@ class TypeIndex:
         count = np.searchsorted(np.cumsum(sizes[order]), enough) + 1
         return Candidates.joined(self._cached(np.sort(order[:count]).tolist()))
 
+    def preload(self) -> None:
+        """Keep every cell in memory, however many there are."""
+        if self._kind.nodes <= SMALL_TYPE:
+            list(self.everything())
+            return
+        cache: dict[int, Candidates] = {}
+        for block in self._blocks():
+            cache |= self._read_each(block)
+        self._cache = cache
+        self._cached_nodes = 0
+
     @cached_property
     def _in_memory(self) -> list[Candidates]:
-        return list(self._blocks())
+        return [self._read(block) for block in self._blocks()]
 
-    def _blocks(self) -> Iterator[Candidates]:
+    def _blocks(self) -> list[I64]:
+        """All the cells, in groups of about the size of a small type."""
         blocks = bounds_of(self._directory.sizes)[:-1] // SMALL_TYPE
-        for block in np.unique(blocks):
-            yield self._read(np.flatnonzero(blocks == block))
+        return [np.flatnonzero(blocks == block) for block in np.unique(blocks)]
 
     def _cached(self, cells: list[int]) -> list[Candidates]:
         if self._cached_nodes > _CACHED_NODES:
@@ -72,12 +83,14 @@ class TypeIndex:
             self._cached_nodes = 0
         cache = self._cache  # Another thread may replace it meanwhile.
         if missing := [cell for cell in cells if cell not in cache]:
-            nodes = self._read(np.array(missing))
-            bounds = bounds_of(self._directory.sizes[missing]).tolist()
-            for at, cell in enumerate(missing):
-                cache[cell] = nodes.slice(bounds[at], bounds[at + 1])
-            self._cached_nodes += bounds[-1]
+            cache |= self._read_each(np.array(missing))
+            self._cached_nodes += self._directory.sizes[missing].sum()
         return [cache[cell] for cell in cells]
+
+    def _read_each(self, cells: I64) -> dict[int, Candidates]:
+        nodes = self._read(cells)
+        bounds = bounds_of(self._directory.sizes[cells]).tolist()
+        return {cell: nodes.slice(bounds[at], bounds[at + 1]) for at, cell in enumerate(cells.tolist())}
 
     def _read(self, cells: I64) -> Candidates:
         parts = [self._parts[partition] for partition in self._directory.partitions[cells].tolist()]

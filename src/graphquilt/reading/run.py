@@ -4,7 +4,7 @@ import logging
 import os
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import Any, NamedTuple, Self, overload
+from typing import Any, NamedTuple, Self, cast, overload
 
 import numpy as np
 import pyarrow as pa
@@ -56,10 +56,12 @@ class Run:
         self.manifest = Manifest.read(self.blobs, record.manifest)
         self.types = {kind.name: kind for kind in self.manifest.types}
         self.relations = self.manifest.relations
-        self._indexes: dict[tuple[str, BiasFormula], index.TypeIndex] = {}
+        self._indexes: dict[tuple[str, str | None], index.TypeIndex] = {}
 
     def vectors(self, type: str, ids: Ids) -> F32:
         """The nodes' unit vectors, of shape (len(ids), 128). An unknown id raises `UnknownNodeError`.
+
+        They are float32, but were stored with 8 bits a number.
 
         >>> run.vectors("product", [17, 42])
         """
@@ -174,7 +176,7 @@ class Run:
             among: The type of the targets.
             k: How many targets to give for each source, if there are so many.
             exclude: The targets to leave out: a list for each source, in the order of `ids`, or a dict from
-                sources to lists.
+                sources to lists, or what pandas gives for `orders.groupby("shopper")["product"].agg(list)`.
             only: The targets that are allowed, such as those in stock. Unknown ones are ignored.
             relation: The kind of edge to predict, such as "bought". By default, any.
             exact: Compare with every target. Otherwise a type of over 250,000 nodes is searched through the
@@ -250,6 +252,15 @@ class Run:
         search = Search(type=among, k=k, with_bias=with_bias, relation=relation, exact=exact)
         return Rankings(range(len(queries)), self._search(search, unit(queries), [set()] * len(queries)))
 
+    def preload(self, among: str, relation: str | None = None) -> None:
+        """Read all of a type's search index now, at 150 bytes of memory a node.
+
+        Otherwise each search fetches the parts that it needs, which is slow from a bucket. Pass the relation
+        that the searches will name.
+        """
+        if self.manifest.directory:
+            self._index(self.kind(among), relation).preload()
+
     def _search(
         self, search: Search, queries: F32, excluded: Sequence[set[Id]], only: Ids | None = None
     ) -> list[list[Neighbour]]:
@@ -262,10 +273,7 @@ class Run:
         if self.manifest.directory is None:
             every_id = (batch["id"] for batch in self.scan(kind.name))
             return search.best(queries, excluded, (self._candidates(kind, ids, formula) for ids in every_id))
-        blobs = self.blobs  # A closed reader is refused here, even if its index is in memory.
-        if (kind.name, formula) not in self._indexes:
-            self._indexes[kind.name, formula] = index.TypeIndex(blobs, self.manifest, kind, formula)
-        cells = self._indexes[kind.name, formula]
+        cells = self._index(kind, search.relation)
         if search.exact or kind.nodes <= index.SMALL_TYPE:
             return search.best(queries, excluded, cells.everything())
         rankings = []
@@ -273,6 +281,13 @@ class Run:
             near = cells.near(query, results=search.k + len(left_out), with_bias=search.with_bias)
             rankings += search.best(query[None], [left_out], [near])
         return rankings
+
+    def _index(self, kind: NodeType, relation: str | None) -> index.TypeIndex:
+        blobs = self.blobs  # A closed reader is refused here, even if its index is in memory.
+        if (kind.name, relation) not in self._indexes:
+            formula = self.bias_formula(relation)
+            self._indexes[kind.name, relation] = index.TypeIndex(blobs, self.manifest, kind, formula)
+        return self._indexes[kind.name, relation]
 
     def _candidates(self, kind: NodeType, ids: Ids, formula: BiasFormula) -> Candidates:
         """Those of these nodes that the run has."""
@@ -350,6 +365,9 @@ class Run:
 def _lists_for(sources: Sequence[Id], lists: Iterable[Ids] | Mapping[Any, Ids] | None) -> list[Ids]:
     if lists is None:
         return [()] * len(sources)
+    if getattr(getattr(lists, "index", None), "name", None):
+        # pandas has grouped them by source, and sorted them, so their order is not that of `sources`.
+        lists = dict(cast(Any, lists).items())
     if isinstance(lists, Mapping):
         return [lists.get(source, ()) for source in sources]
     lists = list(lists)
