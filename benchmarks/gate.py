@@ -23,7 +23,7 @@ from benchmarks.common import make_parser
 from benchmarks.inprocess import Run, prepare, run
 from benchmarks.shapes import SHAPES, edge_table, write_graph
 from graphquilt.dataflow import Table
-from graphquilt.dataflow.tasks import Result
+from graphquilt.dataflow.tasks import Result, Task
 from graphquilt.dataflow.transport import read_shuffle
 from graphquilt.kernels import fixed_point, quantization
 from graphquilt.kernels.columns import F32, I32, U8
@@ -118,6 +118,27 @@ MISHAPS: dict[str, Damage] = {
     "last night shuffled": _from_spoiled_last_night(lambda own: np.random.default_rng(0).permutation(own)),
 }
 """These may pass, if the training or the rotation makes up for them."""
+
+
+SPOILS: dict[str, Callable[[F32], F32]] = {
+    "noise": lambda vectors: np.random.default_rng(0).standard_normal(vectors.shape, np.float32),
+    "shuffled": lambda vectors: np.random.default_rng(0).permutation(vectors),
+    "rotated": _rotated,
+}
+
+
+def spoiled_at_the_end(sound: Run, partition: int, spoil: Callable[[F32], F32], **settings: Any) -> Run:
+    """The same run, with one partition's vectors spoiled as they leave the last stitch."""
+
+    def last_stitch(task: Task, *_: Any) -> Table[Embedding]:
+        finished = Table(task.blobs, [sound.results["last_stitch"][task.index].blobs["result"]], Embedding)
+        if task.index != partition:
+            return finished
+        rows = finished.read()
+        codes = quantization.encode(spoil(quantization.decode(rows.codes)))
+        return Table.write(task, Embedding(codes, rows.base_bias))
+
+    return sound.again("last_stitch", {"last_stitch": last_stitch}, **settings)
 
 
 def _first_attempt(packed: Run, partition: int) -> Result:

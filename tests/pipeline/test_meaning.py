@@ -29,7 +29,8 @@ def test_from_a_random_start_the_seams_collapse_without_the_rotation(tmp_path):
     edges = edge_table(*communities(6000, size=1000, mixing=0.02))
     rotated = embed(tmp_path, edges, partitions=8, start="random", stitches=0)
     with mock.patch.object(stitching, "multiply", lambda vectors, _rotation: vectors):
-        unrotated = rotated.again("train")
+        assert "as it would be published" in rotated.again("train").refusal
+        unrotated = rotated.again("train", max_alignment_error=100)
     assert seam_score(rotated) > 0.7
     assert seam_score(unrotated) == pytest.approx(0.5, abs=0.06)
 

@@ -2,7 +2,8 @@
 
 The error is the worse of two tests, each scaled so that chance scores 1. One asks whether held-out anchors
 land where the frame has them, and the other whether ordinary nodes are near their neighbours. Both are
-needed: a held-out anchor finds its place mostly from other anchors, and so says little of the ordinary nodes.
+needed: a held-out anchor is placed by other anchors, and so says little of the ordinary nodes.
+`inspection` judges the vectors again when they are finished.
 """
 
 from typing import NamedTuple, TypeVar
@@ -13,11 +14,9 @@ from numpy.typing import NDArray
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.linalg import row_dots
-from graphquilt.kernels.randomness import random_vectors
-from graphquilt.method import handles, procrustes, training
-from graphquilt.method.arcs import MOST_ARCS, count_arcs_in
-from graphquilt.method.model import Model, Objective
-from graphquilt.method.schedules import Schedule
+from graphquilt.method import handles, procrustes
+from graphquilt.method.arcs import MOST_ARCS, Arcs, count_arcs_in
+from graphquilt.method.model import Model
 from graphquilt.method.subgraph import Subgraph
 
 Integer = TypeVar("Integer", np.int32, np.int64)
@@ -29,12 +28,14 @@ _ONE_CANDIDATE_IN = 6
 _ENOUGH_TIES = 4
 """A held-out anchor with so many informative links or arcs is as good as any."""
 
-_ARCS_TO_DOUBLE_LINKS = 64
 _PROBES = 16_384
-_FEWEST_PROBES = 32
+FEWEST_PROBES = 32
 _MARGIN = 0.25
 """Two standard deviations of the difference between two random cosines, so chance nearly always misses it."""
 _DEGREE_OF_FULL_MARGIN = 12
+_MOST_ARCS_OF_A_PROBED_NODE = 128
+_CROWD = 1 / 8
+"""An arc is no fair probe if either end is tied to this share of a partition."""
 
 
 class Alignment(NamedTuple):
@@ -53,24 +54,31 @@ def is_common(nodes: I64, graph_nodes: int) -> Mask:
     return handles.degrees(nodes) >= graph_nodes / 4
 
 
-def choose_held_out(informative_ties: I64) -> I64:
-    """The places of the candidates to hold out, given how many ties each has to nodes that are not common."""
+def choose_held_out(candidates: I64, informative_ties: I64) -> I64:
+    """The places of the candidates to hold out, given how many ties each has to nodes that are not common.
+
+    Hubs come last. They belong everywhere, so the few ties that they bring cannot say where.
+    """
     usable = np.count_nonzero(informative_ties)
-    best_first = np.argsort(-informative_ties.clip(max=_ENOUGH_TIES), kind="stable")
+    hub_degrees = handles.degrees(candidates).clip(min=MOST_ARCS)
+    best_first = np.lexsort((hub_degrees, -informative_ties.clip(max=_ENOUGH_TIES)))
     return best_first[: min(usable, _MOST_HELD_OUT) if usable >= _FEWEST_HELD_OUT else 0]
 
 
-def align(subgraph: Subgraph, model: Model, schedule: Schedule, seed: int) -> Alignment:
-    """Fit the rotation to the anchors that are not held out, and test it. `schedule` is for the test."""
+def align(subgraph: Subgraph, model: Model) -> Alignment:
+    """Fit the rotation to the anchors that are not held out, and test it."""
     anchors = subgraph.anchors
     rows, frame = anchors.rows[~anchors.held_out], anchors.frame[~anchors.held_out]
     arcs_in = count_arcs_in(subgraph.arcs.heads, len(subgraph.handles)).astype(np.float32)
     fitted = procrustes.fit(model.vectors(rows), frame, np.sqrt(1 + arcs_in[rows]))
     if _has_broken_vectors(model) or _has_untrained_nodes(subgraph, model):
         return Alignment(fitted.rotation, 1.0)
-    landed = _relearn_held_out(subgraph, model, arcs_in, schedule, seed)
-    everywhere = anchors.frame[anchors.is_global]
-    error = procrustes.alignment_error(fitted, landed, anchors.frame[anchors.held_out], everywhere)
+    landed = _place_held_out(subgraph, model)
+    placed = landed.any(axis=1)
+    targets = anchors.frame[anchors.held_out]
+    error = procrustes.alignment_error(
+        fitted, landed[placed], targets[placed], anchors.frame[anchors.is_global]
+    )
     return Alignment(fitted.rotation, max(error, _ranking_error(subgraph, model)))
 
 
@@ -87,25 +95,18 @@ def _has_untrained_nodes(subgraph: Subgraph, model: Model) -> bool:
     return not (model.trained[:nodes] | may_stand_still).all()
 
 
-def _relearn_held_out(subgraph: Subgraph, model: Model, arcs_in: F32, schedule: Schedule, seed: int) -> F32:
-    """Where the held-out anchors land if they start at random and are trained on their arcs and links.
+def _place_held_out(subgraph: Subgraph, model: Model) -> F32:
+    """Put each held-out anchor at the mean of the trained vectors that it is tied to, as the frame did.
 
-    Every other row stands still, so they can reach their places in the frame only if the anchors that they
-    are linked to have kept theirs. Afterwards the model is put back as it was.
+    So it lands on its frame vector only if the rotation brings those back onto theirs. The ties are its
+    links, or in an incremental run its arcs.
     """
-    rows, links = subgraph.anchors.held_out_rows, subgraph.links()
+    rows = subgraph.anchors.held_out_rows
     is_held_out = subgraph.mask(rows)
-    # Links count for more as an anchor's arcs grow many. In a clique the arcs say nothing about its place.
-    emphasis = 1 + arcs_in[links.tails()].clip(max=MOST_ARCS) / np.float32(_ARCS_TO_DOUBLE_LINKS)
-    arcs = subgraph.arcs_both_ways(is_held_out).joined(links._replace(weights=links.weights * emphasis))
-    objective = Objective.of(subgraph.handles, arcs, subgraph.population)
-
-    table, estimates = model.table[rows], model.log_z[rows]
-    model.set(rows, random_vectors(seed, subgraph.handles[rows]))
-    training.train(model, objective, schedule, seed, 1, is_held_out[: arcs.nodes].astype(np.float32))
-    landed = model.vectors(rows)
-    model.table[rows], model.log_z[rows] = table, estimates
-    return landed
+    ties = subgraph.links() if len(subgraph.anchors.links) else subgraph.arcs_both_ways(is_held_out)
+    return model.neighbour_sums(
+        ties.of_nodes(rows).normalised(handles.damping(subgraph.handles) * ~is_held_out)
+    )
 
 
 def _ranking_error(subgraph: Subgraph, model: Model) -> float:
@@ -114,34 +115,54 @@ def _ranking_error(subgraph: Subgraph, model: Model) -> float:
     Nodes that have turned away from the frame together are still near each other. So the arcs to anchors, and
     those that leave the partition, are also scored on their own, and the worst score counts.
     """
-    anchors, (tails, heads) = subgraph.anchors, _probes(subgraph, model)
+    anchors = subgraph.anchors
+    tails, heads = _probes_of_subgraph(subgraph, model)
     nodes, neighbours = model.vectors(tails), fixed_point.as_floats(model.table[heads])
     negatives = model.vectors(np.resize(anchors.rows[anchors.is_global], len(nodes)))
     # A partition's nodes lie close together. Without a margin, a wrong rotation would often favour the
-    # neighbours of nearly all of them, by luck. A node with many arcs cannot be so near to each.
-    margins = _MARGIN * np.minimum(_DEGREE_OF_FULL_MARGIN / handles.degrees(subgraph.handles[tails]), 1)
-    misses = row_dots(nodes, neighbours) <= row_dots(nodes, negatives) + margins
-    by_chance = (1 + margins.astype(np.float64) / _MARGIN) / 2
+    # neighbours of nearly all of them, by luck.
+    required = margins(subgraph.handles[tails], _MARGIN)
+    misses = row_dots(nodes, neighbours) <= row_dots(nodes, negatives) + required
+    by_chance = (1 + required.astype(np.float64) / _MARGIN) / 2
     groups = np.ones(len(heads), np.bool_), subgraph.mask(anchors.rows)[heads], heads >= subgraph.arcs.nodes
-    errors = [misses[each].sum() / by_chance[each].sum() for each in groups if each.sum() >= _FEWEST_PROBES]
+    errors = [misses[each].sum() / by_chance[each].sum() for each in groups if each.sum() >= FEWEST_PROBES]
     return float(max(errors, default=0))
 
 
-def _probes(subgraph: Subgraph, model: Model) -> tuple[I32, I32]:
-    """The tails and heads of a sample of arcs, spread evenly over the nodes.
+def _probes_of_subgraph(subgraph: Subgraph, model: Model) -> tuple[I32, I32]:
+    """The other test covers the anchors, so they are tails only in a graph that has few other nodes.
 
-    Not every arc is a fair probe. A node need not be near the head of a light arc, of one among very many,
-    or of one that much of the partition shares. The other test covers the anchors, so they are tails only in
-    a graph so small that it has few other nodes. There a rotation can fit even noise to the frame.
+    There a rotation can fit even noise to the frame.
     """
-    arcs, crowd, counts = subgraph.arcs, subgraph.size / 8, subgraph.arcs.counts()
-    nodes = np.flatnonzero((counts > 0) & (counts < min(crowd, 128)))
+    nodes = nodes_to_probe(subgraph.arcs, subgraph.size)
     ordinary = nodes[~subgraph.mask(subgraph.anchors.rows)[nodes]]
-    nodes = ordinary if len(ordinary) >= _FEWEST_PROBES else nodes
-    turns = np.arange(_PROBES if len(nodes) else 0)
-    tails = nodes[turns * len(nodes) // _PROBES]
-    probes, firsts = np.unique(arcs.bounds[tails] + turns % counts[tails], return_index=True)
-    tails, heads = tails[firsts].astype(np.int32), arcs.heads[probes]
-    fair = (arcs.weights[probes] > 0.5) & (handles.degrees(subgraph.handles[heads]) < crowd)
-    fair &= fixed_point.has_vector(model.table[heads])
-    return tails[fair], heads[fair]
+    nodes = ordinary if len(ordinary) >= FEWEST_PROBES else nodes
+    tails, heads = probes(subgraph.arcs, subgraph.handles, nodes, _PROBES, subgraph.size)
+    has_vector = fixed_point.has_vector(model.table[heads])
+    return tails[has_vector], heads[has_vector]
+
+
+def nodes_to_probe(arcs: Arcs, size_of_a_partition: float) -> I32:
+    """A node with very many arcs need not be near the head of any one of them."""
+    counts = arcs.counts()
+    most = min(_CROWD * size_of_a_partition, _MOST_ARCS_OF_A_PROBED_NODE)
+    return np.flatnonzero((counts > 0) & (counts < most)).astype(np.int32)
+
+
+def probes(arcs: Arcs, nodes: I64, tails: I32, count: int, size_of_a_partition: float) -> tuple[I32, I32]:
+    """The rows of the ends of up to `count` arcs, spread evenly over these tails. `nodes` has the handles.
+
+    A node need not be near the head of a light arc, or one that much of the partition shares.
+    """
+    turns = np.arange(count if len(tails) else 0)
+    tails = tails[turns * len(tails) // max(count, 1)]
+    chosen, firsts = np.unique(arcs.bounds[tails] + turns % arcs.counts()[tails], return_index=True)
+    heads = arcs.heads[chosen]
+    fair = (arcs.weights[chosen] > 0.5) & (handles.degrees(nodes[heads]) < _CROWD * size_of_a_partition)
+    return tails[firsts][fair], heads[fair]
+
+
+def margins(tails: I64, full_margin: float) -> F32:
+    """By how much each tail must prefer its neighbour. A node with many arcs cannot be so near to each."""
+    shares = np.minimum(_DEGREE_OF_FULL_MARGIN / handles.degrees(tails), 1)
+    return np.asarray(full_margin * shares, np.float32)

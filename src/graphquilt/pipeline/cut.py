@@ -24,6 +24,7 @@ from graphquilt.method.arcs import MOST_ARCS, Arcs
 from graphquilt.method.partitioning import BIDS, NOWHERE, WORK_OF_A_NODE
 from graphquilt.pipeline.common import Adjacency, Owners, ShardSize, is_landmark, look_up_landmarks
 from graphquilt.pipeline.history import History
+from graphquilt.pipeline.inspection import Probes
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.wanted import ShardNodes, Wanted, answer
 
@@ -172,6 +173,7 @@ class Members(Columns):
 class Assigned(Outputs):
     members: Shuffle[Members]
     owners: Owners
+    probes: Probes
 
 
 @step("cut", per="shard")
@@ -180,7 +182,11 @@ def assign(
 ) -> Assigned:
     """Send each of the shard's nodes, with its arcs, to its best bid at the final prices."""
     owners = partitioning.choose(bids.bids, prices.by_partition)
-    return Assigned(send_members(task, nodes.handles, adjacency.arcs, history, owners), Owners(owners))
+    return Assigned(
+        members=send_members(task, nodes.handles, adjacency.arcs, history, owners),
+        owners=Owners(owners),
+        probes=Probes.of(task, nodes.handles, adjacency.arcs),
+    )
 
 
 def send_members(task: Task, nodes: I64, arcs: Arcs, history: History, owners: I32) -> Shuffle[Members]:

@@ -11,6 +11,7 @@ from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.method import signatures
 from graphquilt.pipeline.common import Vectors
+from graphquilt.pipeline.graph_sample import quota_of_shard
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.published import (
     Outline,
@@ -130,8 +131,8 @@ def compare_with_last_run(
 
 def _controls(task: Task, unchanged: I64) -> I64:
     """The shard's share of an even sample of the unchanged nodes."""
-    shape = layout(task.spec)
-    return unchanged[:: len(unchanged) * shape.shards // (_CONTROLS_PER_PARTITION * shape.partitions) + 1]
+    count = quota_of_shard(task, _CONTROLS_PER_PARTITION, available=len(unchanged))
+    return unchanged[np.arange(count) * len(unchanged) // max(count, 1)]
 
 
 def _find(task: Task, keys: Keys, types: dict[str, bool]) -> _Before:

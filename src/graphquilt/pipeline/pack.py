@@ -192,7 +192,7 @@ def _choose_overlap(
     is_common = gate.is_common(others_of(their_links), sum(size.nodes for size in sizes))
     # If an anchor has no neighbours but common ones, it occurs with other landmarks only by chance.
     has_other_neighbours = (is_link & is_common).sum(axis=1) < handles.degrees(candidates)
-    chosen = gate.choose_held_out((is_link & ~is_common).sum(axis=1) * has_other_neighbours)
+    chosen = gate.choose_held_out(candidates, (is_link & ~is_common).sum(axis=1) * has_other_neighbours)
     held_out = candidates[chosen]
     context = others_of(their_links[chosen][is_link[chosen]])
     return _Overlap(global_anchors[~np.isin(global_anchors, held_out)], boundary, halo, held_out, context)

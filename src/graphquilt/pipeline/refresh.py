@@ -109,7 +109,7 @@ def _anchors(nodes: I64, arcs: Arcs, table: I8, landmarks: I32, sizes: Sequence[
     theirs = arcs.of_nodes(candidates)
     is_common = gate.is_common(nodes.take(theirs.heads), sum(size.nodes for size in sizes))
     informative = theirs.where(has_vector.take(theirs.heads) & ~is_common).counts()
-    held_out = candidates[gate.choose_held_out(informative)]
+    held_out = candidates[gate.choose_held_out(nodes[candidates], informative)]
 
     rows = np.union1d(controls, landmarks[has_vector.take(landmarks)])
     is_held_out = np.isin(rows, held_out)

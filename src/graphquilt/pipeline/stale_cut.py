@@ -20,6 +20,7 @@ from graphquilt.pipeline.common import Adjacency, CoarseVectors, Nodes, Owners, 
 from graphquilt.pipeline.cut import Bids, Members, Prices, is_hub, sample_bids, send_members
 from graphquilt.pipeline.graph_sample import offer
 from graphquilt.pipeline.history import NEW, History, last_codes
+from graphquilt.pipeline.inspection import Probes
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.route import RoutedArcs
 from graphquilt.pipeline.wanted import number_rows
@@ -150,6 +151,7 @@ class StaleAssigned(Outputs):
     members: Shuffle[Members]
     loads: Shuffle[Load]
     owners: Owners
+    probes: Probes
 
 
 @step("cut", per="shard")
@@ -175,6 +177,7 @@ def assign_stale(
         members=send_members(task, nodes.handles, adjacency.arcs, history, owners),
         loads=Shuffle(load, np.arange(partitions + 1)),
         owners=Owners(owners),
+        probes=Probes.of(task, nodes.handles, adjacency.arcs),
     )
 
 

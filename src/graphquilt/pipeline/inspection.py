@@ -1,0 +1,90 @@
+"""Judging every partition once more, by a sample of its arcs and the vectors that are about to be published.
+
+The gate in `train` cannot see what the stitch does afterwards, or the vectors that an incremental run keeps.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from graphquilt.dataflow import Table, Task, step
+from graphquilt.kernels.columns import F64, I32, I64, Columns
+from graphquilt.method import gate, handles, inspection
+from graphquilt.method.arcs import Arcs
+from graphquilt.pipeline.common import Vectors, locate, look_up
+from graphquilt.pipeline.graph_sample import quota_of_shard
+from graphquilt.pipeline.layout import layout
+from graphquilt.settings import USUAL_ALIGNMENT_LIMIT, Frozen
+from graphquilt.storage.blobs import BlobRef
+
+_PROBES_PER_PARTITION = 2048
+
+
+class Probes(Columns):
+    """The handles of the ends of some arcs."""
+
+    tails: I64
+    heads: I64
+
+    @classmethod
+    def of(cls, task: Task, nodes: I64, arcs: Arcs) -> "Probes":
+        """From the arcs of one shard."""
+        shape = layout(task.spec)
+        size_of_a_partition = arcs.nodes * shape.shards / shape.partitions
+        tails = gate.nodes_to_probe(arcs, size_of_a_partition)
+        count = quota_of_shard(task, _PROBES_PER_PARTITION, available=int(arcs.counts()[tails].sum()))
+        tails, heads = gate.probes(arcs, nodes, tails, count, size_of_a_partition)
+        return cls(nodes[tails], nodes[heads])
+
+
+class Places(Columns):
+    """Each node's partition, and its row in its published shard."""
+
+    partitions: I32
+    rows: I32
+
+
+class Tally(Frozen):
+    """See `inspection.tally`."""
+
+    probes: tuple[int, ...] = ()
+    misses: tuple[int, ...] = ()
+
+    def errors(self) -> F64:
+        return inspection.errors(np.array(self.probes), np.array(self.misses))
+
+    def reason_to_refuse(self, task: Task) -> str | None:
+        # A threshold that was lowered to suit the errors of training says nothing about these.
+        threshold = max(task.spec.settings.max_alignment_error, USUAL_ALIGNMENT_LIMIT)
+        errors = self.errors()
+        if errors.max(initial=0) <= threshold:
+            return None
+        return (
+            f"partition {errors.argmax()} does not align as it would be published: its error is "
+            f"{errors.max():.2f}, and the threshold is {threshold}"
+            + (
+                ". If last night's vectors are to blame, a full night mends them"
+                if task.spec.is_incremental
+                else ""
+            )
+        )
+
+
+@step("publish", per="shard")
+def inspect(task: Task, probes: Probes, places: Table[Places], vectors: Sequence[BlobRef]) -> Tally:
+    """Test the shard's probes on the published vectors. In a large graph, only the first shards have any."""
+    count = len(probes.tails)
+    if not count:
+        return Tally()
+    ends = np.concatenate([probes.tails, probes.heads])
+    found = look_up(places, ends)
+    shards, _ = locate(handles.numbers(ends), len(vectors))
+    codes = Table(task.blobs, vectors, Vectors).gather(shards, found.rows).codes
+    tested, missed = inspection.tally(
+        tails=probes.tails,
+        owners=found.partitions[:count],
+        leaves=found.partitions[:count] != found.partitions[count:],
+        codes=(codes[:count], codes[count:]),
+        partitions=layout(task.spec).partitions,
+    )
+    return Tally(probes=tested.tolist(), misses=missed.tolist())

@@ -1,0 +1,67 @@
+"""Promise 5 is about what is published: damage after the stitch, or in last night's run, is not."""
+
+import numpy as np
+import pytest
+
+from benchmarks.gate import SPOILS, spoiled_at_the_end
+from benchmarks.inprocess import run
+from benchmarks.shapes import communities, edge_table
+from graphquilt.method import gate, handles
+from graphquilt.pipeline import graph_sample
+from tests.pipeline.embedding import by_id, cosines, embed
+
+EDGES = communities(6000, degree=10, mixing=0.2)
+DAMAGED = 2
+
+
+@pytest.fixture(scope="module")
+def sound(tmp_path_factory):
+    return embed(tmp_path_factory.mktemp("sound"), edge_table(*EDGES), shards=8, partitions=6)
+
+
+def after_a_damaged_night(sound, spoil, continuation):
+    damaged = spoiled_at_the_end(sound, DAMAGED, SPOILS[spoil], max_alignment_error=100)
+    tonight = sound.spec.model_copy(update={"previous": damaged.manifest, "continuation": continuation})
+    return run(tonight, sound.blobs)
+
+
+def test_sound_partitions_pass_by_far(sound):
+    assert 0 < sound.published().manifest.statistics["worst_published_error"] < 0.3
+
+
+@pytest.mark.parametrize("spoil", SPOILS)
+def test_a_partition_that_is_spoiled_after_the_last_stitch_is_refused(sound, spoil):
+    refused = spoiled_at_the_end(sound, DAMAGED, SPOILS[spoil])
+    assert refused.refusal.startswith(f"partition {DAMAGED} does not align as it would be published")
+    assert not refused.results["write_manifest"][0].blobs
+
+
+@pytest.mark.parametrize("spoil", SPOILS)
+def test_an_incremental_run_does_not_pass_on_a_spoiled_partition(sound, spoil):
+    assert after_a_damaged_night(sound, spoil, "incremental").refusal.startswith(f"partition {DAMAGED} ")
+
+
+@pytest.mark.parametrize("spoil", SPOILS)
+def test_a_full_night_mends_a_spoiled_partition(sound, spoil):
+    vectors, owners = by_id(sound)
+    mended, _ = by_id(after_a_damaged_night(sound, spoil, "full"))
+    inside = owners[EDGES] == DAMAGED
+    for edges in EDGES[:, inside[0] & inside[1]], EDGES[:, inside[0] != inside[1]]:
+        assert cosines(mended, *edges).mean() > 0.9 * cosines(vectors, *edges).mean()
+
+
+def test_in_a_large_graph_a_few_shards_probe_every_partition(sound, monkeypatch):
+    monkeypatch.setattr("graphquilt.pipeline.inspection._PROBES_PER_PARTITION", 400)
+    monkeypatch.setattr(graph_sample, "_MOST_FROM_A_SHARD", 1000)
+    done = sound.again("assign")
+    tallies = [done.output("inspect", shard).probes for shard in range(8)]
+    assert not any(tallies[3:])
+    assert np.sum(tallies[:3], axis=0).min() >= gate.FEWEST_PROBES
+
+
+def test_hubs_are_held_out_only_if_there_are_too_few_other_anchors():
+    degrees = np.repeat([100_000, 5000, 200], [50, 30, 40])
+    chosen = gate.choose_held_out(
+        handles.make(np.arange(120), np.zeros(120, np.int32), degrees), np.full(120, 32)
+    )
+    assert degrees[chosen].tolist() == [200] * 40 + [5000] * 24
