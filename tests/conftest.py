@@ -10,7 +10,7 @@ import sysconfig
 import time
 import uuid
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import pytest
@@ -74,8 +74,13 @@ def _wait_until_writable(endpoint: str, server: subprocess.Popen[bytes], log: Pa
 
 @pytest.fixture(scope="session")
 def s3_server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
+    with serving_s3(tmp_path_factory.mktemp("s3")) as endpoint:
+        yield endpoint
+
+
+@contextmanager
+def serving_s3(folder: Path) -> Iterator[str]:
     """The endpoint of a real S3 server, SeaweedFS, on loopback."""
-    folder = tmp_path_factory.mktemp("s3")
     credentials = [{"accessKey": S3_KEY, "secretKey": S3_SECRET}]
     identity = {"name": S3_KEY, "credentials": credentials, "actions": ["Admin", "Read", "Write", "List"]}
     reader_credentials = [{"accessKey": S3_READER_KEY, "secretKey": S3_SECRET}]

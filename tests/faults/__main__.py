@@ -14,6 +14,7 @@ from tests.faults import (
     checker,
     clients,
     deliveries,
+    driver_nemesis,
     history,
     mishaps,
     nemesis,
@@ -22,6 +23,7 @@ from tests.faults import (
 )
 from tests.faults.history import Event
 from tests.faults.knowledge import History
+from tests.faults.modes import Mode
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
@@ -31,6 +33,9 @@ def record(
     folder: Annotated[Path, typer.Argument(help="A new folder, for the history and the cluster's logs.")],
     seed: int = 0,
     minutes: float = 10,
+    mode: Annotated[
+        Mode, typer.Option(help="The way to run. All but the cluster and the folder use a bucket.")
+    ] = "cluster",
     edges: float = recorder.Load.edges,
     partitions: int = recorder.Load.partitions,
     with_mishaps: Annotated[
@@ -49,17 +54,24 @@ def record(
     load = recorder.Load(seed, edges, partitions, episodes)
     if nightly:
         load = replace(load, episodes=deliveries.EPISODES, settings="" if home else recorder.IN_PIECES)
+    if mode != "cluster":
+        load = replace(load, episodes=tuple(name for name in load.episodes if name != "deliver_unattended"))
     if home:
         print(f"wrote {recorder.record_remote(folder.resolve(), load, home, minutes * 60)}")
         return
     deadline = time.time() + minutes * 60
     crashes = nemesis.draw_nightly(seed) if nightly else nemesis.draw(seed)
     decks = [nemesis.draw_mishaps(seed), crashes] if with_mishaps else [crashes]
+    when_idle = [nemesis.Fault("store", kind) for kind in ("corrupt", "empty")]
+    if mode != "cluster":
+        decks = [driver_nemesis.draw(seed, mode, nemesis.NIGHTLY_STAGES if nightly else nemesis.STAGES)]
+        when_idle = []
     drawn = itertools.chain.from_iterable(zip(*decks, strict=True))
     faults = itertools.takewhile(lambda _: time.time() < deadline, drawn)
-    havoc = recorder.Havoc(faults, [nemesis.Fault("store", kind) for kind in ("corrupt", "empty")])
+    havoc = recorder.Havoc(faults, when_idle)
     environment = mishaps.environment(folder.resolve()) if with_mishaps or nightly else {}
-    raise typer.Exit(_judge(history.load(recorder.record_local(folder.resolve(), load, havoc, environment))))
+    path = recorder.record_local(folder.resolve(), load, havoc, environment, mode)
+    raise typer.Exit(_judge(history.load(path)))
 
 
 @app.command()
@@ -107,4 +119,5 @@ def _judge(events: list[Event]) -> int:
     return 1 if violations else 0
 
 
-app()
+if __name__ == "__main__":
+    app()

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from tests.faults import checker, history, mishaps, recorder
+from tests.faults.modes import Mode
 from tests.faults.nemesis import Fault
 
 
@@ -15,6 +16,7 @@ class Bug:
     under_load: tuple[Fault, ...] = ()
     when_idle: tuple[Fault, ...] = ()
     settings: str = ""
+    mode: Mode = "cluster"
 
 
 BUGS = {
@@ -41,6 +43,12 @@ BUGS = {
     "export-replaces": Bug("exports_replace_nothing", "deliver_rivals"),
     "no-relay": Bug("sick_machines_stop_no_run", under_load=(Fault("all workers", "dead-links"),)),
     "no-checksums": Bug("runs_finish_unaided", under_load=(Fault("worker", "rot", "index", 20),)),
+    "no-permits": Bug(
+        "saved_partitions_stay_saved", under_load=(Fault("worker", "oversleep"),) * 3, mode="dask"
+    ),
+    "no-bucket-fencing": Bug(
+        "outcomes_are_final", under_load=(Fault("leader", "pause", "frame"),) * 2, mode="dask"
+    ),
 }
 
 
@@ -54,7 +62,7 @@ def trial(folder: Path, names: Sequence[str], seed: int, *, planted: bool = True
         [fault for bug in bugs for fault in bug.under_load],
         [fault for bug in bugs for fault in bug.when_idle],
     )
-    return history.load(recorder.record_local(folder, load, havoc, environment))
+    return history.load(recorder.record_local(folder, load, havoc, environment, bugs[0].mode))
 
 
 def missed(events: list[history.Event], names: Sequence[str]) -> list[str]:

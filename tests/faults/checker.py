@@ -208,10 +208,15 @@ def leaderless_spells(history: History) -> Iterator[tuple[float, Event]]:
 
 
 def readers_are_served(history: History) -> Findings:
-    """The loss of one machine may slow a reader down, and may not turn it away."""
+    """The loss of one machine may slow a reader down, and may not turn it away.
+
+    Only a reader that has no hold may lose its run, and only once retention is free to take that run.
+    """
     for event in history.all(*READS, "runs"):
         run = event.sent.get("run")
         rightly = event.op == "export" and run and history.reference(run) is None
+        if not event.ok and event.sent.get("has_hold") is False:
+            rightly = not history.reason_to_keep(event.sent["run"], event.end)
         if not (event.ok or rightly or history.in_outage(event)):
             yield event, f"{event.op} failed: {event.got['error']}"
 

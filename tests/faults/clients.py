@@ -64,12 +64,16 @@ class Clients:
         """If the run was submitted before its client died, nobody comes back until it has ended."""
         run, recipe = self._next()
         self._submit(run, recipe, kill_after=self._chance.uniform(0.1, 0.9) * self._seconds)
+        if self._commands.finishes_runs_alone:
+            self._leave_unattended(run)
+        self._see_through(run, recipe)
+
+    def _leave_unattended(self, run: str) -> None:
         with self._recording.call("unattended", run=run) as got:
             deadline = time.time() + self._patience
             while (state := self._status(run).get("state")) in (None, "running") and time.time() < deadline:
                 time.sleep(0.2)
             got["state"] = state
-        self._see_through(run, recipe)
 
     def _next(self, recipe: Recipe | None = None) -> tuple[str, Recipe]:
         menu = self._menu

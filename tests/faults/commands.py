@@ -5,8 +5,9 @@ import os
 import subprocess
 import sys
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
+from typing import ClassVar
 
 from tests.faults.history import Json
 
@@ -21,9 +22,18 @@ class CommandError(Exception):
 class Commands:
     home: Path
     environment: Mapping[str, str] = field(default_factory=dict)
+    url: str = ""
+    """If the home is in a bucket. The folder then has only the nodes' disks and logs."""
+
+    finishes_runs_alone: ClassVar[bool] = True
+    """Whether a run goes on when its client dies."""
+
+    @property
+    def location(self) -> str:
+        return self.url or str(self.home)
 
     def line(self, *arguments: object) -> list[str]:
-        return [sys.executable, "-m", "graphquilt", *map(str, arguments), "--home", str(self.home)]
+        return [sys.executable, "-m", "graphquilt", *map(str, arguments), "--home", self.location]
 
     def start(self, *arguments: object) -> subprocess.Popen[str]:
         return subprocess.Popen(
@@ -52,6 +62,17 @@ class Commands:
 
     def ask(self, *arguments: object) -> Json:
         return json.loads(self.do(*arguments, "--json"))
+
+    def up(self) -> None:
+        """Start every machine that is down."""
+        self.do("cluster", "up", "--workers", 4, "--stores", 3)
+
+    def down(self) -> None:
+        self.do("cluster", "down")
+
+    def for_readers(self, folder: Path) -> "Commands":
+        self.do("cluster", "reader", folder)
+        return replace(self, home=folder)
 
     def nodes(self) -> list[Json]:
         return self.ask("cluster", "status")["nodes"]

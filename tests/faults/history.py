@@ -7,7 +7,7 @@ status      run (None: the current one)   run, state, reason, digest, partitions
 open        -                             run, digest
 await       run                           its state, once it can be opened by its ID
 runs        -                             the IDs of the runs
-lookup      run, probe, opened            answer
+lookup      run, probe, opened, has_hold  answer
 export      run (None: the current one)   run, rows, nodes, vectors, unit
 cancel      run                           exit
 promote     run                           exit
@@ -67,6 +67,8 @@ class Recording:
 
     def __init__(self, path: Path) -> None:
         self.path = path
+        self.clients: dict[str, Json] = {}
+        """What the latest client of each run has sent."""
         self._lock = threading.Lock()
         path.touch(exist_ok=False)
 
@@ -77,6 +79,8 @@ class Recording:
     @contextmanager
     def call(self, op: str, **sent: Any) -> Iterator[Json]:
         """Time the block, which fills in what it got. An exception is an answer like any other."""
+        if op == "run":
+            self.clients[sent["run"]] = sent
         got: Json = {}
         start = time.time()
         try:

@@ -85,17 +85,17 @@ class Mishaps:
 
         def strike(worker: Json) -> bool:
             with signals.paused([worker]):
-                if not _is_mid_task(worker, since):
+                if not is_mid_task(worker, since):
                     return False
                 signals.kill([leader])
-                for process in set(signals.processes([worker])) - set(_task_processes([worker])):
+                for process in set(signals.processes([worker])) - set(task_processes([worker])):
                     process.resume()
                 signals.wait(lambda: len(local_elections(logs)) > elections, LONGEST_SECONDS, pause=0.1)
                 time.sleep(0.3)
                 return True
 
         def has_struck() -> bool:
-            return any(strike(worker) for worker in workers if _is_mid_task(worker, since))
+            return any(strike(worker) for worker in workers if is_mid_task(worker, since))
 
         if not signals.wait(has_struck, LONGEST_SECONDS, pause=0.005):
             raise LookupError("no task was seen running, so the fault cannot be inflicted")
@@ -104,7 +104,7 @@ class Mishaps:
         """The processes that have run tasks are killed, because they could live on the memory they have."""
         starve = _spreading([worker], _starve)
         starve()
-        for process in sorted(_task_processes([worker]), key=psutil.Process.create_time)[1:]:
+        for process in sorted(task_processes([worker]), key=psutil.Process.create_time)[1:]:
             with suppress(psutil.NoSuchProcess):
                 process.kill()
 
@@ -201,7 +201,7 @@ class Mishaps:
         return any(node["name"] == name and node[quality] for node in self._commands.nodes())
 
 
-def _task_processes(workers: list[Json]) -> list[psutil.Process]:
+def task_processes(workers: list[Json]) -> list[psutil.Process]:
     """Each worker's process that starts tasks, and those that it has forked."""
     found = []
     for process in signals.processes(workers):
@@ -211,7 +211,7 @@ def _task_processes(workers: list[Json]) -> list[psutil.Process]:
     return found
 
 
-def _is_mid_task(worker: Json, since: float) -> bool:
+def is_mid_task(worker: Json, since: float) -> bool:
     """A worker of a local cluster has one slot, and notes the start of each attempt and then its cost."""
     starts, costs = (Path(worker["data_dir"], name) for name in (TASK_STARTS, TASK_COSTS))
     return costs.exists() and starts.stat().st_mtime > max(costs.stat().st_mtime, since)
@@ -219,11 +219,11 @@ def _is_mid_task(worker: Json, since: float) -> bool:
 
 def _spreading(workers: list[Json], afflict: Callable[[psutil.Process], None]) -> Callable[[], None]:
     """The workers still answer. It is the machine that is ill, so each call afflicts any new process too."""
-    if not signals.wait(lambda: _task_processes(workers), 30):
+    if not signals.wait(lambda: task_processes(workers), 30):
         raise LookupError("no task process was found, so the fault cannot be inflicted")
 
     def spread() -> None:
-        for process in _task_processes(workers):
+        for process in task_processes(workers):
             with suppress(psutil.NoSuchProcess):
                 afflict(process)
 

@@ -47,7 +47,7 @@ class Fault:
     role: str
     kind: str
     stage: str | None = None
-    """Strike when a task of this stage starts."""
+    """Strike when a task of this stage starts, or of "any"."""
     seconds: float = 3
 
 
@@ -130,7 +130,7 @@ class Nemesis:
             ]
         return [self._chance.choice([node for node in nodes if role in node["roles"]])]
 
-    def _await_stage(self, stage: str | None) -> None:
+    def _await_stage(self, stage: str | None, seconds: float = 30) -> None:
         """A delay of up to half a second spreads the strikes over the stage's tasks and their receipts."""
         if stage in ("export", "mark"):
             self._await_export(stage)
@@ -140,11 +140,11 @@ class Nemesis:
         delay = self._chance.uniform(0, 0.5 if stage else 4)
 
         def begun() -> bool:
-            steps = (step for log in logs if log.exists() for step in _steps_started(log, seen[log]))
-            return any(self._stages.get(step) == stage for step in steps)
+            steps = (step for log in logs if log.exists() for step in steps_started(log, seen[log]))
+            return any(stage in ("any", self._stages.get(step)) for step in steps)
 
         if stage:
-            wait(begun, 30)
+            wait(begun, seconds)
         time.sleep(delay / 10 if stage == "publish" else delay)
 
     def _await_export(self, moment: str) -> None:
@@ -159,7 +159,7 @@ class Nemesis:
             self._mishaps.kill_leader_mid_task(victims[0], self._choose("all workers"))
             self._stay_away(fault, victims)
         elif fault.kind in ("wipe", "rot"):
-            _spoil_scratch(Path(victims[0]["data_dir"]), fault)
+            _spoil_scratch(victims[0], fault)
         elif fault.kind == "slow":
             deadline = time.time() + fault.seconds
             while time.time() < deadline:
@@ -202,19 +202,21 @@ class Nemesis:
             shutil.copytree(self._scratch / f"backup-of-{node['name']}", disk)
 
 
-def _steps_started(log: Path, offset: int) -> list[str]:
+def steps_started(log: Path, offset: int) -> list[str]:
     """Only the end of the log is read, because a stage may be over before all of it could be parsed."""
     with log.open(errors="replace") as file:
         file.seek(offset)
         return re.findall(r'"step": "([^"]+)"', file.read())
 
 
-def _spoil_scratch(disk: Path, fault: Fault) -> None:
+def _spoil_scratch(node: Json, fault: Fault) -> None:
     """Delete or corrupt each blob soon after it is written, under the tasks that are reading it."""
+    disk = Path(node["data_dir"])
+    blobs = f"{node.get('scratch', 'store')}/*.scratch/*"
     deadline, seen = time.time() + fault.seconds, set[Path]()
     while time.time() < deadline:
         with suppress(FileNotFoundError):  # The run frees its scratch as it goes.
-            for path in sorted(set(disk.glob("store/*.scratch/*")) - seen):
+            for path in sorted(set(disk.glob(blobs)) - seen):
                 seen.add(path)
                 if fault.kind == "wipe":
                     path.unlink()

@@ -157,7 +157,7 @@ def _later_use(history: History, run: str, gone: float) -> str | None:
     for event in history.all("lookup"):
         # Retention may miss a hold that comes just as it acts, but not one from when the run was current.
         held = event.sent["run"] == run and event.sent.get("opened", math.inf) < last_current
-        if held and event.start > gone:
+        if held and event.sent.get("has_hold", True) and event.start > gone:
             return "a reader holds it"
     for event in history.answers("status"):
         if event.start > gone and event.got["state"] == "running" and event.got.get("continues") == run:

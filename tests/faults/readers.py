@@ -7,7 +7,6 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import replace
 from pathlib import Path
 
 import graphquilt
@@ -56,8 +55,7 @@ class Readers:
         self, commands: Commands, recording: Recording, probes: list[Probe], scratch: Path, runs: list[str]
     ) -> None:
         """`runs` grows as the clients submit more."""
-        commands.do("cluster", "reader", scratch / "reader")
-        self._operator, self._commands = commands, replace(commands, home=scratch / "reader")
+        self._operator, self._commands = commands, commands.for_readers(scratch / "reader")
         self._recording, self._probes = recording, probes
         self._scratch, self._runs = scratch, runs
         self._stopping = threading.Event()
@@ -98,7 +96,7 @@ class Readers:
 
     def _look_up(self, chance: random.Random, seconds: float) -> None:
         with self._recording.call("open") as got:
-            run = graphquilt.open(self._commands.home)
+            run = graphquilt.open(self._commands.location)
             got.update(run=run.id, digest=run.digest)
         if "error" in got:
             self._stopping.wait(0.5)
@@ -106,9 +104,11 @@ class Readers:
         with run:
             opened = time.time()
             deadline = opened + seconds
+            # A reader that may not write to its bucket can take no hold on the run.
+            sent = {"run": got["run"], "opened": opened, "has_hold": not self._commands.url}
             while True:
                 probe = chance.randrange(len(self._probes))
-                with self._recording.call("lookup", run=got["run"], probe=probe, opened=opened) as reply:
+                with self._recording.call("lookup", probe=probe, **sent) as reply:
                     found = run.find(*self._probes[probe])
                     reply["answer"] = answer(found.known, found.vectors)
                 if time.time() > deadline or self._stopping.wait(0.1):
@@ -123,7 +123,7 @@ class Readers:
             return
         with (
             self._recording.call("await", run=latest) as got,
-            graphquilt.open(self._commands.home, latest) as run,
+            graphquilt.open(self._commands.location, latest) as run,
         ):
             got["state"] = run._pin.record.state
         if "state" in got:

@@ -11,7 +11,9 @@ from pathlib import Path
 from tests.faults import deliveries, readers, references
 from tests.faults.clients import EPISODES, Clients
 from tests.faults.commands import Commands
+from tests.faults.driver_nemesis import DriverNemesis
 from tests.faults.history import Recording, local_attempts, local_elections, local_task_starts
+from tests.faults.modes import Mode, installed
 from tests.faults.nemesis import Fault, Nemesis
 from tests.faults.repair import await_repair
 
@@ -40,25 +42,31 @@ class Havoc:
     """Under load a damaged run is soon retired, which would hide a repair that never comes."""
 
 
-def record_local(folder: Path, load: Load, havoc: Havoc, environment: Mapping[str, str]) -> Path:
+def record_local(
+    folder: Path, load: Load, havoc: Havoc, environment: Mapping[str, str], mode: Mode = "cluster"
+) -> Path:
     """Only the cluster and its clients get `environment`. The calm runs that they must match do not."""
-    commands = Commands(folder / "home", environment)
-    with _session(folder) as (recording, scratch), ThreadPoolExecutor(1) as pool:
+    with (
+        _session(folder) as (recording, scratch),
+        installed(mode, folder / "home", environment, load.seed, load.settings) as commands,
+        ThreadPoolExecutor(1) as pool,
+    ):
         try:
             _configure(commands.home, load)
-            started = pool.submit(commands.do, "cluster", "up", "--workers", 4, "--stores", 3)
+            started = pool.submit(commands.up)
             try:
                 menu = _prepare(scratch, load, recording)
             finally:
                 started.result()
             with _loaded(commands, recording, menu, scratch, load) as clients:
-                nemesis = Nemesis(commands, recording, scratch, load.seed, load.repair_seconds)
+                kind = Nemesis if mode == "cluster" else DriverNemesis
+                nemesis = kind(commands, recording, scratch, load.seed, load.repair_seconds)
                 faults = pool.submit(nemesis.inflict, _while_runs_end(havoc.under_load, clients))
                 clients.work_until(faults.done, load.episodes)
                 faults.result()
                 nemesis.inflict(havoc.when_idle)
         finally:
-            commands.do("cluster", "down")
+            commands.down()
             nodes, logs = commands.home / "nodes", commands.home / "logs"
             recording.add([*local_task_starts(nodes), *local_attempts(nodes), *local_elections(logs)])
             shutil.rmtree(nodes, ignore_errors=True)
@@ -85,7 +93,7 @@ def _prepare(scratch: Path, load: Load, recording: Recording) -> references.Menu
 
 def _configure(home: Path, load: Load) -> None:
     if load.settings:
-        home.mkdir()
+        home.mkdir(exist_ok=True)
         (home / "graphquilt.toml").write_text(load.settings)
 
 

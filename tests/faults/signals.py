@@ -41,11 +41,23 @@ def wait(condition: Callable[[], object], seconds: float, pause: float = 0.03) -
 
 def _lives_in(process: psutil.Process, groups: set[int]) -> bool:
     try:
-        return os.getpgid(process.pid) in groups and process.status() != psutil.STATUS_ZOMBIE
+        return not groups.isdisjoint(_groups(process)) and process.status() != psutil.STATUS_ZOMBIE
     except (ProcessLookupError, psutil.NoSuchProcess):
         return False
 
 
+def _groups(process: psutil.Process) -> tuple[int, int]:
+    return os.getpgid(process.pid), os.getsid(process.pid)
+
+
 def _signal(nodes: list[Json], number: signal.Signals) -> None:
+    """Machines that are not ours may end by themselves, and have several process groups in their session."""
     for node in nodes:
-        os.killpg(node["pgid"], number)
+        if not node.get("is_stock"):
+            os.killpg(node["pgid"], number)
+            continue
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(node["pgid"], number)
+        for process in processes([node]):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.send_signal(number)

@@ -95,5 +95,21 @@ def test_one_wrong_answer_is_found(promise: str, event: Event) -> None:
     assert promise in {violation.promise for violation in check([*SOUND, event])}
 
 
+def test_only_a_reader_without_a_hold_may_lose_its_run_and_only_to_retention() -> None:
+    later = [
+        event
+        for at, run in enumerate("cd", 3)
+        for event in (reference(run), client(100 * at, 100 * at + 10, run))
+    ]
+
+    def is_served(at: float, *, has_hold: bool) -> bool:
+        lost = Event("lookup", at, at + 1, {"run": "a", "has_hold": has_hold}, {"error": "gone"})
+        return "readers_are_served" not in {violation.promise for violation in check([*SOUND, *later, lost])}
+
+    assert is_served(500, has_hold=False)
+    assert not is_served(500, has_hold=True)
+    assert not is_served(350, has_hold=False)
+
+
 def test_a_history_that_shows_nothing_does_not_pass() -> None:
     assert {violation.promise for violation in check([])} == {"enough_evidence"}

@@ -2,7 +2,10 @@
 
 from pathlib import Path
 
+import pytest
+
 from tests.faults import bugs, checker, history, mishaps, recorder
+from tests.faults.modes import Mode
 from tests.faults.nemesis import Fault
 
 FAULTS = (
@@ -24,6 +27,13 @@ NIGHTLY = (
     Fault("leader", "kill", "mark", seconds=1),
     Fault("worker", "corrupt", "export", seconds=1),
     Fault("all workers", "dead-links"),
+)
+ON_A_STOCK_ENGINE = (
+    Fault("worker", "replace", "index", seconds=1),
+    Fault("leader", "doze", "frame", seconds=1),
+    Fault("worker", "oversleep"),
+    Fault("scheduler", "kill", "any", seconds=1),
+    Fault("leader", "kill", "any"),
 )
 
 
@@ -47,6 +57,18 @@ def test_every_promise_is_kept_through_chains_of_exported_nights(tmp_path: Path)
     assert pieces[0] > 1, "the frame was not made in several pieces"
     assert "place_newcomers" in steps["next-night"], "the second night was not a full, continued one"
     assert "bid_for_stale" in steps["night-3"], "the last night was not an incremental one"
+
+
+@pytest.mark.parametrize("mode", ["dask", pytest.param("ray", marks=pytest.mark.integration)])
+def test_every_promise_is_kept_on_a_stock_engine_with_a_bucket_in_bad_weather(
+    tmp_path: Path, mode: Mode
+) -> None:
+    load = recorder.Load(seed=0, edges=4e5, partitions=8, episodes=("single",))
+    havoc = recorder.Havoc(ON_A_STOCK_ENGINE)
+    events = history.load(recorder.record_local(tmp_path, load, havoc, {}, mode))
+
+    assert checker.check(events) == []
+    assert sum(event.op in ("fault", "outage") for event in events) == len(ON_A_STOCK_ENGINE)
 
 
 def test_planted_bugs_are_caught(tmp_path: Path) -> None:

@@ -37,9 +37,7 @@ class _WarmCommands(Commands):
     def attempt(self, *arguments: object, seconds: float = HANG_SECONDS) -> tuple[int | None, str, str]:
         assert self.server.stdin
         assert self.server.stdout
-        print(
-            json.dumps([*map(str, arguments), "--home", str(self.home)]), file=self.server.stdin, flush=True
-        )
+        print(json.dumps([*map(str, arguments), "--home", self.location]), file=self.server.stdin, flush=True)
         if not select.select([self.server.stdout], [], [], seconds)[0]:
             self.server.kill()
             return None, "", f"killed after {seconds:.1f} s"
@@ -59,6 +57,6 @@ def warm(commands: Commands) -> Iterator[Commands]:
         text=True,
     ) as server:
         try:
-            yield _WarmCommands(commands.home, commands.environment, server=server)
+            yield _WarmCommands(commands.home, commands.environment, commands.url, server=server)
         finally:
             server.kill()

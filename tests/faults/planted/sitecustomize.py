@@ -19,15 +19,25 @@ def never_steps_down(election):
     election.Term.alive = True
 
 
-def commits_unfenced(etcd):
-    commit = etcd.EtcdCatalog.commit
+def never_sees_the_end(watchdog):
+    """Otherwise a driver that wakes may see that its run is over before it has anything to commit."""
+    watchdog.Watchdog.look = lambda *_: "running"
+
+
+def commits_unfenced(module):
+    catalog = getattr(module, "EtcdCatalog", None) or module.BucketCatalog
+    commit = catalog.commit
 
     def unfenced(self, *, expect, put=None, **rest):
         if "leader" not in (put or {}):  # Elections stay sound.
             expect = {key: revision for key, revision in expect.items() if key != "leader"}
         return commit(self, expect=expect, put=put, **rest)
 
-    etcd.EtcdCatalog.commit = unfenced
+    catalog.commit = unfenced
+
+
+def permits_anything(permits):
+    permits.Permits.allow = lambda *_: True
 
 
 def publishes_in_two_steps(ledger):
@@ -199,9 +209,12 @@ def checks_no_section(formats):
     )
 
 
+DEPOSED_AND_UNAWARE = {"driver.election": never_steps_down, "driver.watchdog": never_sees_the_end}
 BUGS = {
     "one-copy": {"storage.replicated": one_copy},
-    "no-fencing": {"driver.election": never_steps_down, "storage.etcd": commits_unfenced},
+    "no-fencing": DEPOSED_AND_UNAWARE | {"storage.etcd": commits_unfenced},
+    "no-bucket-fencing": DEPOSED_AND_UNAWARE | {"storage.bucket_catalog": commits_unfenced},
+    "no-permits": {"driver.permits": permits_anything},
     "two-steps": {"runs.ledger": publishes_in_two_steps},
     "unseeded": {"driver.executor": training_with(lambda: {"seed": secrets.randbits(31)})},
     "no-gate": {"driver.executor": training_with(lambda: {"max_alignment_error": float("inf")})},
