@@ -37,8 +37,8 @@ from tests.faults.history import Json
 Mode = Literal["cluster", "folder", "bucket", "dask", "ray"]
 
 WORKERS = ("worker-0", "worker-1", "worker-2")
-HOST = "127.0.0.2"
-"""Ray would replace 127.0.0.1 with an address that other machines can reach."""
+HOST = f"127.1.{os.getpid() // 250 % 250}.{os.getpid() % 250 + 1}"
+"""Ray has some fixed ports, and would replace 127.0.0.1 with an address that other machines can reach."""
 UNNEEDED = "nobody needs to"
 """Who leads while no driver is awake."""
 

@@ -20,7 +20,7 @@ PARTITION_FIELDS = ("id", "alignment_error", "attempts", "saved")
 def status(commands: Commands, recording: Recording, run: str | None) -> Json:
     with recording.call("status", run=run) as got:
         code, output, errors = commands.attempt("status", "--json", *(["--run", run] if run else []))
-        if code == 2 and "there is no run" in errors:
+        if code == 2 and ("there is no run" in errors or "holds no run yet" in errors):
             got.update(run=run, state="unknown", partitions=[])
         elif code != 0:
             got["error"] = errors
