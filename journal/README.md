@@ -41,9 +41,10 @@ written, so the older ones describe code that has since changed, in words that h
 | [Against the baseline and the peers](against-baseline-and-peers.md) | Time and quality beside PyTorch-BigGraph and Cleora |
 | [Moving data between tasks](exchanges.md) | Shuffles and gathers |
 | [A cheaper cut](a-cheaper-cut.md) | Exchanging bare labels, prices without a barrier, and the gate at 8,192 partitions |
-| [How bytes move between workers and storage nodes](storage-transport.md) | The storage protocol |
+| [How bytes move between workers and storage nodes](storage-transport.md) | The storage protocol, and HTTP libraries against our own code |
 | [Scratch on the workers](scratch-on-the-workers.md) | One copy against two, local reads, and the cost of a part |
-| [Puts in the background](puts-in-the-background.md) | A task works on while its blobs are sent |
+| [Puts in the background](puts-in-the-background.md) | A task worked on while its blobs were sent. Since removed |
+| [A bucket as the home](a-bucket-as-the-home.md) | A catalog on conditional writes, the workers' cache, rosters, and the count of requests |
 | [From 36 machines to 1,000](scaling.md) | What stops scaling |
 | [Where the cores go](where-the-cores-go.md) | A trace of a run on real machines, the allocator, and the number of slots |
 | [Indexing within the cache](indexing-within-the-cache.md) | The speed and the bytes of the steps that every night runs, and the number of shards |

@@ -44,3 +44,7 @@ These are medians of seven alternating runs. The machine was overloaded, and its
 
 It gained nothing that one run can show. On 60 machines of 4 cores, 4 B edges took 124.5 s with it, and 122.0 and 128.5 s without. The next night took 44.1 s,
 against 41.3 and 42.4. The tunnels' bandwidth is probably the limit there. It stays for now, because it did gain on a link with spare capacity, and the full-size run was made with it.
+
+## Removed
+
+A gain that real machines could not show pays for no mechanism, so commit 5580de3 removed it. We did not time the removal.

@@ -51,3 +51,11 @@ with six slots on four cores, would probably happen again.
 
 A link that dies in the middle of a reply is not relayed until the next request, so with no other copy in reach that attempt still fails after 15 s.
 The coordinator uses no relay: it gives way to a standby that can reach the stores.
+
+## Relays stay, in a simpler form
+
+We meant to delete relays with our own engine. But the checker leaves each worker only one of three stores, and a saved partition needs two. With relays turned off
+(`python -m tests.faults plant FOLDER no-relay`), no run got through in 245 s. With them, every promise was kept.
+
+A relay is now an ordinary HTTP tunnel, and libcurl is its client. The task's TLS passes through unread, so the relay needs neither a client's certificate nor a list of nodes.
+That is why the stores on someone else's workers can relay too.

@@ -1,5 +1,8 @@
-"""The two kinds of storage, each with an embedded and a clustered implementation.
+"""The two kinds of storage. Each has a contract, and an implementation for each kind of home.
 
-blobs    large immutable data: `folder` on one machine, or `replicated` over storage nodes (`node`)
-catalog  small records that change: `sqlite` on one machine, or `etcd`
+                           one machine   a bucket         our own cluster
+blobs: large, immutable    `folder`      `bucket_blobs`   `replicated`, over storage nodes (`node`)
+catalog: small, changing   `sqlite`      `bucket_catalog` `etcd`
+
+`split` keeps precious blobs in a home and scratch elsewhere. `guest_blobs` puts that scratch on any workers.
 """
