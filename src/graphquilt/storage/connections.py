@@ -289,7 +289,7 @@ class RequestGroup:
         if active.exchange.ended:
             self._finish(call, active.exchange.error)
             return
-        if (moved := active.exchange.moved) > active.heard_to:
+        if (moved := active.exchange.moved) != active.heard_to:
             active.heard_at = time.monotonic()
             active.heard_to = moved
             if moved - active.progressed_to > self.stride / len(self._active):

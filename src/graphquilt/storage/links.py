@@ -139,9 +139,8 @@ class Links:
             exchange = self._running[curl]
             exchange.ended = True
             if exchange.status != HTTPStatus.OK:
-                exchange.error = StatusError(
-                    exchange.status, b"".join(exchange.pieces).decode(errors="replace")
-                )
+                reason = b"".join(exchange.pieces).decode(errors="replace")
+                exchange.error = StatusError(exchange.status, reason)
         for curl, _, reason in failed:
             self._running[curl].ended = True
             self._running[curl].error = ConnectionError(reason)
