@@ -33,7 +33,7 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
         items.insert(number * share, item)
 
 
-def _free_ports(count: int) -> list[int]:
+def free_ports(count: int) -> list[int]:
     """Below the range that the kernel hands to clients, which could take one before the server does."""
     ports: set[int] = set()
     while len(ports) < count:
@@ -87,7 +87,7 @@ def serving_s3(folder: Path) -> Iterator[str]:
     reader = {"name": S3_READER_KEY, "credentials": reader_credentials, "actions": ["Read", "List"]}
     (folder / "s3.json").write_text(json.dumps({"identities": [identity, reader]}))
     names = [f"{part}.port{kind}" for part in ("master", "volume", "filer", "s3") for kind in ("", ".grpc")]
-    ports = dict(zip(names, _free_ports(len(names)), strict=True))
+    ports = dict(zip(names, free_ports(len(names)), strict=True))
     command = [
         *(Path(sysconfig.get_path("scripts"), "weed"), "server", "-s3", "-s3.config=s3.json", "-dir=."),
         *("-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false"),

@@ -230,7 +230,7 @@ def test_metrics_describe_the_current_run(nights):
     nights.complete(nights.submit("wed"), HALF)
     metrics.refresh()
     found = {family.name.removeprefix("graphquilt_"): family.samples[0].value for family in metrics.collect()}
-    assert found.pop("current_run_age_seconds") >= 0
+    assert found.pop("current_run_timestamp_seconds") == nights.ledger.current().snapshot_cost.started
     sizes = {"current_run_nodes": 100, "current_run_edges": 1000, "current_run_drift": 0.01}
     assert found == {"runs_queued": 0, "runs_held": 1, **sizes}
 

@@ -1,4 +1,4 @@
-"""Commands that make runs and look after them: run, status, runs, cancel, promote, rollback, verify."""
+"""Commands that make runs and look after them."""
 
 import json
 import time
@@ -151,6 +151,18 @@ def runs(home: HomeOption, as_json: JsonOption = False) -> None:
         print_table(rows)
     else:
         typer.echo("there is no run yet")
+
+
+def metrics(home: HomeOption) -> None:
+    """Print Prometheus metrics about the runs, for a textfile collector or a Pushgateway."""
+    from prometheus_client import generate_latest
+
+    from graphquilt.cluster.run_metrics import RunMetrics
+
+    with _ledger(home) as ledger:
+        run_metrics = RunMetrics(ledger)
+        run_metrics.refresh()
+    typer.echo(generate_latest(run_metrics), nl=False)
 
 
 def cancel(run_id: RunArgument, home: HomeOption) -> None:

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Final, TypeAlias
 
 import psutil
 
+from graphquilt.cores import usable_cores
 from graphquilt.driver import chores, election
 from graphquilt.driver.blame import Health
 from graphquilt.driver.driver import Driver
@@ -20,7 +21,7 @@ from graphquilt.driver.permits import Permits
 from graphquilt.driver.upkeep import REPAIR_SECONDS, Jobs, Repairer
 from graphquilt.engines import STARTING, Engine
 from graphquilt.engines.local import LocalEngine
-from graphquilt.engines.task_processes import TaskProcesses, Workplace, usable_cores
+from graphquilt.engines.task_processes import TaskProcesses, Workplace
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.home.guest import Invitation, guest_blobs, invite

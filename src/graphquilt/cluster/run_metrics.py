@@ -1,8 +1,7 @@
-"""Prometheus metrics about the current run. Only the leader serves them, since a standby's would be stale."""
+"""Prometheus metrics about the current run. A cluster's leader serves them, and a command prints them."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from datetime import datetime
 from typing import Final
 
 from prometheus_client import REGISTRY, Metric
@@ -49,9 +48,8 @@ class RunMetrics(Collector):
         yield _gauge("runs_held", "Held runs that are newer than the current one.", held)
         if run is None or run.facts is None:
             return
-        # An age spans machines and restarts, so it needs the wall clock. No decision depends on it.
-        age = max(0.0, datetime.now().timestamp() - run.snapshot_cost.started)
-        yield _gauge("current_run_age_seconds", "Since the current run's snapshot was begun.", age)
+        # This is a date, because an age would stand still in a file that is no longer rewritten.
+        yield _gauge("current_run_timestamp_seconds", "When its snapshot began.", run.snapshot_cost.started)
         yield _gauge("current_run_nodes", "Nodes of the current run.", run.facts.nodes)
         yield _gauge("current_run_edges", "Rows of edges of the current run.", run.facts.edges)
         if run.facts.drift is not None:

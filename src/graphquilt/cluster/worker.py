@@ -14,8 +14,9 @@ from contextlib import suppress
 from typing import Final, NoReturn
 
 from graphquilt.cluster import dask_setup, metrics
+from graphquilt.cores import usable_cores
 from graphquilt.driver import election
-from graphquilt.engines.task_processes import HOME_VARIABLE, usable_cores
+from graphquilt.engines.task_processes import HOME_VARIABLE
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Port
 

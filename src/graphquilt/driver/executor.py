@@ -1,7 +1,6 @@
 """A task process's side of a request: it runs the task, measures it and reports the outcome."""
 
 import logging
-import os
 import resource
 import time
 from contextlib import suppress
@@ -10,6 +9,7 @@ from pathlib import Path
 from typing import Final
 
 from graphquilt import logs
+from graphquilt.cores import usable_cores
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Result, RunSpec, Step, Task
 from graphquilt.driver.attempt_log import AttemptLog
@@ -140,7 +140,7 @@ class Executor:
                 every=request.every | self._indexed_results(step, request),
                 own=request.own,
                 last_segment=request.last_segment,
-                threads=min(request.threads, len(os.sched_getaffinity(0))),  # Slots may outnumber cores.
+                threads=min(request.threads, usable_cores()),  # Slots may outnumber cores.
             )
             result = step.work(task)
         if any(is_scratch(ref.space) for name, ref in result.blobs.items() if name in step.keeps):

@@ -5,7 +5,6 @@ never the engine's worker. The processes are forked from a *nursery* that has al
 starting one takes only milliseconds.
 """
 
-import math
 import os
 import signal
 import socket
@@ -180,15 +179,6 @@ class TaskProcesses:
 
 Setup: TypeAlias = Callable[..., TaskProcesses]
 """It is called on each worker, with the worker's `name` and `host`, and a `folder` on its disk."""
-
-
-def usable_cores() -> int:
-    """The cores that this process may run on, or fewer if its container has a CPU quota."""
-    cores = len(os.sched_getaffinity(0))
-    with suppress(OSError, ValueError):  # With no quota the file says "max".
-        quota, period = map(int, Path("/sys/fs/cgroup/cpu.max").read_text().split())
-        cores = min(cores, math.ceil(quota / period))
-    return cores
 
 
 def _receive(line: Connection, hangs: HangDetector, cancelled: threading.Event) -> str:

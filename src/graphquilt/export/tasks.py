@@ -4,12 +4,12 @@ Each step is made of tasks, which any machine that sees the place can perform. A
 or run late without harm, so to resume an export is to start it again.
 """
 
-import os
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Literal, NamedTuple, TypeAlias
 
+from graphquilt.cores import usable_cores
 from graphquilt.crashpoints import crash_point
 from graphquilt.export import formats, places
 from graphquilt.export.formats import File
@@ -65,7 +65,7 @@ def in_threads(blobs: Blobs) -> PerformAll:
     """Performs tasks in this process, with a thread for each core."""
 
     def perform_all(tasks: Sequence[ExportTask]) -> list[Written]:
-        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        with ThreadPoolExecutor(usable_cores()) as pool:
             return list(pool.map(partial(perform, blobs), tasks))
 
     return perform_all

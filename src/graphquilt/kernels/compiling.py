@@ -23,6 +23,8 @@ from typing import Any, Final, TypeVar, cast
 import numba
 from numba.extending import typeof_impl
 
+from graphquilt.cores import usable_cores
+
 Function = TypeVar("Function", bound=Callable[..., object])
 
 log = logging.getLogger(__name__)
@@ -93,7 +95,7 @@ def _compile_in_helpers() -> None:
     """Numba compiles on one thread, so other processes fill the cache. Whatever they miss is left to us."""
     modules = {kernel.function.__module__ for kernel in _kernels} - {"__main__"}
     with tempfile.TemporaryDirectory() as claims, ExitStack() as helpers:
-        for _ in range(min(len(os.sched_getaffinity(0)), _MOST_HELPERS)):
+        for _ in range(min(usable_cores(), _MOST_HELPERS)):
             command = [sys.executable, "-c", _HELPER, claims, *sorted(modules)]
             helpers.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
 

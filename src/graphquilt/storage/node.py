@@ -30,6 +30,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from pydantic import Field, TypeAdapter, ValidationError
 
+from graphquilt.cores import usable_cores
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.storage import wire
@@ -118,7 +119,7 @@ def serve(
     with suppress(OSError):  # A disk too full for a stamp can still be read.
         stamp.claim()
     disk.drop_drafts(older_than=0)
-    processes = min(cores or _MAX_PROCESSES, _MAX_PROCESSES, len(os.sched_getaffinity(0)))
+    processes = min(cores or _MAX_PROCESSES, _MAX_PROCESSES, usable_cores())
     metrics = _Metrics(disk.root, processes)
     REGISTRY.register(metrics)  # So that the node's supervisor serves them too.
     metrics.process = _fork_together(processes)

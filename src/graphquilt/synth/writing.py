@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from graphquilt.cores import usable_cores
 from graphquilt.errors import UsageError
 from graphquilt.inputs.files import FileKind, SourceFile
 from graphquilt.inputs.stored import Copy, Part, StoredFile, StoredGraphs
@@ -99,7 +100,7 @@ def _write(root: Path, recipe: Recipe, threads: int | None, save: Save | None) -
 
 
 def _pool(threads: int | None) -> ThreadPoolExecutor:
-    return ThreadPoolExecutor(threads or min(pa.cpu_count(), MOST_THREADS))
+    return ThreadPoolExecutor(threads or min(usable_cores(), MOST_THREADS))
 
 
 def _total(counts: Sequence[Written]) -> Written:

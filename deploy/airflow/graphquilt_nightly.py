@@ -1,0 +1,55 @@
+"""An Airflow 3 DAG that makes one run and one export a night.
+
+It calls the `graphquilt` command, so graphquilt can have a virtual environment of its own. It reads these
+Airflow variables:
+
+    graphquilt_graphs       s3://graphs, which has a folder such as 2027-01-05 for each night
+    graphquilt_home         s3://vectors/home
+    graphquilt_exports      s3://vectors/exports, which gets a folder for each night
+    graphquilt_scheduler    tcp://dask:8786; without it, Airflow's worker does the work itself
+    graphquilt_command      /opt/graphquilt/bin/graphquilt; without it, the command is found on the PATH
+"""
+
+import subprocess
+from datetime import UTC, datetime, timedelta
+
+from airflow.sdk import Variable, dag, get_current_context, task
+from airflow.sdk.exceptions import AirflowFailException
+
+NOT_WORTH_RETRYING = {
+    2: "The input or a setting is wrong.",
+    3: "The run was refused or held, and readers still get the previous one.",
+}
+
+
+@task(retries=5, retry_delay=timedelta(seconds=10), retry_exponential_backoff=2)
+def run_and_export() -> str:
+    """Returns the place of the export, for the tasks that load it."""
+    context = get_current_context()
+    night = (context.get("logical_date") or context["dag_run"].run_after).date().isoformat()
+    export = f"{Variable.get('graphquilt_exports')}/{night}"
+    command = [
+        Variable.get("graphquilt_command", default="graphquilt"),
+        "run",
+        f"{Variable.get('graphquilt_graphs')}/{night}",
+        f"--home={Variable.get('graphquilt_home')}",
+        f"--run-id={night}",  # Every try has the same ID, so it resumes the run and then the export.
+        f"--export={export}",
+    ]
+    if scheduler := Variable.get("graphquilt_scheduler", default=None):
+        command.append(f"--scheduler={scheduler}")
+
+    result = subprocess.run(command, check=False)
+    if result.returncode in NOT_WORTH_RETRYING:
+        raise AirflowFailException(NOT_WORTH_RETRYING[result.returncode])
+    result.check_returncode()
+    return export
+
+
+# Each night continues the last, so they take turns. A night that was missed is not worth making later.
+@dag(schedule="0 1 * * *", start_date=datetime(2027, 1, 1, tzinfo=UTC), max_active_runs=1, catchup=False)
+def graphquilt_nightly() -> None:
+    run_and_export()
+
+
+graphquilt_nightly()
