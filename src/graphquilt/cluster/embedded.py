@@ -181,7 +181,8 @@ class _Lookout:
                 versions = f"its code version is {machine.code_version}, and ours is {fleet.code_version}"
                 self._say_once(f"{name} cannot take part: {versions}")
         for name in fleet.blobs.unreachable(PING_SECONDS):
-            if (there := fleet.engine.machines().get(name)) and there == machines.get(name):
+            there = fleet.engine.machines().get(name)
+            if there and there.store_url and there == machines.get(name):
                 advice = "Open that port to the other workers and the driver, or see `ports` under [scratch]"
                 self._say_once(
                     f"{name} serves scratch at {there.store_url}, which cannot be reached. {advice}"

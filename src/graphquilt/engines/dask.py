@@ -5,6 +5,7 @@ Workers send their reports as Dask's events. If results were gathered from futur
 would hold up the results of all the others.
 """
 
+import asyncio
 import itertools
 import logging
 import pickle
@@ -332,5 +333,11 @@ class DaskEngine:
             self._pass_on(Report(call, "lost", text="the scheduler was lost"))
             self.cancel(call)
         if client and client is not self._scheduler:
+            logging.getLogger("distributed.client").addFilter(_is_not_a_cancellation)
             with suppress(Exception):
                 client.close(timeout=CONNECT_SECONDS)
+
+
+def _is_not_a_cancellation(record: logging.LogRecord) -> bool:
+    """Dask logs a traceback if a client is closed while it is reconnecting, though nothing is wrong."""
+    return not (record.exc_info and isinstance(record.exc_info[1], asyncio.CancelledError))
