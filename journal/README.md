@@ -83,7 +83,9 @@ written, so the older ones describe code that has since changed, in words that h
 | [Export](export.md), [two exports to one place](two-exports-to-one-place.md) | The files, and when they are complete |
 | [The fleet exports](the-fleet-exports.md) | Export as a job beside the run. It replaces the layout and the markers of the two entries above |
 | [An export replaces nothing](an-export-replaces-nothing.md) | One claim and repeatable writes, in place of the drafts of the entry above; loading an export in other tools |
-| [Lookups, search and new nodes](lookups-and-search.md) | The search index |
+| [Lookups, search and new nodes](lookups-and-search.md) | A paused storage node, and the index that readers once built |
+| [The search index](the-search-index.md) | Cells that the fleet builds, their recall on real graphs, and what they cost |
+| [The first minutes](the-first-minutes.md) | Compiling on several cores, and the defaults of `embed` |
 | [Credentials that cannot write](reader-credentials.md) | What a reader may do |
 
 ## The code and its tools

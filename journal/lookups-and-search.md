@@ -11,6 +11,8 @@ would add to the load that made the answer late. A killed node refuses connectio
 
 ## The index
 
+This has been [replaced](the-search-index.md).
+
 USearch with 8-bit vectors proposes 40 candidates, and their published vectors rank them. With a search
 breadth of 256, recall@10 was 0.99 for a node among its own type, and we would have stopped there. But the
 products nearest to a *shopper*, which is the question that recommendations ask, had only 0.89. For that pair,
