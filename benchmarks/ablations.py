@@ -25,7 +25,7 @@ from benchmarks.inprocess import Published, Run, prepare, run
 from benchmarks.marking import Exam
 from benchmarks.recommending import biases
 from graphquilt.kernels.columns import F32
-from graphquilt.method import gate, schedules
+from graphquilt.method import gate, tuning
 from graphquilt.settings import DIMENSION
 
 Patch = Callable[[], AbstractContextManager[Any]]
@@ -34,13 +34,13 @@ NO_GATE = 100.0
 
 def no_training_alone() -> AbstractContextManager[Any]:
     """Nodes stay where the start puts them, which is among their neighbours in the frame."""
-    standing_still = schedules.alone(effort=1)._replace(steps=[schedules.Step(learning_rate=0)])
-    return patch.object(schedules, "alone", return_value=standing_still)
+    return patch.object(tuning, "ALONE", tuning.ALONE._replace(steps=1, learning_rates=(1e-9, 1e-9)))
 
 
 def steps_a_round(count: int) -> AbstractContextManager[Any]:
-    schedule = schedules.incremental(count / len(schedules.incremental(effort=1).steps))
-    return patch.multiple(schedules, early_stitch=lambda: schedule, last_stitch=lambda: schedule)
+    early = tuning.EARLY_STITCH._replace(steps=count)
+    last = tuning.LAST_STITCH._replace(steps=count)
+    return patch.multiple(tuning, EARLY_STITCH=early, LAST_STITCH=last)
 
 
 def no_rotation() -> AbstractContextManager[Any]:

@@ -11,7 +11,7 @@ from benchmarks.inprocess import run
 from benchmarks.shapes import SHAPES, communities, dense_noise, edge_table, noise, star, write_graph
 from graphquilt.dataflow.tasks import Result, RunSpec
 from graphquilt.inputs.snapshot import take_snapshot
-from graphquilt.method import gate, schedules
+from graphquilt.method import gate, tuning
 from graphquilt.pipeline import attempts
 from graphquilt.settings import InputSettings, RunSettings
 from tests.pipeline.embedding import by_id, embed, nearest
@@ -180,9 +180,9 @@ def test_an_incremental_run_that_resumes_from_a_checkpoint_does_not_train_its_ne
     sound, tmp_path
 ):
     tonight = next_night(sound, tmp_path, "incremental", "assign_stale", checkpoint_pairs=1)
-    with mock.patch.object(schedules, "for_new_nodes", wraps=schedules.for_new_nodes) as for_new_nodes:
+    with mock.patch.object(tuning, "NEW_NODES", wraps=tuning.NEW_NODES) as new_nodes:
         assert len(segments_of(tonight, 0)) == 4
-    assert for_new_nodes.call_count == 1
+    assert new_nodes.schedule.call_count == 1
 
 
 def test_no_training_is_lost_at_a_checkpoint(sound):

@@ -232,7 +232,7 @@ def test_noise_would_score_far_better_on_edges_that_last_night_trained_on(nights
     """So the test above is able to see a leak."""
     nights.next(table(noise()), holdout_share=0)
     nights.forge(Unseen(2**63 - 1, np.empty(0, np.int64)))
-    found = holdout(nights.next(table(noise())))
+    found = holdout(nights.next(table(noise()), holdout_share=0.15, holdout_edges=100_000))
     assert found.recall > found.popular_recall + 4 * found.standard_error
 
 

@@ -10,9 +10,9 @@ import numpy as np
 
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import I8, I32, U8
+from graphquilt.method import tuning
 from graphquilt.method.partitioning import main_axis
 
-_CLUSTER_SIZE = 1024
 _SAMPLE_SIZE = 512
 
 
@@ -21,7 +21,7 @@ def similar_rows(table: I8, rows: I32, types: U8, seed: int) -> Iterator[I32]:
     kinds = types.take(rows)
     for kind in np.flatnonzero(np.bincount(kinds)):
         members = rows[kinds == kind]
-        yield from _bisect(table, members, -(-len(members) // _CLUSTER_SIZE), seed)
+        yield from _bisect(table, members, -(-len(members) // tuning.CLUSTER_SIZE), seed)
 
 
 def _bisect(table: I8, rows: I32, clusters: int, seed: int) -> Iterator[I32]:

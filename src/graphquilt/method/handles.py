@@ -11,6 +11,7 @@ import numpy as np
 
 from graphquilt.kernels import elementary
 from graphquilt.kernels.columns import F32, I32, I64, U8
+from graphquilt.method import tuning
 
 TYPES = 16
 NUMBER_SHIFT = 10
@@ -19,8 +20,8 @@ TYPE_BITS, GRADE_BITS = TYPES - 1 << 6, 63
 DEGREES = np.sqrt((1 << np.arange(64, dtype=np.uint64)).astype(np.float32))
 """The least degree of each grade."""
 
-_DAMPING: F32 = elementary.power(DEGREES, -0.22).astype(np.float32)
-MASSES = elementary.power(DEGREES, 0.78).astype(np.float32)
+_DAMPING: F32 = elementary.power(DEGREES, tuning.DAMPING_EXPONENT).astype(np.float32)
+MASSES = elementary.power(DEGREES, tuning.MASS_EXPONENT).astype(np.float32)
 
 
 def make(numbers: I64, types: I32, degrees: I64) -> I64:
@@ -60,10 +61,10 @@ def degrees(handles: I64) -> F32:
 
 
 def damping(handles: I64) -> F32:
-    """degree^-0.22, by which an arc to the node is weighted. Sharing a popular neighbour says little."""
+    """The factor by which an arc to the node is weighted, which falls as the node grows popular."""
     return _DAMPING.take(grades(handles))
 
 
 def mass(handles: I64) -> F32:
-    """degree^0.78, by which the node counts as a negative."""
+    """How much the node counts as a negative."""
     return MASSES.take(grades(handles))

@@ -7,7 +7,7 @@ import numpy as np
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import F32, I8, I32, I64, Mask
 from graphquilt.kernels.linalg import unit
-from graphquilt.method import handles
+from graphquilt.method import handles, tuning
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.negatives import Population
 
@@ -69,9 +69,15 @@ class Objective(NamedTuple):
     arcs: Arcs
     """Of the first rows. Around each node, the weights sum to 1."""
     population: Population
+    temperature: float
+    """A cosine that is higher by this much makes an edge e times as likely."""
 
     @classmethod
-    def of(cls, nodes: I64, arcs: Arcs, population: Population, usable: Mask | None = None) -> Self:
-        """Arcs to popular nodes are damped, and arcs to rows that are not `usable` get no weight."""
-        factors = handles.damping(nodes)
-        return cls(nodes, arcs.normalised(factors if usable is None else factors * usable), population)
+    def of(
+        cls, nodes: I64, arcs: Arcs, population: Population, temperature: float, usable: Mask | None = None
+    ) -> Self:
+        """Arcs to hubs and to leaves count for less, and those to rows that are not `usable` for nothing."""
+        factors = handles.damping(nodes) * (1 - np.float32(tuning.ECHO) / handles.degrees(nodes))
+        if usable is not None:
+            factors *= usable
+        return cls(nodes, arcs.normalised(factors), population, temperature)

@@ -9,7 +9,7 @@ from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.grouping import take
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.landmarks import linked
-from graphquilt.method.model import Model
+from graphquilt.method.model import Model, Objective
 from graphquilt.method.negatives import Population
 from graphquilt.method.partitioning import bisect
 
@@ -49,6 +49,10 @@ class Subgraph:
     """How many rows there are without the other neighbours."""
     anchors: Anchors
     population: Population
+    temperature: float
+
+    def objective(self, arcs: Arcs, usable: Mask | None = None) -> Objective:
+        return Objective.of(self.handles, arcs, self.population, self.temperature, usable)
 
     def mask(self, rows: I32) -> Mask:
         marked = np.zeros(len(self.handles), np.bool_)

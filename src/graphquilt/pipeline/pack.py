@@ -9,7 +9,7 @@ from graphquilt.dataflow import Facts, Outputs, Shuffle, Table, Task, step
 from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Ragged, Width
 from graphquilt.kernels.grouping import distinct, inverse, renumber, take
 from graphquilt.kernels.quantization import Codes8
-from graphquilt.method import gate, handles
+from graphquilt.method import gate, handles, tuning
 from graphquilt.method.arcs import count_arcs_in
 from graphquilt.method.landmarks import LINKS, others_of
 from graphquilt.method.negatives import Population
@@ -27,10 +27,6 @@ from graphquilt.pipeline.cut import Members
 from graphquilt.pipeline.graph_sample import GraphSample
 from graphquilt.pipeline.history import last_codes
 from graphquilt.pipeline.wanted import ask, number_rows
-
-_FEWEST_BOUNDARY_ANCHORS = 2048
-_HALO_PER_NODE = 0.25
-"""For each node that it owns, a partition takes so many nodes of the halo, and as many boundary anchors."""
 
 
 class PackedAnchors(Columns):
@@ -101,7 +97,7 @@ def pack(
     members, own = sent.rows, sent.rows.handles
     nodes, heads = renumber(own, members.head_handles)
     sample = GraphSample.draw(task, offered, sizes)
-    room = int(len(own) * _HALO_PER_NODE)
+    room = int(len(own) * tuning.HALO_PER_NODE)
     overlap = _choose_overlap(nodes, heads, len(own), room, sample.landmarks, links, sizes)
     subgraph, _ = renumber(own, np.concatenate(overlap))
 
@@ -180,7 +176,7 @@ def _choose_overlap(
 ) -> _Overlap:
     arcs_in, landmark = count_arcs_in(heads, len(nodes)), is_landmark(nodes, sizes)
     outside = np.arange(len(nodes)) >= owned
-    boundary = nodes[_highest(arcs_in, outside & landmark, max(room, _FEWEST_BOUNDARY_ANCHORS))]
+    boundary = nodes[_highest(arcs_in, outside & landmark, max(room, tuning.FEWEST_BOUNDARY_ANCHORS))]
     halo = nodes[_highest(arcs_in, outside & ~landmark & (arcs_in > 1), room)]
 
     # The partition's own landmarks test it best, so they come first.

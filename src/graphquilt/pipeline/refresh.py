@@ -15,7 +15,7 @@ from graphquilt.kernels.columns import I8, I32, I64
 from graphquilt.kernels.grouping import bounds_of, renumber
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
-from graphquilt.method import gate, schedules, starts
+from graphquilt.method import gate, starts, tuning
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.landmarks import LINKS
@@ -29,6 +29,7 @@ from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.graph_sample import GraphSample
 from graphquilt.pipeline.history import History, last_codes
 from graphquilt.pipeline.parse import Labels
+from graphquilt.pipeline.proposals import agreed_temperature
 from graphquilt.pipeline.publish import Published, publish_shard
 from graphquilt.pipeline.published import NodeRows
 from graphquilt.pipeline.stale_cut import Load
@@ -64,10 +65,10 @@ def train(
         halo=0,
         anchors=len(whole.anchors.rows),
         held_out_anchors=whole.anchors.held_out.sum(),
-        work=len(members.weights) * len(schedules.incremental(task.spec.settings.effort).steps),
+        work=len(members.weights) * len(tuning.INCREMENTAL.schedule(task.spec.settings.effort).steps),
         errors=(),
     )
-    outcome = train_until_passed(task, whole, len(members.weights), facts, start, schedules.incremental)
+    outcome = train_until_passed(task, whole, len(members.weights), facts, start, tuning.INCREMENTAL.schedule)
     if not isinstance(outcome, Passed):
         return outcome
     saved = Shuffle(outcome.finished(), sent.bounds)
@@ -93,9 +94,16 @@ def _subgraph(
     fixed_point.set_from_coarse(table, everyone[len(own) :], look_up(last_night, nodes[len(own) :]).codes)
     fixed_point.set_rows(table, everyone[: len(own)], unit(own))
     arcs = Arcs(bounds_of(members.lengths), heads, members.weights)
-    anchors = _anchors(nodes, arcs, table, sampled[: len(sample.landmarks)], sizes)
-    population = Population.of(nodes, sampled, sample.represents(sizes))
-    return Subgraph(nodes, arcs, everyone[: len(own)], len(first), anchors, population), table
+    subgraph = Subgraph(
+        handles=nodes,
+        arcs=arcs,
+        owned=everyone[: len(own)],
+        size=len(first),
+        anchors=_anchors(nodes, arcs, table, sampled[: len(sample.landmarks)], sizes),
+        population=Population.of(nodes, sampled, sample.represents(sizes)),
+        temperature=agreed_temperature(task),
+    )
+    return subgraph, table
 
 
 def _anchors(nodes: I64, arcs: Arcs, table: I8, landmarks: I32, sizes: Sequence[ShardSize]) -> Anchors:

@@ -1,0 +1,90 @@
+"""The method's tuned constants, each with its reason.
+
+One set serves every graph. Nearly every constant is a trade between graphs, so after changing one, run
+`python -m benchmarks quality` and raise `CODE_VERSION`. journal/a-run-finds-its-temperature.md shows what
+most of them do to each score.
+"""
+
+from graphquilt.method.schedules import Phase
+
+# The loss.
+
+DAMPING_EXPONENT = -0.28
+"""An arc weighs its head's degree to this power, since sharing a popular neighbour says little."""
+ECHO = 0.75
+"""A neighbour's vector partly echoes the node's own, and wholly so if it has no other edge. So its weight is
+also multiplied by 1 - ECHO / its degree. With more, a hub would flee from its crowd of leaves."""
+MASS_EXPONENT = 0.82
+"""A node counts as a negative by its degree to this power, so that cosines need not encode popularity."""
+DEGREE_OF_HALF_CONFIDENCE = 3
+"""A node with few edges is pushed less, since they cannot say what sets it apart from others like it."""
+CROWDING = 0.9
+"""The share of a node's ln Z that is taken off its bias."""
+
+# The temperature: see `temperature`.
+
+FIRST_TEMPERATURE = 0.09
+"""A fresh run begins cold. A market that has shrunk at a high temperature is slow to spread out again."""
+WARMEST = 0.13
+"""Most graphs warm up to this. Small, dense ones would gain from more, and large catalogues from less."""
+COLDEST = 0.0625
+"""In a graph of small cliques neighbours stay close at any temperature, so there must be a limit."""
+ROOM = 0.31
+"""The mean cosine of neighbours is kept at least this far below 1."""
+USUAL_SHARE_OF_TEMPERATURE = 0.85
+"""On most graphs the bias does best at about this share of the temperature of training."""
+
+# The negatives.
+
+CLUSTER_SIZE = 1024
+"""So many similar nodes share their negatives. Smaller clusters cost more, and do no better."""
+GLOBAL_ANCHORS = 2048
+"""Sixteen for each dimension determine a partition's rotation even if it touches no landmark."""
+SAMPLED_NODES = 32_768
+"""A partition's global negatives come from its global anchors and so many other nodes. With fewer, each
+partition's ln Z is off in its own way, and so are its biases."""
+
+# The phases of training. Each has (first, last) learning rates, and the same for `most_nodes`.
+
+ALONE = Phase(steps=11, negatives=192, learning_rates=(1.5, 1.5), most_nodes=(1e6, 1e6))
+"""A partition by itself does not slow down, since the stitch moves everything again."""
+EARLY_STITCH = Phase(steps=5, negatives=448, learning_rates=(1.6, 0.9), most_nodes=(7e5, 1e6))
+"""Each round but the last is short, since the neighbours are moving too."""
+LAST_STITCH = Phase(steps=4, negatives=1536, learning_rates=(1, 0.35), most_nodes=(2e6, 8e6))
+"""Small steps against many negatives remove the noise of the earlier rounds. In a large graph those have
+sharpened the fine structure, and this one restores the coarse."""
+INCREMENTAL = Phase(steps=4, negatives=1024, learning_rates=(1.5, 0.3), most_nodes=(1e6, 8e6))
+"""There is only one round, so its first steps are for the fine structure, and its last for the coarse."""
+NEW_NODES = Phase(steps=8, negatives=512, learning_rates=(1, 1), most_nodes=(1e6, 1e6))
+"""In an incremental run the new and changed nodes first catch up, while the others stand still."""
+EFFORT_FROM_RANDOM = 3
+"""A partition that starts at random must first find the structure that the frame would have given it."""
+
+# A partition alone.
+
+HALO_PER_NODE = 0.25
+"""For each node that it owns, a partition takes so many nodes of the halo, and as many boundary anchors."""
+FEWEST_BOUNDARY_ANCHORS = 2048
+"""A small partition has most of its arcs cut, and so needs more than its share."""
+START_HOPS = 3
+"""How far from an anchor the start reaches. A node farther off starts at random."""
+START_NOISE = 0.5
+"""The frame has only the coarse structure. The fine structure grows out of this noise."""
+INCREMENTAL_NOISE = 0.05
+"""An incremental run has few steps. It adds only enough noise to part nodes that have the same neighbours."""
+SPEED_OF_FOREIGN_ANCHORS = 0.1
+"""Another partition's landmark shows only a slice of its neighbourhood here, so it should move little."""
+SPEED_OF_SETTLED_NODES = 0.06
+"""On a continued night, of the nodes whose place is known. They have been trained on all their arcs, and a
+partition alone sees only some. At full speed it would move them away, for the stitch to bring them back."""
+
+# The stitch.
+
+OWN_WEIGHT_IN_BLEND = 0.05
+"""The first round begins by mixing a node with the mean of its neighbours, which has weight 1."""
+SMOOTHING = 2.7
+"""This, over its degree, is how much of its neighbours' mean is added to a node's vector at the end."""
+RELIABILITY_EXPONENT = 0.8
+DEGREE_OF_HALF_RELIABILITY = 20
+"""In that mean, a neighbour of degree d weighs d^0.8 / (d + 20). One with few edges has an uncertain vector,
+and one with very many an unspecific one."""

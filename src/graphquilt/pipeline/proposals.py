@@ -1,0 +1,28 @@
+"""How the partitions agree on one temperature. If they differed, their cosines would not be comparable."""
+
+from typing import Self
+
+from graphquilt.dataflow import Facts, Task
+from graphquilt.method import temperature, tuning
+from graphquilt.pipeline.history import last_run
+
+_MILLION = 1_000_000
+
+
+class Proposals(Facts):
+    """The temperature that a partition proposes for the next round, counted once for each of its arcs."""
+
+    arcs: int
+    millionths: int
+    """Whole numbers, so that a total does not depend on the order of its terms."""
+
+    @classmethod
+    def of(cls, proposal: temperature.Proposal) -> Self:
+        return cls(arcs=proposal.arcs, millionths=proposal.arcs * round(proposal.temperature * _MILLION))
+
+
+def agreed_temperature(task: Task, proposals: Proposals | None = None) -> float:
+    """The mean of all the proposals. Until there are any, a continued run keeps last night's temperature."""
+    if proposals and proposals.arcs:
+        return temperature.within_limits(proposals.millionths / proposals.arcs / _MILLION)
+    return last_run(task).training_temperature if task.spec.continues else tuning.FIRST_TEMPERATURE
