@@ -63,9 +63,9 @@ def score(graph: Path, vectors: Path) -> dict[str, float]:
     ]
 
 
-def recall(graph: Path, vectors: Path) -> dict[str, float]:
-    """The referee's Recall@20 and NDCG@20 of exported vectors and biases, over all sources."""
-    command = [sys.executable, REFEREE / "recall.py", graph, vectors, "--sources=0"]
+def recall(graph: Path, vectors: Path, sources: int = 0) -> dict[str, float]:
+    """The referee's Recall@20 and NDCG@20 of exported vectors and biases, over so many sources or all."""
+    command = [sys.executable, REFEREE / "recall.py", graph, vectors, f"--sources={sources}"]
     found = json.loads(subprocess.check_output(command))
     return {"recall": found["recall@20"], "ndcg": found["ndcg@20"]}
 

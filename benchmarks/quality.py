@@ -4,7 +4,7 @@
     python -m benchmarks quality GRAPHS --only gowalla yelp --seeds 0 1 2
     python -m benchmarks quality GRAPHS --only gowalla --set stitches=4
 
-GRAPHS is a folder that holds gowalla, yelp and blogcatalog, each with edges/ and truth/. The markets are
+GRAPHS is a folder that holds the graphs of docs/quality.md, each with edges/ and truth/. The markets are
 generated. Every figure comes from the commands `run` and `export`, and from the referee's scripts.
 It exits with 1 if a score is under its floor.
 """
@@ -27,16 +27,24 @@ Scores = dict[str, float]
 class Case(NamedTuple):
     graph: str | float
     """The name of a real graph, or the number of edges of a market."""
-    partitions: int
+    partitions: int | None
     floors: Mapping[str, float]
     settings: tuple[str, ...] = ()
     continued_nights: int = 0
+    sources: int = 0
+    """Recall is measured on so many sources. With 0 it is measured on all."""
 
 
 CASES = {
-    "gowalla": Case("gowalla", 64, {"recall": 0.182, "ndcg": 0.154}),
+    "gowalla": Case("gowalla", 64, {"recall": 0.188, "ndcg": 0.154}),
     "gowalla-few-landmarks": Case("gowalla", 64, {"recall": 0.170}, ("nodes_per_landmark=200",)),
     "gowalla-ten-nights": Case("gowalla", 64, {"recall": 0.186}, continued_nights=10),
+    "gowalla-14": Case("gowalla-14", None, {"recall": 0.182}),
+    "gowalla-14-ten-nights": Case("gowalla-14", None, {"recall": 0.182}, continued_nights=10),
+    "gowalla-50": Case("gowalla-50", None, {"recall": 0.182}),
+    "gowalla-50-ten-nights": Case("gowalla-50", None, {"recall": 0.182}, continued_nights=10),
+    "one-catalogue": Case("one-catalogue", None, {"recall": 0.185}),
+    "words": Case("words", 64, {"recall": 0.379}, sources=2000),
     "yelp": Case("yelp", 16, {"community": 0.465, "link": 0.22}),
     "blogcatalog": Case("blogcatalog", 8, {"community": 0.305, "link": 0.145}),
     "market": Case(20e6, 32, MARKET_FLOORS[20e6]),
@@ -59,13 +67,15 @@ class Runner(NamedTuple):
         with tempfile.TemporaryDirectory(dir=self.work) as scratch:
             home, vectors = Path(scratch, "home"), Path(scratch, "vectors")
             home.mkdir()
-            settings = f"partitions={case.partitions}", *case.settings, *self.settings, *more_settings
+            settings = [*case.settings, *self.settings, *more_settings]
+            if case.partitions:
+                settings.append(f"partitions={case.partitions}")
             (home / "graphquilt.toml").write_text("\n".join(["[run]", *settings]))
             for night in range(1 + case.continued_nights):
                 _graphquilt(home, "run", graph, f"--run-id=night-{night}", f"--workers={self.workers}")
             _graphquilt(home, "export", vectors)
             own = json.loads(_graphquilt(home, "status", "--json"))["holdout"]
-            found = recall(graph, vectors) if "recall" in case.floors else score(graph, vectors)
+            found = recall(graph, vectors, case.sources) if "recall" in case.floors else score(graph, vectors)
         return {**found, "own_recall": round(own["recall"], 4)}
 
 
