@@ -94,5 +94,6 @@ written, so the older ones describe code that has since changed, in words that h
 |---|---|
 | [The run as a typed dataflow](the-typed-dataflow.md) | How steps are declared |
 | [The tests after the new engine](tests-after-the-new-engine.md) | Which tests went, what took their place, and what the restored ones found |
+| [Deploying](deploying.md) | The image, the examples and the alerts; the oldest Dask and Ray |
 | [One entry point for the benchmarks](one-entry-for-benchmarks.md) | Which were kept, and where the others are |
 | [A generator that holds no nodes](synthetic-graph.md), [a market that drifts](a-market-that-drifts.md) | `graphquilt synth` |
