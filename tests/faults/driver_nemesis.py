@@ -61,6 +61,10 @@ class DriverNemesis(Nemesis):
         self._workers = self._workers or [{"data_dir": commands.home / "nodes" / "local"}]
 
     def inflict(self, faults: Iterable[Fault]) -> None:
+        with ThreadPoolExecutor() as self._second_drivers:
+            self._inflict(faults)
+
+    def _inflict(self, faults: Iterable[Fault]) -> None:
         """Drivers come and go, so the victim is chosen only when the moment has come."""
         for fault in faults:
             if fault.kind == "oversleep":
@@ -119,15 +123,13 @@ class DriverNemesis(Nemesis):
             super()._strike(fault, victims)
 
     def _pause_driver(self, fault: Fault, driver: Json) -> None:
-        with ThreadPoolExecutor(1) as pool:
-            with paused([driver]):
-                second = pool.submit(self._drive_again, driver)
-                if fault.kind == "pause":
-                    second.result()
-                else:
-                    wait(lambda: second.done() or self._has_leader(), LEADER_ABSENCE, pause=0.2)
-                    time.sleep(fault.seconds / 2)
-            second.result()
+        with paused([driver]):
+            second = self._second_drivers.submit(self._drive_again, driver)
+            if fault.kind == "pause":
+                second.result()
+            else:
+                wait(lambda: second.done() or self._has_leader(), LEADER_ABSENCE, pause=0.2)
+                time.sleep(fault.seconds / 2)
 
     def _has_leader(self) -> bool:
         return self._jobs.leaders() not in ([], [UNNEEDED])
@@ -171,22 +173,21 @@ class DriverNemesis(Nemesis):
                 return all(partition["saved"] for partition in status["partitions"])
             return "state" in status
 
-        with ThreadPoolExecutor(1) as pool:
-            try:
-                _send(others, signal.SIGSTOP)
-                wait(lambda: not mishaps.is_mid_task(victim, since=0), 10, pause=0.01)
-                time.sleep(0.1)
-                _send(sleepers, signal.SIGSTOP)
-                _send(others, signal.SIGCONT)
-                time.sleep(0.3)  # The engine hands the next call to a process that is asleep.
-                _send(others, signal.SIGSTOP)
-                if "leader" in victim["roles"]:
-                    pool.submit(self._drive_again, victim)
-                wait(is_trained, mishaps.LONGEST_SECONDS)
-                _send(sleepers, signal.SIGCONT)
-                time.sleep(2)  # Once awake, the engine would kill it.
-            finally:
-                _send(sleepers + others, signal.SIGCONT)
+        try:
+            _send(others, signal.SIGSTOP)
+            wait(lambda: not mishaps.is_mid_task(victim, since=0), 10, pause=0.01)
+            time.sleep(0.1)
+            _send(sleepers, signal.SIGSTOP)
+            _send(others, signal.SIGCONT)
+            time.sleep(0.3)  # The engine hands the next call to a process that is asleep.
+            _send(others, signal.SIGSTOP)
+            if "leader" in victim["roles"]:
+                self._second_drivers.submit(self._drive_again, victim)
+            wait(is_trained, mishaps.LONGEST_SECONDS)
+            _send(sleepers, signal.SIGCONT)
+            time.sleep(2)  # Once awake, the engine would kill it.
+        finally:
+            _send(sleepers + others, signal.SIGCONT)
 
 
 def _send(targets: list[psutil.Process], number: signal.Signals) -> None:
