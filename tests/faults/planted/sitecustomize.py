@@ -19,9 +19,16 @@ def never_steps_down(election):
     election.Term.alive = True
 
 
-def never_sees_the_end(watchdog):
+def sees_the_end_late(watchdog):
     """Otherwise a driver that wakes may see that its run is over before it has anything to commit."""
-    watchdog.Watchdog.look = lambda *_: "running"
+    look = watchdog.Watchdog.look
+
+    def late(self, run):
+        state = look(self, run)
+        time.sleep(5)
+        return state
+
+    watchdog.Watchdog.look = late
 
 
 def commits_unfenced(module):
@@ -209,7 +216,7 @@ def checks_no_section(formats):
     )
 
 
-DEPOSED_AND_UNAWARE = {"driver.election": never_steps_down, "driver.watchdog": never_sees_the_end}
+DEPOSED_AND_UNAWARE = {"driver.election": never_steps_down, "driver.watchdog": sees_the_end_late}
 BUGS = {
     "one-copy": {"storage.replicated": one_copy},
     "no-fencing": DEPOSED_AND_UNAWARE | {"storage.etcd": commits_unfenced},
