@@ -14,7 +14,7 @@ The first bounds, Dask 2025.7 and Ray 2.50, were guesses. `scripts/check-oldest`
 | Ray 2.50.0 | With one node paused, the run was published, and then `ray.shutdown()` had not returned after seven minutes |
 | Ray 2.52.0 | The same hang in one trial of two |
 | Ray 2.55.0 | No hang in 11 trials of that test, and the other three tests pass |
-| Ray 2.58.0, 2.61.0 | No hang in 2 and 4 trials |
+| Ray 2.58.0, 2.61.0 | No hang in 2 and 5 trials. All four tests pass on 2.61.0 |
 
 So the bound for Ray is now 2.55. We did not try 2.53 or 2.54, and did not find the change in Ray that cured it. We chose not to
 put a time limit round the call, since Ray makes the same call when the process exits. The bound costs no code.
