@@ -33,7 +33,7 @@ stopped scaling long before the processors were busy, presumably at the one disk
 A table is mapped for one read and then unmapped. We did not try a cache of maps: gathers were already the
 cheapest reads, and a kept map pins a deleted file and raises SIGBUS if the file is cut short.
 
-## The client: non-blocking sockets in the caller's thread
+## Our first client: non-blocking sockets in the caller's thread
 
 | Client, reading 8 MB replies | CPU seconds a GB | An empty request |
 |---|---|---|
@@ -48,3 +48,39 @@ HTTP. The catalog's requests are few and small, so it uses httpx.
 
 Reading 20,000 small sections first took 24 µs of the client's processor for each. Remembering each blob's
 place on the ring brought that to 7 µs.
+
+## Libraries again: libcurl replaces our client
+
+We had never tried libcurl, whose multi interface also runs many requests in the caller's thread. Commit 122affc has `python -m benchmarks transports`, which swaps
+in stand-ins that handle no faults. These are single runs on three cores of a very busy machine, where two runs of one program differ by a third.
+Bytes are from `storage --clients 3`, and a request is from `exchange --stores 32`.
+
+| Client | CPU seconds a GB: put_table | read_sections | gather_rows | A request, µs |
+|---|---|---|---|---|
+| Ours, three runs | 2.2 to 2.7 | 1.2 to 1.7 | 1.1 to 1.3 | 50 to 81 |
+| **pycurl, as built**, two runs | 3.2, 3.5 | 1.1, 0.9 | 0.9, 0.9 | 63, 100 |
+| aiohttp | 5.3 | 1.6 | 2.4 | 240 |
+| `http.client` in 64 threads | 2.6 | 1.9 | 2.4 | 350 |
+
+The stand-ins gather a whole reply before they split it, which may explain their 2.4. The client was measured before it learnt to send a blob without copying it.
+On a local cluster of three stores and four workers, 5 M edges took 14.6 s and 68 CPU seconds with our client, and 15.3 s and 70 with libcurl. Those are the means of eight
+alternating runs each, which ranged from 11.8 to 17.6 s, and all had one digest. So libcurl may cost a few per cent.
+
+We took it (commit 49917b3), because we no longer parse HTTP, drive a TLS handshake or speak to a relay, and a new connection takes less than half the CPU time.
+It saves less code than we had hoped, about 400 syntax nodes with the simpler node. pycurl's own `select` stops at 1,024 descriptors, so a small `poll` loop is still ours.
+With 1,500 connections open, a request took 95 µs.
+
+Two costs remain. A large section arrives in pieces and is joined, so it briefly needs twice its size. And the client cannot cork its socket, which we have
+**not measured on a real network**.
+
+## The server stays
+
+| Server, with pycurl as the client | CPU seconds a GB: put_table | read_sections | gather_rows | A request, µs |
+|---|---|---|---|---|
+| **Ours, on `http.server`** | 6.5 | 2.6 | 1.3 | 310 |
+| gunicorn, with threads | 9.2 | 2.5 | 1.0 | 780 |
+| Granian | 5.1 | 1.9 | 0.9 | 360 |
+
+A production task asks 600 stores for each input, so gunicorn's cost for a request rules it out. Granian is as cheap as ours, or cheaper. But we found no way for it to tell the application
+the client's certificate, which is how a reader is told from a writer, or to hand over a connection for a relay. The standard library already parses our requests,
+so we only simplified what writes the replies.
