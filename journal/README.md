@@ -10,6 +10,7 @@ written, so the older ones describe code that has since changed, in words that h
 | judges | held-out anchors |
 | sketch | the frame's diffusion |
 | leg | segment |
+| brief night | incremental run |
 
 ## The method
 
@@ -21,13 +22,15 @@ written, so the older ones describe code that has since changed, in words that h
 | [Publishing a bias and a degree](bias-and-degrees.md) | How popularity is put back, also inside a search |
 | [The bias in a huge graph](the-bias-in-a-huge-graph.md) | Why recall fell at 4 B edges, and how the bias now shrinks |
 | [The real night](the-real-night.md) | Every run at a tenth of production's size, and at full size |
-| [A night that costs what has changed](the-brief-night.md) | Which nodes a continued night trains, and what moves |
+| [Every node, every night](every-node-every-night.md) | Where a continued night starts, erasing, and the incremental run |
+| [A night that costs what has changed](the-brief-night.md) | The first form of the incremental run |
 | [A run scores itself](a-run-scores-itself.md) | Holding out edges without a leak, night after night |
 | [The cut](the-cut.md) | Label propagation with prices |
 | [Dwarf partitions](dwarf-partitions.md) | Why the cut left some partitions nearly empty |
 | [Small components](small-components.md) | Why isolated pairs and stars got unrelated vectors |
 | [The gate](the-gate.md) | How a partition's alignment is tested |
-| [The gate under the new trainer](the-gate-under-the-new-trainer.md) | Its margins and blind spots today, and a partition's memory |
+| [The gate under the new trainer](the-gate-under-the-new-trainer.md) | Its blind spots, and a partition's memory |
+| [The gate, on what is published](the-gate-on-what-is-published.md) | Its margins today, the partitions of best sellers, and the check after the stitch |
 | [Frame start or random start](frame-start-or-random-start.md) | Where a partition's vectors begin |
 | [Night after night](night-after-night.md) | Staying in one space |
 | [Thirty drifting nights](thirty-drifting-nights.md) | How a continued night keeps up with a fresh one |
@@ -92,6 +95,7 @@ written, so the older ones describe code that has since changed, in words that h
 
 | Entry | What it decides |
 |---|---|
+| [Kernels that cannot go stale](kernels-that-cannot-go-stale.md) | What the cache of machine code is keyed on |
 | [The run as a typed dataflow](the-typed-dataflow.md) | How steps are declared |
 | [The tests after the new engine](tests-after-the-new-engine.md) | Which tests went, what took their place, and what the restored ones found |
 | [Deploying](deploying.md) | The image, the examples and the alerts; the oldest Dask and Ray |

@@ -88,3 +88,9 @@ steps are not included. At full size only two tasks of each step were run, and t
 | 10.5 M | 512 | 22 | 6.8 | 0.5 |
 
 No task took more than 1.3 s, so none needs a checkpoint.
+
+## Later: only in pieces
+
+The frame of a small graph was made by one task, which was a second way to do the same thing. It was last used at ab9fcd6. A small graph now has
+one piece, and pays for about 20 more steps. With those, the estimate of that time gave 26 s for 300 M edges on 60 machines, a run that had taken 17 to 19 s.
+We did not time it. A piece now has about 20,000 landmarks, so that the 16,000 of a small graph stay in one.
