@@ -200,7 +200,7 @@ class _Lookout:
 
 def _connect(scheduler: "Scheduler | None", invitation: Invitation, term: Term) -> Engine:
     assert scheduler
-    setup = partial(TaskProcesses.as_guest, invitation)
+    setup = partial(TaskProcesses.as_guest, invitation.model_dump_json())
     if isinstance(scheduler, str) and scheduler.startswith("ray://"):
         try:
             from graphquilt.engines.ray import RayEngine

@@ -8,13 +8,14 @@ would hold up the results of all the others.
 import asyncio
 import itertools
 import logging
-import pickle
 import secrets
 import threading
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
+from pkgutil import resolve_name
 from typing import Any, Final
 
 import distributed
@@ -44,7 +45,7 @@ class Plugin(distributed.WorkerPlugin):
     def __init__(self, name: str, token: str, setup: Setup) -> None:
         self.name = name
         self.token = token
-        self._setup = setup
+        self.set_up_processes = setup
         self.machine: Machine | None = None
         self.processes: TaskProcesses | None = None
 
@@ -77,7 +78,9 @@ class Plugin(distributed.WorkerPlugin):
     def _start(self, worker: distributed.Worker) -> None:
         name = str(worker.name)
         try:
-            self.processes = self._setup(name=name, host=worker.ip, folder=Path(worker.local_directory))
+            self.processes = self.set_up_processes(
+                name=name, host=worker.ip, folder=Path(worker.local_directory)
+            )
         except Exception as error:
             self._greet(worker, name, Machine(slots=0, problem=describe(error)))
             return
@@ -98,9 +101,12 @@ class Plugin(distributed.WorkerPlugin):
 def _wrapped(plugin: Plugin) -> distributed.WorkerPlugin:
     """A worker that cannot unpickle a plugin dies as it joins, and it may be meant for other people's work.
 
-    Local functions and classes are sent whole, so these need no graphquilt on the worker.
+    Local functions and classes are sent whole, so these need no graphquilt on the worker. They refer to
+    all that is ours by name.
     """
-    pickled = pickle.dumps(plugin)
+    setup = partial(plugin.set_up_processes)
+    setup_name = f"{setup.func.__module__}:{setup.func.__qualname__}"
+    texts = setup.args
     topic = plugin.name
     token = plugin.token
 
@@ -113,7 +119,8 @@ def _wrapped(plugin: Plugin) -> distributed.WorkerPlugin:
 
     def unwrap() -> object:
         try:
-            return pickle.loads(pickled)
+            plugin_class = resolve_name("graphquilt.engines.dask:Plugin")
+            return plugin_class(topic, token, partial(resolve_name(setup_name), *texts))
         except Exception as error:
             Excuse.problem = f"it cannot load graphquilt: {error}"
             return Excuse()

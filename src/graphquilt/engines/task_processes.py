@@ -77,8 +77,9 @@ class TaskProcesses:
         self._start_nursery()
 
     @classmethod
-    def as_guest(cls, invitation: Invitation, *, name: str, host: str, folder: Path) -> "TaskProcesses":
+    def as_guest(cls, invitation_json: str, *, name: str, host: str, folder: Path) -> "TaskProcesses":
         """On someone else's worker, which needs a store for its scratch as well."""
+        invitation = Invitation.model_validate_json(invitation_json)
         store = WorkerStore(invitation, name=name, host=host, default_folder=folder)
         workplace = Workplace(
             name=store.name, home=invitation.home, invitation=invitation, store_folder=store.folder
@@ -178,7 +179,10 @@ class TaskProcesses:
 
 
 Setup: TypeAlias = Callable[..., TaskProcesses]
-"""It is called on each worker, with the worker's `name` and `host`, and a `folder` on its disk."""
+"""It is called on each worker, with the worker's `name` and `host`, and a `folder` on its disk.
+
+It must have a name by which it can be imported, and any arguments that are bound to it must be texts.
+"""
 
 
 def _receive(line: Connection, hangs: HangDetector, cancelled: threading.Event) -> str:
