@@ -173,3 +173,18 @@ def test_dask_listens_on_its_own_ports_alone_and_admits_only_nodes(cli, cluster)
         assert listening(name) == own
         assert is_admitted(node, dask_port, cluster.home.credentials)
         assert not is_admitted(node, dask_port, cluster.home.credentials.reader)
+
+
+def test_workers_that_are_described_by_name_take_part(cli, idle_cluster, gate):
+    """Dask's scheduler lists such a worker under another address than the worker gives itself."""
+    file = cli.home.description_file
+    entries = file.read_text().split("[[nodes]]")
+    named = [
+        entry.replace('host = "127.0.0.1"', 'host = "localhost"') if '"worker"' in entry else entry
+        for entry in entries
+    ]
+    file.write_text("[[nodes]]".join(named))
+    idle_cluster.up()
+    gate.touch()
+    cli.run("a", "--deadline", "2m")
+    assert cli.status()["digest"] == DIGEST

@@ -92,7 +92,7 @@ class Plugin(distributed.WorkerPlugin):
 
     def _greet(self, worker: distributed.Worker, name: str, machine: Machine) -> None:
         if not self._is_torn_down:
-            self._send(worker, name=name, machine=machine._replace(address=worker.address)._asdict())
+            self._send(worker, name=name, machine=machine._asdict())
 
     def _send(self, worker: distributed.Worker, **message: object) -> None:
         worker.log_event(self.name, {"token": self.token, **message})
@@ -114,7 +114,7 @@ def _wrapped(plugin: Plugin) -> distributed.WorkerPlugin:
         problem = ""
 
         def setup(self, worker: distributed.Worker) -> None:
-            machine = {"slots": 0, "problem": self.problem, "address": worker.address}
+            machine = {"slots": 0, "problem": self.problem}
             worker.log_event(topic, {"token": token, "name": str(worker.name), "machine": machine})
 
     def unwrap() -> object:
@@ -231,7 +231,8 @@ class DaskEngine:
                 self._rivals.add(message["token"])
                 self._install()  # A driver that has been replaced put its plugin back.
         elif "machine" in message:
-            machine = Machine(**message["machine"])
+            # The scheduler adds the address under which it lists the worker, and that has any name resolved.
+            machine = Machine(**message["machine"])._replace(address=message["worker"])
             self._greetings[machine.address] = (message["name"], machine)
         elif "report" in message:
             self._pass_on(Report(**message["report"]))
