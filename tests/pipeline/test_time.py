@@ -58,7 +58,15 @@ class Read:
 def done(tmp_path_factory):
     catalogue = table(np.stack([np.arange(PRODUCTS), np.arange(PRODUCTS) // 50]), "in", "product", "aisle")
     viewed = dated(log(seed=1, size=5000), "viewed")
-    return embed(tmp_path_factory.mktemp("time"), dated(log()), viewed, catalogue, shards=4, partitions=2)
+    return embed(
+        tmp_path_factory.mktemp("time"),
+        dated(log()),
+        viewed,
+        catalogue,
+        shards=4,
+        partitions=2,
+        holdout_share=0.02,
+    )
 
 
 def expected_popularity(products, ages, half_life):
@@ -90,6 +98,12 @@ def test_popularity_halves_with_age_while_degrees_and_undated_edges_stay_whole(d
         total += read.popularity
     assert Read(done, "product", "in").popularity == pytest.approx(1, abs=1e-3)
     assert Read(done, "product").popularity == pytest.approx(total, rel=1e-3)
+
+
+def test_only_relations_with_times_weigh_popularity_more_than_was_fitted(done):
+    fitted, ranking = holdout(done).temperatures, done.published().manifest.ranking
+    assert ranking.temperature_of("chose") > fitted["chose"]
+    assert ranking.temperature_of("in") == fitted["in"]
 
 
 def test_a_query_is_the_vector_turned_towards_the_latest_targets(done):

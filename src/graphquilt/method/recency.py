@@ -11,6 +11,7 @@ from graphquilt.kernels.columns import F32, F64, I8, I32, I64
 from graphquilt.kernels.elementary import power
 from graphquilt.kernels.grouping import group
 from graphquilt.kernels.linalg import unit
+from graphquilt.method import tuning
 
 DAY = 86_400
 UNDATED = -(1 << 40)
@@ -20,18 +21,9 @@ SECONDS = np.append(0, np.rint(60 * power(2, np.arange(255) / 8))).astype(np.int
 NEVER = -1
 """The age that takes an edge out of every count, since it is below every cutoff."""
 
-HALF_LIFE_DAYS = 10.0
-"""Unless a run fits another, an edge loses half of its weight in so many days. It suited two real logs."""
 POPULARITY_STEPS = 256
 """Popularity is a whole number of these fractions, so its sums do not depend on their order."""
-_NEW_EDGE = 4
-"""What a new edge adds to popularity. An edge with no time adds 1, however old it may be."""
-_HEAD_START = 0.9
-"""How much of the time before a node's first edge is made up for. It is at most a factor of ten."""
-_LATEST_EDGES = 32
-_ATTENTION_DAYS = 4
-"""The half-life of an edge in its source's query. Anything from 2 to 7 measured the same."""
-_OLDEST_IN_VIEW = 4 * _ATTENTION_DAYS * DAY
+_OLDEST_IN_VIEW = 4 * tuning.ATTENTION_DAYS * DAY
 """An edge that came this long before its source's last one weighs too little to be worth fetching."""
 
 
@@ -56,7 +48,7 @@ def popularity(
     A new product has had only days in which to sell. So the edges after a node's first are scaled up, to what
     they would be if it had always sold at that rate.
     """
-    new_edge = _NEW_EDGE * POPULARITY_STEPS
+    new_edge = tuning.NEW_EDGE * POPULARITY_STEPS
     weight_at = np.rint(new_edge * _decay(SECONDS[cutoff:] - SECONDS[cutoff], half_life_days))
     # Step 0 is that of the edges that have not happened.
     weight_at = np.append(0, weight_at)
@@ -66,7 +58,7 @@ def popularity(
     first = weight_at[oldest]
     later = np.bincount(rows, counts * weight_at[steps], len(degrees)) - first
     undated = degrees - np.bincount(rows, counts, len(degrees))
-    weighed = POPULARITY_STEPS * undated + first + later / (1 - _HEAD_START * first / new_edge)
+    weighed = POPULARITY_STEPS * undated + first + later / (1 - tuning.HEAD_START * first / new_edge)
     return np.asarray(np.rint(weighed), np.int64)
 
 
@@ -76,14 +68,14 @@ def latest(sources: I32, ages: I32) -> I32:
     sources = sources[by_age]
     by_source, bounds = group(sources, int(sources.max(initial=0)) + 1)
     places = np.arange(len(sources)) - bounds[sources[by_source]]
-    return by_age[by_source[places < _LATEST_EDGES]]
+    return by_age[by_source[places < tuning.LATEST_EDGES]]
 
 
 def attention(sources: I32, ages: I32) -> F32:
     """Each edge's share of its source's query, for edges in the order of `latest`. Old ones get none."""
     firsts = np.searchsorted(sources, sources)
     gaps = SECONDS[ages] - SECONDS[ages[firsts]]
-    weights = np.where(gaps <= _OLDEST_IN_VIEW, _decay(gaps, _ATTENTION_DAYS), 0)
+    weights = np.where(gaps <= _OLDEST_IN_VIEW, _decay(gaps, tuning.ATTENTION_DAYS), 0)
     return (weights / np.bincount(firsts, weights)[firsts]).astype(np.float32)
 
 

@@ -88,3 +88,25 @@ RELIABILITY_EXPONENT = 0.8
 DEGREE_OF_HALF_RELIABILITY = 20
 """In that mean, a neighbour of degree d weighs d^0.8 / (d + 20). One with few edges has an uncertain vector,
 and one with very many an unspecific one."""
+
+# Time, and the fit of the bias.
+
+HALF_LIFE_DAYS = 10.0
+"""Unless a run fits another, an edge loses half of its weight in so many days. It suited two real logs."""
+NEW_EDGE = 4
+"""What a new edge adds to popularity. An edge with no time adds 1, however old it may be."""
+HEAD_START = 0.9
+"""How much of the time before a node's first edge is made up for. It is at most a factor of ten."""
+LATEST_EDGES = 32
+"""The most edges in a query. Eight were too few for a log with large baskets, and 64 gained nothing."""
+ATTENTION_DAYS = 4
+"""The half-life of an edge in its source's query. Anything from 2 to 7 measured the same."""
+TRUST_IN_RECENT = 1.35
+"""Recent popularity says more than a degree does. Two real logs did best with so many times the weight."""
+TEMPERATURE_STANDARD_ERRORS = 1.5
+HALF_LIFE_STANDARD_ERRORS = 2.5
+"""A fitted choice must lead by this much, so that a small sample's luck does not decide. The half-life needs
+more, because it gets a new sample, and so a new chance to be wrong, on every night."""
+FIT_DOUBT = 0.01
+"""A choice that is n places from the expected one must also gain n² times this share. The sample
+leans towards the sources with most of the edges, so a long move for a small gain may harm all the others."""

@@ -51,6 +51,7 @@ class SplitLabels(Frozen):
     relations: dict[str, Moments]
     fingerprints: Fingerprints
     tables: list[Tally]
+    dated_relations: list[str]
     latest_time: int
     sampled_times: list[int]
 
@@ -128,6 +129,7 @@ def parse(task: Task) -> Parsed:
             relations=dict(zip(relation_names, sums, strict=True)),
             fingerprints=sample_fingerprints(task.spec, hashes, relations, relation_names),
             tables=by_table(rows.tally for rows in split),
+            dated_relations=_relation_names([rows for rows in edges if rows.times is not None]),
             latest_time=times.max(initial=UNDATED),
             sampled_times=times[sample.edge_rows].tolist() if has_times else [],
         ),
@@ -168,6 +170,8 @@ class Labels(Frozen):
     relations: dict[str, Moments]
     distinct: DistinctEdges
     tables: list[Tally]
+    dated_relations: list[str]
+    """Those that have edges with times."""
     period: Period
 
     @property
@@ -209,6 +213,7 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
         relations=dict(sorted(edges.items())),
         distinct=count_distinct(task.spec, [split.fingerprints for split in splits]),
         tables=tables,
+        dated_relations=sorted({name for split in splits for name in split.dated_relations}),
         period=Period.of(
             task,
             latest=max(split.latest_time for split in splits),
@@ -255,10 +260,15 @@ def _reconcile(uses: Iterable[TypeUse]) -> list[TypeUse]:
     return [first[name] for name in sorted(first)]
 
 
+def _relation_names(edges: list[Rows]) -> list[str]:
+    columns = [rows.relations for rows in edges if rows.relations is not None]
+    return sorted({name for column in columns for name in column.dictionary.to_pylist()})
+
+
 def _relations_and_weights(edges: list[Rows]) -> tuple[list[str], I32, F32]:
     """The names of the relations, each edge's position among them, and its weight."""
     columns = [rows.relations for rows in edges if rows.relations is not None]
-    names = sorted({name for column in columns for name in column.dictionary.to_pylist()})
+    names = _relation_names(edges)
     _check_count("relations", len(names), MOST_RELATIONS)
     relations, weights = [np.empty(0, np.int32)], [np.empty(0, np.float32)]
     for rows, column in zip(edges, columns, strict=True):
