@@ -30,7 +30,17 @@ We tuned on earlier days than `benchmarks/referee/forecast.py` is scored on: sev
   and Beauty .144, .146, .145 and .140. So dated relations get 1.35 times the fit. That is a tuned constant; fitting it would make the
   second exam's grid two-dimensional.
 
-RESULTS
+On the days that `forecast.py` is scored on, we looked after each change, and tuned on none of them:
+
+| | Retail | Its new items | Beauty |
+|---|---|---|---|
+| Before, as reported to us | .085 | .000 | .115 |
+| The first version | .1146 | .036 | .1432 |
+| With new products judged by their rate | .1150 | .125 | .1439 |
+| **With the 1.35, and the trainer that finds its own temperature** | **.1169** | **.096** | **.1434** |
+| Recent best sellers | .064 | | .029 |
+
+So on Retail we are level with ALS that knows recent sales (.116), and no better.
 
 ## The half-life
 
