@@ -118,7 +118,6 @@ def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> R
             night=0,
             cells=cells,
             directory=directory,
-            preview=nothing,
             unseen=nothing,
             latest=0,
         )

@@ -12,7 +12,7 @@ PROGRAM = """
 import importlib.util, graphquilt
 
 assert "site-packages" in graphquilt.__file__
-assert not any(map(importlib.util.find_spec, ["deltalake", "matplotlib", "pandas", "pyiceberg", "ray"]))
+assert not any(map(importlib.util.find_spec, ["deltalake", "pandas", "pyiceberg", "ray"]))
 orders = graphquilt.Table("orders.csv", src="buyer", dst="item", src_type="shopper", dst_type="product")
 run = graphquilt.embed(orders, home="home")
 print(run.recommend("shopper", ["s0"], among="product", k=1, exclude=[["p0", "p1"]])[0][0].id)
@@ -20,7 +20,7 @@ print(run.recommend("shopper", ["s0"], among="product", k=1, exclude=[["p0", "p1
 
 
 @pytest.mark.integration
-def test_it_installs_alone_and_its_extra_adds_the_report(tmp_path):
+def test_it_installs_alone_and_works(tmp_path):
     def call(*command, check=True):
         done = subprocess.run(command, cwd=tmp_path, text=True, capture_output=True)
         assert done.returncode == 0 or not check, done.stderr
@@ -43,9 +43,4 @@ def test_it_installs_alone_and_its_extra_adds_the_report(tmp_path):
     assert first.stderr.count("compiling") == 1
     call("venv/bin/graphquilt", "export", "vectors", "--home=home")
     call("venv/bin/graphquilt", "demo", "--edges=2e4", "--keep=demo")
-
-    report = ["venv/bin/graphquilt", "report", "--home=home"]
-    assert "pip install 'graphquilt[report]'" in call(*report, check=False).stderr
-    call(*install, f"{wheel}[report]")
-    call(*report)
-    assert "data:image" in (tmp_path / "report.html").read_text()
+    assert "<svg" in (tmp_path / "demo/report.html").read_text()

@@ -59,7 +59,6 @@ def manifest_of(nodes_per_shard):
         night=0,
         cells=[refs[0]],
         directory=refs[0],
-        preview=refs[0],
         unseen=refs[0],
         latest=0,
     )

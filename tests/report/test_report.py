@@ -1,4 +1,3 @@
-import base64
 import re
 from contextlib import closing
 
@@ -6,7 +5,7 @@ import pytest
 
 from graphquilt.dataflow.tasks import Result
 from graphquilt.home import Home
-from graphquilt.pipeline.facts import Holdout, PartitionFacts, Recall, RunFacts
+from graphquilt.pipeline.facts import Census, Holdout, PartitionFacts, Recall, RunFacts
 from graphquilt.report.page import report
 from graphquilt.runs.ledger import HISTORY_ENTRIES, history_prefix, progress_key
 from graphquilt.runs.receipt_batches import commits
@@ -15,10 +14,6 @@ from tests.published_runs import publish, random_nodes
 
 HOSTILE = '<script>alert("$^")</script>'
 UNPUBLISHED = {"manifest": None, "facts": None}
-
-
-def charts(page):
-    return "".join(base64.b64decode(image).decode() for image in re.findall(r'base64,([^"]+)"', page))
 
 
 def record_a_bad_night(home, run):
@@ -58,7 +53,8 @@ def test_a_refused_run_shows_its_reason_its_attempts_and_its_lost_machines(tmp_p
     for text in ("no fit &lt;script", "1 of 4", "retried or raced: 1.", "Machines lost: 1.", "Incidents: 2"):
         assert text in page
     for label in ("retry", "machine lost", "new coordinator", "threshold", "earlier attempt", "failed"):
-        assert label in charts(page)
+        assert label in page
+    assert re.findall(r'<circle class="(teal|amber|red)"', page) == ["amber", "teal", "amber", "amber", "red"]
     assert "<script" not in page
 
 
@@ -69,13 +65,14 @@ def test_a_run_that_has_done_nothing_has_a_report(tmp_path, state):
 
 
 def test_a_published_runs_page_is_escaped_and_needs_nothing_else(tmp_path):
-    facts = RunFacts(nodes=1, edges=0, partitions=4, digest="abc", drift=0.0421)
+    census = Census(nodes={HOSTILE: 1}, edges={})
+    facts = RunFacts(nodes=1, edges=0, partitions=4, digest="abc", drift=0.0421, census=census)
     publish(tmp_path, random_nodes(**{HOSTILE: [1]}), facts=facts, continues=HOSTILE)
     page = report(tmp_path)
     assert "drift since last night</dt><dd>0.042" in page
     assert page.count("&lt;script") == 2
     assert "<script" not in page
-    assert set(re.findall(r'(?:src|href)="(\w+)', page)) == {"data"}
+    assert not re.search("src=|href=", page)
 
 
 def test_the_page_shows_the_recall_on_held_out_edges_or_why_there_is_none(tmp_path):
@@ -90,3 +87,19 @@ def test_the_page_shows_the_recall_on_held_out_edges_or_why_there_is_none(tmp_pa
         publish(home, random_nodes(a=[1]), facts=facts)
         page = report(home)
         assert [text for text in texts if text not in page] == []
+
+
+def test_a_runs_scores_are_drawn_after_those_of_the_nights_before_it(tmp_path):
+    last_night = None
+    for run_id, recall in (("monday", 0.1), ("tuesday", 0.2), ("wednesday", 0.15), ("thursday", 0.3)):
+        figures = {"edges": 900, "recall": recall, "popular_recall": 0.05, "standard_error": 0.01}
+        holdout = Holdout(**figures, held_out=900, seen_before=0)
+        facts = RunFacts(nodes=1, edges=0, partitions=4, digest="abc", drift=None, holdout=holdout)
+        publish(tmp_path, random_nodes(a=[1]), run_id=run_id, facts=facts, compared_with=last_night)
+        last_night = run_id
+
+    page = report(tmp_path, "wednesday")
+    assert re.findall(r"<title>(\w+): 0", page) == ["monday", "tuesday", "wednesday"]
+    depths = re.findall(r'<circle class="blue" cx="[\d.]+%" cy="([\d.]+)%"', page)
+    monday, tuesday, wednesday = map(float, depths)
+    assert 0 < tuesday < wednesday < monday < 100

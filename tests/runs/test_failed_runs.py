@@ -22,7 +22,7 @@ def failed(nights):
     run = nights.submit("big")
     saved = {
         name: nights.blobs.put_sections(run.space_of("train"), [name.encode()])
-        for name in ("vectors", "preview")
+        for name in ("vectors", "finished")
     }
     cost = Cost(started=1, seconds=1, cpu_seconds=1)
     result = Result(blobs=saved)
@@ -42,7 +42,7 @@ def test_every_blob_of_a_saved_partition_is_repaired_and_verified(nights, failed
     if snapshot_is_lost:
         nights.blobs.sweep(failed.run.space)
     assert set(failed.saved.values()) <= set(Inventory(nights.ledger, nights.blobs).refs())
-    nights.blobs.delete([failed.saved["preview"]])
+    nights.blobs.delete([failed.saved["finished"]])
     assert verify(nights.ledger, nights.blobs, failed.run).problems
 
 

@@ -2,7 +2,6 @@
 
 import tempfile
 from contextlib import ExitStack
-from importlib.util import find_spec
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -35,13 +34,9 @@ def demo(
         _heading("4. Look at some neighbours. The run never saw the communities or the rings")
         with graphquilt.open(home) as run:
             _show_neighbours(run, graph / "truth")
-        if keep and find_spec("matplotlib"):
+        if keep:
             _heading("5. Write the report")
             report.report(str(home), folder / "report.html", truth=str(graph))
-        elif keep:
-            typer.echo(
-                "\nTo see the run's report, pip install 'graphquilt[report]' and use `graphquilt report`."
-            )
         else:
             typer.echo("\nTo explore the run and see its report, repeat this with --keep FOLDER.")
 

@@ -21,10 +21,7 @@ def report(
     ] = None,
 ) -> None:
     """Write one self-contained HTML page about a run, in whatever state it is."""
-    try:
-        from graphquilt.report.page import report
-    except ModuleNotFoundError as error:
-        raise UsageError(f"to write a report, pip install 'graphquilt[report]' ({error})") from error
+    from graphquilt.report.page import report
 
     out = local_path(out, "a report is written to a local file")
     page = report(home, run_id, truth)

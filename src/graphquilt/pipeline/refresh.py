@@ -22,7 +22,7 @@ from graphquilt.method.landmarks import LINKS
 from graphquilt.method.negatives import Population
 from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Anchors, Subgraph
-from graphquilt.pipeline.attempts import Attempt, Passed, Preview, train_until_passed
+from graphquilt.pipeline.attempts import Attempt, Passed, train_until_passed
 from graphquilt.pipeline.common import CoarseVectors, Embedding, Nodes, Owners, ShardSize, Signed, look_up
 from graphquilt.pipeline.cut import Members, in_order_of_owner
 from graphquilt.pipeline.facts import PartitionFacts
@@ -38,7 +38,6 @@ from graphquilt.pipeline.stale_cut import Load
 class Refreshed(Outputs):
     vectors: Kept[Shuffle[Embedding]]
     """The saved partition. Each vector goes back to the shard from which its node came."""
-    preview: Table[Preview]
     facts: PartitionFacts
 
 
@@ -72,7 +71,7 @@ def train(
     if not isinstance(outcome, Passed):
         return outcome
     saved = Shuffle(outcome.finished(), sent.bounds)
-    return Refreshed(saved, Table.write(task, outcome.preview()), outcome.facts)
+    return Refreshed(vectors=saved, facts=outcome.facts)
 
 
 def _subgraph(

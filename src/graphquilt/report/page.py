@@ -1,25 +1,21 @@
 """One self-contained page about a run, whether it is still going or has ended in any way."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
-from importlib import resources
 from typing import NamedTuple
 
 import jinja2
-import matplotlib as mpl
 
 from graphquilt.evaluation.scores import MEANINGS, RING_MEANING, evaluate
 from graphquilt.home import Home
-from graphquilt.pipeline.facts import Recall
-from graphquilt.pipeline.published import read_preview
+from graphquilt.pipeline.facts import Holdout, Recall
 from graphquilt.reading.pin import connected
 from graphquilt.reading.run import Run
-from graphquilt.report import charts
 from graphquilt.runs import promotion
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import HistoryEntry, RunRecord
-from graphquilt.runs.status import RunStatus, status
+from graphquilt.runs.status import status
 
 _MOST_INCIDENTS = 200
 
@@ -33,7 +29,6 @@ class _Count(NamedTuple):
 class _Comparison(NamedTuple):
     run_id: str
     counts: list[_Count]
-    holdout: Recall | None
 
 
 def report(home: str | os.PathLike[str], run_id: str | None = None, truth: str | None = None) -> str:
@@ -41,31 +36,42 @@ def report(home: str | os.PathLike[str], run_id: str | None = None, truth: str |
     with connected(Home(home)) as (ledger, _):
         state = status(ledger, run_id)
         record = ledger.run(state.run_id)
-        history, comparison = ledger.history(record), _compare(ledger, record)
-    retries = _retries(history)
+        history = ledger.history(record)
+        comparison = _compare(ledger, record)
+        holdouts = _earlier_holdouts(ledger, record) | {record.id: state.holdout}
+    evaluation = None
+    if truth and state.digest:
+        with Run(home, state.run_id) as run:
+            evaluation = evaluate(run, truth)
     takeovers = [incident for incident in history if incident.kind == "coordinator"][1:]
     troubles = [incident for incident in history if incident.kind in ("failed", "raced", "worker lost")]
-    manifest = preview = evaluation = None
-    with mpl.rc_context(charts.STYLE):
-        images = _charts(state, history, retries)
-        if state.digest:
-            with Run(home, state.run_id) as run:
-                manifest, preview = run.manifest, _preview(run)
-                evaluation = evaluate(run, truth) if truth else None
     return _template().render(
         run=state,
         comparison=comparison,
-        images=images,
-        preview=preview,
-        types=manifest.types if manifest else (),
+        holdouts=_scored(holdouts),
+        forecasts=_scored({night: holdout.newest for night, holdout in holdouts.items() if holdout}),
+        census=record.facts and record.facts.census,
         evaluation=evaluation,
         meanings=MEANINGS,
         ring_meaning=RING_MEANING,
-        retries=len(retries),
-        lost=sum(incident.kind == "worker lost" for incident in history),
+        retries=_retries(history),
         incidents=sorted(troubles + takeovers, key=lambda incident: incident.time),
         most_incidents=_MOST_INCIDENTS,
     )
+
+
+def _earlier_holdouts(ledger: Ledger, run: RunRecord) -> dict[str, Holdout | None]:
+    """The scores of the nights that led up to this run, as far back as the ledger remembers."""
+    holdouts = {}
+    for run_id, facts in ledger.nights().items():
+        holdouts[run_id] = facts.holdout
+        if run_id == run.compared_with:
+            return holdouts
+    return {}
+
+
+def _scored(nights: Mapping[str, Recall | None]) -> dict[str, Recall]:
+    return {run_id: score for run_id, score in nights.items() if score and score.edges}
 
 
 def _compare(ledger: Ledger, run: RunRecord) -> _Comparison | None:
@@ -81,7 +87,7 @@ def _compare(ledger: Ledger, run: RunRecord) -> _Comparison | None:
         for unit, before, now in (nodes, edges):
             names = sorted({*before, *now})
             counts += [_Count(f"{name} {unit}", before.get(name, 0), now.get(name, 0)) for name in names]
-    return _Comparison(other.record.id, counts, theirs.holdout)
+    return _Comparison(other.record.id, counts)
 
 
 def _retries(history: Sequence[HistoryEntry]) -> list[HistoryEntry]:
@@ -91,33 +97,22 @@ def _retries(history: Sequence[HistoryEntry]) -> list[HistoryEntry]:
     return [incident for incident in starts if incident is not first[incident.task]]
 
 
-def _charts(
-    state: RunStatus, history: Sequence[HistoryEntry], retries: Sequence[HistoryEntry]
-) -> dict[str, str]:
-    images = {"timeline": charts.timeline(state, history, retries)}
-    if any(partition.nodes for partition in state.partitions):
-        images["sizes"] = charts.sizes(state.partitions)
-    if any(partition.errors for partition in state.partitions):
-        images["errors"] = charts.alignment_errors(state.partitions, state.settings.max_alignment_error)
-    return images
-
-
-def _preview(run: Run) -> str | None:
-    partitions, before, after = read_preview(run.blobs, run.manifest)
-    return charts.before_and_after(partitions, before, after) if len(partitions) > 2 else None
-
-
 def _template() -> jinja2.Template:
     pages = jinja2.Environment(
-        autoescape=True, undefined=jinja2.StrictUndefined, trim_blocks=True, lstrip_blocks=True
+        loader=jinja2.PackageLoader(__package__, "."),
+        autoescape=True,
+        undefined=jinja2.StrictUndefined,
+        trim_blocks=True,
+        lstrip_blocks=True,
     )
     pages.filters |= {
         "count": lambda number: "-" if number is None else f"{number:,}",
         "score": lambda number: "-" if number is None else f"{number:.3f}",
+        "share": lambda part, whole: f"{part / (whole or 1):.3%}",
         "duration": _duration,
         "moment": lambda time: f"{datetime.fromtimestamp(time, UTC):%Y-%m-%d %H:%M} UTC",
     }
-    return pages.from_string(resources.files(__package__).joinpath("report.html").read_text("utf-8"))
+    return pages.get_template("report.html")
 
 
 def _duration(seconds: float) -> str:

@@ -183,11 +183,14 @@ class Ledger:
             "no run that was current before this one is left; `graphquilt runs` lists the others"
         )
 
-    def earlier_nights(self) -> list[RunFacts]:
-        """The facts of the runs that were current in the week before the current one."""
-        nights = self.catalog.scan(_night_key(""))
-        keys = map(_night_key, self.succession()[-NIGHTS_REMEMBERED:-1])
-        return [RunFacts.model_validate_json(nights[key].value) for key in keys if key in nights]
+    def nights(self) -> dict[str, RunFacts]:
+        """The facts of the last few runs that were current, by ID. The current one comes last."""
+        stored = self.catalog.scan(_night_key(""))
+        return {
+            run_id: RunFacts.model_validate_json(night.value)
+            for run_id in self.succession()
+            if (night := stored.get(_night_key(run_id)))
+        }
 
     def last_rollback(self) -> int:
         """How many runs had been begun at the last rollback."""

@@ -20,7 +20,8 @@ def concerns(ledger: Ledger, run: RunRecord, current: RunRecord | None) -> tuple
     found = list(_out_of_order(ledger, run, current))
     if not run.terms.fresh:
         tonight, last_night = comparison(ledger, run, current)
-        earlier_nights = [checks.Figures.of(facts) for facts in ledger.earlier_nights()]
+        nights = ledger.nights()
+        earlier_nights = [checks.Figures.of(nights[run_id]) for run_id in nights if run_id != current.id]
         found += checks.concerns(tonight, last_night, run.terms.checks, earlier_nights)
     if len(found) > _CONCERNS_KEPT:
         found[_CONCERNS_KEPT:] = [f"and {len(found) - _CONCERNS_KEPT:,} more"]
