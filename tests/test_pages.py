@@ -19,7 +19,7 @@ import pytest
 import graphquilt
 
 ROOT = Path(__file__).parents[1]
-PAGES = ("README.md", "docs/tutorial.md")
+PAGES = ("README.md", "docs/tutorial.md", "docs/recommendation.md", "docs/fraud.md")
 EXAMPLE = re.compile(
     r"^```(?P<language>python|sh)\n(?P<code>.*?)^```\n(?:\n```text\n(?P<output>.*?)^```\n)?",
     re.DOTALL | re.MULTILINE,
@@ -104,13 +104,29 @@ def test_every_example_in_the_tutorial_runs(tmp_path):
         assert current.id == "monday"
 
 
+def test_the_guide_to_recommendations_has_the_scores_that_it_shows(tmp_path):
+    printed = check("docs/recommendation.md", tmp_path, tolerance=0.3)
+    shown = outputs((ROOT / "docs/recommendation.md").read_text())
+    assert figures(printed)[-4:] == pytest.approx(figures(shown)[-4:], abs=0.015), printed
+
+
+def test_the_guide_to_fraud_has_the_scores_that_it_shows(tmp_path):
+    check("docs/fraud.md", tmp_path, tolerance=0.1)
+
+
 def test_the_demo_scores_a_run_and_keeps_its_report(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     printed = run_in_a_shell("graphquilt demo --edges 2e5 --keep .")
     assert float(re.search(r"^community +([\d.]+)", printed, re.MULTILINE)[1]) > 0.8
     assert "fraud ring 0" in printed
     page = (tmp_path / "report.html").read_text()
-    for heading in ("Partition sizes", "Alignment error", "Before and after", "Scores", "Quality by degree"):
+    for heading in (
+        "Partition sizes",
+        "Alignment error",
+        "How well it recommends",
+        "Scores",
+        "Quality by degree",
+    ):
         assert f"<h2>{heading}" in page
 
 
