@@ -1,1 +1,1 @@
-"""The benchmarks, and the helpers that they share with the tests. README.md says what each one answers."""
+"""The benchmarks. README.md says what each one answers."""

@@ -21,12 +21,12 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from benchmarks.common import add_graph_options, chosen_graph, make_parser, print_table, recall
-from benchmarks.inprocess import Published, Run, prepare, run
 from benchmarks.marking import Exam
-from benchmarks.recommending import biases
 from graphquilt.kernels.columns import F32
 from graphquilt.method import gate, tuning
 from graphquilt.settings import DIMENSION
+from support.inprocess import Published, Run, prepare, run
+from support.recommending import biases
 
 Patch = Callable[[], AbstractContextManager[Any]]
 NO_GATE = 100.0

@@ -12,36 +12,13 @@ import tempfile
 import numpy as np
 
 from benchmarks.common import add_graph_options, chosen_graph, make_parser, print_table
-from benchmarks.inprocess import Run, prepare, run
-from graphquilt.kernels.columns import I32, I64
-from graphquilt.kernels.grouping import bounds_of, distinct
+from graphquilt.kernels.columns import I32
+from graphquilt.kernels.grouping import distinct
 from graphquilt.kernels.randomness import hashes
-from graphquilt.method import handles
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.partitioning import WORK_OF_A_NODE
-from graphquilt.pipeline.common import locate
-from graphquilt.pipeline.plan import layout, plan
-
-
-def whole_graph(done: Run) -> tuple[I64, Arcs]:
-    """Every node's handle and arcs, shard after shard."""
-    shards = [
-        (done.output("collect", shard, "nodes").handles, done.output("collect", shard, "adjacency").arcs)
-        for shard in range(layout(done.spec).shards)
-    ]
-    starts = bounds_of([arcs.nodes for _, arcs in shards])
-    heads = np.concatenate([nodes[arcs.heads] for nodes, arcs in shards])
-    owners, ranks = locate(handles.numbers(heads), len(shards))
-    return np.concatenate([nodes[: arcs.nodes] for nodes, arcs in shards]), Arcs(
-        bounds_of(np.concatenate([arcs.counts() for _, arcs in shards])),
-        (starts[owners] + ranks).astype(np.int32),
-        np.concatenate([arcs.weights for _, arcs in shards]),
-    )
-
-
-def owners_of(done: Run) -> I32:
-    shards = range(layout(done.spec).shards)
-    return np.concatenate([done.output("assign", shard, "owners").partitions for shard in shards])
+from graphquilt.pipeline.plan import plan
+from support.inprocess import owners_of, prepare, run, whole_graph
 
 
 def describe(arcs: Arcs, owners: I32, partitions: int) -> dict[str, object]:

@@ -19,7 +19,7 @@ from benchmarks.storage import processor_seconds
 from graphquilt.storage import formats
 from graphquilt.storage.blobs import BlobRef, Sealed
 from graphquilt.storage.placement import Ring
-from tests.storage.services import Authority, Stores
+from support.services import Authority, Stores
 
 SECTIONS = 16
 ROW_BYTES = 132

@@ -14,7 +14,6 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.common import make_parser, print_table
-from benchmarks.inprocess import Run
 from graphquilt.dataflow import Table, Task, outputs
 from graphquilt.dataflow.tasks import Result, RunSpec
 from graphquilt.inputs.splits import Snapshot
@@ -29,6 +28,7 @@ from graphquilt.pipeline.frame import Linked
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import RunSettings
 from graphquilt.storage.folder import FolderBlobs
+from support.inprocess import Run
 
 EDGES_PER_NODE = 19
 COMMUNITY = 97

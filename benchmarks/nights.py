@@ -25,21 +25,13 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from benchmarks.common import make_parser, print_table
-from benchmarks.inprocess import Published, Run, prepare, run
-from benchmarks.marking import Exam, ring_recall
-from benchmarks.recommending import Questions, biases, questions
-from graphquilt.kernels.columns import F64
+from benchmarks.marking import Exam
 from graphquilt.kernels.randomness import hashes
-from graphquilt.method.partitioning import WORK_OF_A_NODE
-from graphquilt.pipeline.facts import RunFacts
-from graphquilt.runs.checks import Figures, concerns
-from graphquilt.settings import CheckSettings
 from graphquilt.synth.recipe import Recipe
 from graphquilt.synth.writing import write_graph
-
-Row = dict[str, object]
-Recalls = dict[str, F64]
-"""By the name of a subset of the edges: a row for each run that is compared, and a column for each source."""
+from support.inprocess import Run, prepare, run
+from support.nights import Recalls, Row, health, own_recall, recalls
+from support.recommending import ring_recall
 
 NODE_TURNOVER, EDGE_TURNOVER, EDGES_PRESENT = 0.01, 0.015, 0.85
 
@@ -69,66 +61,12 @@ def write_churned(graph: Path, out: Path, night: int) -> None:
         pq.write_table(_renamed(table, night), out / name)
 
 
-def cosine_of_returning_nodes(before: Published, after: Published) -> float:
-    rows = before.keys.find(after.keys)
-    return float(np.einsum("ij,ij->i", before.vectors[rows[rows >= 0]], after.vectors[rows >= 0]).mean())
-
-
-def _figures(done: Run) -> Figures:
-    return Figures.of(RunFacts.model_validate(done.results["write_manifest"][0].facts))
-
-
-def _own_recall(done: Run) -> float:
-    return round(float(done.facts("score", "recall")[0] or 0), 3)
-
-
-def health(last: Run, tonight: Run, asked_for: str = "full") -> Row:
-    arcs, errors = 2 * np.array(tonight.facts("train", "edges")), tonight.facts("train", "errors")
-    work = arcs + WORK_OF_A_NODE * np.array(tonight.facts("train", "nodes"))
-    cut_step = "bid_for_stale" if tonight.spec.is_incremental else "pack"
-    trained_arcs = sum(tonight.facts(cut_step, "arcs"))
-    trouble = concerns(_figures(tonight), _figures(last), CheckSettings())
-    trouble += ["replanned"] * (tonight.spec.continuation != asked_for)
-    trouble += ["retrained"] * any(len(each) > 1 for each in errors)
-    return {
-        "cosine": round(cosine_of_returning_nodes(last.published(), tonight.published()), 3),
-        "trained": round(trained_arcs / int(arcs.sum()), 3),
-        "cut": round(sum(tonight.facts(cut_step, "cut_arcs")) / max(trained_arcs, 1), 3),
-        "balance": f"{work.min() / work.mean():.2f} to {work.max() / work.mean():.2f}",
-        "worst_error": round(max(each[0] for each in errors), 2),
-        "own_recall": _own_recall(tonight),
-        "trouble": "; ".join(trouble),
-    }
-
-
-def recalls(graph: Path, last: Run, runs: list[Run], sources: int) -> Recalls:
-    """Ask all the runs, which are of the same graph, the same questions."""
-    published = [each.published() for each in runs]
-    new = last.published().keys.find(published[0].keys) < 0
-    asked, answers = questions(graph, published[0], sources, new), []
-    for done, its in zip(runs, published, strict=True):
-        rows = its.keys.find(published[0].keys)
-        scoring = its.vectors[rows], biases(done.blobs, its)[rows], done.processes
-        answers.append([kind.found(*scoring) for kind in asked])
-    subsets = {
-        "recall": [kind.sampled for kind in asked],
-        "new_source": [new[kind.src] for kind in asked],
-        "new_target": [new[kind.dst] for kind in asked],
-    }
-    return {
-        name: np.stack(
-            [np.concatenate(list(map(Questions.recalls, asked, each, counted))) for each in answers]
-        )
-        for name, counted in subsets.items()
-    }
-
-
 def _marks(graph: Path, runs: dict[str, Run], found: Recalls) -> list[Row]:
     exam, rows = Exam(graph) if (graph / "truth/labels.parquet").exists() else None, []
     for place, (name, done) in enumerate(runs.items()):
         marks = exam.mark(done.published()) if exam else {}
         row: Row = {subset: round(float(each[place].mean()), 4) for subset, each in found.items()}
-        row["own_recall"] = _own_recall(done)
+        row["own_recall"] = own_recall(done)
         row |= {mark: marks[mark] for mark in ("community", "link", "fine_link") if mark in marks}
         if (graph / "truth/rings.parquet").exists():
             row["shopper_rings"] = ring_recall(graph, done.published(), "shopper")

@@ -18,8 +18,8 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from benchmarks import reweighting
 from benchmarks.common import GRAPHQUILT, MARKET_FLOORS, make_parser, market, print_table, recall, score
+from support import reweighting
 
 Scores = dict[str, float]
 

@@ -12,7 +12,7 @@ import tempfile
 import numpy as np
 
 from benchmarks.common import add_graph_options, chosen_graph, make_parser, print_table
-from benchmarks.inprocess import prepare, run
+from support.inprocess import prepare, run
 
 
 def describe(step: str, seconds: list[float], peaks: list[int]) -> dict[str, object]:

@@ -19,7 +19,7 @@ import psutil
 from benchmarks.common import make_parser
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.replicated import ReplicatedBlobs
-from tests.storage.services import Authority, Stores
+from support.services import Authority, Stores
 
 BLOBS = 256
 CONTENT = np.random.default_rng(0).integers(0, 256, (16_000, 256), np.uint8)

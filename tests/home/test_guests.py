@@ -18,7 +18,7 @@ from graphquilt.home import Home
 from graphquilt.home.config import ScratchSettings
 from graphquilt.home.guest import WorkerStore, guest_blobs, invite
 from graphquilt.storage.blobs import CACHED
-from tests.storage.services import eventually, flip_byte
+from support.services import eventually, flip_byte
 
 STEP = "run-1-step"
 SCRATCH = f"{STEP}.scratch"

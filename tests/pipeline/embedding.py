@@ -4,9 +4,9 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.inprocess import Run, prepare, run
-from benchmarks.shapes import write_graph
 from graphquilt.pipeline.layout import layout
+from support.inprocess import Run, prepare, run
+from support.shapes import write_graph
 
 
 def embed(folder: Path, *tables, shards=1, until=None, **settings) -> Run:

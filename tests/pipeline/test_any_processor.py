@@ -10,8 +10,8 @@ import numpy as np
 import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__, __cpu_features__
 
-from benchmarks.inprocess import prepare, run
-from benchmarks.shapes import communities, edge_table, star, write_graph
+from support.inprocess import prepare, run
+from support.shapes import communities, edge_table, star, write_graph
 
 pytestmark = pytest.mark.skipif(
     platform.machine() != "x86_64" or not __cpu_features__["AVX2"], reason="imitates older x86 processors"

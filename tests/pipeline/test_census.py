@@ -5,8 +5,8 @@ import zlib
 import numpy as np
 import pytest
 
-from benchmarks.shapes import communities, edge_table, node_table
 from graphquilt.errors import BadInputError
+from support.shapes import communities, edge_table, node_table
 from tests.pipeline.embedding import embed
 
 EDGES = communities(400)

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from benchmarks.cut import owners_of, whole_graph
-from benchmarks.shapes import communities, edge_table, star
 from graphquilt.method.partitioning import WORK_OF_A_NODE
+from support.inprocess import owners_of, whole_graph
+from support.shapes import communities, edge_table, star
 from tests.pipeline.embedding import embed
 
 

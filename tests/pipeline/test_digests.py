@@ -7,9 +7,9 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.inprocess import prepare, run
-from benchmarks.shapes import communities, edge_table, star, write_graph
 from graphquilt.pipeline.plan import CODE_VERSION
+from support.inprocess import prepare, run
+from support.shapes import communities, edge_table, star, write_graph
 
 PINNED = Path(__file__).with_name("digests.json")
 HOW_TO_PIN = (

@@ -1,6 +1,10 @@
 """In a market that drifts, continued runs recommend as well as fresh ones, and fraud rings stay together."""
 
+import json
+import subprocess
+import sys
 from itertools import pairwise
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -8,14 +12,13 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
-from benchmarks.inprocess import prepare, run
-from benchmarks.marking import ring_recall
-from benchmarks.nights import health, recalls
-from benchmarks.recommending import biases, questions
-from benchmarks.referee import recall as referee
 from graphquilt.synth.recipe import Recipe
 from graphquilt.synth.writing import write_graph
+from support.inprocess import prepare, run
+from support.nights import health, recalls
+from support.recommending import biases, questions, ring_recall
 
+REFEREE = Path(__file__).parents[2] / "benchmarks/referee/recall.py"
 NIGHTS_A_RUN = 5
 """A month takes only six runs if each meets five nights' changes, which is also harder for them."""
 
@@ -98,7 +101,8 @@ def test_the_benchmarks_recall_is_the_referees(folder, month):
     types = np.array(published.manifest.type_names)[keys.types]
     export = pa.table({"type": types, "id": keys.words, "vector": vectors, "bias": added})
     pq.write_table(export, folder / "export.parquet")
-    expected = referee.score(graph, folder / "export.parquet", most_sources=0)
+    command = [sys.executable, REFEREE, graph, folder / "export.parquet", "--sources=0"]
+    expected = json.loads(subprocess.check_output(command))
 
     asked = questions(graph, published, 1_000_000, np.zeros(len(keys), np.bool_))
     ours = np.hstack([kind.recalls(kind.found(published.vectors, added, 1), kind.sampled) for kind in asked])

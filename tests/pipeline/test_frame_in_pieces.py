@@ -3,8 +3,6 @@
 import numpy as np
 import pytest
 
-from benchmarks.inprocess import run
-from benchmarks.shapes import communities, edge_table, star, write_graph
 from graphquilt.dataflow import Table
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.kernels import quantization
@@ -14,6 +12,8 @@ from graphquilt.pipeline import layout as layouts
 from graphquilt.pipeline.common import Vectors
 from graphquilt.pipeline.layout import layout, layout_for
 from graphquilt.settings import InputSettings, RunSettings
+from support.inprocess import run
+from support.shapes import communities, edge_table, star, write_graph
 from tests.pipeline.embedding import by_id, cosines, embed
 
 NODES = 20_000

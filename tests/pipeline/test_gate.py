@@ -6,14 +6,14 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from benchmarks.gate import DAMAGES, MISHAPS, after_training, first_error, mean_cosine
-from benchmarks.inprocess import run
-from benchmarks.shapes import SHAPES, communities, dense_noise, edge_table, noise, star, write_graph
 from graphquilt.dataflow.tasks import Result, RunSpec
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.method import gate, tuning
 from graphquilt.pipeline import attempts
 from graphquilt.settings import InputSettings, RunSettings
+from support.damages import DAMAGES, MISHAPS, after_training, first_error, mean_cosine
+from support.inprocess import run
+from support.shapes import SHAPES, communities, dense_noise, edge_table, noise, star, write_graph
 from tests.pipeline.embedding import by_id, embed, nearest
 
 THRESHOLD = RunSettings().max_alignment_error

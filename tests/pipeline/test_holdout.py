@@ -6,14 +6,14 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from benchmarks.inprocess import Run, prepare, run
-from benchmarks.shapes import communities, edge_table, pairs, star, write_graph
 from graphquilt.method import handles
 from graphquilt.method.bias import TEMPERATURE, bias
 from graphquilt.method.recency import POPULARITY_STEPS
 from graphquilt.pipeline.facts import Holdout
 from graphquilt.pipeline.holdout import Unseen, fits
 from graphquilt.pipeline.published import Manifest, read_degrees
+from support.inprocess import Run, prepare, run
+from support.shapes import communities, edge_table, pairs, star, write_graph
 from tests.pipeline.embedding import embed, keys_of
 
 EARLY = "collect"

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from benchmarks.shapes import communities, edge_table
 from graphquilt.kernels.bitpack import Unpacker
+from support.shapes import communities, edge_table
 from tests.pipeline.embedding import by_id, embed
 
 NODES, FANS = 30_000, 10_000

@@ -3,14 +3,14 @@
 import numpy as np
 import pytest
 
-from benchmarks.gate import DAMAGES, first_error
-from benchmarks.inprocess import prepare, run
-from benchmarks.recommending import biases
-from benchmarks.shapes import SHAPES, communities, edge_table, node_table, write_graph
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.method import signatures
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import RunSettings
+from support.damages import DAMAGES, first_error
+from support.inprocess import prepare, run
+from support.recommending import biases
+from support.shapes import SHAPES, communities, edge_table, node_table, write_graph
 from tests.pipeline.embedding import by_id, keys_of
 
 NODES = 3000

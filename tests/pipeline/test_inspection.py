@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from benchmarks.gate import SPOILS, spoiled_at_the_end
-from benchmarks.inprocess import run
-from benchmarks.shapes import communities, edge_table
 from graphquilt.method import gate, handles
 from graphquilt.pipeline import graph_sample
+from support.damages import SPOILS, spoiled_at_the_end
+from support.inprocess import run
+from support.shapes import communities, edge_table
 from tests.pipeline.embedding import by_id, cosines, embed
 
 EDGES = communities(6000, degree=10, mixing=0.2)

@@ -5,8 +5,8 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from benchmarks.shapes import communities, edge_table
 from graphquilt.method import stitching
+from support.shapes import communities, edge_table
 from tests.pipeline.embedding import by_id, cosines, embed
 
 

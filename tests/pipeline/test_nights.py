@@ -4,13 +4,13 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from benchmarks import shapes
-from benchmarks.inprocess import prepare, run
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
 from graphquilt.pipeline.layout import layout
 from graphquilt.synth.recipe import Recipe
 from graphquilt.synth.writing import write_graph
+from support import shapes
+from support.inprocess import prepare, run
 from tests.pipeline.embedding import by_id
 
 PARTITIONS = 4

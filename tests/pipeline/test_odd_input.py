@@ -5,11 +5,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from benchmarks.shapes import SHAPES, chain, communities, edge_table, node_table
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.errors import BadInputError
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import RunSettings
+from support.shapes import SHAPES, chain, communities, edge_table, node_table
 from tests.pipeline.embedding import embed, keys_of, nodes_of
 
 SOME = communities(400)

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from benchmarks.inprocess import prepare, run
-from benchmarks.shapes import communities, edge_table, write_graph
+from support.inprocess import prepare, run
+from support.shapes import communities, edge_table, write_graph
 from tests.pipeline.embedding import by_id, cosines
 
 NODES, COPIES = 10_000, 50

@@ -2,10 +2,10 @@
 
 import tracemalloc
 
-from benchmarks.inprocess import Run, prepare, run
-from benchmarks.shapes import communities, edge_table, pairs, write_graph
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.plan import plan
+from support.inprocess import Run, prepare, run
+from support.shapes import communities, edge_table, pairs, write_graph
 
 MEMORY_GIB = 0.04
 

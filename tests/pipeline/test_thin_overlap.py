@@ -5,8 +5,8 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from benchmarks.shapes import chain, communities, edge_table, islands
 from graphquilt.method import procrustes
+from support.shapes import chain, communities, edge_table, islands
 from tests.pipeline.embedding import by_id, embed, nearest
 
 

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from benchmarks.reweighting import half_false, random_weights
-from benchmarks.shapes import communities, edge_table
+from support.reweighting import half_false, random_weights
+from support.shapes import communities, edge_table
 from tests.pipeline.embedding import by_id, embed, nearest
 
 NODES, COMMUNITY = 3000, 100

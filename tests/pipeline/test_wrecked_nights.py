@@ -5,12 +5,12 @@ import re
 import pyarrow.parquet as pq
 import pytest
 
-from benchmarks.holds import WRECKS, figures
-from benchmarks.inprocess import prepare, run
-from benchmarks.shapes import node_table
 from graphquilt.runs.checks import concerns
 from graphquilt.settings import CheckSettings
 from graphquilt.synth import Recipe, write_graph
+from support.inprocess import prepare, run
+from support.nights import WRECKS, figures
+from support.shapes import node_table
 
 CONCERNS = {
     "every target is 0": "nodes of type 'product' with edges of relation 'bought' fell",

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.storage.services import Authority, Stores
+from support.services import Authority, Stores
 
 
 @pytest.fixture(scope="session")

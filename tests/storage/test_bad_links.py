@@ -13,7 +13,7 @@ from graphquilt.storage.disk import OwnDisk
 from graphquilt.storage.links import Address, Exchange, Links, Request
 from graphquilt.storage.replicated import ReplicatedBlobs
 from graphquilt.storage.wire import READER, WRITER, request_body
-from tests.storage.services import Stores, eventually
+from support.services import Stores, eventually
 from tests.storage.test_replicated_faults import FOREVER, put_some, read_back
 
 PATIENT = Timing(0.3, FOREVER, FOREVER)

@@ -13,7 +13,7 @@ from graphquilt.home import Home
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.folder import FolderBlobs
-from tests.storage.services import flip_byte
+from support.services import flip_byte
 
 
 class InBucket(NamedTuple):

@@ -11,9 +11,9 @@ from graphquilt.storage import bucket_catalog
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.bucket_catalog import BucketCatalog
 from graphquilt.storage.catalog import ABSENT, Entry
+from support.services import eventually
 from tests.bucket_proxy import Trouble
 from tests.conftest import S3_READER_KEY
-from tests.storage.services import eventually
 
 SHORT_LOG = 4
 

@@ -13,9 +13,9 @@ from graphquilt.storage.bucket_catalog import BucketCatalog
 from graphquilt.storage.catalog import ABSENT, Catalog, Entry
 from graphquilt.storage.etcd import EtcdCatalog
 from graphquilt.storage.sqlite import SqliteCatalog
+from support.services import Authority, Etcd, eventually
 from tests.bucket_proxy import BucketProxy, Trouble
 from tests.conftest import S3_BUCKET, s3_environment
-from tests.storage.services import Authority, Etcd, eventually
 
 
 @pytest.fixture(scope="module", params=["sqlite", "etcd", "bucket", "flaky bucket"])

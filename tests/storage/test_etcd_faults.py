@@ -7,7 +7,7 @@ import pytest
 from graphquilt.errors import OutcomeUnknownError, UnavailableError
 from graphquilt.storage.catalog import ABSENT
 from graphquilt.storage.etcd import EtcdCatalog
-from tests.storage.services import Authority, Etcd
+from support.services import Authority, Etcd
 
 
 @pytest.fixture

@@ -13,7 +13,7 @@ from graphquilt.errors import UsageError
 from graphquilt.storage import wire
 from graphquilt.storage.formats import seal_sections, seal_table
 from graphquilt.storage.replicated import ReplicatedBlobs
-from tests.storage.services import Authority, Store, Stores
+from support.services import Authority, Store, Stores
 
 SECTIONS = seal_sections("run", [b"abc"])
 TABLE = seal_table("run", np.zeros((4, 8), np.uint8))

@@ -9,7 +9,7 @@ import pytest
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.ownership import Stamp, WrongOwnerError
 from graphquilt.storage.replicated import ReplicatedBlobs
-from tests.storage.services import Stores, flip_byte
+from support.services import Stores, flip_byte
 
 
 def test_another_catalog_neither_writes_nor_deletes_until_it_adopts_the_stores(stores: Stores) -> None:

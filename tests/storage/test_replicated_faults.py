@@ -13,7 +13,7 @@ import pytest
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.connections import RequestGroup, Timing
-from tests.storage.services import Authority, Stores, eventually, flip_byte
+from support.services import Authority, Stores, eventually, flip_byte
 
 FOREVER = 1e6
 

@@ -15,7 +15,7 @@ from graphquilt.storage.blobs import SCRATCH
 from graphquilt.storage.connections import Timing
 from graphquilt.storage.folder import FolderBlobs
 from graphquilt.storage.ownership import Stamp
-from tests.storage.services import Authority, Stores, eventually
+from support.services import Authority, Stores, eventually
 
 SPACE = "run" + SCRATCH
 TABLE = np.arange(4000, dtype=np.uint8).reshape(500, 8)

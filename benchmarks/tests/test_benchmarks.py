@@ -8,7 +8,7 @@ import pytest
 
 from benchmarks.__main__ import main, questions
 
-ROOT = Path(__file__).parents[1]
+ROOT = Path(__file__).parents[2]
 
 
 @pytest.mark.parametrize("name", questions())

@@ -22,10 +22,13 @@ from graphquilt.dataflow import Table, outputs
 from graphquilt.dataflow.planning import Call
 from graphquilt.dataflow.tasks import Continuation, Output, Result, RunSpec, Step, Task
 from graphquilt.inputs.snapshot import take_snapshot
-from graphquilt.kernels.columns import F32, I32
+from graphquilt.kernels.columns import F32, I32, I64
+from graphquilt.kernels.grouping import bounds_of
 from graphquilt.kernels.keys import Keys
-from graphquilt.pipeline.common import Vectors
-from graphquilt.pipeline.plan import plan
+from graphquilt.method import handles
+from graphquilt.method.arcs import Arcs
+from graphquilt.pipeline.common import Vectors, locate
+from graphquilt.pipeline.plan import layout, plan
 from graphquilt.pipeline.published import Manifest, published_vectors, read_shard
 from graphquilt.settings import InputSettings, RunSettings
 from graphquilt.storage.blobs import SCRATCH, BlobRef, Blobs
@@ -187,6 +190,27 @@ def run(
 ) -> Run:
     """`replace` gives other work for the steps that it names."""
     return Run(spec, blobs, space, processes).finish(replace, until)
+
+
+def whole_graph(done: Run) -> tuple[I64, Arcs]:
+    """Every node's handle and arcs, shard after shard."""
+    shards = [
+        (done.output("collect", shard, "nodes").handles, done.output("collect", shard, "adjacency").arcs)
+        for shard in range(layout(done.spec).shards)
+    ]
+    starts = bounds_of([arcs.nodes for _, arcs in shards])
+    heads = np.concatenate([nodes[arcs.heads] for nodes, arcs in shards])
+    owners, ranks = locate(handles.numbers(heads), len(shards))
+    return np.concatenate([nodes[: arcs.nodes] for nodes, arcs in shards]), Arcs(
+        bounds_of(np.concatenate([arcs.counts() for _, arcs in shards])),
+        (starts[owners] + ranks).astype(np.int32),
+        np.concatenate([arcs.weights for _, arcs in shards]),
+    )
+
+
+def owners_of(done: Run) -> I32:
+    shards = range(layout(done.spec).shards)
+    return np.concatenate([done.output("assign", shard, "owners").partitions for shard in shards])
 
 
 _inherited: list[Callable[[int], Any]] = []

@@ -1,4 +1,4 @@
-"""Recall@20 of a run that was made in this process, by the protocol of `referee/recall.py`.
+"""Recall@20 of a run that was made in this process, by the protocol of `benchmarks/referee/recall.py`.
 
 The referee reads an export and reports means. This tells which edges were found, so that two runs can be
 compared edge by edge, and on any subset of the edges.
@@ -12,17 +12,39 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.dataset as ds
+import pyarrow.parquet as pq
 
-from benchmarks.inprocess import Published
-from benchmarks.marking import find
-from graphquilt.kernels.columns import F32, F64, I64, Mask
+from graphquilt.kernels.columns import F32, F64, I32, I64, Mask
+from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.randomness import hashes
 from graphquilt.pipeline.scan import BiasFormula
 from graphquilt.storage.blobs import Blobs
+from support.inprocess import Published
 
 _KIND = ["src_type", "relation", "dst_type"]
 _PLACES = 20
 _SOURCES_AT_ONCE = 128
+
+
+def find(published: Published, types: pa.Array, ids: pa.Array) -> I32:
+    """The rows of nodes with integer ids, or -1."""
+    names = pa.array(published.manifest.type_names, pa.large_string())
+    places = pc.index_in(types.cast(pa.large_string()), names).to_numpy().astype(np.int32)
+    return published.keys.find(Keys.of(places, ids.cast(pa.int64())))
+
+
+def ring_recall(graph: Path, published: Published, node_type: str) -> float:
+    """Fellows of a fraud ring among a member's ten nearest, as a share of the most that there could be."""
+    members = pq.read_table(graph / "truth/rings.parquet", filters=pc.field("type") == node_type)[:600]
+    rows = find(published, members["type"].combine_chunks(), members["id"].combine_chunks())
+    rings, shares = members["ring"].to_numpy(), []
+    others = published.vectors[published.keys.types == published.manifest.type_names.index(node_type)]
+    for ring in np.unique(rings):
+        own = published.vectors[rows[rings == ring]]
+        eleventh = np.partition(own @ others.T, -11, axis=1)[:, -11, None]  # The nearest is the node itself.
+        fellows = ((own @ own.T >= eleventh - 1e-6).sum(axis=1) - 1).clip(max=10)
+        shares.append(fellows.mean() / min(len(own) - 1, 10))
+    return round(float(np.mean(shares)), 3)
 
 
 def biases(blobs: Blobs, published: Published) -> F32:
