@@ -5,6 +5,7 @@ import secrets
 import signal
 import socket
 import subprocess
+import sys
 import sysconfig
 import tempfile
 from contextlib import suppress
@@ -98,5 +99,20 @@ def test_a_lost_node_and_a_killed_driver_cost_only_time(cli, ray, tmp_path, faul
         driver = cli.start_run("a", "--scheduler", f"ray://{ray.head}")
     (tmp_path / "go").touch()
     cli.finish(driver)
+    assert cli.status()["digest"] == DIGEST
+    assert train_starts(cli) == starts
+
+
+def test_a_paused_driver_keeps_no_cpu_from_a_second(cli, ray, tmp_path):
+    first = cli.start_run("a", "--scheduler", f"ray://{ray.head}")
+    eventually(lambda: len(cli.receipted("a", "train")) == TRAIN_SEGMENTS)
+    starts = train_starts(cli)
+    first.send_signal(signal.SIGSTOP)
+    (tmp_path / "go").touch()
+    free = "import ray, sys; ray.init(sys.argv[1]); sys.exit(ray.available_resources().get('CPU', 0) < 6)"
+    eventually(lambda: not subprocess.call([sys.executable, "-c", free, ray.head]))
+    cli.run("a", "--scheduler", f"ray://{ray.head}")
+    first.send_signal(signal.SIGCONT)
+    cli.finish(first)
     assert cli.status()["digest"] == DIGEST
     assert train_starts(cli) == starts

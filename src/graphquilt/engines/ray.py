@@ -33,6 +33,8 @@ class _Host:
     """Our side of one node. Ray calls its methods from many threads."""
 
     def __init__(self, setup: Setup, name: str, host: str, slots: int) -> None:
+        self._task = ray.remote(num_cpus=1, max_retries=0)(_perform)
+        self._queued: dict[int, Any] = {}
         self._cancellations: dict[int, threading.Event] = {}
         self._machine = Machine(slots, problem=STARTING)
         self._processes: TaskProcesses | None = None
@@ -42,7 +44,21 @@ class _Host:
         """The machine, and the calls that it is running."""
         return self._machine, list(self._cancellations)
 
+    def enqueue(self, call: int, step: str, request: str) -> list[Any]:
+        """Returns the task's reference, in a list so that Ray passes it on as it is.
+
+        Ray lends a CPU to whoever submits a task, until that process gives it back. If the driver submitted
+        them and was paused, it would keep every CPU from its successor, and from other people's work.
+        """
+        context = ray.get_runtime_context()
+        here = NodeAffinitySchedulingStrategy(context.get_node_id(), soft=False)
+        task = self._task.options(name=f"graphquilt.{step}", scheduling_strategy=here)
+        reference = task.remote(context.current_actor, call, request)
+        self._queued[call] = reference
+        return [reference]
+
     def perform(self, call: int, request: str) -> Report:
+        self._queued.pop(call, None)
         if self._processes is None or self._machine.problem:
             return Report(call, "lost", text=self._machine.problem)
         cancelled = self._cancellations[call] = threading.Event()
@@ -53,6 +69,8 @@ class _Host:
     def cancel(self, call: int) -> None:
         if cancelled := self._cancellations.get(call):
             cancelled.set()
+        elif reference := self._queued.pop(call, None):
+            ray.cancel(reference)
 
     def close(self, remove_scratch: bool) -> None:
         if self._processes:
@@ -71,16 +89,16 @@ def _machine_name(node_id: str) -> str:
     return f"ray-{node_id[:12]}"
 
 
-def _perform(prefix: str, call: int, request: str) -> Any:
-    host = ray.get_actor(prefix + _machine_name(ray.get_runtime_context().get_node_id()))
+def _perform(host: Any, call: int, request: str) -> Any:
     # Unlike `ray.get`, waiting on a future does not lend our CPU to another task.
     return host.perform.remote(call, request).future().result()
 
 
 @dataclass
 class _Submitted:
-    reference: Any
+    host: Any
     listener: Callable[[Report], None]
+    reference: Any = None
     has_started: bool = False
 
 
@@ -97,7 +115,6 @@ class RayEngine:
         self._setup = setup
         self._term = term
         self._prefix = f"graphquilt-{secrets.token_hex(4)}-"
-        self._perform = ray.remote(num_cpus=1, max_retries=0)(_perform)
         self._hosts: dict[str, Any] = {}
         self._machines: dict[str, Machine] = {}
         self._submitted: dict[int, _Submitted] = {}
@@ -111,19 +128,15 @@ class RayEngine:
     def submit(self, calls: Sequence[Call], listener: Callable[[Report], None]) -> None:
         """Ray has no priorities, so an urgent call waits its turn."""
         for call in calls:
-            if (machine := self._machines.get(call.machine)) is None:
-                listener(Report(call.id, "lost", text=f"{call.machine} has gone"))
-                continue
-            there = NodeAffinitySchedulingStrategy(machine.address, soft=not call.is_pinned)
-            task = self._perform.options(name=f"graphquilt.{call.step}", scheduling_strategy=there)
-            reference = task.remote(self._prefix, call.id, call.request)
-            self._submitted[call.id] = _Submitted(reference, listener)
-            reference.future().add_done_callback(partial(self._on_done, call.id))
+            submitted = _Submitted(self._hosts[call.machine], listener)
+            self._submitted[call.id] = submitted
+            queued = submitted.host.enqueue.remote(call.id, call.step, call.request)
+            queued.future().add_done_callback(partial(self._on_queued, call.id))
 
     def cancel(self, call: int) -> None:
-        """If it has started, the next look kills its process."""
-        if (submitted := self._submitted.pop(call, None)) and not submitted.has_started:
-            ray.cancel(submitted.reference)
+        """If this overtakes the call on its way to the node, the next look kills its process."""
+        if submitted := self._submitted.pop(call, None):
+            submitted.host.cancel.remote(call)
 
     def close(self) -> None:
         for call in list(self._submitted):
@@ -138,6 +151,13 @@ class RayEngine:
             ray.kill(host)
         if self._owns_connection:
             ray.shutdown()
+
+    def _on_queued(self, call: int, future: Future[Any]) -> None:
+        if future.exception():
+            self._on_done(call, future)
+        elif submitted := self._submitted.get(call):
+            [submitted.reference] = future.result()
+            submitted.reference.future().add_done_callback(partial(self._on_done, call))
 
     def _on_done(self, call: int, future: Future[Report]) -> None:
         if submitted := self._submitted.pop(call, None):
