@@ -19,6 +19,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [The contrastive trainer](the-contrastive-trainer.md) | Today's loss, negatives, stitch and weights |
 | [A cheaper trainer](a-cheaper-trainer.md) | Its 8-bit state, its schedules, and two bits in the early stitches |
 | [Measuring the contrastive trainer](measuring-the-contrastive-trainer.md) | Its scores from outside, with weights, and without each of its parts |
+| [Measurements of version 0.2](measurements-of-version-0.2.md) | Weights, hubs, the cut, thirty nights, and scores by degree |
 | [Publishing a bias and a degree](bias-and-degrees.md) | How popularity is put back, also inside a search |
 | [The bias in a huge graph](the-bias-in-a-huge-graph.md) | Why recall fell at 4 B edges, and the law that shrank the bias |
 | [Fitting the bias](fitting-the-bias.md) | A temperature that each run fits, in place of that law; why results are not re-ranked |
@@ -101,5 +102,6 @@ written, so the older ones describe code that has since changed, in words that h
 | [The run as a typed dataflow](the-typed-dataflow.md) | How steps are declared |
 | [The tests after the new engine](tests-after-the-new-engine.md) | Which tests went, what took their place, and what the restored ones found |
 | [Deploying](deploying.md) | The image, the examples and the alerts; the oldest Dask and Ray |
+| [Docs that run](docs-that-run.md) | The guides and what they found; the site; a report without matplotlib |
 | [One entry point for the benchmarks](one-entry-for-benchmarks.md) | Which were kept, and where the others are |
 | [A generator that holds no nodes](synthetic-graph.md), [a market that drifts](a-market-that-drifts.md) | `graphquilt synth` |

@@ -52,7 +52,7 @@ edges, and were compared with a fresh run on 120,000 sources. The standard error
 | **... from a learning rate of 1.5**; of 2 | **-1.1%**; -1.1% | 22; 23 |
 
 A node that is trained once a week has farther to go, and keeps its last step's noise for a week. Hence the bolder start and the extra negatives.
-With another seed of the market, over 30 nights, the chosen variant is 1.6% ± 0.2% behind. [The quality page](../docs/quality.md#night-after-night) has that, and three real graphs.
+With another seed of the market, over 30 nights, the chosen variant is 1.6% ± 0.2% behind. [The quality page](measurements-of-version-0.2.md#night-after-night) has that, and three real graphs.
 So the saving is not free: a team that wants the last per cent sets `refresh_nights = 1`.
 
 **Wrong guesses.** We expected smaller clusters to help, since a cluster of stale nodes spans four times as much of the graph. After seven nights they were no better (-1.4% against -1.1%, ± 0.4%).

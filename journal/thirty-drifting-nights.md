@@ -2,7 +2,7 @@
 
 **Problem.** A continued night has one exchange and four steps, where a fresh one has three exchanges and 26 steps. Over a month of
 [a drifting market](a-market-that-drifts.md), its Recall@20 should stay within 2% of a fresh run's, for new nodes too.
-[The quality page](../docs/quality.md#night-after-night) has the results. This entry has the attempts.
+[The quality page](measurements-of-version-0.2.md#night-after-night) has the results. This entry has the attempts.
 
 **Measuring 2%.** One night at 20 M edges has about 1,400 new sources with a held-out edge, which gives a standard error of about 2%
 even when both runs answer the same questions. So the benchmark pools the nights. A test checks that its recall is the referee's.

@@ -1,0 +1,53 @@
+site_name: graphquilt
+site_description: Nightly embeddings for graphs with billions of edges, on ordinary CPUs.
+site_dir: build/site
+strict: true
+
+theme:
+  name: readthedocs
+  highlightjs: false
+extra_css: [site.css]
+
+nav:
+  - Home: index.md
+  - Learn:
+      - Tutorial: tutorial.md
+      - Recommendations: recommendation.md
+      - Fraud: fraud.md
+  - Use: [input.md, reading.md, export.md, using-an-export.md, scoring.md]
+  - Operate: [deploying.md, bucket.md, runs.md, production.md, runbook.md, security.md]
+  - Understand: [how-it-works.md, quality.md, Promises: promises.md]
+  - Reference: [api.md, settings.md, glossary.md]
+
+# These are for contributors, who read them beside the source.
+exclude_docs: |
+  formats.md
+  the-plan.md
+
+validation:
+  omitted_files: warn
+  unrecognized_links: warn
+  anchors: warn
+
+markdown_extensions:
+  - pymdownx.highlight: { noclasses: true }
+  - pymdownx.superfences
+  - toc: { permalink: true }
+
+hooks: [scripts/site_links.py]
+
+plugins:
+  - search
+  - mkdocstrings:
+      handlers:
+        python:
+          paths: [src]
+          options:
+            heading_level: 3
+            members_order: source
+            separate_signature: true
+            show_bases: false
+            show_root_full_path: false
+            show_root_heading: true
+            show_source: false
+            docstring_section_style: list
