@@ -18,7 +18,8 @@ text would break four pages at every change of the method, so the test allows ea
 | Beauty | .015 | .060 | .067 | **.090** | .073 |
 
 At `--edges 2e6` it was .030 against .054. With the market's views and searches too we score .125. The lists that we looked at were led by products with
-two or three orders and a high cosine, and the fitted temperature had stayed at its default. We did not find the cause. The guide shows the loss.
+two or three orders and a high cosine, and the fitted temperature had stayed at its default. The median shopper has two orders. At commit 60416e3 we scored .028, scaling the bias reached only .032,
+and a bias of 0.2 ln(1 + degree) alone, chosen on the test itself, reached .047. So the bias's form explains over half of the gap. The guide shows the loss.
 
 **`synth`'s rings are too easy for a guide.** Degrees alone gave an average precision of 1.00, because its fake accounts never search, and plain overlap found
 every member. Hiring ordinary shoppers still gave .99, because a shopper's counts in the three relations are nearly proportional. Dropping half of the edges at
