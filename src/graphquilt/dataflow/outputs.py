@@ -152,7 +152,8 @@ def load_each(task: Task, field: Field, results: Sequence[Result]) -> list[Any]:
 
 def resumed(task: Task, kind: type[State]) -> State | None:
     """The facts or the checkpoint with which this task last returned `Unfinished`, if it has."""
-    field, last = Field(_CHECKPOINT, kind, kept=False), task.last_segment
+    field = Field(_CHECKPOINT, kind, kept=False)
+    last = task.last_segment
     if last is None or (field.blob and field.blob not in last.blobs):
         return None
     return cast(State, load(task, field, [last]))

@@ -99,7 +99,10 @@ class StepFunction(Generic[P, R]):
     """What `step` makes of a function. Calling it adds the step to a plan."""
 
     def __init__(self, function: Callable[..., object], stage: Stage, per: Per, *, threaded: bool) -> None:
-        self.function, self.stage, self.per, self.threaded = function, stage, per, threaded
+        self.function = function
+        self.stage = stage
+        self.per = per
+        self.threaded = threaded
         self.__doc__ = function.__doc__
         self._hints = get_type_hints(function, include_extras=True)
         _task, *parameters = inspect.signature(function).parameters.values()
@@ -122,7 +125,8 @@ class StepFunction(Generic[P, R]):
         return "joined" if self.per == "run" or is_a(output.kind, Shuffle, Table) else "own"
 
     def _check(self, name: str, value: object) -> None:
-        where, wanted = f"{self.function.__name__}({name})", self._hints[name]
+        where = f"{self.function.__name__}({name})"
+        wanted = self._hints[name]
         if isinstance(value, Outputs):
             raise PlanError(f"{where} was given all of {type(value).__name__}: pass one of its fields")
         if not isinstance(value, Placeholder):
@@ -181,7 +185,8 @@ def build(last: object, tasks: Mapping[Per, int]) -> list[Step]:
             found.add(call)
             pending += [placeholder.call for placeholder in call.inputs()]
     calls = sorted(found, key=lambda call: call.order)
-    uses, seen = Counter(call.name for call in calls), Counter[str]()
+    uses = Counter(call.name for call in calls)
+    seen = Counter[str]()
     for call in calls:
         seen[call.name] += 1
         call.name += f"-{seen[call.name]}" if uses[call.name] > 1 else ""

@@ -18,7 +18,8 @@ T = TypeVar("T", bound=Columns)
 
 _DROPPED_BITS = 18
 """How many of the 23 bits of a weight's mantissa are rounded away."""
-_HEAVIEST = (255 << 23 - _DROPPED_BITS) - 1
+_HALF_A_STEP = 1 << (_DROPPED_BITS - 1)
+_HEAVIEST = (255 << (23 - _DROPPED_BITS)) - 1
 """The largest rounded weight that is still finite."""
 
 
@@ -85,12 +86,14 @@ class Table(Generic[T]):
         return self._columns(self._fetch(bounds, rows))
 
     def _fetch(self, bounds: I64, rows: I32) -> U8:
-        cuts, wanted = bounds.tolist(), rows.view(np.uint32)
+        cuts = bounds.tolist()
+        wanted = rows.view(np.uint32)
         needed = np.flatnonzero(np.diff(bounds)).tolist() or [0]
         return self.blobs.gather_rows([(self.parts[p], wanted[cuts[p] : cuts[p + 1]]) for p in needed])
 
     def _columns(self, cells: U8) -> T:
-        arrays, start = [], 0
+        arrays = []
+        start = 0
         for column in schema(self.kind):
             end = start + column.width * column.dtype.itemsize
             values = np.ascontiguousarray(cells[:, start:end]).view(column.dtype)
@@ -117,15 +120,15 @@ def write_shuffle(task: Task, shuffle: Shuffle[Any]) -> BlobRef:
 
 def pack_sections(shuffle: Shuffle[Any]) -> list[I64]:
     """One section for each receiver."""
-    pieces = []
+    columns = []
     for column, array in _checked(shuffle.rows):
         bounds = shuffle.bounds
         if column.ragged_by:
             bounds = bounds_of(getattr(shuffle.rows, column.ragged_by))[bounds]
         if bounds[-1] != len(array):
             raise ValueError(f"column {column.name} has {len(array)} rows, and its bounds say {bounds[-1]}")
-        pieces.append((_as_integers(column, array), bounds * column.width))
-    return bitpack.pack(pieces)
+        columns.append((_as_integers(column, array), bounds * column.width))
+    return bitpack.pack(columns)
 
 
 def read_shuffle(blobs: Blobs, kind: type[T], refs: Sequence[BlobRef], receiver: int) -> Shuffle[T]:
@@ -170,8 +173,9 @@ def _next_column(packed: bitpack.Unpacker, column: Column) -> NDArray[Any]:
 @kernel("i4[::1](f4[::1])")
 def _round(weights: F32) -> I32:
     """The upper bits of each weight. A positive weight stays positive and finite."""
-    rounded, bits = np.empty(len(weights), np.int32), weights.view(np.int32)
+    rounded = np.empty(len(weights), np.int32)
+    bits = weights.view(np.int32)
     for at in range(len(weights)):
-        upper = bits[at] + (1 << _DROPPED_BITS - 1) >> _DROPPED_BITS
+        upper = (bits[at] + _HALF_A_STEP) >> _DROPPED_BITS
         rounded[at] = min(max(upper, 1), _HEAVIEST) if weights[at] > 0 else 0
     return rounded

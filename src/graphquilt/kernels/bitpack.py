@@ -1,6 +1,7 @@
 """Frame-of-reference bit packing of integer columns, which halves what a run writes to disks and networks.
 
-A column is cut into pieces, such as one for each task that will read it. A packed piece is 64-bit words:
+A column's values are cut into groups, such as one for each task that will read them. A packed group is 64-bit
+words:
 
 1. A header. From its lowest bit: the width (7 bits), whether repeats are left out (1), and the number of
    values. If the header is negative, that number has 32 bits, and the next 23 hold the least value.
@@ -8,10 +9,11 @@ A column is cut into pieces, such as one for each task that will read it. A pack
 2. If repeats are left out, one bit for each value, which says that it differs from the one before.
 3. Each remaining value's difference from the least one, in as many bits as the width says.
 
-Published runs hold such pieces, so every piece that was ever valid must stay so.
+Published runs hold such groups, so every group that was ever valid must stay so.
 """
 
 from collections.abc import Sequence
+from itertools import pairwise
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -21,129 +23,170 @@ from graphquilt.kernels.columns import I64
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.grouping import bounds_of
 
-Column: TypeAlias = NDArray[Any]
+Integers: TypeAlias = NDArray[Any]
 """An array of int64, int32 or uint8."""
 
 _KINDS = ("i8", "i4", "u1")
-_WITHOUT_REPEATS = 128
+
+# These are the fields of a header.
+_WIDTH_MASK = 0x7F
+_WITHOUT_REPEATS = 0x80
+_COUNT_SHIFT = 8
+_SHORT_COUNT_MASK = 0xFFFFFFFF
 _LEAST_SHIFT = 40
+_SHORT_LEAST_MASK = 0x7FFFFF
 _SHORT = -(1 << 63)
 
 
 @inline
 def _words(bits: int) -> int:
-    return bits + 63 >> 6
+    return (bits + 63) // 64
 
 
 @inline
 def _count(header: int) -> int:
-    return header >> 8 & 0xFFFFFFFF if header < 0 else header >> 8
+    count = header >> _COUNT_SHIFT
+    return count & _SHORT_COUNT_MASK if header & _SHORT else count
+
+
+@inline
+def _header_words(header: int) -> int:
+    return 1 if header & _SHORT else 2
 
 
 @kernel(*(f"i8[:, ::1]({kind}[::1], i8[::1])" for kind in _KINDS))
-def _measure(column: Column, bounds: I64) -> I64:
-    """Return three rows, which have each piece's least value, its header and its size in words."""
-    shapes = np.zeros((3, len(bounds) - 1), np.int64)
-    for piece in range(len(bounds) - 1):
-        values, width, runs = column[bounds[piece] : bounds[piece + 1]], 0, 1
-        if len(values):
-            least = most = values[0]
-            for i in range(len(values)):
-                least, most = min(least, values[i]), max(most, values[i])
-            for i in range(len(values) - 1):
-                runs += values[i] != values[i + 1]
-            shapes[0, piece], span = least, np.uint64(most) - np.uint64(least)
-            while span:
-                width, span = width + 1, span >> np.uint64(1)
-        width += column.itemsize == 1 and width == 7  # Text moves much faster as whole bytes.
-        header, size = len(values) << 8 | width, _words(len(values) * width)
+def _measure(column: Integers, bounds: I64) -> I64:
+    """Return three rows, which have each group's least value, its header and its size in words."""
+    shapes = np.empty((3, len(bounds) - 1), np.int64)
+    for group in range(len(bounds) - 1):
+        values = column[bounds[group] : bounds[group + 1]]
+        least = most = values[0] if len(values) else column.dtype.type(0)
+        for i in range(len(values)):
+            least = min(least, values[i])
+            most = max(most, values[i])
+        runs = 1
+        for i in range(len(values) - 1):
+            runs += values[i] != values[i + 1]
+        span = np.uint64(most) - np.uint64(least)
+        width = 0
+        while span:
+            width += 1
+            span >>= np.uint64(1)
+        if column.itemsize == 1 and width == 7:
+            width = 8  # Text moves much faster as whole bytes.
+
+        header = (len(values) << _COUNT_SHIFT) | width
+        size = _words(len(values) * width)
         smaller = _words(len(values)) + _words(runs * width)
         if 4 * smaller < 3 * size:  # Leaving out repeats takes time, so it must save at least a quarter.
-            header, size = header | _WITHOUT_REPEATS, smaller
-        if len(values) < 1 << 32 and 0 <= shapes[0, piece] < 1 << 63 - _LEAST_SHIFT:
-            header |= _SHORT | shapes[0, piece] << _LEAST_SHIFT
-        shapes[1, piece], shapes[2, piece] = header, size + 1 + (header >= 0)
+            header |= _WITHOUT_REPEATS
+            size = smaller
+        if len(values) <= _SHORT_COUNT_MASK and 0 <= least <= _SHORT_LEAST_MASK:
+            header |= _SHORT | (np.int64(least) << _LEAST_SHIFT)
+        shapes[0, group] = least
+        shapes[1, group] = header
+        shapes[2, group] = _header_words(header) + size
     return shapes
 
 
 @inline
-def _leave_out_repeats(values: Column, marks: I64, kept: Column) -> int:
+def _leave_out_repeats(values: Integers, marks: I64, kept: Integers) -> int:
     """Mark the values that differ from the one before, and return how many of them there are."""
-    count, last = 0, ~values[0]
+    count = 0
+    last = values[0]
     for word in range(_words(len(values))):
-        some, bits = values[word << 6 : word + 1 << 6], 0
+        some = values[64 * word : 64 * (word + 1)]
+        bits = 0
         for bit in range(len(some)):
             differs = count == 0 or some[bit] != last
             kept[count] = last = some[bit]
-            count, bits = count + differs, bits | differs << bit
+            count += differs
+            bits |= differs << bit
         marks[word] = bits
     return count
 
 
 @inline
-def _write_values(values: Column, least: int, width: int, words: I64) -> None:
-    at, word, used = np.uint64(0), np.uint64(0), 0
+def _write_values(values: Integers, least: int, width: int, words: I64) -> None:
+    """The word that is being filled is written after every value, because a branch would cost more."""
+    at = word = np.uint64(0)
+    used = 0
     for i in range(len(values) if width else 0):
         value = np.uint64(values[i]) - np.uint64(least)
         word |= value << np.uint64(used)
-        words[at], used = word, used + width
-        full = used >= 64
-        word = value >> np.uint64(1) >> np.uint64(63 - (used - width)) if full else word
-        at, used = at + np.uint64(full), used & 63
+        words[at] = word
+        overflow = (value >> np.uint64(1)) >> np.uint64(63 - used)  # One shift by 64 would be undefined.
+        is_full = used + width >= 64
+        word = overflow if is_full else word
+        at += np.uint64(is_full)
+        used = (used + width) & 63
     if used:
         words[at] = word
 
 
 @kernel(*(f"void({kind}[::1], i8[::1], i8[:, ::1], i8[::1], i8[::1])" for kind in _KINDS))
-def _write(column: Column, bounds: I64, shapes: I64, words: I64, cursors: I64) -> None:
-    kept = np.empty((bounds[1:] - bounds[:-1]).max() + 1, column.dtype)
-    for piece in range(len(cursors)):
-        values, at = column[bounds[piece] : bounds[piece + 1]], cursors[piece]
-        least, header = shapes[0, piece], shapes[1, piece]
-        words[at + (header >= 0)], words[at] = least, header
-        at += 1 + (header >= 0)
+def _write(column: Integers, bounds: I64, shapes: I64, words: I64, cursors: I64) -> None:
+    kept = np.empty(np.diff(bounds).max() + 1, column.dtype)
+    for group, at in enumerate(cursors):
+        values = column[bounds[group] : bounds[group + 1]]
+        least, header, size = shapes[:, group]
+        width = header & _WIDTH_MASK
+        words[at] = header
+        if not header & _SHORT:
+            words[at + 1] = least
+        at += _header_words(header)
         if header & _WITHOUT_REPEATS:
             runs = _leave_out_repeats(values, words[at:], kept)
-            at, values = at + _words(len(values)), kept[:runs]
-        if header & 127 == 8:  # Whole bytes, such as the codes of vectors, can be moved many at a time.
-            words[at + _words(8 * len(values)) - 1], target = 0, words[at:].view(np.uint8)
+            at += _words(len(values))
+            values = kept[:runs]
+        if width == 8:  # Whole bytes, such as the codes of vectors, can be moved many at a time.
+            words[at + _words(8 * len(values)) - 1] = 0
+            target = words[at:].view(np.uint8)
             for i in range(len(values)):
                 target[i] = values[i] - least
         else:
-            _write_values(values, least, header & 127, words[at:])
-        cursors[piece] += shapes[2, piece]
+            _write_values(values, least, width, words[at:])
+        cursors[group] += size
 
 
 @inline
 def _bits_at(words: I64, position: int, mask: np.uint64) -> np.uint64:
-    word, used = np.uint64(position >> 6), np.uint64(position & 63)
-    low, high = np.uint64(words[word]), np.uint64(words[word + np.uint64(1)])
-    return (low >> used | high << np.uint64(1) << np.uint64(63) - used) & mask
+    word = np.uint64(position >> 6)
+    used = np.uint64(position & 63)
+    low = np.uint64(words[word]) >> used
+    high = (np.uint64(words[word + np.uint64(1)]) << np.uint64(1)) << (np.uint64(63) - used)
+    return (low | high) & mask
 
 
 @kernel(*(f"void(i8[::1], i8[::1], {kind}[::1])" for kind in _KINDS))
-def _read(words: I64, cursors: I64, column: Column) -> None:
+def _read(words: I64, cursors: I64, column: Integers) -> None:
     done = 0
-    for piece in range(len(cursors)):
-        header, at = words[cursors[piece]], cursors[piece] + 1
-        least = np.uint64((header ^ _SHORT) >> _LEAST_SHIFT if header < 0 else words[at])
-        values, width, at = column[done : done + _count(header)], header & 127, at + (header >= 0)
-        mask, stored = ~np.uint64(0) >> np.uint64(64 - width), len(values)
+    for group, at in enumerate(cursors):
+        header = words[at]
+        least = np.uint64((header >> _LEAST_SHIFT) & _SHORT_LEAST_MASK if header & _SHORT else words[at + 1])
+        width = header & _WIDTH_MASK
+        mask = ~np.uint64(0) >> np.uint64(64 - width)
+        values = column[done : done + _count(header)]
+        stored = len(values)
+        at += _header_words(header)
         if header & _WITHOUT_REPEATS:
-            marks, at, stored = words[at:], at + _words(len(values)), 0
+            marks = words[at:]
+            at += _words(len(values))
+            stored = 0
             for i in range(len(values)):
-                stored += marks[i >> 6] >> (i & 63) & 1
-                values[i] = least + _bits_at(words, (at << 6) + (stored - 1) * width, mask)
+                stored += (marks[i >> 6] >> (i & 63)) & 1
+                values[i] = least + _bits_at(words, 64 * at + (stored - 1) * width, mask)
         elif width == 8:
             source = words[at:].view(np.uint8)
             for i in range(len(values)):
                 values[i] = least + source[i]
         elif width:
             for i in range(len(values)):
-                values[i] = least + _bits_at(words, (at << 6) + i * width, mask)
+                values[i] = least + _bits_at(words, 64 * at + i * width, mask)
         else:
             values[:] = least
-        cursors[piece], done = at + _words(stored * width), done + len(values)
+        cursors[group] = at + _words(stored * width)
+        done += len(values)
 
 
 @kernel("i8[::1](i8[::1])")
@@ -151,31 +194,31 @@ def _counts(headers: I64) -> I64:
     return np.array([_count(header) for header in headers])
 
 
-def pack(columns: Sequence[tuple[Column, I64]]) -> list[I64]:
-    """Pack columns, each given with the bounds of its pieces. Buffer i holds piece i of every column."""
+def pack(columns: Sequence[tuple[Integers, I64]]) -> list[I64]:
+    """Pack columns, each given with the bounds of its groups. Section i holds group i of every column."""
     columns = [(np.require(column, requirements=["C", "W"]), bounds) for column, bounds in columns]
     shapes = [_measure(column, bounds) for column, bounds in columns]
-    starts = bounds_of(np.sum([shape[2] for shape in shapes], axis=0))
-    words, cursors = np.empty(starts[-1], np.int64), starts[:-1].copy()
+    starts = bounds_of(np.sum([sizes for _, _, sizes in shapes], axis=0))
+    words = np.empty(starts[-1], np.int64)
+    cursors = starts[:-1].copy()
     for (column, bounds), shape in zip(columns, shapes, strict=True):
         _write(column, bounds, shape, words, cursors)
-    cuts = starts.tolist()
-    return [words[cuts[piece] : cuts[piece + 1]] for piece in range(len(cursors))]
+    return [words[start:stop] for start, stop in pairwise(starts.tolist())]
 
 
 class Unpacker:
-    """Reads columns in the order in which they were packed, and joins the given pieces of each."""
+    """Reads columns in the order in which they were packed, and joins the groups that these sections hold."""
 
-    def __init__(self, pieces: Sequence[memoryview]) -> None:
-        padding = bytes(16)  # The kernel reads a little past a piece's last word.
-        self._words = np.frombuffer(bytearray().join([*pieces, padding]), np.int64)
-        self._cursors = bounds_of([piece.nbytes // 8 for piece in pieces])[:-1]
+    def __init__(self, sections: Sequence[memoryview]) -> None:
+        padding = bytes(16)  # The kernel reads a little past a group's last word.
+        self._words = np.frombuffer(bytearray().join([*sections, padding]), np.int64)
+        self._cursors = bounds_of([section.nbytes // 8 for section in sections])[:-1]
 
     def counts(self) -> I64:
-        """How many values each piece has in the next column."""
+        """How many values each section has in the next column."""
         return _counts(self._words[self._cursors])
 
-    def next(self, dtype: type[np.integer] = np.int32) -> Column:
+    def next(self, dtype: type[np.integer] = np.int32) -> Integers:
         column = np.empty(self.counts().sum(), dtype)
         _read(self._words, self._cursors, column)
         return column

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import cache
 from typing import (
     TYPE_CHECKING,
     Annotated,
@@ -89,19 +90,10 @@ class Columns:
         def __getattr__(self, name):
             if "_load" not in vars(self):
                 raise AttributeError(f"{type(self).__name__} has no column {name!r}")
-            vars(self).update(vars(vars(self)["_load"]()))
+            loaded = self._load()
+            vars(self).update(vars(loaded))
             del vars(self)["_load"]
             return getattr(self, name)
-
-
-def schema(record: type[Columns]) -> list[Column]:
-    """The columns of a kind of record, in order."""
-    if record not in _schemas:
-        _schemas[record] = _read_annotations(record)
-    return _schemas[record]
-
-
-_schemas: dict[type[Columns], list[Column]] = {}
 
 
 def _read_annotations(record: type[Columns]) -> list[Column]:
@@ -116,3 +108,7 @@ def _read_annotations(record: type[Columns]) -> list[Column]:
         ragged_by = next((mark.lengths for mark in marks if isinstance(mark, RaggedBy)), None)
         columns.append(Column(name, np.dtype(_DTYPES[array]), shape, ragged_by, "rounded" in marks))
     return columns
+
+
+schema: Callable[[type[Columns]], list[Column]] = cache(_read_annotations)
+"""The columns of a kind of record, in order."""

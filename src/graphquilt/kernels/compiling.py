@@ -47,10 +47,9 @@ class Kernel:
 
     @cached_property
     def compiled(self) -> Any:
-        cache = _arrange_cache(self.function)
-        compiled = numba.njit(list(self.signatures), cache=cache, nogil=True, error_model="numpy")(
-            self.function
-        )
+        can_cache = _arrange_cache(self.function)
+        compile_ = numba.njit(list(self.signatures), cache=can_cache, nogil=True, error_model="numpy")
+        compiled = compile_(self.function)
         if compiled.stats.cache_misses:
             _say_once("compiling for this machine, which happens once and takes up to a minute")
         return compiled
@@ -166,7 +165,8 @@ def _private_temporary_folder() -> Path | None:
     try:
         folder = Path(tempfile.gettempdir(), f"graphquilt-kernels-{os.geteuid()}")
         folder.mkdir(mode=0o700, exist_ok=True)
-        found, parent = folder.lstat(), folder.parent.stat()
+        found = folder.lstat()
+        parent = folder.parent.stat()
     except OSError:
         return None
     is_ours = stat.S_ISDIR(found.st_mode) and found.st_uid == os.geteuid() and not found.st_mode & 0o077

@@ -20,8 +20,10 @@ def log_of(value: float) -> float:
     """The natural logarithm of a positive number, by the series of the inverse hyperbolic tangent."""
     mantissa, exponent = math.frexp(value)
     if mantissa < 0.7:
-        mantissa, exponent = 2 * mantissa, exponent - 1
-    z, series = (mantissa - 1) / (mantissa + 1), 0.0
+        mantissa *= 2
+        exponent -= 1
+    z = (mantissa - 1) / (mantissa + 1)
+    series = 0.0
     for odd in range(15, 0, -2):
         series = series * z * z + 1 / odd
     return 2 * z * series + exponent * _LN_2
@@ -30,7 +32,8 @@ def log_of(value: float) -> float:
 @inline
 def exp_of(value: float) -> float:
     exponent = math.floor(value / _LN_2 + 0.5)
-    rest, series = value - exponent * _LN_2, 1.0
+    rest = value - exponent * _LN_2
+    series = 1.0
     for term in range(11, 0, -1):
         series = series * rest / term + 1
     return math.ldexp(series, exponent)
@@ -44,13 +47,13 @@ def _apply(values: F64, logarithm: bool) -> None:
 
 def log(values: ArrayLike) -> F64:
     result = np.array(values, np.float64, order="C")
-    _apply(result.reshape(-1), True)
+    _apply(result.reshape(-1), logarithm=True)
     return result
 
 
 def exp(values: ArrayLike) -> F64:
     result = np.array(values, np.float64, order="C")
-    _apply(result.reshape(-1), False)
+    _apply(result.reshape(-1), logarithm=False)
     return result
 
 

@@ -97,13 +97,15 @@ def as_codes(table: I8) -> U8:
     """The same numbers in the form that `quantization` stores."""
     codes = np.empty((len(table), WIDTH_8), np.uint8)
     integers, scales = parts(codes)
-    integers[:, :DIMENSION], scales[:] = table, 1 / SCALE
+    integers[:, :DIMENSION] = table
+    scales[:] = 1 / SCALE
     return codes
 
 
 def from_codes(codes: U8) -> I8:
     """The table from which `as_codes` made these codes."""
-    return np.ascontiguousarray(parts(codes)[0][:, :DIMENSION])
+    integers, _ = parts(codes)
+    return np.ascontiguousarray(integers[:, :DIMENSION])
 
 
 def as_coarse(table: I8) -> U8:
@@ -119,8 +121,9 @@ def _coarsen(table: I8, coarse: U8) -> None:
         # A number that lies halfway between two levels goes up in one row, and down in the next.
         middle = 64 - (row & 1)
         for k in range(_HALF):
-            low, high = (table[row, k] + middle) >> 3, (table[row, _HALF + k] + middle) >> 3
-            coarse[row, k] = min(max(low, 0), 15) | min(max(high, 0), 15) << 4
+            low = (table[row, k] + middle) >> 3
+            high = (table[row, _HALF + k] + middle) >> 3
+            coarse[row, k] = min(max(low, 0), 15) | (min(max(high, 0), 15) << 4)
 
 
 @kernel("void(i1[:, ::1], i4[::1], f4[:, ::1])")
@@ -151,7 +154,8 @@ def set_from_coarse(table: I8, rows: I32, coarse: U8) -> None:
 @kernel("f4[::1](i1[:, ::1], i4[::1], f4[::1])")
 def projections(table: I8, rows: I32, axis: F32) -> F32:
     """The dot product of each of these rows with the axis."""
-    result, line = np.empty(len(rows), np.float32), axis.reshape(1, DIMENSION)
+    result = np.empty(len(rows), np.float32)
+    line = axis.reshape(1, DIMENSION)
     for i, row in enumerate(rows):
         prefetch_ahead(table, rows, i)
         sums = splat(0)
@@ -167,7 +171,8 @@ def sum_into(table: I8, bounds: I64, heads: I32, weights: F32, sums: F32) -> Non
         s0 = s1 = s2 = s3 = s4 = s5 = s6 = s7 = splat(0)  # These hold a whole vector in registers.
         for arc in range(bounds[i], bounds[i + 1]):
             prefetch_ahead(table, heads, arc)
-            head, weight = heads[arc], splat(weights[arc] * np.float32(1 / SCALE))
+            head = heads[arc]
+            weight = splat(weights[arc] * np.float32(1 / SCALE))
             s0 = fma(weight, load_integers(table, head, 0 * WIDTH), s0)
             s1 = fma(weight, load_integers(table, head, 1 * WIDTH), s1)
             s2 = fma(weight, load_integers(table, head, 2 * WIDTH), s2)

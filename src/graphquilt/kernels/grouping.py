@@ -14,7 +14,6 @@ from graphquilt.kernels.columns import I32, I64, U8
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.randomness import mix
 from graphquilt.kernels.simd import prefetch, prefetch_item
-from graphquilt.kernels.text import same_text
 
 Values = TypeVar("Values", bound=NDArray[Any])
 
@@ -24,6 +23,8 @@ _AHEAD = 64
 _CACHED_BYTES = 1 << 19
 _CACHED_SLOTS = 1 << 14
 """An array or a hash table of this size stays in the cache, and needs no prefetching."""
+_KIND_SHIFT = 32
+_CODE_MASK = 0xFFFFFFFF
 
 
 @kernel("i8[::1](i4[::1], i8)")
@@ -64,7 +65,8 @@ def spread(labels: I32, groups: int) -> tuple[I32, I64]:
 
 @kernel(*(f"void({size}[::1], i4[::1], {size}[::1])" for size in _SIZES))
 def _take(values: NDArray[Any], rows: I32, taken: NDArray[Any]) -> None:
-    unsigned, ahead = rows.view(np.uint32), rows[_AHEAD:].view(np.uint32)
+    unsigned = rows.view(np.uint32)
+    ahead = rows[_AHEAD:].view(np.uint32)
     prefetched = len(ahead) if values.nbytes > _CACHED_BYTES else 0
     for at, row in enumerate(unsigned):
         if at < prefetched:
@@ -115,6 +117,11 @@ def bounds_of(counts: I32 | I64 | list[int]) -> I64:
     return np.cumsum(bounds, out=bounds)
 
 
+def paired(major: I64, minor: I32 | I64 | int) -> I64:
+    """One integer for each pair of 32-bit numbers. If no minor is negative, they sort as the pairs do."""
+    return np.asarray((major << 32) | minor)
+
+
 @inline
 def _table_size(rows: int) -> int:
     """A power of two. A small table is kept emptier, which costs little and saves probing."""
@@ -122,6 +129,17 @@ def _table_size(rows: int) -> int:
     while size < rows + rows // 4 or size < min(2 * rows, _CACHED_SLOTS):
         size *= 2
     return size
+
+
+@inline
+def _same_text(text: U8, bounds: I64, row: int, other: int) -> bool:
+    """There is no early exit, so many bytes are compared at once. Strings with one hash seldom differ."""
+    a = text[bounds[row] : bounds[row + 1]]
+    b = text[bounds[other] : bounds[other + 1]]
+    differences = np.uint8(len(a) != len(b))
+    for at in range(min(len(a), len(b))):
+        differences = np.uint8(differences | (a[at] ^ b[at]))
+    return not differences
 
 
 @kernel("UniTuple(i4[::1], 2)(i8[::1], i4[::1], u1[::1], i8[::1], i8[::1])")
@@ -133,9 +151,11 @@ def distinct_keys(words: I64, kinds: I32, text: U8, bounds: I64, groups: I64) ->
     collide stay apart. Equal keys must lie in one of the ranges of rows that `groups` bounds. If those are
     small, the hash table stays in the cache.
     """
-    # A slot holds the word, and then the kind and 1 + the code in 32 bits each. An empty slot is zero.
-    slots = np.empty((_table_size((groups[1:] - groups[:-1]).max()), 2), np.int64)
-    firsts, codes, found = np.empty(len(words), np.int32), np.empty(len(words), np.int32), 0
+    # A slot holds the word, and then the kind above 1 + the code. An empty slot is zero.
+    slots = np.empty((_table_size(np.diff(groups).max()), 2), np.int64)
+    firsts = np.empty(len(words), np.int32)
+    codes = np.empty(len(words), np.int32)
+    found = 0
     for g in range(len(groups) - 1):
         mask = _table_size(groups[g + 1] - groups[g]) - 1
         slots[: mask + 1] = 0
@@ -143,25 +163,34 @@ def distinct_keys(words: I64, kinds: I32, text: U8, bounds: I64, groups: I64) ->
             if mask >= _CACHED_SLOTS:
                 ahead = min(row + _AHEAD, len(words) - 1)
                 prefetch(slots, mix(kinds[ahead] if len(kinds) else 0, words[ahead]) & mask, 0)
-            word, kind = words[row], kinds[row] if len(kinds) else 0
+            word = words[row]
+            kind = kinds[row] if len(kinds) else 0
             slot = mix(kind, word) & mask
             while slots[slot, 1]:
-                code = (slots[slot, 1] & 0xFFFFFFFF) - 1
-                alike = slots[slot, 0] == word and slots[slot, 1] >> 32 == kind
-                if alike and (len(text) == 0 or same_text(text, bounds, firsts[code], row)):
+                code = (slots[slot, 1] & _CODE_MASK) - 1
+                alike = slots[slot, 0] == word and slots[slot, 1] >> _KIND_SHIFT == kind
+                if alike and (len(text) == 0 or _same_text(text, bounds, firsts[code], row)):
                     break
-                slot = slot + 1 & mask
+                slot = (slot + 1) & mask
             else:
-                code, found = found, found + 1
-                slots[slot, 0], slots[slot, 1], firsts[code] = word, kind << 32 | found, row
+                code = found
+                found += 1
+                firsts[code] = row
+                slots[slot, 0] = word
+                slots[slot, 1] = (kind << _KIND_SHIFT) | (code + 1)
             codes[row] = code
     return firsts[:found], codes
 
 
 def distinct(words: I64) -> tuple[I32, I32]:
     """The same as `distinct_keys`, for keys that are plain integers."""
-    kinds, text, bounds = np.empty(0, np.int32), np.empty(0, np.uint8), np.empty(0, np.int64)
-    return distinct_keys(words, kinds, text, bounds, np.array([0, len(words)]))
+    return distinct_keys(
+        words=words,
+        kinds=np.empty(0, np.int32),
+        text=np.empty(0, np.uint8),
+        bounds=np.empty(0, np.int64),
+        groups=np.array([0, len(words)]),
+    )
 
 
 def renumber(first: I64, others: I64) -> tuple[I64, I32]:
@@ -177,7 +206,8 @@ def renumber(first: I64, others: I64) -> tuple[I64, I32]:
 @kernel("i4[::1](i8[::1], i8[::1])")
 def ranges(starts: I64, counts: I64) -> I32:
     """The concatenation of range(start, start + count) for every start and count."""
-    rows, at = np.empty(counts.sum(), np.int32), 0
+    rows = np.empty(counts.sum(), np.int32)
+    at = 0
     for i in range(len(starts)):
         for step in range(counts[i]):
             rows[at + step] = starts[i] + step

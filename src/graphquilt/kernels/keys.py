@@ -8,9 +8,25 @@ import pyarrow as pa
 
 from graphquilt.kernels.columns import I32, I64, U8, Columns, Ragged
 from graphquilt.kernels.compiling import kernel
-from graphquilt.kernels.grouping import bounds_of, distinct_keys, scatter, spread, take
+from graphquilt.kernels.grouping import bounds_of, distinct_keys, inverse, scatter, spread, take
 from graphquilt.kernels.randomness import below, derive, mix
-from graphquilt.kernels.text import hash_texts, scatter_texts, take_texts
+
+_TOGETHER = 8
+"""Each step of a hash must wait for the one before, so this many strings take their steps in turn."""
+
+
+@kernel("i8[::1](u1[::1], i8[::1])")
+def _hash_texts(text: U8, bounds: I64) -> I64:
+    """Of each text[bounds[i]:bounds[i + 1]]. Published runs hold these hashes, so they must never change."""
+    lengths = np.diff(bounds)
+    words = lengths.copy()
+    for first in range(0, len(words), _TOGETHER):
+        last = min(first + _TOGETHER, len(words))
+        for at in range(lengths[first:last].max()):
+            for row in range(np.uint64(first), np.uint64(last)):
+                if at < lengths[row]:
+                    words[row] = mix(words[row], text[np.uint64(bounds[row] + at)] + 1)
+    return words
 
 
 @kernel("i8[::1](i8[::1], i4[::1], i8[::1])")
@@ -30,6 +46,14 @@ def place(hashes: I64, places: int) -> I32:
     return result
 
 
+def _bytes_of(strings: pa.Array) -> tuple[I64, U8]:
+    """Return (bounds, text), where string i is text[bounds[i]:bounds[i + 1]]."""
+    _, offsets, data = strings.buffers()
+    bounds = np.frombuffer(offsets, np.int64)[strings.offset : strings.offset + len(strings) + 1]
+    text = np.frombuffer(data or b"", np.uint8)[bounds[0] : bounds[-1]]
+    return bounds - bounds[0], text.copy()
+
+
 class Keys(Columns):
     """Keys, stored by column. Whether a type's ids are integers or strings is kept with the type's name."""
 
@@ -47,16 +71,18 @@ class Keys(Columns):
         if pa.types.is_integer(ids.type) or not len(ids):
             words = np.array(ids.to_numpy(zero_copy_only=False), np.int64)
             return cls(types, words, np.zeros(len(ids), np.int32), np.empty(0, np.uint8))
-        _, offsets, data = ids.buffers()
-        bounds = np.frombuffer(offsets, np.int64)[ids.offset : ids.offset + len(ids) + 1]
-        text = np.frombuffer(data or b"", np.uint8)[bounds[0] : bounds[-1]].copy()
-        return cls(types, hash_texts(text, bounds - bounds[0]), np.diff(bounds).astype(np.int32), text)
+        bounds, text = _bytes_of(ids)
+        return cls(types, _hash_texts(text, bounds), np.diff(bounds).astype(np.int32), text)
 
     @classmethod
     def joined(cls, parts: Sequence["Keys"]) -> Self:
         parts = parts or [cls.of(np.empty(0, np.int32), pa.array([], pa.int64()))]
-        columns = zip(*((part.types, part.words, part.lengths, part.text) for part in parts), strict=True)
-        return cls(*map(np.concatenate, columns))
+        return cls(
+            types=np.concatenate([part.types for part in parts]),
+            words=np.concatenate([part.words for part in parts]),
+            lengths=np.concatenate([part.lengths for part in parts]),
+            text=np.concatenate([part.text for part in parts]),
+        )
 
     def __len__(self) -> int:
         return len(self.words)
@@ -68,22 +94,23 @@ class Keys(Columns):
 
     def with_hashes(self) -> "Keys":
         """The reverse of `without_hashes`. The hash of no bytes is zero, so integer ids stay as they are."""
-        words = self.words + hash_texts(self.text, bounds_of(self.lengths)) if len(self.text) else self.words
+        words = self.words + _hash_texts(self.text, bounds_of(self.lengths)) if len(self.text) else self.words
         return Keys(self.types, words, self.lengths, self.text)
 
     def ids(self, *, textual: bool) -> pa.Array:
         if not textual:
             return pa.array(self.words)
-        buffers = pa.py_buffer(bounds_of(self.lengths)), pa.py_buffer(self.text)
-        return pa.LargeStringArray.from_buffers(len(self), *buffers)
+        bounds = pa.py_buffer(bounds_of(self.lengths))
+        return pa.LargeStringArray.from_buffers(len(self), bounds, pa.py_buffer(self.text))
 
     def take(self, rows: I32 | I64) -> "Keys":
         rows = rows.astype(np.int32, copy=False)
-        lengths, text = np.zeros(len(rows), np.int32), self.text
-        if len(text):
-            lengths = take(self.lengths, rows)
-            text = take_texts(text, take(bounds_of(self.lengths), rows), lengths)
-        return Keys(take(self.types, rows), take(self.words, rows), lengths, text)
+        types = take(self.types, rows)
+        words = take(self.words, rows)
+        if not len(self.text):
+            return Keys(types, words, np.zeros(len(rows), np.int32), self.text)
+        bounds, text = _bytes_of(self.ids(textual=True).take(rows))
+        return Keys(types, words, np.diff(bounds).astype(np.int32), text)
 
     def distinct(self) -> tuple[I32, I32]:
         """The first row of each distinct key, and each row's index among those."""
@@ -96,24 +123,21 @@ class Keys(Columns):
         order in which they first occur.
         """
         places, bounds = spread(labels, groups)
-        grouped = self._scatter(places)
+        if len(self.text):
+            grouped = self.take(inverse(places))
+        else:
+            grouped = Keys(scatter(self.types, places), scatter(self.words, places), self.lengths, self.text)
         firsts, codes = grouped._distinct(bounds)
         return grouped.take(firsts), np.searchsorted(firsts, bounds.astype(np.int32)), take(codes, places)
 
-    def _scatter(self, places: I32) -> "Keys":
-        lengths, text = self.lengths, self.text
-        if len(text):
-            lengths = scatter(lengths, places)
-            text = scatter_texts(text, take(bounds_of(lengths), places), self.lengths)
-        return Keys(scatter(self.types, places), scatter(self.words, places), lengths, text)
-
     def _distinct(self, groups: I64) -> tuple[I32, I32]:
         bounds = bounds_of(self.lengths if len(self.text) else [])
-        return distinct_keys(self.words, self.types, self.text, bounds, groups)
+        return distinct_keys(words=self.words, kinds=self.types, text=self.text, bounds=bounds, groups=groups)
 
     def find(self, wanted: "Keys") -> I32:
         """The row of each wanted key, or -1 if it is absent. These keys must be distinct."""
-        codes = Keys.joined([self, wanted]).distinct()[1][len(self) :]
+        _, codes = Keys.joined([self, wanted]).distinct()
+        codes = codes[len(self) :]
         return np.where(codes < len(self), codes, np.int32(-1))
 
     def hashes(self, type_names: Sequence[str]) -> I64:

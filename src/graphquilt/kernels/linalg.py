@@ -91,7 +91,8 @@ def aligned(vectors: F32) -> F32:
 
 def multiply(a: F32, b: F32) -> F32:
     """The product a @ b, where `a` has the shape (n, k) and `b` has (k, 128)."""
-    whole, b = len(a) - len(a) % TILE[0], aligned(b)
+    b = aligned(b)
+    whole = len(a) - len(a) % TILE[0]
     out = empty_vectors(whole + TILE[0])
     _multiply(out, a[:whole], b)
     _multiply(out[whole:], np.pad(a[whole:], ((0, whole + TILE[0] - len(a)), (0, 0))), b)
@@ -134,7 +135,8 @@ def unit(vectors: F32, *, in_place: bool = False) -> F32:
 @inline
 def _rotate_pair(rows: F32, i: int, j: int, cosine: float, sine: float) -> None:
     for k in range(0, DIMENSION, WIDTH):
-        x, y = load(rows, i, k), load(rows, j, k)
+        x = load(rows, i, k)
+        y = load(rows, j, k)
         store(rows, i, k, splat(cosine) * x - splat(sine) * y)
         store(rows, j, k, splat(sine) * x + splat(cosine) * y)
 
@@ -149,7 +151,8 @@ def _orthogonalise(rows: F32, rotation: F32) -> None:
         converged = True
         for i in range(DIMENSION):
             for j in range(i + 1, DIMENSION):
-                ii, jj = np.float64(dot(rows, i, rows, i)), np.float64(dot(rows, j, rows, j))
+                ii = np.float64(dot(rows, i, rows, i))
+                jj = np.float64(dot(rows, j, rows, j))
                 ij = np.float64(dot(rows, i, rows, j))
                 if ij * ij > 1e-11 * ii * jj and min(ii, jj) > 1e-24:
                     converged = False
@@ -168,6 +171,7 @@ def svd(matrix: F32) -> tuple[F32, F32, F32]:
     The singular values are not sorted.
     """
     scale = np.abs(matrix).max() or np.float32(1)
-    rows, rotation = aligned(matrix / scale), aligned(np.eye(DIMENSION, dtype=np.float32))
+    rows = aligned(matrix / scale)
+    rotation = aligned(np.eye(DIMENSION, dtype=np.float32))
     _orthogonalise(rows, rotation)
     return rotation, lengths(rows) * scale, unit(rows)

@@ -4,12 +4,11 @@ A *code* is a row of 128 signed bytes, followed by the float32 that scales them.
 A 4-bit code, which is called *coarse*, has no scale and keeps only the direction.
 """
 
-from typing import Annotated, Any, TypeAlias
+from typing import Annotated, TypeAlias
 
 import numpy as np
-from numpy.typing import NDArray
 
-from graphquilt.kernels.columns import F32, U8, Mask, Width
+from graphquilt.kernels.columns import F32, I8, U8, Mask, Width
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.linalg import empty_vectors, inverse_length
 from graphquilt.kernels.simd import WIDTH, larger, largest, load, load_integers, splat, store
@@ -28,7 +27,7 @@ LEVELS_PER_UNIT = 34
 
 
 @kernel("void(f4[:, ::1], i1[:, ::1], f4[:])")
-def _encode(vectors: F32, integers: NDArray[Any], scales: F32) -> None:
+def _encode(vectors: F32, integers: I8, scales: F32) -> None:
     for i in range(len(vectors)):
         peak = splat(1e-30)
         for k in range(0, DIMENSION, WIDTH):
@@ -40,13 +39,13 @@ def _encode(vectors: F32, integers: NDArray[Any], scales: F32) -> None:
 
 
 @kernel("void(i1[:, ::1], f4[:], f4[:, ::1])")
-def _decode(integers: NDArray[Any], scales: F32, vectors: F32) -> None:
+def _decode(integers: I8, scales: F32, vectors: F32) -> None:
     for i in range(len(vectors)):
         for k in range(0, DIMENSION, WIDTH):
             store(vectors, i, k, splat(scales[i]) * load_integers(integers, i, k))
 
 
-def parts(codes: U8) -> tuple[NDArray[Any], F32]:
+def parts(codes: U8) -> tuple[I8, F32]:
     """Views of the codes' integers and of their scales. Each row of integers ends with its scale's bytes."""
     return codes.view(np.int8), codes.view(np.float32)[:, -1]
 
@@ -54,18 +53,20 @@ def parts(codes: U8) -> tuple[NDArray[Any], F32]:
 def encode(vectors: F32) -> U8:
     """Quantize the vectors to eight bits, which moves each by under 1% of its length."""
     codes = np.empty((len(vectors), WIDTH_8), np.uint8)
-    _encode(vectors, *parts(codes))
+    integers, scales = parts(codes)
+    _encode(vectors, integers, scales)
     return codes
 
 
 def decode(codes: U8) -> F32:
     vectors = empty_vectors(len(codes))
-    _decode(*parts(codes), vectors)
+    integers, scales = parts(codes)
+    _decode(integers, scales, vectors)
     return vectors
 
 
 @kernel("b1[::1](i1[:, ::1], f4[:])")
-def _normalise(integers: NDArray[Any], scales: F32) -> Mask:
+def _normalise(integers: I8, scales: F32) -> Mask:
     sound = np.empty(len(scales), np.bool_)
     for i in range(len(scales)):
         square = 0
@@ -78,7 +79,8 @@ def _normalise(integers: NDArray[Any], scales: F32) -> Mask:
 
 def normalise(codes: U8) -> Mask:
     """Scale 8-bit codes to unit length, in place. Returns which of them had a finite length above zero."""
-    return _normalise(*parts(codes))
+    integers, scales = parts(codes)
+    return _normalise(integers, scales)
 
 
 def coarsen_codes(codes: U8) -> U8:
@@ -89,12 +91,13 @@ def coarsen_codes(codes: U8) -> U8:
 @kernel("u1[:, ::1](f4[:, ::1])")
 def coarsen(vectors: F32) -> U8:
     """Only the directions, in four bits a number. They move by a tenth, which a sum of many hides."""
-    coarse, levels = np.empty((len(vectors), _HALF), np.uint8), np.empty(DIMENSION, np.int32)
+    coarse = np.empty((len(vectors), _HALF), np.uint8)
+    levels = np.empty(DIMENSION, np.int32)
     for i in range(len(vectors)):
         factor = np.float32(LEVELS_PER_UNIT * inverse_length(vectors, i))
         middle = np.float32(8 if factor else 0)
         for k in range(DIMENSION):
             levels[k] = min(max(vectors[i, k] * factor + middle, np.float32(0)), np.float32(15))
         for k in range(_HALF):
-            coarse[i, k] = levels[k] | levels[_HALF + k] << 4
+            coarse[i, k] = levels[k] | (levels[_HALF + k] << 4)
     return coarse

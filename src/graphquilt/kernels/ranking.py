@@ -4,15 +4,14 @@ In each ranking, a candidate's score is a multiple of its dot product with the q
 candidates are visited first, and a query stops as soon as enough have beaten its target in every ranking.
 """
 
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from graphquilt.kernels import quantization
-from graphquilt.kernels.columns import F32, I32, I64, U8, Mask
+from graphquilt.kernels.columns import F32, I8, I32, I64, U8, Mask
 from graphquilt.kernels.compiling import inline, kernel
-from graphquilt.kernels.grouping import inverse
+from graphquilt.kernels.grouping import inverse, paired
 from graphquilt.kernels.linalg import aligned, inverse_length, multiply_into, scratch, set_scaled
 from graphquilt.kernels.simd import TILE, WIDTH, load_integers, store, transpose_tile
 from graphquilt.settings import DIMENSION
@@ -35,7 +34,7 @@ class Exclusions(NamedTuple):
 
     def has_target(self) -> Mask:
         """Whether each query's list names its target."""
-        return np.isin(self.list_of_query << 32 | self.target_rows, self.lists << 32 | self.rows)
+        return np.isin(paired(self.list_of_query, self.target_rows), paired(self.lists, self.rows))
 
 
 def count_better(
@@ -55,13 +54,13 @@ def count_better(
     order = np.argsort(-biases[:, -1], kind="stable").astype(np.int32)
     positions = np.append(inverse(order), np.int32(-1))
     # One sort puts the lists one after another, each in the order in which candidates are visited.
-    skips = np.sort(excluded.lists << 32 | positions.take(excluded.rows))
+    skips = np.sort(paired(excluded.lists, positions.take(excluded.rows)))
     integers, _ = quantization.parts(codes)
     return _scan(
         queries=aligned(np.pad(queries, ((0, TILE[0]), (0, 0)))),
         bars=target_scores - _ROUNDING,
-        next_skips=np.searchsorted(skips, excluded.list_of_query << 32),
-        last_skips=np.searchsorted(skips, (excluded.list_of_query + 1) << 32),
+        next_skips=np.searchsorted(skips, paired(excluded.list_of_query, 0)),
+        last_skips=np.searchsorted(skips, paired(excluded.list_of_query + 1, 0)),
         skipped=skips.astype(np.int32),
         targets=positions.take(excluded.target_rows),
         integers=integers,
@@ -73,7 +72,7 @@ def count_better(
 
 
 @inline
-def _load_block(integers: NDArray[Any], rows: I32, block: F32, columns: F32) -> None:
+def _load_block(integers: I8, rows: I32, block: F32, columns: F32) -> None:
     """Make these candidates the first columns of `columns`."""
     for j, row in enumerate(rows):
         for k in range(0, DIMENSION, WIDTH):
@@ -95,7 +94,7 @@ def _scan(
     last_skips: I64,
     skipped: I32,
     targets: I32,
-    integers: NDArray[Any],
+    integers: I8,
     order: I32,
     biases: F32,
     cosine_weights: F32,

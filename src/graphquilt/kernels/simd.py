@@ -71,8 +71,16 @@ def _beside(context: Any, builder: Any, kind: Any, matrix: Any, *at: tuple[Any, 
     return _address(context, builder, types.void(kind, types.intp, types.intp), [matrix, *index])
 
 
-def _vector_at(builder: Any, address: Any) -> Any:
-    return builder.bitcast(address, _FLOATS.as_pointer())
+def _load(builder: Any, address: Any, kind: Any = _FLOATS) -> Any:
+    return builder.load(builder.bitcast(address, kind.as_pointer()), align=1)
+
+
+def _store(builder: Any, address: Any, value: Any) -> None:
+    builder.store(value, builder.bitcast(address, value.type.as_pointer()), align=1)
+
+
+def _integers(bits: int, count: int) -> Any:
+    return ir.VectorType(ir.IntType(bits), count)
 
 
 def _shuffle(builder: Any, a: Any, b: Any, order: list[int]) -> Any:
@@ -83,9 +91,14 @@ def _constant(value: float) -> Any:
     return ir.Constant(_FLOATS, [value] * WIDTH)
 
 
-def _call(builder: Any, name: str, *args: Any) -> Any:
-    kind = ir.FunctionType(_FLOATS, [_FLOATS] * len(args))
-    return builder.call(cgutils.get_or_insert_function(builder.module, kind, f"llvm.{name}.v16f32"), args)
+def _call(builder: Any, name: str, result: Any, args: Any) -> Any:
+    """Call one of LLVM's own functions."""
+    kind = ir.FunctionType(result, [arg.type for arg in args])
+    return builder.call(cgutils.get_or_insert_function(builder.module, kind, f"llvm.{name}"), args)
+
+
+def _fma(builder: Any, *args: Any) -> Any:
+    return _call(builder, "fma.v16f32", _FLOATS, args)
 
 
 def _larger(builder: Any, a: Any, b: Any) -> Any:
@@ -104,8 +117,7 @@ def load(_: Any, matrix: Any, row: Any, column: Any) -> Any:
     """The sixteen floats that begin at matrix[row, column]."""
 
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
-        address = _vector_at(builder, _address(context, builder, signature, args))
-        return builder.load(address, align=4)
+        return _load(builder, _address(context, builder, signature, args))
 
     return _vector(matrix, row, column), emit
 
@@ -115,8 +127,7 @@ def store(_: Any, matrix: Any, row: Any, column: Any, value: Any) -> Any:
     """Write sixteen floats, beginning at matrix[row, column]."""
 
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
-        address = _vector_at(builder, _address(context, builder, signature, args))
-        builder.store(args[3], address, align=4)
+        _store(builder, _address(context, builder, signature, args), args[3])
 
     return types.void(matrix, row, column, value), emit
 
@@ -126,9 +137,8 @@ def load_integers(_: Any, matrix: Any, row: Any, column: Any) -> Any:
     """The sixteen signed integers that begin at matrix[row, column], converted to floats."""
 
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> Any:
-        integers = ir.VectorType(ir.IntType(matrix.dtype.bitwidth), WIDTH)
-        address = builder.bitcast(_address(context, builder, signature, args), integers.as_pointer())
-        return builder.sitofp(builder.load(address, align=1), _FLOATS)
+        integers = _integers(bits=matrix.dtype.bitwidth, count=WIDTH)
+        return builder.sitofp(_load(builder, _address(context, builder, signature, args), integers), _FLOATS)
 
     return _vector(matrix, row, column), emit
 
@@ -147,9 +157,7 @@ def prefetch_item(_: Any, values: Any, index: Any) -> Any:
 
 def _emit_prefetch(context: Any, builder: Any, signature: Any, args: Any) -> None:
     address = builder.bitcast(_address(context, builder, signature, args), cgutils.voidptr_t)
-    kind = ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t, _INT, _INT, _INT])
-    function = cgutils.get_or_insert_function(builder.module, kind, "llvm.prefetch.p0")
-    builder.call(function, [address, _INT(0), _INT(2), _INT(1)])
+    _call(builder, "prefetch.p0", ir.VoidType(), [address, _INT(0), _INT(2), _INT(1)])
 
 
 @intrinsic
@@ -172,7 +180,7 @@ def splat(_: Any, value: Any) -> Any:
 @intrinsic
 def fma(_: Any, a: Any, b: Any, c: Any) -> Any:
     """The fused multiply-add a * b + c, which rounds only once."""
-    return _vector(a, b, c), lambda _, builder, __, args: _call(builder, "fma", *args)
+    return _vector(a, b, c), lambda _, builder, __, args: _fma(builder, *args)
 
 
 @intrinsic
@@ -190,7 +198,7 @@ def smaller(_: Any, a: Any, b: Any) -> Any:
 @intrinsic
 def floor(_: Any, value: Any) -> Any:
     """Each float rounded down to a whole number."""
-    return _vector(value), lambda _, builder, __, args: _call(builder, "floor", *args)
+    return _vector(value), lambda _, builder, __, args: _call(builder, "floor.v16f32", _FLOATS, args)
 
 
 @intrinsic
@@ -202,11 +210,9 @@ def total(_: Any, value: Any) -> Any:
 @intrinsic
 def largest(_: Any, value: Any) -> Any:
     """The maximum of a vector's floats."""
-
-    def emit(_: Any, builder: Any, __: Any, args: Any) -> Any:
-        return _reduce(builder, args[0], lambda a, b: _larger(builder, a, b))
-
-    return types.float32(value), emit
+    return types.float32(value), lambda _, builder, __, args: _reduce(
+        builder, args[0], partial(_larger, builder)
+    )
 
 
 @intrinsic
@@ -222,9 +228,8 @@ def store_bytes(_: Any, matrix: Any, row: Any, column: Any, value: Any) -> Any:
     """Store values that fit in a byte, signed or not, as sixteen bytes. They are rounded towards zero."""
 
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
-        kind = ir.VectorType(ir.IntType(8), WIDTH)
-        address = builder.bitcast(_address(context, builder, signature, args), kind.as_pointer())
-        builder.store(builder.trunc(builder.fptosi(args[3], _INTS), kind), address, align=1)
+        as_bytes = builder.trunc(builder.fptosi(args[3], _INTS), _integers(bits=8, count=WIDTH))
+        _store(builder, _address(context, builder, signature, args), as_bytes)
 
     return types.void(matrix, row, column, value), emit
 
@@ -239,18 +244,17 @@ def _emit_tile(context: Any, builder: Any, signature: Any, args: Any, accumulate
     row, column, inner = args[3:]
     rows, columns = TILE if "+avx512f" in _features(context) else (4, WIDTH)
     for top, left in product(range(0, TILE[0], rows), range(0, TILE[1], columns)):
-        downs, acrosses = range(top, top + rows), range(left, left + columns, WIDTH)
+        downs = range(top, top + rows)
+        acrosses = range(left, left + columns, WIDTH)
         sums = {at: cgutils.alloca_once_value(builder, _constant(0)) for at in product(downs, acrosses)}
         with cgutils.for_range(builder, inner) as loop:
             k = loop.index, 0
-            lines = {j: builder.load(_vector_at(builder, b(k, (column, j))), align=4) for j in acrosses}
+            lines = {j: _load(builder, b(k, (column, j))) for j in acrosses}
             for (i, j), cell in sums.items():
                 factor = _spread(builder, builder.load(a((row, i), k)))
                 builder.store(accumulate(factor, lines[j], builder.load(cell)), cell)
         for (i, j), cell in sums.items():
-            builder.store(
-                finish(builder.load(cell)), _vector_at(builder, out((row, i), (column, j))), align=4
-            )
+            _store(builder, out((row, i), (column, j)), finish(builder.load(cell)))
 
 
 @intrinsic
@@ -258,7 +262,7 @@ def multiply_tile(_: Any, out: Any, a: Any, b: Any, row: Any, column: Any, inner
     """The 8 x 32 tile at [row, column] of out = a[:, :inner] @ b[:inner]. `a` may have any strides."""
 
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
-        _emit_tile(context, builder, signature, args, partial(_call, builder, "fma"), lambda sums: sums)
+        _emit_tile(context, builder, signature, args, partial(_fma, builder), lambda sums: sums)
 
     return types.void(out, a, b, types.intp, types.intp, types.intp), emit
 
@@ -285,25 +289,17 @@ def multiply_bytes_tile(_: Any, out: Any, a: Any, b: Any, row: Any, column: Any,
 
 def _add_byte_products(features: list[str], builder: Any, a: Any, b: Any, sums: Any) -> Any:
     """To each of the sums, add the dot product of the four bytes in the same place of `a` and of `b`."""
-
-    def call(name: str, result: Any, *args: Any) -> Any:
-        kind = ir.FunctionType(result, [arg.type for arg in args])
-        return builder.call(cgutils.get_or_insert_function(builder.module, kind, f"llvm.x86.{name}"), args)
-
-    def vector(bits: int, count: int) -> Any:
-        return ir.VectorType(ir.IntType(bits), count)
-
     if "+avx512vnni" in features:
-        return call("avx512.vpdpbusd.512", _INTS, sums, a, b)
+        return _call(builder, "x86.avx512.vpdpbusd.512", _INTS, [sums, a, b])
     if "+avx2" in features:
         halves = []
+        ones = ir.Constant(_integers(16, 16), [1] * 16)
         for first in (0, WIDTH // 2):
-            order = ir.Constant(vector(32, 8), list(range(first, first + 8)))
-            factors = (builder.bitcast(builder.shuffle_vector(x, x, order), vector(8, 32)) for x in (a, b))
-            pairs = call(
-                "avx2.pmadd.ub.sw", vector(16, 16), *factors
-            )  # Seven-bit factors cannot overflow it.
-            halves.append(call("avx2.pmadd.wd", vector(32, 8), pairs, ir.Constant(vector(16, 16), [1] * 16)))
+            order = ir.Constant(_integers(32, 8), list(range(first, first + 8)))
+            factors = [builder.bitcast(builder.shuffle_vector(x, x, order), _integers(8, 32)) for x in (a, b)]
+            # The sums of two products have 16 bits, which seven-bit factors cannot overflow.
+            pairs = _call(builder, "x86.avx2.pmadd.ub.sw", ones.type, factors)
+            halves.append(_call(builder, "x86.avx2.pmadd.wd", order.type, [pairs, ones]))
         return builder.add(sums, _shuffle(builder, halves[0], halves[1], list(range(WIDTH))))
     for byte in range(4):
         up, down = (ir.Constant(_INTS, [bits] * WIDTH) for bits in (24 - 8 * byte, 24))
@@ -318,14 +314,12 @@ def transpose_tile(_: Any, source: Any, row: Any, column: Any, target: Any) -> A
     def emit(context: Any, builder: Any, signature: Any, args: Any) -> None:
         source, target = (partial(_beside, context, builder, signature.args[i], args[i]) for i in (0, 3))
         row, column = args[1:3]
-        lines = [
-            builder.load(_vector_at(builder, source((row, i), (column, 0))), align=4) for i in range(WIDTH)
-        ]
+        lines = [_load(builder, source((row, i), (column, 0))) for i in range(WIDTH)]
         low = [i // 2 + WIDTH * (i % 2) for i in range(WIDTH)]
         halves = low, [i + WIDTH // 2 for i in low]
         for _ in range(4):  # Four perfect shuffles of sixteen lines transpose them.
             lines = [_shuffle(builder, lines[i], lines[i + 8], half) for i in range(8) for half in halves]
         for i, line in enumerate(lines):
-            builder.store(line, _vector_at(builder, target((column, i), (row, 0))), align=4)
+            _store(builder, target((column, i), (row, 0)), line)
 
     return types.void(source, types.intp, types.intp, target), emit

@@ -44,17 +44,26 @@ def _lay_out(table: I8, negatives: I32, columns: int) -> tuple[F32, F32]:
     """
     for row in negatives:
         prefetch_row(table, row)
-    words, source = _zeros(columns, _WORDS), table.view(np.float32)
+    words = _zeros(columns, _WORDS)
+    source = table.view(np.float32)
     for j, row in enumerate(negatives):
         for k in range(0, _WORDS, WIDTH):
             store(words, j, k, load(source, row, k))
-    by_dimension, by_negative = scratch(_WORDS, columns + WIDTH), scratch(columns // 4, DIMENSION)
+    by_dimension = scratch(_WORDS, columns + WIDTH)
+    by_negative = scratch(columns // 4, DIMENSION)
     for j in range(0, columns, WIDTH):
         for k in range(0, _WORDS, WIDTH):
             simd.transpose_tile(words, j, k, by_dimension)
-    rows, interleaved = words.view(np.uint8), by_negative.view(np.uint32)
+    rows = words.view(np.uint8)
+    interleaved = by_negative.view(np.uint32)
     for j in range(columns // 4):
-        a, b, c, d, out = rows[4 * j], rows[4 * j + 1], rows[4 * j + 2], rows[4 * j + 3], interleaved[j]
+        a, b, c, d = (
+            rows[4 * j],
+            rows[4 * j + 1],
+            rows[4 * j + 2],
+            rows[4 * j + 3],
+        )  # These are four negatives.
+        out = interleaved[j]
         for k in range(DIMENSION):
             out[k] = np.uint32(a[k]) | np.uint32(b[k]) << 8 | np.uint32(c[k]) << 16 | np.uint32(d[k]) << 24
     return by_dimension, by_negative
@@ -84,11 +93,14 @@ def _softmax(scores: F32, row: int, slope: float, terms: F32, rounded: U8) -> tu
 
     Returns the softmax's denominator, and what a byte of 1 stands for.
     """
-    columns, sums, peaks = terms.shape[1], splat(0), splat(0)
+    columns = terms.shape[1]
+    sums = splat(0)
+    peaks = splat(0)
     for j in range(0, columns, WIDTH):
         powers = simd.from_bits(fma(load(scores, row, j), splat(slope), load(terms, 0, j)))
         store(scores, row, j, powers)
-        sums, peaks = sums + powers, simd.larger(peaks, powers)
+        sums = sums + powers
+        peaks = simd.larger(peaks, powers)
     unit = simd.largest(peaks) / np.float32(_LARGEST_BYTE)
     factor = splat(np.float32(1) / unit)
     for j in range(0, columns, WIDTH):
@@ -119,10 +131,15 @@ def push_away(
     by_dimension, by_negative = _lay_out(table, negatives, columns)
     slope = _BITS_PER_E / temperature / (SCALE * SCALE / 2)
     terms = _terms(table, negatives, weights, columns, slope, nodes[0])
-    xs, means, scores = _zeros(_BLOCK, _WORDS), _zeros(_BLOCK, DIMENSION), _zeros(_BLOCK, columns + WIDTH)
-    softmax, factors = _zeros(_BLOCK, columns // 4), np.zeros(_BLOCK, np.float32)
-    x_bytes, softmax_bytes = xs.view(np.uint8), softmax.view(np.uint8)
-    active, itself = np.flatnonzero(shares), 0
+    xs = _zeros(_BLOCK, _WORDS)
+    means = _zeros(_BLOCK, DIMENSION)
+    scores = _zeros(_BLOCK, columns + WIDTH)
+    softmax = _zeros(_BLOCK, columns // 4)
+    factors = np.zeros(_BLOCK, np.float32)
+    x_bytes = xs.view(np.uint8)
+    softmax_bytes = softmax.view(np.uint8)
+    active = np.flatnonzero(shares)
+    itself = 0
     rows = nodes[active]
     for first in range(0, len(active), _BLOCK):
         count = min(_BLOCK, len(active) - first)
