@@ -91,7 +91,7 @@ def embed(
     if workers is not None and workers < 1:
         raise UsageError(f"workers must be at least 1, found {workers}")
     named = home or os.environ.get(_HOME_VARIABLE)
-    place = Home(named or _DEFAULT_HOME)
+    installation = Home(named or _DEFAULT_HOME)
     # As a `Table`, a plain path gets advice in Python's words, and not in those of the command line.
     is_plain_path = isinstance(edges, str | os.PathLike) and not str(edges).endswith(".toml")
     request = Request(
@@ -101,10 +101,12 @@ def embed(
         fresh=fresh or not (named or incremental),
         incremental=incremental,
         promote=promote,
-        deadline=place.config.deadline_seconds(deadline),
+        deadline=installation.config.deadline_seconds(deadline),
     )
-    with carried_out(request, place, scheduler=scheduler, workers=workers, progress=progress) as outcome:
-        raise_unless_usable(outcome.record, place)
+    with carried_out(
+        request, installation, scheduler=scheduler, workers=workers, progress=progress
+    ) as outcome:
+        raise_unless_usable(outcome.record, installation)
         return open(named, outcome.record.id)
 
 

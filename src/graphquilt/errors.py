@@ -18,24 +18,23 @@ from collections.abc import Iterable
 from typing import Final
 
 LONGEST_MESSAGE: Final = 2000
+_LONGEST_USAGE_MESSAGE: Final = 1000
+_GAP: Final = " [...] "
 
 
-def brief(message: str) -> str:
-    """Shorten a message to valid UTF-8 that fits in the catalog, since it may quote any kind of input."""
+def brief(message: str, longest: int = LONGEST_MESSAGE) -> str:
+    """Shorten a message to valid UTF-8 that fits in the catalog, since it may quote any kind of input.
+
+    The middle is left out, because the start says where a mistake is, and the end what to do.
+    """
     message = message.encode(errors="backslashreplace").decode()
-    if len(message) <= LONGEST_MESSAGE:
-        return message
-    gap = " [...] "
-    half = (LONGEST_MESSAGE - len(gap)) // 2
-    return message[:half] + gap + message[-half:]
+    half = (longest - len(_GAP)) // 2
+    return message if len(message) <= longest else message[:half] + _GAP + message[-half:]
 
 
 def describe(error: BaseException) -> str:
     """A message for people. If we did not raise the error on purpose, the message includes its type."""
     return brief(str(error) if isinstance(error, GraphquiltError) else f"{type(error).__name__}: {error}")
-
-
-_KEPT_AT_EACH_END = 500
 
 
 class GraphquiltError(Exception):
@@ -48,10 +47,7 @@ class UsageError(GraphquiltError):
     exit_code = 2
 
     def __init__(self, message: str) -> None:
-        text = message.encode(errors="backslashreplace").decode()
-        if len(text) > 2 * _KEPT_AT_EACH_END:  # The start says where the mistake is, and the end what to do.
-            text = f"{text[: _KEPT_AT_EACH_END - 5]} ... {text[-_KEPT_AT_EACH_END:]}"
-        super().__init__(text)
+        super().__init__(brief(message, longest=_LONGEST_USAGE_MESSAGE))
 
 
 class AccessDeniedError(UsageError):
@@ -92,7 +88,8 @@ class BlobLostError(GraphquiltError):
 
     def __init__(self, digests: Iterable[str], unreached: Iterable[str] = ()) -> None:
         """`unreached` names the storage nodes that gave no answer, and so may still have a copy."""
-        self.digests, self.unreached = tuple(digests), tuple(unreached)
+        self.digests = tuple(digests)
+        self.unreached = tuple(unreached)
         super().__init__(self.digests, self.unreached)
 
     def __str__(self) -> str:

@@ -36,7 +36,7 @@ def configure(file: Path | None = None, **fields: object) -> None:
     """Send this process's logs to the file, or else to standard error, with these fields on every line."""
     handler = logging.FileHandler(file) if file else logging.StreamHandler()
     handler.setFormatter(_JsonLines(fields))
-    # Libraries log only warnings and errors, because httpx alone would log every request.
+    # Libraries log only warnings and errors, because some would log every request.
     logging.basicConfig(handlers=[handler], level=logging.WARNING, force=True)
     logging.getLogger("graphquilt").setLevel(os.environ.get(LEVEL_VARIABLE, "INFO").upper())
 

@@ -72,7 +72,9 @@ def warning(concern: str) -> str:
 
 
 def _watch(ledger: Ledger, run: RunRecord, show: Callable[[_View], None], stop: threading.Event) -> None:
-    view, earlier, quiet_until = _View([], None, None, ()), None, time.monotonic() + QUIET_SECONDS
+    view = _View(stages=[], waiting_for=None, seconds_left=None, concerns=())
+    earlier = None
+    quiet_until = time.monotonic() + QUIET_SECONDS
     while True:
         last = stop.is_set()
         try:
@@ -134,7 +136,9 @@ class _Lines:
                 self._warned.add(concern)
                 say(warning(concern))
         if view.waiting_for is None:
-            self._waiting_for, self._quiet_until = None, 0.0
+            self._waiting_for = None
+            self._quiet_until = 0.0
         elif view.waiting_for != self._waiting_for and time.monotonic() >= self._quiet_until:
-            self._waiting_for, self._quiet_until = view.waiting_for, time.monotonic() + QUIET_SECONDS
+            self._waiting_for = view.waiting_for
+            self._quiet_until = time.monotonic() + QUIET_SECONDS
             say(view.waiting_for)

@@ -21,10 +21,10 @@ def adopt(
     from graphquilt.runs.ledger import Ledger
     from graphquilt.runs.maintenance.retention import sweeper, unknown_spaces
 
-    place = Home(home)
-    if not (place.exists() or Path(place.location).is_dir()):
-        raise UsageError(f"there is no home at {place.location}")
-    with closing(place.catalog(start_over=True)) as catalog, closing(place.blobs()) as blobs:
+    installation = Home(home)
+    if not (installation.exists() or Path(installation.location).is_dir()):
+        raise UsageError(f"there is no home at {installation.location}")
+    with closing(installation.catalog(start_over=True)) as catalog, closing(installation.blobs()) as blobs:
         missed = blobs.adopt()
         sweep = sweeper(Ledger(catalog), blobs)
         unknown = unknown_spaces(Ledger(catalog), blobs)

@@ -31,9 +31,9 @@ def plan(
 
     if (graph is None) == (edges is None):
         raise UsageError("give either a graph or --edges")
-    place = Home(home) if home else None
-    config = place.config if place else Config()
-    edge_count, listed_nodes = _rows(graph, place) if graph else (int(edges or 0), 0)
+    installation = Home(home) if home else None
+    config = installation.config if installation else Config()
+    edge_count, listed_nodes = _rows(graph, installation) if graph else (int(edges or 0), 0)
     node_count = int(nodes or listed_nodes or edge_count // EDGES_PER_NODE + 1)
     found = estimate(
         nodes=node_count,
@@ -49,7 +49,8 @@ def plan(
         return
     print(f"{node_count:,} nodes, {edge_count:,} edges, {found.partitions:,} partition(s)")
     print(f"A night would take about {timedelta(seconds=math.ceil(found.seconds))}.")
-    memory, disk = math.ceil(found.memory_gib), math.ceil(found.disk_gb)
+    memory = math.ceil(found.memory_gib)
+    disk = math.ceil(found.disk_gb)
     print(f"Each machine would need up to {memory:,} GiB of memory and {disk:,} GB of disk.")
     print(f"An export would write up to {math.ceil(found.export_gb):,} GB.")
     for warning in found.warnings:

@@ -43,7 +43,7 @@ def init(
                 roles.setdefault(host, []).append(role)
         except ValueError as error:
             raise UsageError(str(error)) from error
-    machines = ({"name": host, "roles": held, "port": port, "slots": slots} for host, held in roles.items())
+    machines = ({"name": host, "roles": own, "port": port, "slots": slots} for host, own in roles.items())
     create_cluster(Home(home), machines)
     print(f"Described {len(roles)} machines. Copy {home} to each, and there run:")
     print(f"  graphquilt node --home {home} --name HOST")
@@ -122,10 +122,10 @@ def status(home: ClusterHomeOption, json: JsonOption = False) -> None:
     if json:
         print(cluster.model_dump_json(indent=2))
         return
-    rows = [(node.name, ",".join(node.roles), node.summary()) for node in cluster.nodes]
-    name_width, roles_width = (max(len(row[column]) for row in rows) for column in (0, 1))
-    for name, roles, summary in rows:
-        print(f"{name:{name_width}}  {roles:{roles_width}}  {summary}")
+    name_width = max(len(node.name) for node in cluster.nodes)
+    roles_width = max(len(",".join(node.roles)) for node in cluster.nodes)
+    for node in cluster.nodes:
+        print(f"{node.name:{name_width}}  {','.join(node.roles):{roles_width}}  {node.summary()}")
     for warning in cluster.warnings:
         print(f"warning: {warning}")
 

@@ -23,7 +23,8 @@ def demo(
     """Generate a retail graph, run on it, score the vectors and show some neighbours."""
     with ExitStack() as stack:
         folder = keep or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="graphquilt-demo-")))
-        graph, home = folder / "graph", folder / "home"
+        graph = folder / "graph"
+        home = folder / "home"
 
         _heading("1. Generate a shop's graph, with planted communities, a hub and fraud rings")
         graphs.synth(str(graph), edges)

@@ -43,17 +43,21 @@ def synth(
     from graphquilt.inputs.stored import is_stored
     from graphquilt.synth import Recipe, store_part, write_graph, write_truth
 
-    hub = {"hub_share": hub_share, "hub_type": hub_type, "hub_end": hub_end, "hub_distinct": hub_distinct}
     try:
-        chosen = {
-            "edges": edges,
-            "seed": seed,
-            "night": night,
-            "rings": rings,
-            "weights": weights,
-            "times": times,
-        }
-        recipe = Recipe.model_validate(chosen | hub)
+        recipe = Recipe.model_validate(
+            {
+                "edges": edges,
+                "seed": seed,
+                "night": night,
+                "rings": rings,
+                "weights": weights,
+                "times": times,
+                "hub_share": hub_share,
+                "hub_type": hub_type,
+                "hub_end": hub_end,
+                "hub_distinct": hub_distinct,
+            }
+        )
     except ValidationError as error:
         raise UsageError(describe_mistakes(error)) from error
 
@@ -67,7 +71,7 @@ def synth(
         raise UsageError(f"{out} needs --home, and holds no truth")
     else:
         with _stored_graphs(installation) as stored:
-            written = store_part(stored, out, recipe, index, of, threads)
+            written = store_part(stored, out, recipe, index=index, of=of, threads=threads)
     print(f"{out}: {written.nodes:,} nodes, {written.edges:,} edges" + (f" in part {part}" if of > 1 else ""))
 
 

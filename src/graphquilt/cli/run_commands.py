@@ -12,6 +12,7 @@ from graphquilt.cli import input_options
 from graphquilt.cli.export import announce, checked_options
 from graphquilt.cli.options import HomeOption, JsonOption, PrecisionOption, RelationOption, RunOption
 from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError
+from graphquilt.home import Home
 
 if TYPE_CHECKING:
     from graphquilt.runs.ledger import Ledger
@@ -59,14 +60,13 @@ def run(
 ) -> None:
     """Give every node of a graph a vector, and publish them."""
     from graphquilt.embedding import carried_out
-    from graphquilt.home import Home
     from graphquilt.runs.submission import Request, new_run_id
 
-    place = Home(home)
+    installation = Home(home)
     reading = input_options.input_settings(
-        place.config.input,
-        column,
-        default,
+        installation.config.input,
+        columns=column,
+        defaults=default,
         since=since,
         until=until,
         time_unit=time_unit,
@@ -75,7 +75,7 @@ def run(
         csv_header=csv_header,
         csv_delimiter=csv_delimiter,
     )
-    place.config = place.config.model_copy(update={"input": reading})
+    installation.config = installation.config.model_copy(update={"input": reading})
     flags = {
         "partitions": partitions,
         "seed": seed,
@@ -89,10 +89,12 @@ def run(
         fresh=fresh,
         incremental=incremental,
         promote=not no_promote,
-        deadline=place.config.deadline_seconds(deadline),
+        deadline=installation.config.deadline_seconds(deadline),
     )
     exporting = checked_options(export, request.run_id, precision=precision, relation=relation)
-    with carried_out(request, place, scheduler=scheduler, workers=workers, export=exporting) as outcome:
+    with carried_out(
+        request, installation, scheduler=scheduler, workers=workers, export=exporting
+    ) as outcome:
         _announce(outcome.record, outcome.current, home)
         if exported := outcome.wait_for_export():
             announce(exported, is_published=outcome.record.state == "published")
@@ -107,7 +109,7 @@ def status(
     watch: Annotated[bool, typer.Option("--watch", help="Follow the run under way until it ends.")] = False,
 ) -> None:
     """Show how a run stands, by stage."""
-    from graphquilt.cli import progress
+    from graphquilt.cli.status import print_status
     from graphquilt.progress import showing_progress
     from graphquilt.runs.status import chosen_run, status
 
@@ -122,16 +124,17 @@ def status(
     if as_json:
         typer.echo(found.model_dump_json(indent=2))
     else:
-        progress.print_status(found)
+        print_status(found)
 
 
 def runs(home: HomeOption, as_json: JsonOption = False) -> None:
     """List the runs, oldest first."""
-    from graphquilt.cli.progress import print_table
+    from graphquilt.cli.status import print_table
     from graphquilt.runs.status import elapsed
 
     with _ledger(home) as ledger:
-        records, current = ledger.runs(), ledger.current()
+        records = ledger.runs()
+        current = ledger.current()
         seconds = {record.id: elapsed(record, ledger.progress(record)) for record in records}
     rows = [
         {
@@ -167,7 +170,6 @@ def metrics(home: HomeOption) -> None:
 
 def cancel(run_id: RunArgument, home: HomeOption) -> None:
     """End a run that is queued, under way or failed. Its tasks stop, and all its blobs are freed."""
-    from graphquilt.home import Home
     from graphquilt.runs.maintenance.retention import free_cancelled
 
     with _ledger(home) as ledger, closing(Home(home).blobs()) as blobs:
@@ -183,7 +185,6 @@ def cancel(run_id: RunArgument, home: HomeOption) -> None:
 
 def promote(run_id: RunArgument, home: HomeOption) -> None:
     """Make a held run the current one, atomically, and export it if `run` was given --export."""
-    from graphquilt.home import Home
     from graphquilt.progress import say
     from graphquilt.runs.exporting.client import ExportClient
 
@@ -215,7 +216,6 @@ def rollback(
 
 def verify(home: HomeOption, run_id: RunOption = None) -> None:
     """Read every copy of a run's blobs. Exits 0 only if all are sound."""
-    from graphquilt.home import Home
     from graphquilt.progress import say
     from graphquilt.runs.maintenance import copies
     from graphquilt.runs.status import chosen_run
@@ -239,7 +239,6 @@ def verify(home: HomeOption, run_id: RunOption = None) -> None:
 
 @contextmanager
 def _ledger(path: str) -> "Iterator[Ledger]":
-    from graphquilt.home import Home
     from graphquilt.runs.ledger import Ledger
 
     with closing(Home(path).existing_catalog()) as catalog:

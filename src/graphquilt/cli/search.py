@@ -13,7 +13,7 @@ from graphquilt.cli.options import HomeOption, JsonOption, RunOption
 
 if TYPE_CHECKING:
     from graphquilt.pipeline.published import NodeType
-    from graphquilt.reading.results import Rankings
+    from graphquilt.reading.search import Rankings
 
 TypeArgument = Annotated[str, typer.Argument(help="The type of the nodes that are asked about.")]
 IdsArgument = Annotated[

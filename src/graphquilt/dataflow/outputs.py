@@ -75,15 +75,13 @@ def is_a(kind: Any, *bases: type) -> bool:
 
 
 def fields_of(result: Any) -> list[Field]:
-    several = is_a(result, Outputs)
+    hints = get_type_hints(result, include_extras=True) if is_a(result, Outputs) else {_SOLE_OUTPUT: result}
     fields = []
-    for name, hint in (
-        get_type_hints(result, include_extras=True) if several else {_SOLE_OUTPUT: result}
-    ).items():
+    for name, hint in hints.items():
         kind, *marks = get_args(hint) if get_origin(hint) is Annotated else (hint,)
         if not is_a(kind, Columns, Shuffle, Table, Frozen, BlobRef):
             raise TypeError(f"a step cannot return {kind}: see `graphquilt.dataflow` for what it can")
-        fields.append(Field(name, kind, "kept" in marks))
+        fields.append(Field(name, kind, kept="kept" in marks))
     if sum(field.blob is None for field in fields) > 1:
         raise TypeError(f"{result.__name__} has more than one field of facts")
     return fields

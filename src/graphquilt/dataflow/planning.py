@@ -115,7 +115,8 @@ class StepFunction(Generic[P, R]):
         self.fields = outputs.fields_of(self.result)
 
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
-        call = Call(self, self._signature.bind(*args, **kwargs).arguments, self.function.__name__)
+        arguments = self._signature.bind(*args, **kwargs).arguments
+        call = Call(step=self, arguments=arguments, name=self.function.__name__)
         for name, given in call.arguments.items():
             self._check(name, given)
         placeholders = [Placeholder(call, each, self._usual_reading(each)) for each in self.fields]
@@ -178,8 +179,10 @@ def build(last: object, tasks: Mapping[Per, int]) -> list[Step]:
     `tasks` says how many tasks there are of each kind, such as shards. A step that is used more than
     once is numbered, as in "stitch-1" and "stitch-2".
     """
+    if isinstance(last, Outputs):
+        last = next(iter(vars(last).values()))  # All of its fields come from one call.
     found: set[Call] = set()
-    pending = [cast(Placeholder, next(iter(vars(last).values())) if isinstance(last, Outputs) else last).call]
+    pending = [cast(Placeholder, last).call]
     while pending:
         if (call := pending.pop()) not in found:
             found.add(call)
@@ -189,7 +192,8 @@ def build(last: object, tasks: Mapping[Per, int]) -> list[Step]:
     seen = Counter[str]()
     for call in calls:
         seen[call.name] += 1
-        call.name += f"-{seen[call.name]}" if uses[call.name] > 1 else ""
+        if uses[call.name] > 1:
+            call.name += f"-{seen[call.name]}"
     steps = [_as_step(call, 1 if call.step.per == "run" else tasks[call.step.per]) for call in calls]
     for position, call in enumerate(calls):
         if call.step.may_replan:
@@ -243,5 +247,5 @@ def _add(a: Any, b: Any) -> Any:
     if isinstance(a, dict):
         return {key: _add(a.get(key), b.get(key)) for key in a | b}
     if isinstance(a, list | tuple):
-        return [_add(*pair) for pair in itertools.zip_longest(a, b)]
+        return [_add(x, y) for x, y in itertools.zip_longest(a, b)]
     return a + b

@@ -60,7 +60,7 @@ class Table(Generic[T]):
             np.ascontiguousarray(array).reshape(len(array), column.width).view(np.uint8)
             for column, array in _checked(rows)
         ]
-        part = task.blobs.put_table(task.space, np.hstack(cells) if cells[1:] else cells[0], task.index)
+        part = task.blobs.put_table(task.space, np.hstack(cells) if len(cells) > 1 else cells[0], task.index)
         return Table(task.blobs, [part], type(rows))
 
     @property

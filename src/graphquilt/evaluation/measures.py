@@ -9,7 +9,9 @@ from graphquilt.kernels.linalg import row_dots, unit
 
 NEGATIVES: Final = 100
 _FEWEST_EXAMPLES: Final = 5
+_TRIALS_AT_ONCE: Final = 2048
 _BLOCK: Final = 64
+"""So many edges share one draw of negatives."""
 _TIE: Final = 1e-6
 """A tie counts as a loss, so vectors that have collapsed to one point earn nothing."""
 
@@ -20,16 +22,20 @@ def classified(vectors: F32, labels: I64) -> tuple[I64, Mask]:
     Returns the rows that were classified, and whether each was given its true class.
     """
     rows = np.flatnonzero(labels >= 0)
-    examples, trials = rows[: len(rows) // 2], rows[len(rows) // 2 :]
+    examples = rows[: len(rows) // 2]
+    trials = rows[len(rows) // 2 :]
     classes, class_of, sizes = np.unique(labels[examples], return_inverse=True, return_counts=True)
     sums = np.zeros((len(classes), vectors.shape[1]), np.float32)
     np.add.at(sums, class_of, vectors[examples])
-    classes, centroids = classes[sizes >= _FEWEST_EXAMPLES], unit(sums[sizes >= _FEWEST_EXAMPLES])
+    classes = classes[sizes >= _FEWEST_EXAMPLES]
+    centroids = unit(sums[sizes >= _FEWEST_EXAMPLES])
     trials = trials[np.isin(labels[trials], classes)]
     right = np.zeros(len(trials), bool)
-    for start in range(0, len(trials), 2048):
-        some = trials[start : start + 2048]
-        right[start : start + 2048] = classes[(vectors[some] @ centroids.T).argmax(1)] == labels[some]
+    for start in range(0, len(trials), _TRIALS_AT_ONCE):
+        some = trials[start : start + _TRIALS_AT_ONCE]
+        right[start : start + _TRIALS_AT_ONCE] = (
+            classes[(vectors[some] @ centroids.T).argmax(1)] == labels[some]
+        )
     return trials, right
 
 
@@ -38,12 +44,14 @@ def reciprocal_ranks(vectors: F32, sources: I32, targets: I32, kinds: I64) -> F6
 
     The negatives are the targets of other edges of the same kind, so popularity alone gives no advantage.
     """
-    rng, ranks = np.random.default_rng(0), np.ones(len(sources))
+    rng = np.random.default_rng(0)
+    ranks = np.ones(len(sources))
     true = row_dots(vectors[sources], vectors[targets])
     for kind in np.unique(kinds):
         edges = np.flatnonzero(kinds == kind)
         for start in range(0, len(edges), _BLOCK):
-            some, negatives = edges[start : start + _BLOCK], targets[rng.choice(edges, NEGATIVES)]
+            some = edges[start : start + _BLOCK]
+            negatives = targets[rng.choice(edges, NEGATIVES)]
             ahead = vectors[sources[some]] @ vectors[negatives].T + _TIE >= true[some, None]
             ranks[some] += np.count_nonzero(ahead & (negatives != targets[some, None]), axis=1)
     return 1 / ranks

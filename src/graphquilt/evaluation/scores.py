@@ -2,6 +2,7 @@
 
 import os
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, Final
 
@@ -12,8 +13,9 @@ from numpy.typing import NDArray
 
 from graphquilt.errors import BadInputError
 from graphquilt.evaluation import measures
-from graphquilt.evaluation.truth import ENDS, Truth, encoded, integers
+from graphquilt.evaluation.truth import Truth, encoded, integers
 from graphquilt.kernels.columns import F32, I32, I64, Mask
+from graphquilt.kernels.grouping import paired
 from graphquilt.kernels.keys import Keys
 from graphquilt.reading import shards
 from graphquilt.reading.run import Run
@@ -23,7 +25,8 @@ NODE_SAMPLE: Final = 400_000
 EDGE_SAMPLE: Final = 100_000
 RING_SAMPLE: Final = 500
 RING_NEIGHBOURS: Final = 10
-DEGREE_BANDS: Final = 0, 1, 3, 6, 11, 31, 101
+DEGREE_BANDS: Final = {"0": 0, "1-2": 1, "3-5": 3, "6-10": 6, "11-30": 11, "31-100": 31, "101+": 101}
+"""The name of each band, and its least degree."""
 
 MEANINGS: Final = {
     "community": "nodes nearest to their own community's centroid",
@@ -81,7 +84,9 @@ def evaluate(run: Run, graph: str | os.PathLike[str]) -> Evaluation:
     sample = _draw_sample(run, truth)
     vectors = sample.vectors[sample.labelled]
     classified = {level: measures.classified(vectors, labels) for level, labels in sample.labels.items()}
-    ranks = measures.reciprocal_ranks(sample.vectors, sample.sources, sample.targets, sample.kinds)
+    ranks = measures.reciprocal_ranks(
+        sample.vectors, sources=sample.sources, targets=sample.targets, kinds=sample.kinds
+    )
     outcomes: dict[str, NDArray[Any]] = {level: right for level, (_, right) in classified.items()}
     outcomes |= {
         "link": ranks,
@@ -92,7 +97,12 @@ def evaluate(run: Run, graph: str | os.PathLike[str]) -> Evaluation:
     bands = []
     if (degrees := truth.degrees(sample.keys)) is not None:
         trials, right = classified["community"]
-        bands = _by_degree(degrees[sample.labelled[trials]], right, degrees[sample.sources], ranks)
+        bands = _by_degree(
+            node_degrees=degrees[sample.labelled[trials]],
+            right=right,
+            source_degrees=degrees[sample.sources],
+            ranks=ranks,
+        )
     return Evaluation(
         run_id=run.id,
         scores={name: mean for name, each in outcomes.items() if (mean := _mean(each)) is not None},
@@ -102,69 +112,87 @@ def evaluate(run: Run, graph: str | os.PathLike[str]) -> Evaluation:
 
 
 def _draw_sample(run: Run, truth: Truth) -> Sample:
-    labelled, held = truth.labelled(NODE_SAMPLE), truth.held_out(EDGE_SAMPLE)
-    mentions = Keys.joined([truth.keys(labelled), *(truth.keys(held, *end) for end in ENDS)])
+    labelled = truth.labelled(NODE_SAMPLE)
+    held_out = truth.held_out(EDGE_SAMPLE)
+    mentions = Keys.joined([truth.keys(labelled), truth.ends(held_out)])
     firsts, nodes = mentions.distinct()
     keys = mentions.take(firsts)
-    places = shards.find(run.blobs, run.manifest, keys)
-    if missing := np.count_nonzero(places.rows < 0):
+    located = shards.find(run.blobs, run.manifest, keys)
+    if missing := np.count_nonzero(located.rows < 0):
         raise BadInputError(
             f"run {run.id} lacks {missing:,} of {len(keys):,} nodes in the truth: is it of this graph?"
         )
     sources, targets = np.split(nodes[len(labelled) :], 2)
+    _, relations = encoded(held_out["relation"])
     levels = [level for level in ("community", "department") if level in labelled.column_names]
     return Sample(
         keys=keys,
-        vectors=shards.gather(run.blobs, run.manifest.vector_tables, places.shards, places.rows),
-        partitions=places.partitions,
+        vectors=located.vectors(run.blobs, run.manifest.vector_tables),
+        partitions=located.partitions,
         labelled=nodes[: len(labelled)],
         labels={level: integers(labelled[level]) for level in levels},
         sources=sources,
         targets=targets,
-        kinds=encoded(held["relation"])[1].astype(np.int64) * len(run.types) + keys.types[targets],
+        kinds=relations.astype(np.int64) * len(run.types) + keys.types[targets],
     )
 
 
 def _fine_link(sample: Sample, communities: I64) -> Mask:
     community = communities[sample.targets]
-    negatives = sample.targets[measures.next_in_group(sample.kinds << 32 | community + 1)]
+    negatives = sample.targets[measures.next_in_group(paired(sample.kinds, community + 1))]
     valid = (community >= 0) & (negatives != sample.targets)
-    return measures.nearer(sample.vectors, sample.sources[valid], sample.targets[valid], negatives[valid])
+    return measures.nearer(
+        sample.vectors, sample.sources[valid], positives=sample.targets[valid], negatives=negatives[valid]
+    )
 
 
 def _seam_label(sample: Sample) -> Mask:
     """This uses the coarsest labels that are known, since finer classes seldom span partitions."""
     departments = sample.labels.get("department", np.empty(0, np.int64))
     labels = departments if (departments >= 0).any() else sample.labels["community"]
-    nodes, labels = sample.labelled[labels >= 0], labels[labels >= 0]
-    positives, negatives, owner = nodes[measures.next_in_group(labels)], nodes[::-1], sample.partitions
+    nodes = sample.labelled[labels >= 0]
+    labels = labels[labels >= 0]
+    positives = nodes[measures.next_in_group(labels)]
+    negatives = nodes[::-1]
+    owner = sample.partitions
     valid = (labels != labels[::-1]) & (owner[positives] != owner[nodes]) & (owner[negatives] != owner[nodes])
-    return measures.nearer(sample.vectors, nodes[valid], positives[valid], negatives[valid])
+    return measures.nearer(
+        sample.vectors, nodes[valid], positives=positives[valid], negatives=negatives[valid]
+    )
 
 
 def _by_degree(node_degrees: I64, right: Mask, source_degrees: I64, ranks: NDArray[Any]) -> list[DegreeBand]:
     bands = []
-    for least, beyond in zip(DEGREE_BANDS, [*DEGREE_BANDS[1:], np.inf], strict=True):
-        nodes, edges = ((least <= degrees) & (degrees < beyond) for degrees in (node_degrees, source_degrees))
-        name = f"{least}+" if beyond == np.inf else f"{least}-{beyond - 1}" if least else "0"
+    for name, (least, beyond) in zip(DEGREE_BANDS, pairwise([*DEGREE_BANDS.values(), np.inf]), strict=True):
+        nodes = (least <= node_degrees) & (node_degrees < beyond)
+        edges = (least <= source_degrees) & (source_degrees < beyond)
         if nodes.any() or edges.any():
-            community, link = _mean(right[nodes]), _mean(ranks[edges])
-            bands.append(DegreeBand(degree=name, share=_mean(nodes) or 0, community=community, link=link))
+            bands.append(
+                DegreeBand(
+                    degree=name,
+                    share=_mean(nodes) or 0,
+                    community=_mean(right[nodes]),
+                    link=_mean(ranks[edges]),
+                )
+            )
     return bands
 
 
 def _rings(run: Run, rings: pa.Table) -> list[RingScore]:
     found = []
-    for name in sorted(encoded(rings["type"])[0]):
+    types, _ = encoded(rings["type"])
+    for name in sorted(types):
         members = rings.filter(pc.equal(rings["type"].cast(pa.string()), name))
-        ids, ring = members["id"].to_pylist(), integers(members["ring"])
+        ids = members["id"].to_pylist()
+        ring = integers(members["ring"])
         ring_of = dict(zip(ids, ring.tolist(), strict=True))
-        _, place, sizes = np.unique(ring, return_inverse=True, return_counts=True)
-        findable = (sizes[place] - 1).clip(max=RING_NEIGHBOURS)
+        _, position, sizes = np.unique(ring, return_inverse=True, return_counts=True)
+        findable = (sizes[position] - 1).clip(max=RING_NEIGHBOURS)
         tried = np.random.default_rng(0).permutation(np.flatnonzero(findable))[:RING_SAMPLE]
         if not len(tried):
             continue
-        vectors, recalls = run.vectors(name, [ids[at] for at in tried]), []
+        vectors = run.vectors(name, [ids[at] for at in tried])
+        recalls = []
         for at, near in zip(tried, run.nearest(vectors, name, RING_NEIGHBOURS + 1, exact=True), strict=True):
             others = [other.id for other in near if other.id != ids[at]][:RING_NEIGHBOURS]
             recalls.append(sum(ring_of.get(other) == ring[at] for other in others) / findable[at])

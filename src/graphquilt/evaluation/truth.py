@@ -16,12 +16,13 @@ import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 
 from graphquilt.errors import BadInputError
+from graphquilt.inputs import values
 from graphquilt.inputs.schema import as_bad_input
 from graphquilt.kernels.columns import I32, I64
 from graphquilt.kernels.keys import Keys
 from graphquilt.paths import local_path
 
-ENDS: Final = ("src_type", "src"), ("dst_type", "dst")
+_END_COLUMNS: Final = ["src_type", "src", "dst_type", "dst"]
 _BATCH_ROWS: Final = 1 << 20
 _THREADS: Final = 8
 
@@ -37,9 +38,7 @@ class Truth:
         return self._sample(self._labels, ["type", "id", "community"], count, ds.field("community") >= 0)
 
     def held_out(self, count: int) -> pa.Table:
-        return self._sample(
-            self._graph / "truth" / "heldout.parquet", [*ENDS[0], "relation", *ENDS[1]], count
-        )
+        return self._sample(self._graph / "truth" / "heldout.parquet", [*_END_COLUMNS, "relation"], count)
 
     def rings(self) -> pa.Table | None:
         file = self._graph / "truth" / "rings.parquet"
@@ -55,22 +54,25 @@ class Truth:
 
     def degrees(self, nodes: Keys) -> I64 | None:
         """Count the edges of distinct nodes, if the graph has them as Parquet with the usual columns."""
-        files, columns = sorted(self._graph.glob("edges/**/*.parquet")), [*ENDS[0], *ENDS[1]]
-        if not files or not all(set(columns) <= set(_open(file, []).schema.names) for file in files):
+        files = sorted(self._graph.glob("edges/**/*.parquet"))
+        if not files or not all(set(_END_COLUMNS) <= set(_open(file, []).schema.names) for file in files):
             return None
 
         def count(some: list[Path]) -> I64:
-            counts = np.zeros(len(nodes) + 1, np.int64)
-            for batch in (batch for file in some for batch in _batches(file, columns)):
-                ends = Keys.joined([self.keys(batch, *end) for end in ENDS])
-                counts += np.bincount(nodes.find(ends) + 1, minlength=len(counts))
-            return counts[1:]
+            counts = np.zeros(len(nodes), np.int64)
+            for file in some:
+                for batch in _batches(file, _END_COLUMNS):
+                    rows = nodes.find(self.ends(batch))
+                    counts += np.bincount(rows[rows >= 0], minlength=len(nodes))
+            return counts
 
         with ThreadPoolExecutor(_THREADS) as pool:
-            return sum(
-                pool.map(count, [files[at::_THREADS] for at in range(_THREADS)]),
-                np.zeros(len(nodes), np.int64),
-            )
+            counts = list(pool.map(count, [files[at::_THREADS] for at in range(_THREADS)]))
+        return np.asarray(sum(counts))
+
+    def ends(self, edges: pa.Table) -> Keys:
+        """All the sources, and then all the targets."""
+        return Keys.joined([self.keys(edges, "src_type", "src"), self.keys(edges, "dst_type", "dst")])
 
     def keys(self, table: pa.Table, type_column: str = "type", id_column: str = "id") -> Keys:
         names, codes = encoded(table[type_column])
@@ -100,10 +102,8 @@ def integers(column: pa.ChunkedArray) -> I64:
 
 def encoded(column: pa.ChunkedArray) -> tuple[list[str], I32]:
     """The names that occur in a column of labels, and each row's position among them."""
-    labels = pa.table([column], ["label"]).unify_dictionaries()["label"].combine_chunks().dictionary_encode()
-    codes = np.asarray(labels.indices)
-    used = np.bincount(codes, minlength=len(labels.dictionary)) > 0
-    return labels.dictionary.filter(used).to_pylist(), (np.cumsum(used, dtype=np.int32) - np.int32(1))[codes]
+    labels = values.finished(values.usable("type", column, integer_ids=False, unit=None))
+    return labels.dictionary.to_pylist(), labels.indices.to_numpy()
 
 
 def _open(file: Path, needs: list[str]) -> ds.Dataset:

@@ -80,7 +80,7 @@ def list_files(contents: Contents, claim: Claim) -> list[File]:
         content="table",
         shards=contents.shards,
         types=chosen_types(contents, claim),
-        formula=_formula(contents, claim.relation),
+        formula=scan.BiasFormula.of(contents, claim.relation),
         precision=claim.precision,
         has_queries=contents.shards[0].queries is not None,
     )
@@ -95,12 +95,6 @@ def list_files(contents: Contents, claim: Claim) -> list[File]:
             biases = whole.model_copy(update={"name": "biases.tsv", "content": "biases of words"})
             return [words, biases]
     raise UsageError(f"an export cannot have the format {claim.format} and the precision {claim.precision}")
-
-
-def _formula(contents: Contents, relation: str | None) -> scan.BiasFormula:
-    if relation is not None and relation not in contents.relations:
-        raise UsageError(f"the run has no edges of the relation {relation!r}; it has {contents.relations}")
-    return scan.BiasFormula.of(contents, relation)
 
 
 def _parquet_files(whole: File, claim: Claim) -> Iterator[File]:

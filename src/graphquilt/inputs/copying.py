@@ -1,5 +1,6 @@
 """Pinning the contents of files, by copying those that could change unnoticed into blobs."""
 
+import math
 from collections.abc import Callable, Sequence
 from typing import NamedTuple, TypeAlias
 
@@ -38,25 +39,23 @@ def _pack_into_blobs(files: Sequence[SourceFile]) -> list[list[_ByteRange]]:
 def copy_files(files: Sequence[SourceFile], put: Put | None) -> list[InputFile]:
     """Checksum the files and put their bytes, undecoded, into blobs. With no `put`, only checksum them."""
 
-    def copy(ranges: list[_ByteRange]) -> list[tuple[int, bytes, Extent | None]]:
-        sections: list[memoryview] = []
-        placed = []
-        for file, start, stop in ranges:
-            data = files[file].read(start, stop)
-            placed.append((file, xxhash.xxh3_128_digest(data), start, stop, len(sections)))
-            sections += (data[at : at + SECTION_BYTES] for at in range(0, len(data), SECTION_BYTES))
-        blob = put(sections) if put else None
-        return [
-            (file, digest, Extent(start, stop, blob, first) if blob else None)
-            for file, digest, start, stop, first in placed
+    def copy(ranges: list[_ByteRange]) -> tuple[list[bytes], BlobRef | None]:
+        chunks = [files[file].read(start, stop) for file, start, stop in ranges]
+        sections = [
+            chunk[at : at + SECTION_BYTES] for chunk in chunks for at in range(0, len(chunk), SECTION_BYTES)
         ]
+        return [xxhash.xxh3_128_digest(chunk) for chunk in chunks], put(sections) if put else None
 
     hashes = [xxhash.xxh3_128() for _ in files]
     extents: list[list[Extent]] = [[] for _ in files]
-    for copied in in_threads(copy, _pack_into_blobs(files)):
-        for file, digest, extent in copied:
+    contents = _pack_into_blobs(files)
+    for ranges, (digests, blob) in zip(contents, in_threads(copy, contents), strict=True):
+        section = 0
+        for (file, start, stop), digest in zip(ranges, digests, strict=True):
             hashes[file].update(digest)
-            extents[file] += [extent] if extent else []
+            if blob:
+                extents[file].append(Extent(start, stop, blob, first_section=section))
+            section += math.ceil((stop - start) / SECTION_BYTES)
     return [
         InputFile(name=f.name, holds=f.holds, size=f.size, checksum=hash_.hexdigest(), extents=tuple(placed))
         for f, hash_, placed in zip(files, hashes, extents, strict=True)

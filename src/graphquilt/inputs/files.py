@@ -129,13 +129,16 @@ def is_text(name: str) -> bool:
 
 
 def _read_extents(blobs: Blobs, extents: Sequence[Extent], start: int, stop: int) -> memoryview:
-    wanted, offsets = [], []
+    wanted = []
+    offsets = []
     for extent in extents:
+        if extent.stop <= start:
+            continue
         first = max(start - extent.start, 0) // SECTION_BYTES
-        for offset in range(extent.start + first * SECTION_BYTES, min(stop, extent.stop), SECTION_BYTES):
-            if start < extent.stop:
-                wanted.append((extent.blob, extent.first_section + (offset - extent.start) // SECTION_BYTES))
-                offsets.append(offset)
+        overlapping = range(extent.start + first * SECTION_BYTES, min(stop, extent.stop), SECTION_BYTES)
+        for section, offset in enumerate(overlapping, start=extent.first_section + first):
+            wanted.append((extent.blob, section))
+            offsets.append(offset)
     sections = zip(offsets, blobs.read_sections(wanted), strict=True)
     return memoryview(b"".join(section[max(start - at, 0) : stop - at] for at, section in sections))
 
@@ -161,7 +164,8 @@ class RangeFile(io.RawIOBase):
 
     def read(self, size: int = -1, /) -> memoryview:  # Returning a view avoids a copy.
         stop = self._size if size < 0 else min(self._position + size, self._size)
-        start, self._position = self._position, stop
+        start = self._position
+        self._position = stop
         return self._range(start, stop)
 
     def seek(self, offset: int, whence: int = io.SEEK_SET, /) -> int:

@@ -77,8 +77,8 @@ def _find(table: Table, name: str, settings: InputSettings) -> FoundTable:
 
 def _read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
     if is_text(file.name):
-        return text.read_metadata(file.name, file.holds, file.size, file.read, settings)
-    return file.metadata or parquet.read_metadata(file.name, file.size, file.read)
+        return text.read_metadata(file, settings)
+    return file.metadata or parquet.read_metadata(file)
 
 
 def _bind(tables: Sequence[FoundTable]) -> list[BoundFile]:

@@ -28,11 +28,13 @@ PREFETCH_BYTES = 1 << 27
 _FIELD_ID = b"PARQUET:field_id"
 
 
-def read_metadata(name: str, size: int, read: ReadRange) -> Metadata:
-    hint = "" if name.endswith(PARQUET_SUFFIXES) else ", and not named like text (.csv, .tsv, .csv.gz)"
-    with as_bad_input(f"{name}: not a sound Parquet file{hint}"):
-        file = pq.ParquetFile(RangeFile(read, size), pre_buffer=False)
-        footer, schema = file.metadata, file.schema_arrow
+def read_metadata(file: SourceFile) -> Metadata:
+    size = file.size
+    hint = "" if file.name.endswith(PARQUET_SUFFIXES) else ", and not named like text (.csv, .tsv, .csv.gz)"
+    with as_bad_input(f"{file.name}: not a sound Parquet file{hint}"):
+        opened = pq.ParquetFile(RangeFile(file.read, size), pre_buffer=False)
+        footer = opened.metadata
+        schema = opened.schema_arrow
         if len(set(schema.names)) < len(schema):
             raise ValueError(f"a column's name is repeated in {', '.join(schema.names)}")
         _check_chunks(footer, size)
@@ -137,7 +139,8 @@ def read_column(
     file: pq.ParquetFile, column: str, groups: Iterable[int], skip: int, rows: int
 ) -> pa.ChunkedArray:
     """Arrow cannot seek within a row group, so the rows to skip are decoded and dropped as they come."""
-    chunks, position = [], 0
+    chunks = []
+    position = 0
     for batch in file.iter_batches(rows, row_groups=list(groups), columns=[column], use_threads=False):
         if position + len(batch) > skip:
             start = max(skip - position, 0)

@@ -16,7 +16,7 @@ from graphquilt.errors import brief
 from graphquilt.inputs import copying, sources, splitting
 from graphquilt.inputs.files import FileKind, InputFile, span_of
 from graphquilt.inputs.inspection import BoundFile, inspect
-from graphquilt.inputs.splits import Piece, Snapshot, Split, TextFormat, read_piece
+from graphquilt.inputs.splits import Excerpt, Snapshot, Split, read_excerpt
 from graphquilt.inputs.tables import Graph
 from graphquilt.settings import InputSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -92,22 +92,21 @@ def _rows(files: Sequence[BoundFile], holds: FileKind) -> int:
 def _rows_outside_window(blobs: Blobs, splits: Sequence[Split]) -> int:
     """The run's layout follows from its number of edges, so it must not count those that are left out."""
     windowed = [
-        [piece for piece in split.pieces if piece.settings.has_window and "time" in piece.binding]
+        [excerpt for excerpt in split.excerpts if excerpt.settings.has_window and "time" in excerpt.binding]
         for split in splits
     ]
-    windowed = [pieces for pieces in windowed if pieces]
+    windowed = [excerpts for excerpts in windowed if excerpts]
     if not windowed:
         return 0
     sample = windowed[:: math.ceil(len(windowed) / SAMPLED_SPLITS)]
-    pieces = [piece for some in sample for piece in some]
-    sampled_rows = sum(piece.rows for piece in pieces)
-    outside = sampled_rows - sum(
-        sources.in_threads(lambda piece: read_piece(blobs, piece).tally.rows, pieces)
-    )
+    excerpts = [excerpt for some in sample for excerpt in some]
+    sampled_rows = sum(excerpt.rows for excerpt in excerpts)
+    inside = sources.in_threads(lambda excerpt: read_excerpt(blobs, excerpt).tally.rows, excerpts)
+    outside = sampled_rows - sum(inside)
     if len(sample) < len(windowed):
         # Sorted rows may hide a window between two sampled splits, and too few partitions would not fit.
         outside = max(outside - sampled_rows // len(sample), 0)
-    return outside * sum(piece.rows for some in windowed for piece in some) // sampled_rows
+    return outside * sum(excerpt.rows for some in windowed for excerpt in some) // sampled_rows
 
 
 def _fingerprint(files: Sequence[BoundFile], pinned: Sequence[InputFile]) -> str:
@@ -120,16 +119,15 @@ def _fingerprint(files: Sequence[BoundFile], pinned: Sequence[InputFile]) -> str
 def _splits(files: Sequence[BoundFile], pinned: Sequence[InputFile]) -> list[Split]:
     target = splitting.split_rows(sum(file.metadata.rows for file in files))
     return [
-        Split(pieces=tuple(_piece(files[rows.file], pinned[rows.file], rows) for rows in ranges))
+        Split(excerpts=tuple(_excerpt(files[rows.file], pinned[rows.file], rows) for rows in ranges))
         for ranges in splitting.divide([file.metadata.blocks for file in files], target)
     ]
 
 
-def _piece(file: BoundFile, pinned: InputFile, rows: splitting.RowRange) -> Piece:
+def _excerpt(file: BoundFile, pinned: InputFile, rows: splitting.RowRange) -> Excerpt:
     metadata = file.metadata
     blocks = {at: metadata.blocks[at] for at in range(rows.first, rows.last) if metadata.blocks[at].rows}
-    delimiter = metadata.delimiter
-    return Piece(
+    return Excerpt(
         table=file.table.name,
         settings=file.table.settings,
         file=pinned.within([span_of(blocks), (pinned.size - metadata.tail_bytes, pinned.size)]),
@@ -138,5 +136,6 @@ def _piece(file: BoundFile, pinned: InputFile, rows: splitting.RowRange) -> Piec
         skip=rows.skip,
         rows=rows.rows,
         tail_bytes=metadata.tail_bytes,
-        text=TextFormat(delimiter=delimiter, header=tuple(metadata.columns)) if delimiter else None,
+        delimiter=metadata.delimiter or "",
+        header=tuple(metadata.columns) if metadata.delimiter else (),
     )

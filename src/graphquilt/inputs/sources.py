@@ -176,7 +176,8 @@ def _local(path: Path, name: str, holds: FileKind) -> SourceFile:
         try:
             with path.open("rb") as file:
                 file.seek(start)
-                data, now = file.read(stop - start), os.fstat(file.fileno())
+                data = file.read(stop - start)
+                now = os.fstat(file.fileno())
         except OSError as error:
             raise BadInputError(f"{name}: {error.strerror}") from error
         if (now.st_size, now.st_mtime_ns) != (listed.st_size, listed.st_mtime_ns):

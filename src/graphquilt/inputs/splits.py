@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from graphquilt.errors import BadInputError
 from graphquilt.inputs import parquet, schema, text, values
-from graphquilt.inputs.files import Block, InputFile, ReadRange
+from graphquilt.inputs.files import Block, InputFile
 from graphquilt.inputs.tallies import Tally
 from graphquilt.settings import Column, Frozen, InputSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -32,12 +32,7 @@ class Snapshot(Frozen):
     """Whether any edges have a time. Those of some files may still have none."""
 
 
-class TextFormat(Frozen):
-    delimiter: str
-    header: tuple[str, ...]
-
-
-class Piece(Frozen):
+class Excerpt(Frozen):
     """Consecutive rows of one file, with all that is needed to read them."""
 
     table: str
@@ -50,11 +45,13 @@ class Piece(Frozen):
     """How many rows at the start of the first block belong to an earlier split."""
     rows: int
     tail_bytes: int
-    text: TextFormat | None
+    delimiter: str = ""
+    header: tuple[str, ...] = ()
+    """Only text has these two."""
 
 
 class Split(Frozen):
-    pieces: tuple[Piece, ...]
+    excerpts: tuple[Excerpt, ...]
 
 
 @dataclass(frozen=True)
@@ -80,27 +77,27 @@ class Rows:
 def read_split(blobs: Blobs, snapshot: Snapshot, index: int) -> list[Rows]:
     """Read one split. Unusable or changed input raises a `BadInputError` that names its file and column."""
     [section] = blobs.read_sections([(snapshot.listing, index)])
-    return [read_piece(blobs, piece) for piece in Split.model_validate_json(bytes(section)).pieces]
+    return [read_excerpt(blobs, excerpt) for excerpt in Split.model_validate_json(bytes(section)).excerpts]
 
 
-def read_piece(blobs: Blobs, piece: Piece) -> Rows:
-    name = piece.file.name
-    given = _decode(blobs, piece)
+def read_excerpt(blobs: Blobs, excerpt: Excerpt) -> Rows:
+    name = excerpt.file.name
+    given = _decode(blobs, excerpt)
     usable = {}
-    for column, field in piece.binding.items():
+    for column, field in excerpt.binding.items():
         with schema.as_bad_input(name, field.name):
             usable[column] = values.usable(
-                column, given[column], integer_ids=field.kind == "integer", unit=piece.settings.time_unit
+                column, given[column], integer_ids=field.kind == "integer", unit=excerpt.settings.time_unit
             )
-    kept, tally = _choose_rows(piece, given, usable)
+    kept, tally = _choose_rows(excerpt, given, usable)
     columns = {}
-    for column, field in piece.binding.items():
+    for column, field in excerpt.binding.items():
         with schema.as_bad_input(name, field.name):
             columns[column] = values.finished(usable[column] if kept.all() else usable[column].filter(kept))
-    ends = schema.ENDS[piece.file.holds].items()
+    ends = schema.ENDS[excerpt.file.holds].items()
     return Rows(
         file=name,
-        ends=tuple((piece.binding[ids].name, columns[types], columns[ids]) for ids, types in ends),
+        ends=tuple((excerpt.binding[ids].name, columns[types], columns[ids]) for ids, types in ends),
         relations=columns.get("relation"),
         weights=np.asarray(columns["weight"], np.float32) if "weight" in columns else None,
         times=np.asarray(columns["time"], np.int64) if "time" in columns else None,
@@ -108,67 +105,72 @@ def read_piece(blobs: Blobs, piece: Piece) -> Rows:
     )
 
 
-def _decode(blobs: Blobs, piece: Piece) -> dict[Column, pa.ChunkedArray]:
-    read = piece.file.reader(blobs)
-    read_column = _text_decoder(read, piece, piece.text) if piece.text else _parquet_decoder(read, piece)
+def _decode(blobs: Blobs, excerpt: Excerpt) -> dict[Column, pa.ChunkedArray]:
+    read_column = _text_decoder(blobs, excerpt) if excerpt.delimiter else _parquet_decoder(blobs, excerpt)
     given = {}
-    for column, field in piece.binding.items():
+    for column, field in excerpt.binding.items():
         if field.stored_as is None:
-            given[column] = pa.chunked_array([values.repeated(field.constant, piece.rows)])
+            given[column] = pa.chunked_array([values.repeated(field.constant, excerpt.rows)])
         else:
-            with schema.as_bad_input(piece.file.name, field.name):
+            with schema.as_bad_input(excerpt.file.name, field.name):
                 given[column] = read_column(field.stored_as)
     return given
 
 
-def _parquet_decoder(read: ReadRange, piece: Piece) -> Callable[[str], pa.ChunkedArray]:
-    file = piece.file
-    columns = [field.stored_as for field in piece.binding.values() if field.stored_as]
-    labels = filter(None, (piece.binding[label].stored_as for label in schema.LABELS[file.holds]))
+def _parquet_decoder(blobs: Blobs, excerpt: Excerpt) -> Callable[[str], pa.ChunkedArray]:
+    file = excerpt.file
+    columns = [field.stored_as for field in excerpt.binding.values() if field.stored_as]
+    labels = filter(None, (excerpt.binding[label].stored_as for label in schema.LABELS[file.holds]))
     with schema.as_bad_input(file.name):
         groups = parquet.open_groups(
-            read, file.size, piece.blocks, piece.tail_bytes, columns=columns, labels=labels
+            file.reader(blobs),
+            size=file.size,
+            groups=excerpt.blocks,
+            tail_bytes=excerpt.tail_bytes,
+            columns=columns,
+            labels=labels,
         )
-    return partial(parquet.read_column, groups, groups=piece.blocks, skip=piece.skip, rows=piece.rows)
+    return partial(parquet.read_column, groups, groups=excerpt.blocks, skip=excerpt.skip, rows=excerpt.rows)
 
 
-def _text_decoder(read: ReadRange, piece: Piece, form: TextFormat) -> Callable[[str], pa.ChunkedArray]:
-    blocks = [
-        text.parse(
-            piece.file.name, read(block.start, block.stop), form.delimiter, form.header, piece.settings
+def _text_decoder(blobs: Blobs, excerpt: Excerpt) -> Callable[[str], pa.ChunkedArray]:
+    read = excerpt.file.reader(blobs)
+    blocks = []
+    for block in excerpt.blocks.values():
+        lines = read(block.start, block.stop)
+        blocks.append(
+            text.parse(excerpt.file.name, lines, excerpt.delimiter, excerpt.header, excerpt.settings)
         )
-        for block in piece.blocks.values()
-    ]
-    table = pa.concat_tables(blocks).slice(piece.skip, piece.rows)
+    table = pa.concat_tables(blocks).slice(excerpt.skip, excerpt.rows)
     return lambda name: table[name]
 
 
 def _choose_rows(
-    piece: Piece, given: dict[Column, pa.ChunkedArray], usable: dict[Column, pa.ChunkedArray]
+    excerpt: Excerpt, given: dict[Column, pa.ChunkedArray], usable: dict[Column, pa.ChunkedArray]
 ) -> tuple[NDArray[np.bool_], Tally]:
     """Leave out the rows outside the window, and refuse or skip the bad ones within it."""
-    wanted = np.ones(piece.rows, bool)
-    if "time" in usable and piece.settings.has_window:
-        wanted = ~values.outside_window(usable["time"], piece.settings)
+    wanted = np.ones(excerpt.rows, bool)
+    if "time" in usable and excerpt.settings.has_window:
+        wanted = ~values.outside_window(usable["time"], excerpt.settings)
     rows = int(np.count_nonzero(wanted))
     kept = wanted.copy()
     example = None
-    for column, field in piece.binding.items():
+    for column, field in excerpt.binding.items():
         if not usable[column].null_count:
             continue
         bad_rows = np.flatnonzero(usable[column].is_null().to_numpy() & wanted)
         if len(bad_rows) and not example:
             complaint = values.complaint(column, given[column], bad_rows, rows)
-            example = f"{piece.file.name}: column '{field.name}': {complaint}"
+            example = f"{excerpt.file.name}: column '{field.name}': {complaint}"
         kept[bad_rows] = False
-    if example and not piece.settings.max_bad_rows:
+    if example and not excerpt.settings.max_bad_rows:
         raise BadInputError(f"{example}. To skip such rows, set a limit with --max-bad-rows or max_bad_rows")
     good_rows = int(np.count_nonzero(kept))
     return kept, Tally(
-        table=piece.table,
+        table=excerpt.table,
         rows=rows,
         skipped=rows - good_rows,
-        edges=good_rows if piece.file.holds == "edges" else 0,
-        limit=piece.settings.max_bad_rows,
+        edges=good_rows if excerpt.file.holds == "edges" else 0,
+        limit=excerpt.settings.max_bad_rows,
         example=example,
     )

@@ -55,5 +55,6 @@ def _smallest_ranges(files: Sequence[Sequence[Block]], target: int) -> Iterator[
         for index, block in enumerate(blocks):
             slices = max((block.rows + target // 2) // target, 1) if block.rows else 0
             for at in range(slices):
-                start, stop = block.rows * at // slices, block.rows * (at + 1) // slices
-                yield RowRange(file, index, index + 1, start, stop - start)
+                start = block.rows * at // slices
+                stop = block.rows * (at + 1) // slices
+                yield RowRange(file=file, first=index, last=index + 1, skip=start, rows=stop - start)

@@ -63,6 +63,10 @@ def _name(url: str) -> str:
     return match[1]
 
 
+def _key_prefix(url: str) -> str:
+    return f"{_KEYS}{_name(url)}/"
+
+
 def _space_prefix(url: str) -> str:
     """How the names of a graph's spaces begin. The length keeps the graph "a" apart from the graph "a-0"."""
     name = _name(url)
@@ -70,8 +74,8 @@ def _space_prefix(url: str) -> str:
 
 
 def _copy(files: Sequence[SourceFile], put: copying.Put | None) -> list[StoredFile]:
-    all_metadata = [None if is_text(f.name) else parquet.read_metadata(f.name, f.size, f.read) for f in files]
-    return [StoredFile(*pair) for pair in zip(copying.copy_files(files, put), all_metadata, strict=True)]
+    all_metadata = [None if is_text(file.name) else parquet.read_metadata(file) for file in files]
+    return list(map(StoredFile, copying.copy_files(files, put), all_metadata))
 
 
 def _contents(files: Sequence[StoredFile]) -> list[tuple[str, int, str]]:
@@ -80,7 +84,9 @@ def _contents(files: Sequence[StoredFile]) -> list[tuple[str, int, str]]:
 
 class StoredGraphs:
     def __init__(self, catalog: Catalog, blobs: Blobs) -> None:
-        self._catalog, self._blobs, self._holds = catalog, blobs, Holds(catalog)
+        self._catalog = catalog
+        self._blobs = blobs
+        self._holds = Holds(catalog)
 
     def upload(self, source: str, url: str) -> None:
         files, versions = sources.find_files(source)
@@ -97,7 +103,8 @@ class StoredGraphs:
         another = UsageError(f"{url} holds another graph: remove it first, or choose a new name")
         if any((old.part.of, old.part.origin) != (part.of, part.origin) for old in self._entries(url)):
             raise another
-        key, prefix = f"{_KEYS}{_name(url)}/{part.index}", f"{_space_prefix(url)}{part.index}-"
+        key = f"{_key_prefix(url)}{part.index}"
+        prefix = f"{_space_prefix(url)}{part.index}-"
         if (stored := self._catalog.get(key)) is None:
             files = self._attempt(key, prefix + secrets.token_hex(8), part, produce)
         elif self._is_intact(entry := _Entry.model_validate_json(stored.value)):
@@ -187,12 +194,12 @@ class StoredGraphs:
     def remove(self, url: str) -> None:
         """The name is deleted first, so an interruption leaves only blobs, which a second try frees."""
         spaces = self._unheld_spaces(_space_prefix(url))
-        self._catalog.delete_prefix(f"{_KEYS}{_name(url)}/")
+        self._catalog.delete_prefix(_key_prefix(url))
         for space in spaces:
             self._blobs.sweep(space)
 
     def _entries(self, url: str) -> list[_Entry]:
-        found = self._catalog.scan(f"{_KEYS}{_name(url)}/")
+        found = self._catalog.scan(_key_prefix(url))
         return [_Entry.model_validate_json(entry.value) for entry in found.values()]
 
     def _files(self, entries: Sequence[_Entry]) -> list[StoredFile]:

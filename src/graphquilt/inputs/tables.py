@@ -146,11 +146,8 @@ def _read_tables(path: Path) -> list[Table]:
     tables = []
     for table in read_toml(path, _TablesFile).table:
         source = str(table.source)
-        tables.append(
-            replace(
-                table, source=source if "://" in source or source.startswith("~/") else path.parent / source
-            )
-        )
+        is_relative = "://" not in source and not source.startswith("~/")
+        tables.append(replace(table, source=path.parent / source) if is_relative else table)
     return tables
 
 

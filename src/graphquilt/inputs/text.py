@@ -20,7 +20,6 @@ from graphquilt.inputs.files import (
     FileKind,
     Metadata,
     RangeFile,
-    ReadRange,
     SourceFile,
     format_suffix,
     is_text,
@@ -69,16 +68,16 @@ def _layout(name: str, holds: FileKind, head: bytes, settings: InputSettings) ->
     return _Layout(delimiter, [str(position + 1) for position in range(len(fields))], None, start)
 
 
-def read_metadata(
-    name: str, holds: FileKind, size: int, read: ReadRange, settings: InputSettings
-) -> Metadata:
+def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
     """Scan the whole file, and cut it into blocks of whole lines."""
-    head = bytes(read(0, min(size, LONGEST_LINE)))
-    delimiter, columns, header, start = _layout(name, holds, head, settings)
-    blocks, integers = [], set(columns)
-    while start < size:
-        lines = bytes(read(start, min(start + BLOCK_BYTES, size)))
-        if start + len(lines) < size:
+    name = file.name
+    head = bytes(file.read(0, min(file.size, LONGEST_LINE)))
+    delimiter, columns, header, start = _layout(name, file.holds, head, settings)
+    blocks = []
+    integers = set(columns)
+    while start < file.size:
+        lines = bytes(file.read(start, min(start + BLOCK_BYTES, file.size)))
+        if start + len(lines) < file.size:
             lines = lines[: lines.rfind(b"\n") + 1]
         if not lines:
             raise BadInputError(f"{name}: the line at byte {start} is over {BLOCK_BYTES} bytes long")

@@ -82,7 +82,7 @@ def _measure(column: Integers, bounds: I64) -> I64:
             header |= _WITHOUT_REPEATS
             size = smaller
         if len(values) <= _SHORT_COUNT_MASK and 0 <= least <= _SHORT_LEAST_MASK:
-            header |= _SHORT | (np.int64(least) << _LEAST_SHIFT)
+            header |= _SHORT | (least << _LEAST_SHIFT)
         shapes[0, group] = least
         shapes[1, group] = header
         shapes[2, group] = _header_words(header) + size

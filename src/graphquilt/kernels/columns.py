@@ -110,5 +110,5 @@ def _read_annotations(record: type[Columns]) -> list[Column]:
     return columns
 
 
-schema: Callable[[type[Columns]], list[Column]] = cache(_read_annotations)
+schema: Callable[..., list[Column]] = cache(_read_annotations)
 """The columns of a kind of record, in order."""

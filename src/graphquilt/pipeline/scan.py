@@ -6,6 +6,7 @@ from typing import NamedTuple, Self
 import numpy as np
 import pyarrow as pa
 
+from graphquilt.errors import UsageError
 from graphquilt.kernels.columns import F32, I64
 from graphquilt.method.bias import bias
 from graphquilt.method.recency import POPULARITY_STEPS
@@ -21,6 +22,7 @@ from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 BATCH_ROWS = 32_768
+_MOST_NAMES_IN_AN_ERROR = 20
 
 
 class BiasFormula(NamedTuple):
@@ -32,6 +34,10 @@ class BiasFormula(NamedTuple):
 
     @classmethod
     def of(cls, contents: Contents, relation: str | None) -> Self:
+        if relation is not None and relation not in contents.relations:
+            names = ", ".join(map(repr, contents.relations[:_MOST_NAMES_IN_AN_ERROR])) or "none"
+            more = " and more" if len(contents.relations) > _MOST_NAMES_IN_AN_ERROR else ""
+            raise UsageError(f"the run has no edges of the relation {relation!r}; it has {names}{more}")
         code = None if relation is None else contents.relations.index(relation)
         return cls(contents.ranking.temperature_of(relation), code)
 

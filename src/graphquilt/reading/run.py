@@ -20,14 +20,11 @@ from graphquilt.pipeline.scan import BiasFormula, batches
 from graphquilt.reading import index, shards
 from graphquilt.reading.ids import Id, Ids, id_array, listed, plain_ids, unknown
 from graphquilt.reading.pin import Pin
-from graphquilt.reading.results import Neighbour, Rankings
-from graphquilt.reading.search import Candidates, Search
+from graphquilt.reading.search import Candidates, Neighbour, Rankings, Search
 from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import Blobs
 
 log = logging.getLogger(__name__)
-
-_MOST_NAMES_IN_AN_ERROR = 20
 
 
 class Found(NamedTuple):
@@ -52,7 +49,8 @@ class Run:
         self._release = weakref.finalize(self, self._pin.close)
         record = self._pin.record
         assert record.manifest and record.facts, "a published run has both"
-        self.id, self.digest = record.id, record.facts.digest
+        self.id = record.id
+        self.digest = record.facts.digest
         self.manifest = Manifest.read(self.blobs, record.manifest)
         self.types = {kind.name: kind for kind in self.manifest.types}
         self.relations = self.manifest.relations
@@ -65,54 +63,53 @@ class Run:
 
         >>> run.vectors("product", [17, 42])
         """
-        places = self._locate_all(type, ids, None)
-        return shards.gather(
-            self._open_pin().lookup_blobs, self.manifest.vector_tables, places.shards, places.rows
-        )
+        return self._locate_all(type, ids).vectors(self._lookup_blobs, self.manifest.vector_tables)
 
     def biases(self, type: str, ids: Ids, relation: str | None = None) -> F32:
         """What to add to each node's cosine with a source in order to rank it as a recommendation.
 
         >>> run.vectors("product", [17, 42]) @ shopper + run.biases("product", [17, 42], "bought")
         """
-        return self._locate_all(type, ids, self.bias_formula(relation)).biases
+        return self._locate_all(type, ids, self._formula(relation)).biases
 
     def degrees(self, type: str, ids: Ids, relation: str | None = None) -> I64:
         """How many of the input's edges each node has, not counting self-loops or edges of weight zero."""
-        return self._locate_all(type, ids, self.bias_formula(relation)).degrees
+        return self._locate_all(type, ids, self._formula(relation)).degrees
 
     def find(self, type: str, ids: Ids, relation: str | None = None) -> Found:
         """Everything that the run holds about these nodes. Unknown ids are reported and raise nothing."""
-        formula = self.bias_formula(relation)
-        known, places = self._locate(type, listed(ids), formula)
-        vectors = shards.gather(
-            self._open_pin().lookup_blobs, self.manifest.vector_tables, places.shards, places.rows
+        known, located = self._locate(type, listed(ids), self._formula(relation))
+        return Found(
+            known=known,
+            vectors=located.vectors(self._lookup_blobs, self.manifest.vector_tables),
+            partitions=located.partitions,
+            biases=located.biases,
+            degrees=located.degrees,
         )
-        return Found(known, vectors, places.partitions, places.biases, places.degrees)
 
-    def _locate(self, type: str, ids: Ids, formula: BiasFormula | None) -> tuple[Mask, shards.Places]:
-        """Whether each id is known, and the places of those that are."""
+    def _locate(self, type: str, ids: Ids, formula: BiasFormula | None) -> tuple[Mask, shards.Located]:
+        """Whether each id is known, and where those that are lie."""
         asked = id_array(self.kind(type), ids)
         known = asked.is_valid().to_numpy(zero_copy_only=False, writable=True)
-        if asked.null_count:
-            asked = asked.drop_null()
+        asked = asked.drop_null()
         types = np.full(len(asked), self.manifest.type_names.index(type), np.int32)
-        places = shards.find(self._open_pin().lookup_blobs, self.manifest, Keys.of(types, asked), formula)
-        there = places.rows >= 0
+        located = shards.find(self._lookup_blobs, self.manifest, Keys.of(types, asked), formula)
+        there = located.rows >= 0
         known[known.copy()] = there
-        return known, shards.Places._make(column[there] for column in places)
+        return known, shards.Located._make(column[there] for column in located)
 
-    def _locate_all(self, type: str, ids: Ids, formula: BiasFormula | None) -> shards.Places:
+    def _locate_all(self, type: str, ids: Ids, formula: BiasFormula | None = None) -> shards.Located:
         ids = listed(ids)
-        known, places = self._locate(type, ids, formula)
+        known, located = self._locate(type, ids, formula)
         if len(missing := np.flatnonzero(~known)):
             raise unknown(self.id, self.kind(type), ids[int(missing[0])], len(missing))
-        return places
+        return located
 
     def scan(self, type: str | None = None, relation: str | None = None) -> Iterator[pa.RecordBatch]:
         """Every node, or those of one type, in batches that each hold one type. See `scan.schema`."""
-        numbers, formula = self.type_numbers([] if type is None else [type]), self.bias_formula(relation)
-        types = {number: self.manifest.types[number] for number in numbers}
+        formula = self._formula(relation)
+        kinds = self.manifest.types if type is None else [self.kind(type)]
+        types = {self.manifest.types.index(kind): kind for kind in kinds}
         return (b for shard in self.manifest.shards for _, b in batches(self.blobs, shard, types, formula))
 
     def export(
@@ -133,13 +130,13 @@ class Run:
         from graphquilt.export import places, tasks
         from graphquilt.runs.exporting.client import ExportClient
 
-        self.bias_formula(relation)  # An unknown relation or type is refused before the place is touched.
-        names = tuple(self.manifest.type_names[number] for number in self.type_numbers(list(types)) if types)
+        self._formula(relation)  # An unknown relation or type is refused before the place is touched.
+        chosen = [self.kind(name) for name in types]
         options = ExportOptions(
             place=place_named(out, self.id),
             format=format,
             precision=precision,
-            types=names,
+            types=tuple(kind.name for kind in self.manifest.types if kind in chosen),
             relation=relation,
         )
         pin = self._open_pin()
@@ -197,10 +194,7 @@ class Run:
         If edges have times, this is the source's vector turned towards its latest targets, in any relation.
         Otherwise it is just the vector.
         """
-        places = self._locate_all(type, ids, None)
-        return shards.gather(
-            self._open_pin().lookup_blobs, self.manifest.query_tables, places.shards, places.rows
-        )
+        return self._locate_all(type, ids).vectors(self._lookup_blobs, self.manifest.query_tables)
 
     @overload
     def similar(
@@ -267,7 +261,7 @@ class Run:
         if search.k < 1:
             raise UsageError(f"k must be at least 1, found {search.k}")
         kind = self.kind(search.type)
-        formula = self.bias_formula(search.relation)
+        formula = self._formula(search.relation)
         if only is not None:
             return search.best(queries, excluded, [self._candidates(kind, only, formula)])
         if self.manifest.directory is None:
@@ -285,19 +279,19 @@ class Run:
     def _index(self, kind: NodeType, relation: str | None) -> index.TypeIndex:
         blobs = self.blobs  # A closed reader is refused here, even if its index is in memory.
         if (kind.name, relation) not in self._indexes:
-            formula = self.bias_formula(relation)
+            formula = self._formula(relation)
             self._indexes[kind.name, relation] = index.TypeIndex(blobs, self.manifest, kind, formula)
         return self._indexes[kind.name, relation]
 
     def _candidates(self, kind: NodeType, ids: Ids, formula: BiasFormula) -> Candidates:
         """Those of these nodes that the run has."""
         distinct = id_array(kind, plain_ids(kind, ids)).unique()
-        known, places = self._locate(kind.name, distinct, formula)
+        known, located = self._locate(kind.name, distinct, formula)
         return Candidates(
             ids=distinct.filter(known).to_numpy(zero_copy_only=False),
-            codes=shards.gather_codes(self.blobs, self.manifest.vector_tables, places.shards, places.rows),
-            biases=places.biases,
-            degrees=places.degrees,
+            codes=located.codes(self.blobs, self.manifest.vector_tables),
+            biases=located.biases,
+            degrees=located.degrees,
         )
 
     def fold_in(self, edges: Iterable[tuple[str, Id] | tuple[str, Id, float]]) -> F32:
@@ -321,11 +315,7 @@ class Run:
             raise UnknownNodeError(f"no edge with any weight leads to a node that run {self.id} has")
         return (total / np.linalg.norm(total)).astype(np.float32)
 
-    def bias_formula(self, relation: str | None) -> BiasFormula:
-        if relation is not None and relation not in self.relations:
-            names = ", ".join(map(repr, self.relations[:_MOST_NAMES_IN_AN_ERROR])) or "none"
-            more = " and more" if len(self.relations) > _MOST_NAMES_IN_AN_ERROR else ""
-            raise UsageError(f"run {self.id} has no edges of the relation {relation!r}; it has {names}{more}")
+    def _formula(self, relation: str | None) -> BiasFormula:
         return BiasFormula.of(self.manifest, relation)
 
     def kind(self, type: str) -> NodeType:
@@ -334,9 +324,9 @@ class Run:
             raise UnknownNodeError(f"run {self.id} has no node type {type!r}; it has {names}")
         return self.types[type]
 
-    def type_numbers(self, types: list[str]) -> list[int]:
-        """The positions of these types in the manifest, or of all types if none is named."""
-        return sorted({self.manifest.types.index(self.kind(name)) for name in types or self.types})
+    @property
+    def _lookup_blobs(self) -> Blobs:
+        return self._open_pin().lookup_blobs
 
     @property
     def blobs(self) -> Blobs:

@@ -4,16 +4,57 @@ from collections.abc import Iterable, Sequence, Set
 from typing import Any, Final, NamedTuple, Self
 
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
 from graphquilt.kernels.columns import F32, I64, U8
 from graphquilt.kernels.quantization import decode
 from graphquilt.reading.ids import Id
-from graphquilt.reading.results import Neighbour
 
 _QUERIES_AT_ONCE: Final = 128
 _CODES_AT_ONCE: Final = 1024
 """Their floats stay in the processor's cache."""
+
+
+class Neighbour(NamedTuple):
+    """One node that a search found. `pandas.DataFrame` and `polars.DataFrame` both take a list of them."""
+
+    type: str
+    id: Id
+    score: float
+    """What the results are ordered by: the cosine, plus the bias if this is a recommendation."""
+    cosine: float
+    bias: float
+    degree: int
+
+
+class Rankings(list[list[Neighbour]]):
+    """A list of neighbours for each source, best first.
+
+    As a table it has a row for each neighbour, with the columns `source`, `rank` (from 1) and the fields of
+    `Neighbour`. If the queries were plain vectors, a source is the position of its vector.
+    """
+
+    def __init__(self, sources: Sequence[Id], rankings: Iterable[list[Neighbour]]) -> None:
+        super().__init__(rankings)
+        self.sources = sources
+
+    def to_arrow(self) -> pa.Table:
+        rows = [
+            (source, rank, *neighbour)
+            for source, ranking in zip(self.sources, self, strict=True)
+            for rank, neighbour in enumerate(ranking, start=1)
+        ]
+        names = ("source", "rank", *Neighbour._fields)
+        return pa.table({name: [row[at] for row in rows] for at, name in enumerate(names)})
+
+    def to_pandas(self) -> Any:
+        return self.to_arrow().to_pandas()
+
+    def to_polars(self) -> Any:
+        import polars
+
+        return polars.from_arrow(self.to_arrow())
 
 
 class Candidates(NamedTuple):
@@ -71,10 +112,16 @@ class Search(NamedTuple):
         rows = np.flatnonzero(scores >= bar)
         rows = rows[np.argsort(-scores[rows], kind="stable")][:enough]
         ids = block.ids[rows].tolist()
-        rows = rows[[id not in excluded for id in ids]][: self.k]
-        columns = (
-            column[rows].tolist() for column in (block.ids, scores, cosines, block.biases, block.degrees)
-        )
-        ranking += (Neighbour(self.type, *fields) for fields in zip(*columns, strict=True))
+        allowed = [(id, row) for id, row in zip(ids, rows, strict=True) if id not in excluded]
+        for id, row in allowed[: self.k]:
+            neighbour = Neighbour(
+                type=self.type,
+                id=id,
+                score=scores.item(row),
+                cosine=cosines.item(row),
+                bias=block.biases.item(row),
+                degree=block.degrees.item(row),
+            )
+            ranking.append(neighbour)
         ranking.sort(key=lambda neighbour: (-neighbour.score, neighbour.id))
         del ranking[self.k :]

@@ -33,7 +33,9 @@ def original_ranks(ranks: Ints, sizes: Ints, rankings: KeyedRandom, nights: Ints
     ranks = ranks.copy()
     for night in range(int(nights.max(initial=0)), 0, -1):
         due = np.flatnonzero(nights >= night)
-        rank, size, ranking = ranks[due], sizes[due], rankings[due]
+        rank = ranks[due]
+        size = sizes[due]
+        ranking = rankings[due]
         partner = (ranking.below(f"pairing on night {night}", size) - rank) % size
         pair = ranking.fork("pair", np.minimum(rank, partner))
         ranks[due] = np.where(pair.uniform(f"swap on night {night}") < RANK_SWAP_RATE, partner, rank)

@@ -15,6 +15,7 @@ from graphquilt.synth.recipe import NodeType
 EDGES_PER_SHARD = 1_000_000
 HELD_OUT = 200_000
 """About this many edges are held out for scoring, but no more than 2% of a small graph."""
+_MOST_EDGES_OF_A_NODE = 2**32
 _NIGHT_ZERO = np.datetime64("2027-01-01", "s")
 _DAYS_BEFORE_NIGHT_ZERO = 180
 
@@ -82,14 +83,16 @@ def shards(market: Market) -> list[Shard]:
 
 def draw(market: Market, shard: Shard) -> tuple[list[Edges], list[Edges]]:
     """Return the shard's edges for the input, and the edges that are held out of it for scoring."""
-    kept, held = [], []
+    kept = []
+    held_out = []
     for relation in RELATIONS:
         edges = _ordinary(market, relation, shard)
         out = _is_held_out(market, edges)
         kept.append(edges[~out])
         pairs = np.stack([edges.src[out], edges.dst[out]])
-        held.append(edges[out][np.unique(pairs, axis=1, return_index=True)[1]])
-    return [*kept, *_rings(market, shard), _hub(market, shard)], held
+        _, firsts = np.unique(pairs, axis=1, return_index=True)
+        held_out.append(edges[out][firsts])
+    return [*kept, *_rings(market, shard), _hub(market, shard)], held_out
 
 
 def _is_held_out(market: Market, edges: Edges) -> NDArray[np.bool_]:
@@ -100,7 +103,9 @@ def _is_held_out(market: Market, edges: Edges) -> NDArray[np.bool_]:
 
 
 def _ordinary(market: Market, relation: Relation, shard: Shard) -> Edges:
-    recipe, source, target = market.recipe, market[relation.source], market[relation.target]
+    recipe = market.recipe
+    source = market[relation.source]
+    target = market[relation.target]
     slots = shard.share(source.members)
     nodes = KeyedRandom.of(recipe.seed, f"{source.type} node", source.ids(slots))
     mean = (recipe.edges - market.hub_edges) * relation.share / source.members
@@ -112,24 +117,34 @@ def _ordinary(market: Market, relation: Relation, shard: Shard) -> Edges:
     history = source.history(slots)
     # An edge dates from the night on which its source arrived, or last redrew that half of its edges.
     nights = np.maximum(redrawn, history.arrived)[ordinal & 1, owner]
-    random = nodes[owner].fork(relation.name, nights << 32 | ordinal)
+    random = nodes[owner].fork(relation.name, nights * _MOST_EDGES_OF_A_NODE + ordinal)
 
     scope = np.searchsorted(SCOPE_THRESHOLDS, random.uniform("reach"))
-    home = source.community(history.taste_slots)
-    own_taste = source.taste(history.taste_slots, home)[owner] + 0.12 * (random.uniform("whim") - 0.5)
+    own = source.community(history.taste_slots)
+    own_taste = source.taste(history.taste_slots, own)[owner] + 0.12 * (random.uniform("whim") - 0.5)
     taste = np.where(scope == NICHE, own_taste, random.uniform("taste"))
     second = nodes.below("second interest", market.communities)
-    dst = target.pick(_community(market, scope, home[owner], second[owner], random), taste, random, nights)
+    community = _community(market, scope, own=own[owner], second=second[owner], random=random)
+    dst = target.pick(community, taste, random, nights)
     dst[scope == BESTSELLER] = target.bestseller(random[scope == BESTSELLER], nights[scope == BESTSELLER])
     # People come back to what they like best, so a weight says something about an edge.
     weight = 1 + random.zipf("visits", np.where(scope == NICHE, 4, 2))
-    return Edges(relation.name, source, target, slots[owner], dst, weight.astype(np.float32), nights)
+    return Edges(
+        relation.name,
+        source,
+        target,
+        src=slots[owner],
+        dst=dst,
+        weight=weight.astype(np.float32),
+        night=nights,
+    )
 
 
-def _community(market: Market, scope: Ints, home: Ints, second: Ints, random: KeyedRandom) -> Ints:
-    community = np.where(scope == SECOND_INTEREST, second, home)
-    near, far = np.flatnonzero(scope == DEPARTMENT), np.flatnonzero(scope == ANYWHERE)
-    first = home[near] - home[near] % market.department_size
+def _community(market: Market, scope: Ints, own: Ints, second: Ints, random: KeyedRandom) -> Ints:
+    community = np.where(scope == SECOND_INTEREST, second, own)
+    near = np.flatnonzero(scope == DEPARTMENT)
+    far = np.flatnonzero(scope == ANYWHERE)
+    first = own[near] - own[near] % market.department_size
     width = np.minimum(market.communities - first, market.department_size)
     community[near] = first + random[near].below("community", width)
     community[far] = random[far].below("community", market.communities)
@@ -142,10 +157,13 @@ def _unweighted(relation: str, source: Population, target: Population, src: Ints
 
 def _rings(market: Market, shard: Shard) -> Iterator[Edges]:
     """In a fraud ring, fake accounts buy most of one seller's products. Random views disguise this."""
-    shoppers, products, sellers = market["shopper"], market["product"], market["seller"]
+    shoppers = market["shopper"]
+    products = market["product"]
+    sellers = market["seller"]
     grid = np.meshgrid(shard.share(market.rings), range(RING_SLOTS["shopper"]), range(RING_SLOTS["product"]))
     ring, account, item = (axis.ravel() for axis in grid)
-    accounts, items = shoppers.ring_slot(ring, account), products.ring_slot(ring, item)
+    accounts = shoppers.ring_slot(ring, account)
+    items = products.ring_slot(ring, item)
     random = KeyedRandom.of(market.recipe.seed, "ring", accounts).fork("item", items)
 
     yield _unweighted("sold_by", products, sellers, items, sellers.ring_slot(ring, 0 * ring))[account == 0]
@@ -156,7 +174,8 @@ def _rings(market: Market, shard: Shard) -> Iterator[Edges]:
 
 def _hub(market: Market, shard: Shard) -> Edges:
     recipe = market.recipe
-    hubs, neighbours = market[recipe.hub_type], market[market.hub_neighbour_type]
+    hubs = market[recipe.hub_type]
+    neighbours = market[market.hub_neighbour_type]
     numbers = shard.share(market.hub_edges)
     if not recipe.hub_distinct:
         neighbour = KeyedRandom.of(recipe.seed, "hub", numbers).below("fan", neighbours.members)

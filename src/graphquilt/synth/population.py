@@ -78,7 +78,8 @@ class Population:
         size = self.starts[community + 1] - self.starts[community]
         niches = np.minimum(size, NICHES)
         niche = np.floor(taste * niches).astype(np.int64) % niches
-        first, niche_size = self.starts[community] + niche, (size - niche - 1) // niches + 1
+        first = self.starts[community] + niche
+        niche_size = (size - niche - 1) // niches + 1
         ranks = self._original_ranks(random.zipf("rank", niche_size), niche_size, first, nights)
         return np.asarray(first + niches * ranks)
 
@@ -107,7 +108,8 @@ class Population:
     def history(self, slots: Ints) -> History:
         """Only shoppers move. Drawing a slot to imitate keeps the communities at their expected sizes."""
         arrived = self._last_night(slots, "arrival", drift.TURNOVER[self.type])
-        moved, taste_slots = np.zeros_like(slots), slots.copy()
+        moved = np.zeros_like(slots)
+        taste_slots = slots.copy()
         if self.type != "shopper":
             return History(arrived, moved, taste_slots)
 
@@ -120,7 +122,8 @@ class Population:
         near = night > np.maximum(arrived, moved)
         moved[near] = night[near]
         community = self.community(taste_slots[near])
-        first, size = self.starts[community], np.diff(self.starts)[community]
+        first = self.starts[community]
+        size = np.diff(self.starts)[community]
         taste_slots[near] = first + self._random(slots[near]).fork("move", night[near]).below("slot", size)
         return History(arrived, moved, taste_slots)
 

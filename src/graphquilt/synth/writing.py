@@ -85,10 +85,12 @@ class _ShardResult(NamedTuple):
 
 
 def _write(root: Path, recipe: Recipe, threads: int | None, save: Save | None) -> Written:
-    market, truth = Market(recipe), root / "truth"
+    market = Market(recipe)
+    truth = root / "truth"
     truth.mkdir(parents=True, exist_ok=True)
-    counts, held_out = [], []
-    schema = _labels(market, Shard(0, 2**62)).schema
+    counts = []
+    held_out = []
+    schema = _labels(market, Shard(index=0, of=2**62)).schema  # This shard has one node of each type.
     with _pool(threads) as pool, pq.ParquetWriter(truth / "labels.parquet", schema) as labels:
         for made in pool.map(lambda shard: _generate(market, shard, save), shards(market)):
             labels.write_table(made.labels)
