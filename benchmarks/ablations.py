@@ -60,17 +60,25 @@ class Variant(NamedTuple):
             return default.again(self.first_changed_step, None, None, **self.settings)
 
 
+def tuned(**constants: float) -> Patch:
+    return partial(patch.multiple, tuning, **constants)
+
+
 VARIANTS = {
     "no training alone": Variant(patches=(no_training_alone,)),
-    # These two spend what was saved on the stitch, and so ask whether it could be better spent there.
-    "no training alone, 4 exchanges": Variant({"stitches": 4}, (no_training_alone,)),
-    "no training alone, 10 steps a round": Variant(patches=(no_training_alone, partial(steps_a_round, 10))),
+    # This spends what was saved on the stitch, and so asks whether it could be better spent there.
+    "no training alone, 8 steps a round": Variant(patches=(no_training_alone, partial(steps_a_round, 8))),
     "no training alone, 1 step a round": Variant(patches=(no_training_alone, partial(steps_a_round, 1))),
+    "no rotation": Variant(patches=(no_rotation,)),
+    "neither": Variant(patches=(no_training_alone, no_rotation)),
+    "no halo": Variant(patches=(tuned(HALO_PER_NODE=0),), first_changed_step="pack"),
+    "a fixed temperature": Variant(
+        patches=(tuned(FIRST_TEMPERATURE=tuning.WARMEST, COLDEST=tuning.WARMEST),)
+    ),
     "no stitch": Variant({"stitches": 0}),
     "1 exchange": Variant({"stitches": 1}),
     "2 exchanges": Variant({"stitches": 2}),
-    "4 exchanges": Variant({"stitches": 4}),
-    "no rotation": Variant(patches=(no_rotation,)),
+    "3 exchanges": Variant({"stitches": 3}),
     "random start": Variant({"start": "random"}, first_changed_step="pack"),
     "random start, no rotation": Variant({"start": "random"}, (no_rotation,), "pack"),
     # The stitch repairs much of a missing rotation, so these two show the rotation's own effect.
@@ -82,17 +90,18 @@ VARIANTS = {
 }
 
 
-def recall_of(graph: Path, published: Published, **columns: F32) -> dict[str, float]:
-    """The referee's recall, which needs a file. The graph's ids must be integers."""
+def recall_of(graph: Path, published: Published, sources: int, **columns: F32) -> dict[str, float]:
+    """The referee's recall, which needs a file."""
+    textual = published.manifest.types[0].textual
     table = {
         "type": pa.array(published.manifest.type_names).take(published.keys.types),
-        "id": published.keys.ids(textual=False),
+        "id": published.keys.ids(textual=textual),
         "vector": pa.FixedSizeListArray.from_arrays(published.vectors.ravel(), DIMENSION),
     }
     with tempfile.TemporaryDirectory() as scratch:
         file = Path(scratch, "vectors.parquet")
         pq.write_table(pa.table(table | columns), file, compression="none", use_dictionary=["type"])
-        return {name: round(value, 4) for name, value in recall(graph, file).items()}
+        return {name: round(value, 4) for name, value in recall(graph, file, sources).items()}
 
 
 def cost(done: Run, default: Run) -> dict[str, float]:
@@ -103,13 +112,17 @@ def cost(done: Run, default: Run) -> dict[str, float]:
 
 
 def ablate(
-    graph: Path, default: Run, variants: Iterable[str], *, with_recall: bool
+    graph: Path, default: Run, variants: Iterable[str], *, with_recall: bool, sources: int
 ) -> Iterator[dict[str, object]]:
-    exam, seams = Exam(graph) if (graph / "truth/labels.parquet").exists() else None, default.published()
+    seams = default.published()
+    has_labels = (graph / "truth/labels.parquet").exists()
+    exam = Exam(graph) if has_labels and not seams.manifest.types[0].textual else None
 
     def row(name: str, done: Run) -> dict[str, object]:
         published = done.published()
-        recalled = recall_of(graph, published, bias=biases(done.blobs, published)) if with_recall else {}
+        recalled = (
+            recall_of(graph, published, sources, bias=biases(done.blobs, published)) if with_recall else {}
+        )
         return {
             "variant": name,
             **recalled,
@@ -119,7 +132,7 @@ def ablate(
 
     yield row("default", default)
     if with_recall:
-        yield {"variant": "no bias", **recall_of(graph, seams)}
+        yield {"variant": "no bias", **recall_of(graph, seams, sources)}
     kept = [ref for results in default.results.values() for each in results for ref in each.blobs.values()]
     for name in variants:
         yield row(name, VARIANTS[name].of(default))
@@ -132,6 +145,7 @@ def main() -> None:
     parser.add_argument("--partitions", type=int, default=32)
     parser.add_argument("--nodes-per-landmark", type=int)
     parser.add_argument("--no-recall", action="store_true", help="skip it, as it is slow on a large graph")
+    parser.add_argument("--sources", type=int, default=0, help="for the recall; by default, all")
     parser.add_argument("--only", nargs="+", choices=VARIANTS, default=list(VARIANTS), metavar="VARIANT")
     parser.add_argument("--processes", type=int, default=8)
     options = parser.parse_args()
@@ -141,4 +155,10 @@ def main() -> None:
     with tempfile.TemporaryDirectory(dir=options.work) as scratch:
         spec, blobs = prepare(graph, scratch, None, max_alignment_error=NO_GATE, **settings)
         default = run(spec, blobs, options.processes)
-        print_table(list(ablate(graph, default, options.only, with_recall=not options.no_recall)))
+        print_table(
+            list(
+                ablate(
+                    graph, default, options.only, with_recall=not options.no_recall, sources=options.sources
+                )
+            )
+        )

@@ -16,7 +16,7 @@ from graphquilt.kernels.columns import I32
 from graphquilt.kernels.grouping import distinct
 from graphquilt.kernels.randomness import hashes
 from graphquilt.method.arcs import Arcs
-from graphquilt.method.partitioning import WORK_OF_A_NODE
+from graphquilt.method import tuning
 from graphquilt.pipeline.plan import plan
 from support.inprocess import owners_of, prepare, run, whole_graph
 
@@ -24,7 +24,7 @@ from support.inprocess import owners_of, prepare, run, whole_graph
 def describe(arcs: Arcs, owners: I32, partitions: int) -> dict[str, object]:
     tails = arcs.tails().astype(np.int64)
     cut = np.flatnonzero(owners[tails] != owners[arcs.heads])
-    tails, heads, work = tails[cut], arcs.heads[cut].astype(np.int64), arcs.counts() + WORK_OF_A_NODE
+    tails, heads, work = tails[cut], arcs.heads[cut].astype(np.int64), arcs.counts() + tuning.WORK_OF_A_NODE
     sizes = {
         "nodes": np.bincount(owners, minlength=partitions),
         "work": np.bincount(owners, work, partitions),

@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from graphquilt.kernels.columns import F64, I64
-from graphquilt.method.partitioning import WORK_OF_A_NODE
+from graphquilt.method import tuning
 from graphquilt.pipeline.facts import RunFacts
 from graphquilt.runs.checks import Figures, concerns
 from graphquilt.settings import CheckSettings
@@ -76,7 +76,7 @@ def own_recall(done: Run) -> float:
 
 def health(last: Run, tonight: Run, asked_for: str = "full") -> Row:
     arcs, errors = 2 * np.array(tonight.facts("train", "edges")), tonight.facts("train", "errors")
-    work = arcs + WORK_OF_A_NODE * np.array(tonight.facts("train", "nodes"))
+    work = arcs + tuning.WORK_OF_A_NODE * np.array(tonight.facts("train", "nodes"))
     cut_step = "bid_for_stale" if tonight.spec.is_incremental else "pack"
     trained_arcs = sum(tonight.facts(cut_step, "arcs"))
     trouble = concerns(figures(tonight), figures(last), CheckSettings())

@@ -4,7 +4,7 @@ import numpy as np
 
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.grouping import inverse
-from graphquilt.method import diffusion, handles, landmarks
+from graphquilt.method import diffusion, handles, landmarks, tuning
 from graphquilt.method.landmarks import LinkList
 
 SHARDS, COUNT, CLIQUE = 4, 3000, 100
@@ -28,7 +28,7 @@ def link_graph(known, links):
 
 def frame(arcs, known, threads):
     table = diffusion.random_table(known, 0, threads)
-    for turn in range(1, diffusion.DIFFUSIONS + 1):
+    for turn in range(1, tuning.DIFFUSIONS + 1):
         table = diffusion.diffuse(turn, arcs, table, threads)
     return table
 

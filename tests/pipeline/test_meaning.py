@@ -5,8 +5,9 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from graphquilt.method import stitching
-from support.shapes import communities, edge_table
+from graphquilt.method import stitching, tuning
+from support.recommending import biases
+from support.shapes import communities, edge_table, node_table
 from tests.pipeline.embedding import by_id, cosines, embed
 
 
@@ -67,3 +68,30 @@ def test_a_few_purchases_among_many_views_count_for_more_than_as_many_views_woul
     views = pull(RIGHT, 12, relation="views")
     told_apart = leaning_left(tmp_path / "two", pull(LEFT, 3, relation="buys"), views)
     assert told_apart > leaning_left(tmp_path / "one", pull(LEFT, 3, relation="views"), views) + 0.05
+
+
+def test_the_halo_draws_together_nodes_that_share_a_neighbour_in_another_partition(tmp_path):
+    edges = communities(6000, size=1500, degree=6, mixing=0.1)
+    settings = {"partitions": 8, "nodes_per_landmark": 50, "stitches": 0, "max_alignment_error": 100}
+    done = embed(tmp_path, edge_table(*edges), node_table(np.arange(6000)), **settings)
+    with mock.patch.object(tuning, "HALO_PER_NODE", 0):
+        without_halo = done.again("pack")
+
+    vectors, partitions = by_id(done)
+    tails, heads = np.hstack([edges, edges[::-1]])
+    order = np.lexsort((partitions[tails], heads))
+    tails, heads = tails[order], heads[order]
+    homes = partitions[tails]
+    share = (np.diff(heads) == 0) & (np.diff(homes) == 0) & (homes != partitions[heads])[1:]
+    pairs = tails[:-1][share], tails[1:][share]
+    assert cosines(vectors, *pairs).mean() > cosines(by_id(without_halo)[0], *pairs).mean() + 0.1
+
+
+def test_of_equally_popular_nodes_those_in_a_crowd_have_the_lower_bias(tmp_path):
+    crowd = np.stack([np.arange(2000).repeat(10), np.random.default_rng(0).integers(2000, 2020, 20_000)])
+    apart = 3000 + communities(4000, size=50, degree=10, mixing=0)
+    done = embed(tmp_path, edge_table(*crowd), edge_table(*apart), partitions=2)
+    published = done.published()
+    ids = published.keys.words
+    found = biases(done.blobs, published)
+    assert np.median(found[ids < 2000]) < np.median(found[ids >= 3000]) - 0.1

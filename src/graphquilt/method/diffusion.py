@@ -19,15 +19,10 @@ from graphquilt.kernels import elementary, fixed_point, quantization
 from graphquilt.kernels.columns import F32, I8, I32, I64, U8
 from graphquilt.kernels.linalg import cross_products, multiply, row_dots, svd, unit
 from graphquilt.kernels.randomness import random_vectors
-from graphquilt.method import handles
+from graphquilt.method import handles, tuning
 from graphquilt.method.arcs import Arcs
 from graphquilt.settings import DIMENSION
 
-DIFFUSIONS = 9
-BLURS = 3
-"""More blurring would cut fewer edges, but lose some of the finest structure: see journal/the-cut.md."""
-
-_DIFFUSIONS_PER_WHITENING = 3
 _BLOCK = 1024
 _SAMPLED = 8192
 """Landmarks are in the order of a hash, so the first ones are a fair sample.
@@ -46,8 +41,8 @@ def random_table(numbers: I64, seed: int, threads: int) -> I8:
 
 def diffuse(turn: int, arcs: Arcs, table: I8, threads: int) -> I8:
     """One round, counted from 1. Some rounds whiten the vectors, so that they do not all converge to one."""
-    rows: _Rows = partial(_mixed, arcs, table, 0.5)
-    if turn % _DIFFUSIONS_PER_WHITENING == 0:
+    rows: _Rows = partial(_mixed, arcs, table, tuning.OWN_WEIGHT_IN_DIFFUSION)
+    if turn % tuning.DIFFUSIONS_PER_WHITENING == 0:
         rows = _whitened(rows, arcs.nodes)
     return _tabulate(rows, arcs.nodes, threads)
 
@@ -60,7 +55,8 @@ def place_newcomers(arcs: Arcs, table: I8, numbers: I64, seed: int) -> None:
     """Give each landmark that has no vector from last night one that lies among its neighbours."""
     new = np.flatnonzero(~fixed_point.has_vector(table[: arcs.nodes])).astype(np.int32)
     around = unit(fixed_point.weighted_sums(table, *arcs.of_nodes(new)))
-    fixed_point.set_rows(table, new, unit(around + np.float32(0.1) * random_vectors(seed, numbers[new])))
+    noise = np.float32(tuning.NOISE_OF_NEW_LANDMARKS) * random_vectors(seed, numbers[new])
+    fixed_point.set_rows(table, new, unit(around + noise))
 
 
 def blur(arcs: Arcs, table: I8, types: I32, threads: int) -> I8:
@@ -69,7 +65,7 @@ def blur(arcs: Arcs, table: I8, types: I32, threads: int) -> I8:
     Most links join landmarks of one type, so blurring would bring out the types, and the cut would separate
     shoppers from their products. Each type's mean is therefore removed.
     """
-    rows = _without_types(partial(_mixed, arcs, table, 0.1), types[: arcs.nodes])
+    rows = _without_types(partial(_mixed, arcs, table, tuning.OWN_WEIGHT_IN_BLUR), types[: arcs.nodes])
     return _tabulate(rows, arcs.nodes, threads)
 
 
@@ -122,8 +118,8 @@ def _whitened(rows: _Rows, landmarks: int) -> _Rows:
     mean = sample.sum(axis=0, dtype=np.float64).astype(np.float32) / count
     products = cross_products(sample, sample) + np.eye(DIMENSION, dtype=np.float32)
     axes, variances, _ = svd(products / count - np.outer(mean, mean))
-    # The floor under the variances keeps mere noise from being stretched.
-    stretch = elementary.power(variances + np.float32(0.1 / DIMENSION), -9 / 16).astype(np.float32)
+    variances += np.float32(tuning.LEAST_VARIANCE / DIMENSION)
+    stretch = elementary.power(variances, tuning.WHITENING_EXPONENT).astype(np.float32)
     transform = cross_products(axes * stretch[:, None], axes)
     return lambda block: unit(multiply(rows(block) - mean, transform))
 

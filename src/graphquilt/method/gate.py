@@ -14,28 +14,18 @@ from numpy.typing import NDArray
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.linalg import row_dots
-from graphquilt.method import handles, procrustes
+from graphquilt.method import handles, procrustes, tuning
 from graphquilt.method.arcs import MOST_ARCS, Arcs, count_arcs_in
 from graphquilt.method.model import Model
 from graphquilt.method.subgraph import Subgraph
 
 Integer = TypeVar("Integer", np.int32, np.int64)
 
-_MOST_HELD_OUT = 64
-_FEWEST_HELD_OUT = 8
-"""With fewer anchors held out, as in a graph of a few dozen nodes, sound partitions would fail by chance."""
 _ONE_CANDIDATE_IN = 6
-_ENOUGH_TIES = 4
-"""A held-out anchor with so many informative links or arcs is as good as any."""
 
 _PROBES = 16_384
 FEWEST_PROBES = 32
-_MARGIN = 0.25
-"""Two standard deviations of the difference between two random cosines, so chance nearly always misses it."""
-_DEGREE_OF_FULL_MARGIN = 12
 _MOST_ARCS_OF_A_PROBED_NODE = 128
-_CROWD = 1 / 8
-"""An arc is no fair probe if either end is tied to this share of a partition."""
 
 
 class Alignment(NamedTuple):
@@ -46,7 +36,7 @@ class Alignment(NamedTuple):
 def candidates_to_hold_out(anchors: NDArray[Integer]) -> NDArray[Integer]:
     """Some of the first of these anchors. Most are passed over, since the fit needs them too."""
     spaced = anchors[_ONE_CANDIDATE_IN // 2 :: _ONE_CANDIDATE_IN]
-    return spaced[: 4 * _MOST_HELD_OUT]
+    return spaced[: 4 * tuning.MOST_HELD_OUT]
 
 
 def is_common(nodes: I64, graph_nodes: int) -> Mask:
@@ -61,8 +51,8 @@ def choose_held_out(candidates: I64, informative_ties: I64) -> I64:
     """
     usable = np.count_nonzero(informative_ties)
     hub_degrees = handles.degrees(candidates).clip(min=MOST_ARCS)
-    best_first = np.lexsort((hub_degrees, -informative_ties.clip(max=_ENOUGH_TIES)))
-    return best_first[: min(usable, _MOST_HELD_OUT) if usable >= _FEWEST_HELD_OUT else 0]
+    best_first = np.lexsort((hub_degrees, -informative_ties.clip(max=tuning.ENOUGH_TIES)))
+    return best_first[: min(usable, tuning.MOST_HELD_OUT) if usable >= tuning.FEWEST_HELD_OUT else 0]
 
 
 def align(subgraph: Subgraph, model: Model) -> Alignment:
@@ -121,9 +111,9 @@ def _ranking_error(subgraph: Subgraph, model: Model) -> float:
     negatives = model.vectors(np.resize(anchors.rows[anchors.is_global], len(nodes)))
     # A partition's nodes lie close together. Without a margin, a wrong rotation would often favour the
     # neighbours of nearly all of them, by luck.
-    required = margins(subgraph.handles[tails], _MARGIN)
+    required = margins(subgraph.handles[tails], tuning.MARGIN_AFTER_TRAINING)
     misses = row_dots(nodes, neighbours) <= row_dots(nodes, negatives) + required
-    by_chance = (1 + required.astype(np.float64) / _MARGIN) / 2
+    by_chance = (1 + required.astype(np.float64) / tuning.MARGIN_AFTER_TRAINING) / 2
     groups = np.ones(len(heads), np.bool_), subgraph.mask(anchors.rows)[heads], heads >= subgraph.arcs.nodes
     errors = [misses[each].sum() / by_chance[each].sum() for each in groups if each.sum() >= FEWEST_PROBES]
     return float(max(errors, default=0))
@@ -145,7 +135,7 @@ def _probes_of_subgraph(subgraph: Subgraph, model: Model) -> tuple[I32, I32]:
 def nodes_to_probe(arcs: Arcs, size_of_a_partition: float) -> I32:
     """A node with very many arcs need not be near the head of any one of them."""
     counts = arcs.counts()
-    most = min(_CROWD * size_of_a_partition, _MOST_ARCS_OF_A_PROBED_NODE)
+    most = min(tuning.CROWD_OF_A_PARTITION * size_of_a_partition, _MOST_ARCS_OF_A_PROBED_NODE)
     return np.flatnonzero((counts > 0) & (counts < most)).astype(np.int32)
 
 
@@ -158,11 +148,13 @@ def probes(arcs: Arcs, nodes: I64, tails: I32, count: int, size_of_a_partition: 
     tails = tails[turns * len(tails) // max(count, 1)]
     chosen, firsts = np.unique(arcs.bounds[tails] + turns % arcs.counts()[tails], return_index=True)
     heads = arcs.heads[chosen]
-    fair = (arcs.weights[chosen] > 0.5) & (handles.degrees(nodes[heads]) < _CROWD * size_of_a_partition)
+    fair = (arcs.weights[chosen] > 0.5) & (
+        handles.degrees(nodes[heads]) < tuning.CROWD_OF_A_PARTITION * size_of_a_partition
+    )
     return tails[firsts][fair], heads[fair]
 
 
 def margins(tails: I64, full_margin: float) -> F32:
     """By how much each tail must prefer its neighbour. A node with many arcs cannot be so near to each."""
-    shares = np.minimum(_DEGREE_OF_FULL_MARGIN / handles.degrees(tails), 1)
+    shares = np.minimum(tuning.DEGREE_OF_FULL_MARGIN / handles.degrees(tails), 1)
     return np.asarray(full_margin * shares, np.float32)

@@ -12,12 +12,8 @@ from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import F64, I32, I64, U8, Mask
 from graphquilt.kernels.grouping import group
 from graphquilt.kernels.linalg import row_dots, unit
+from graphquilt.method import tuning
 from graphquilt.method.gate import FEWEST_PROBES, margins
-
-_MARGIN = 0.05
-"""Without a margin, a damaged partition with few probes would too often pass by luck."""
-_NEAR_ENOUGH = 0.9
-"""A tail with this cosine to its head has not missed. In a tight group its fellow may be just as near."""
 
 
 def tally(tails: I64, owners: I32, leaves: Mask, codes: tuple[U8, U8], partitions: int) -> tuple[I64, I64]:
@@ -30,8 +26,8 @@ def tally(tails: I64, owners: I32, leaves: Mask, codes: tuple[U8, U8], partition
     fellows = _fellows(groups, 2 * partitions)
     of_tails, of_heads = (unit(quantization.decode(each), in_place=True) for each in codes)
     cosines = row_dots(of_tails, of_heads)
-    to_beat = row_dots(of_tails[fellows], of_heads) + margins(tails, _MARGIN)
-    misses = cosines <= to_beat.clip(max=_NEAR_ENOUGH)
+    to_beat = row_dots(of_tails[fellows], of_heads) + margins(tails, tuning.MARGIN_WHEN_PUBLISHED)
+    misses = cosines <= to_beat.clip(max=tuning.NEAR_ENOUGH)
     fair = tails != tails[fellows]
     probes = np.bincount(groups[fair], minlength=2 * partitions)
     return probes, np.bincount(groups[fair & misses], minlength=2 * partitions)

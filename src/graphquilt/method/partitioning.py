@@ -16,39 +16,23 @@ from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Width
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.linalg import add_scaled, dot, inverse_length, set_scaled
 from graphquilt.kernels.randomness import below, fraction, mix
-from graphquilt.method import handles
+from graphquilt.method import handles, tuning
 from graphquilt.method.arcs import MOST_ARCS, Arcs, prefetch_head
 from graphquilt.settings import DIMENSION
 
 NOWHERE = -1
 """The label of a node that does not vote."""
 
-WORK_OF_A_NODE = 40
-"""Training a node costs as much as training this many arcs, because of its negatives."""
 
 BIDS = 4
 """A node bids for the three partitions with the most votes, and for one at random, so that prices can move
 it out of a crowded region or into an empty partition. A bid is stored as its votes * 2^16 + the partition."""
 
-LANDMARK_VOTES = 4
-"""The bisection cuts through many communities, and so many votes among the landmarks join them again."""
 LANDMARK_BIDS_PER_PARTITION = 200
 """The size of the sample from which the prices of those votes are found."""
 
 _ALL_VOTES = 1024
 """The votes of all of a node's neighbours add up to this."""
-_OWN_VOTE = 0.08
-"""A node's vote for its own partition, as a share of its neighbours' votes. Without it, neighbours would
-often swap partitions in every round."""
-_LEAST_LOAD, _MOST_LOAD = 0.9, 1.05
-"""The range in which prices keep a partition's work, as a share of the mean. With only an upper limit, the
-room to spare in all the partitions would be taken from the few least attractive, and would empty them."""
-_TOLERANCE = 0.02
-"""A price moves back towards zero only while the load is this far inside its range."""
-_WEIGHT_OF_OTHER_TYPES = 0.3
-"""In the cut, a landmark's links to other types should weigh at least this share of those to its own."""
-_MOST_GAIN = 8.0
-"""No link is strengthened by more than this factor, since a lone weak link may be an accident."""
 _FEW = 3
 """The centre of a small component has at most so many neighbours, or they have at most so many edges each."""
 _GRADE_OF_FEW = int(np.searchsorted(handles.DEGREES, _FEW, side="right")) - 1
@@ -161,7 +145,7 @@ def _bid(bounds: I64, heads: I32, weights: F32, labels: I32, pinned: Mask, parti
             tally[place] += weights[arc]
             whole += weights[arc]
         # A little noise is added to the votes, so that a price can move some of many identical nodes.
-        own_vote = _OWN_VOTE + pinned[node]
+        own_vote = tuning.OWN_VOTE + pinned[node]
         first = second = third = spare = (draw & 31) << 16 | below(draw, partitions)
         for place in named[:count]:
             share = tally[place] / whole + (own_vote if place - 1 == labels[node] else 0)
@@ -262,12 +246,12 @@ def find_prices(sample: I32, prices: I32, threads: int = 1, slack: float = 0) ->
     """
     if not len(sample):
         return prices
-    partitions, least, most = len(prices), _LEAST_LOAD - slack, _MOST_LOAD + slack
+    partitions, least, most = len(prices), tuning.LEAST_LOAD - slack, tuning.MOST_LOAD + slack
     steps, trend = np.full(partitions, 16.0), np.zeros(partitions)
     for _ in range(40):
         load = _wins(sample, prices, threads) * partitions / len(sample)
-        rising = (load > most) | ((prices < 0) & (load > least + _TOLERANCE))
-        falling = (load < least) | ((prices > 0) & (load < most - _TOLERANCE))
+        rising = (load > most) | ((prices < 0) & (load > least + tuning.LOAD_TOLERANCE))
+        falling = (load < least) | ((prices > 0) & (load < most - tuning.LOAD_TOLERANCE))
         direction = rising.astype(np.float64) - falling
         # A step grows while the price keeps going one way, and shrinks once the price has overshot.
         steps = np.clip(steps * np.where(direction * trend > 0, 1.3, 0.5), 1, 128)
@@ -285,7 +269,7 @@ def _weights_between_types(bounds: I64, heads: I32, weights: F32, types: I32) ->
                 same += weights[arc]
             else:
                 other += weights[arc]
-        gain = min(max(_WEIGHT_OF_OTHER_TYPES * same / other, 1.0), _MOST_GAIN)
+        gain = min(max(tuning.WEIGHT_OF_OTHER_TYPES * same / other, 1.0), tuning.MOST_GAIN_OF_A_LINK)
         for arc in range(bounds[node], bounds[node + 1]):
             if types[heads[arc]] != types[node]:
                 raised[arc] *= gain

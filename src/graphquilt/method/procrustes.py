@@ -6,10 +6,8 @@ import numpy as np
 
 from graphquilt.kernels.columns import F32
 from graphquilt.kernels.linalg import cross_products, multiply, row_dots, svd, unit
+from graphquilt.method import tuning
 from graphquilt.settings import DIMENSION
-
-_LEAST_COVERAGE = 0.25
-"""The share of the frame's directions that the anchors must pin down."""
 
 
 class Fit(NamedTuple):
@@ -41,7 +39,7 @@ def alignment_error(fitted: Fit, held_out: F32, frame: F32, everywhere: F32) -> 
     however well the held-out anchors land: they may all lie in the few directions that the fit does fix.
     """
     everywhere = unit(everywhere)
-    if fitted.rank < _LEAST_COVERAGE * _effective_rank(svd(cross_products(everywhere, everywhere))[1]):
+    if fitted.rank < tuning.LEAST_COVERAGE * _effective_rank(svd(cross_products(everywhere, everywhere))[1]):
         return 1.0
     if not len(held_out):  # the graph is tiny, or hardly any two landmarks meet: the frame says nothing
         return 0.0

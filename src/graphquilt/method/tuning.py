@@ -9,7 +9,7 @@ from graphquilt.method.schedules import Phase
 
 # The loss.
 
-DAMPING_EXPONENT = -0.28
+DAMPING_EXPONENT = -0.3
 """An arc weighs its head's degree to this power, since sharing a popular neighbour says little."""
 ECHO = 0.75
 """A neighbour's vector partly echoes the node's own, and wholly so if it has no other edge. So its weight is
@@ -23,21 +23,24 @@ CROWDING = 0.9
 
 # The temperature: see `temperature`.
 
-FIRST_TEMPERATURE = 0.09
+FIRST_TEMPERATURE = 0.08
 """A fresh run begins cold. A market that has shrunk at a high temperature is slow to spread out again."""
 WARMEST = 0.13
 """Most graphs warm up to this. Small, dense ones would gain from more, and large catalogues from less."""
 COLDEST = 0.0625
 """In a graph of small cliques neighbours stay close at any temperature, so there must be a limit."""
-ROOM = 0.31
+ROOM = 0.33
 """The mean cosine of neighbours is kept at least this far below 1."""
-USUAL_SHARE_OF_TEMPERATURE = 0.85
+USUAL_SHARE_OF_TEMPERATURE = 0.9
 """On most graphs the bias does best at about this share of the temperature of training."""
 
 # The negatives.
 
 CLUSTER_SIZE = 1024
 """So many similar nodes share their negatives. Smaller clusters cost more, and do no better."""
+SHARE_OF_GLOBAL_NEGATIVES = 0.25
+SHARE_OF_REGIONAL_NEGATIVES = 0.4
+"""The rest are local. In a huge catalogue, hardly any global negative is from a node's own market."""
 GLOBAL_ANCHORS = 2048
 """Sixteen for each dimension determine a partition's rotation even if it touches no landmark."""
 SAMPLED_NODES = 32_768
@@ -50,7 +53,7 @@ ALONE = Phase(steps=11, negatives=192, learning_rates=(1.5, 1.5), most_nodes=(1e
 """A partition by itself does not slow down, since the stitch moves everything again."""
 EARLY_STITCH = Phase(steps=5, negatives=448, learning_rates=(1.6, 0.9), most_nodes=(7e5, 1e6))
 """Each round but the last is short, since the neighbours are moving too."""
-LAST_STITCH = Phase(steps=4, negatives=1536, learning_rates=(1, 0.35), most_nodes=(2e6, 8e6))
+LAST_STITCH = Phase(steps=4, negatives=1536, learning_rates=(0.8, 0.3), most_nodes=(2e6, 8e6))
 """Small steps against many negatives remove the noise of the earlier rounds. In a large graph those have
 sharpened the fine structure, and this one restores the coarse."""
 INCREMENTAL = Phase(steps=4, negatives=1024, learning_rates=(1.5, 0.3), most_nodes=(1e6, 8e6))
@@ -84,10 +87,78 @@ OWN_WEIGHT_IN_BLEND = 0.05
 """The first round begins by mixing a node with the mean of its neighbours, which has weight 1."""
 SMOOTHING = 2.7
 """This, over its degree, is how much of its neighbours' mean is added to a node's vector at the end."""
-RELIABILITY_EXPONENT = 0.8
+RELIABILITY_EXPONENT = 0.87
 DEGREE_OF_HALF_RELIABILITY = 20
-"""In that mean, a neighbour of degree d weighs d^0.8 / (d + 20). One with few edges has an uncertain vector,
+"""In that mean, a neighbour of degree d weighs d^0.87 / (d + 20). One with few edges has an uncertain vector,
 and one with very many an unspecific one."""
+
+# The frame.
+
+NODES_PER_LANDMARK = 200
+"""More landmarks give a little more recall, and make the frame dearer."""
+LANDMARKS_OF_A_SMALL_GRAPH = 16_000
+"""So many cost little. A graph gets them if that is no more than about a quarter of its nodes."""
+MOST_COOCCURRENCES = 1024
+"""About how many co-occurrences are sampled for a landmark. Its links are chosen from those."""
+PARTNERS = 3
+"""How many others a landmark is paired with in one neighbourhood. Taking all pairs would be quadratic."""
+DIFFUSIONS = 9
+"""These find the coarse structure, which is all that the frame needs."""
+DIFFUSIONS_PER_WHITENING = 3
+"""Without whitening, all the vectors would converge to one."""
+OWN_WEIGHT_IN_DIFFUSION = 0.5
+"""Against 1 for the mean of the linked landmarks. With none, two linked landmarks would only swap places."""
+WHITENING_EXPONENT = -9 / 16
+"""Each axis is stretched by its variance to this power. It is a little more than would even them out."""
+LEAST_VARIANCE = 0.1
+"""This share of an even variance is added to every axis, so that mere noise is not stretched."""
+NOISE_OF_NEW_LANDMARKS = 0.1
+"""New landmarks with the same links must not get the same vector."""
+
+# The cut.
+
+BLURS = 3
+"""More blurring would cut fewer edges, but lose some of the finest structure: see journal/the-cut.md."""
+OWN_WEIGHT_IN_BLUR = 0.1
+"""It is low, since a blur is meant to forget the fine structure."""
+WORK_OF_A_NODE = 40
+"""Training a node costs as much as training this many arcs, because of its negatives."""
+LANDMARK_VOTES = 4
+"""The bisection cuts through many communities, and so many votes among the landmarks join them again."""
+OWN_VOTE = 0.08
+"""A node's vote for its own partition, as a share of its neighbours' votes. Without it, neighbours would
+often swap partitions in every round."""
+WEIGHT_OF_OTHER_TYPES = 0.3
+"""In the cut, a landmark's links to other types should weigh at least this share of those to its own."""
+MOST_GAIN_OF_A_LINK = 8.0
+"""No link is strengthened by more than this factor, since a lone weak link may be an accident."""
+LEAST_LOAD = 0.9
+MOST_LOAD = 1.05
+"""The range in which prices keep a partition's work, as a share of the mean. With only an upper limit, the
+room to spare in all the partitions would be taken from the few least attractive, and would empty them."""
+LOAD_TOLERANCE = 0.02
+"""A price moves back towards zero only while the load is this far inside its range."""
+
+# The gate.
+
+MOST_HELD_OUT = 64
+"""So many anchors give a steady error, and leave nearly all of them for the fit."""
+FEWEST_HELD_OUT = 8
+"""With fewer anchors held out, as in a graph of a few dozen nodes, sound partitions would fail by chance."""
+ENOUGH_TIES = 4
+"""A held-out anchor with so many informative links or arcs is as good as any."""
+LEAST_COVERAGE = 0.25
+"""The share of the frame's directions that the anchors must pin down."""
+MARGIN_AFTER_TRAINING = 0.25
+"""Two standard deviations of the difference between two random cosines, so chance nearly always misses it."""
+MARGIN_WHEN_PUBLISHED = 0.05
+"""Without a margin, a damaged partition with few probes would too often pass by luck."""
+DEGREE_OF_FULL_MARGIN = 12
+"""A node with more arcs cannot be so near to each, and so is given a smaller margin."""
+CROWD_OF_A_PARTITION = 1 / 8
+"""An arc is no fair probe if either end is tied to this share of a partition."""
+NEAR_ENOUGH = 0.9
+"""A tail with this cosine to its head has not missed. In a tight group its fellow may be just as near."""
 
 # Time, and the fit of the bias.
 
@@ -101,7 +172,7 @@ LATEST_EDGES = 32
 """The most edges in a query. Eight were too few for a log with large baskets, and 64 gained nothing."""
 ATTENTION_DAYS = 4
 """The half-life of an edge in its source's query. Anything from 2 to 7 measured the same."""
-TRUST_IN_RECENT = 1.35
+TRUST_IN_RECENT = 1.15
 """Recent popularity says more than a degree does. Two real logs did best with so many times the weight."""
 TEMPERATURE_STANDARD_ERRORS = 1.5
 HALF_LIFE_STANDARD_ERRORS = 2.5

@@ -19,9 +19,9 @@ from graphquilt.dataflow import Outputs, Shuffle, Table, Task, step
 from graphquilt.kernels.columns import I32, I64, Columns, Mask, Ragged, Weights, Width
 from graphquilt.kernels.grouping import group, take
 from graphquilt.kernels.randomness import derive
-from graphquilt.method import handles, partitioning
+from graphquilt.method import handles, partitioning, tuning
 from graphquilt.method.arcs import MOST_ARCS, Arcs
-from graphquilt.method.partitioning import BIDS, NOWHERE, WORK_OF_A_NODE
+from graphquilt.method.partitioning import BIDS, NOWHERE
 from graphquilt.pipeline.common import Adjacency, Owners, ShardSize, is_landmark, look_up_landmarks
 from graphquilt.pipeline.history import History
 from graphquilt.pipeline.inspection import Probes
@@ -135,7 +135,7 @@ def _own_prices(task: Task, bids: I32, arcs: Arcs, last_prices: I32) -> I32:
     """Prices from the shard's bids alone. They ignore any imbalance that may be the chance of the sample."""
     shards, partitions = layout(task.spec).shards, len(last_prices)
     count = min(_EARLY_SAMPLE * partitions, len(bids))
-    sample = bids[partitioning.sample_by_work(arcs.counts() + WORK_OF_A_NODE, count)]
+    sample = bids[partitioning.sample_by_work(arcs.counts() + tuning.WORK_OF_A_NODE, count)]
     standard_error = math.sqrt((1 - 1 / shards) * partitions / max(len(bids), 1))
     return partitioning.find_prices(sample, last_prices, slack=2 * standard_error)
 
@@ -146,7 +146,7 @@ def sample_bids(task: Task, bids: I32, arc_counts: I64) -> Bids:
     # A thousand bids measure a partition's load to 3%. One task reads them all, so it gets more only if the
     # partitions are few.
     count = -(-min(max(1000, 2**20 // partitions), 4000) * partitions // shards)
-    return Bids(bids[partitioning.sample_by_work(arc_counts + WORK_OF_A_NODE, count)])
+    return Bids(bids[partitioning.sample_by_work(arc_counts + tuning.WORK_OF_A_NODE, count)])
 
 
 @step("cut", per="run", threaded=True)

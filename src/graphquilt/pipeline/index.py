@@ -14,7 +14,7 @@ from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import bounds_of, inverse, take
 from graphquilt.kernels.keys import Keys, place
 from graphquilt.kernels.randomness import derive, hashes
-from graphquilt.method import handles, landmarks, signatures
+from graphquilt.method import handles, landmarks, signatures, tuning
 from graphquilt.method.arcs import neighbourhoods
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import ages_of
@@ -201,7 +201,7 @@ def collect(task: Task, routed: Shuffle[RoutedArcs], own: Nodes, sizes: Sequence
     arcs = neighbourhoods(sent.tail_ranks, heads, sent.weights, sent.relations, len(own.handles))
 
     to_landmarks = arcs.where(take(is_landmark(nodes, sizes), arcs.heads))
-    most = landmarks.MOST_COOCCURRENCES // len(sizes) + 1
+    most = tuning.MOST_COOCCURRENCES // len(sizes) + 1
     seed = derive(task.spec.settings.seed, "companions", task.index)
     pairs = landmarks.cooccurrences(
         to_landmarks.bounds, to_landmarks.heads, len(nodes), sizes[task.index].landmarks, most, seed

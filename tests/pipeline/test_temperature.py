@@ -1,0 +1,47 @@
+"""A run finds its own temperature, and the next night starts from it."""
+
+from unittest import mock
+
+import numpy as np
+import pytest
+
+from support.inprocess import prepare, run
+from support.shapes import communities, edge_table, noise, write_graph
+from graphquilt.method import training, tuning
+from tests.pipeline.embedding import by_id, cosines, embed
+
+MARKETS = communities(20_000, size=50, degree=20, mixing=0)
+
+
+def temperature_of(done) -> float:
+    return done.published().manifest.training_temperature
+
+
+@pytest.fixture(scope="module")
+def markets(tmp_path_factory):
+    return embed(tmp_path_factory.mktemp("markets"), edge_table(*MARKETS), partitions=4)
+
+
+def test_many_separate_markets_are_trained_colder_and_so_do_not_shrink(markets):
+    with mock.patch.object(tuning, "COLDEST", tuning.WARMEST):
+        warm = markets.again("train")
+    room = 1 - cosines(by_id(markets)[0], *MARKETS).mean()
+    room_if_warm = 1 - cosines(by_id(warm)[0], *MARKETS).mean()
+    assert temperature_of(markets) < tuning.FIRST_TEMPERATURE
+    assert room > 2 * room_if_warm
+
+
+def test_a_crowd_of_leaves_does_not_chill_a_graph(tmp_path):
+    leaves = np.stack([np.arange(30_000) % 1000, 1000 + np.arange(30_000)])
+    done = embed(tmp_path, edge_table(*noise(1000)), edge_table(*leaves), partitions=2)
+    assert temperature_of(done) == tuning.WARMEST
+
+
+@pytest.mark.parametrize("continuation", ["full", "incremental"])
+def test_the_next_run_starts_at_last_nights_temperature(tmp_path, continuation):
+    graph = write_graph(tmp_path / "graph", edge_table(*communities(2000, size=50, degree=10, mixing=0)))
+    first = run(*prepare(graph, tmp_path / "blobs"))
+    with mock.patch.object(training, "train", wraps=training.train) as train:
+        run(*prepare(graph, tmp_path / "blobs", first.manifest, continuation), until="train")
+    assert temperature_of(first) != tuning.FIRST_TEMPERATURE
+    assert {call.args[1].temperature for call in train.call_args_list} == {temperature_of(first)}
