@@ -15,8 +15,8 @@ from benchmarks.common import add_graph_options, chosen_graph, make_parser, prin
 from graphquilt.kernels.columns import I32
 from graphquilt.kernels.grouping import distinct
 from graphquilt.kernels.randomness import hashes
-from graphquilt.method.arcs import Arcs
 from graphquilt.method import tuning
+from graphquilt.method.arcs import Arcs
 from graphquilt.pipeline.plan import plan
 from support.inprocess import owners_of, prepare, run, whole_graph
 

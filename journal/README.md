@@ -18,6 +18,7 @@ written, so the older ones describe code that has since changed, in words that h
 |---|---|
 | [The contrastive trainer](the-contrastive-trainer.md) | Today's loss, negatives, stitch and weights |
 | [A cheaper trainer](a-cheaper-trainer.md) | Its 8-bit state, its schedules, and two bits in the early stitches |
+| [A run finds its temperature](a-run-finds-its-temperature.md) | Quality in a large catalogue, and what each tuned constant does |
 | [Measuring the contrastive trainer](measuring-the-contrastive-trainer.md) | Its scores from outside, with weights, and without each of its parts |
 | [Measurements of version 0.2](measurements-of-version-0.2.md) | Weights, hubs, the cut, thirty nights, and scores by degree |
 | [Publishing a bias and a degree](bias-and-degrees.md) | How popularity is put back, also inside a search |

@@ -28,7 +28,7 @@ We tuned on earlier days than `benchmarks/referee/forecast.py` is scored on: sev
 - The query hardly cares for its half-life, from 2 to 7 days. Retail needs its 32 latest edges (8 lose .004), and 64 gain nothing.
 - The temperature that is fitted to degrees is too low for recent sales. At .1, .125, .15 and .18, Retail scores .141, .146, .146 and .144,
   and Beauty .144, .146, .145 and .140. So dated relations get 1.35 times the fit. That is a tuned constant; fitting it would make the
-  second exam's grid two-dimensional.
+  second exam's grid two-dimensional. It became 1.15 when the usual temperature rose from .1 to .12.
 
 On the days that `forecast.py` is scored on, we looked after each change, and tuned on none of them:
 

@@ -1,8 +1,11 @@
 """The nodes of a component that is cut off from the rest of the graph end up close to each other."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 
+from graphquilt.method import partitioning
 from support.inprocess import prepare, run
 from support.shapes import communities, edge_table, write_graph
 from tests.pipeline.embedding import by_id, cosines
@@ -52,6 +55,14 @@ def first_night(tmp_path_factory):
 
 def test_on_a_fresh_night(first_night):
     assert_close(first_night[1], OLD)
+
+
+def test_even_if_the_cut_parts_them(tmp_path):
+    def scatter(bids, _prices):
+        return np.random.default_rng(0).integers(SETTINGS["partitions"], size=len(bids), dtype=np.int32)
+
+    with mock.patch.object(partitioning, "choose", scatter):
+        assert_close(night(tmp_path, "scattered", OLD, max_alignment_error=100), OLD)
 
 
 @pytest.mark.parametrize(("continuation", "partitions"), [("incremental", 8), ("full", 7)])

@@ -5,9 +5,9 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from graphquilt.method import training, tuning
 from support.inprocess import prepare, run
 from support.shapes import communities, edge_table, noise, write_graph
-from graphquilt.method import training, tuning
 from tests.pipeline.embedding import by_id, cosines, embed
 
 MARKETS = communities(20_000, size=50, degree=20, mixing=0)

@@ -25,4 +25,7 @@ def agreed_temperature(task: Task, proposals: Proposals | None = None) -> float:
     """The mean of all the proposals. Until there are any, a continued run keeps last night's temperature."""
     if proposals and proposals.arcs:
         return temperature.within_limits(proposals.millionths / proposals.arcs / _MILLION)
-    return last_run(task).training_temperature if task.spec.continues else tuning.FIRST_TEMPERATURE
+    if task.spec.continues:
+        return last_run(task).training_temperature
+    can_warm_up = task.spec.settings.stitches > 1
+    return tuning.FIRST_TEMPERATURE if can_warm_up else tuning.WARMEST
