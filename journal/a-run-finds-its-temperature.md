@@ -85,7 +85,7 @@ nothing in common, which the gate counts as misses. A re-cut is the last resort 
 ## A bug that the tuning uncovered
 
 The cut's prices sometimes part the two nodes of an isolated pair: 0 to 8 of 100 pairs, by the seed. Each then took the other's place in every
-round, and they ended up unrelated. The test passed only by its seed. The centre of a small component that is parted from the rest now stands still in the stitch.
+round, and they ended up unrelated. The test passed only by its seed. The centre of a small component that the cut has divided now stands still in the stitch.
 
 ## Still open
 
