@@ -100,6 +100,7 @@ written, so the older ones describe code that has since changed, in words that h
 | Entry | What it decides |
 |---|---|
 | [Kernels that cannot go stale](kernels-that-cannot-go-stale.md) | What the cache of machine code is keyed on |
+| [Plainer kernels and readers](plainer-kernels-and-readers.md) | What was taken out, what a library could not replace, and the folders `published` and `tools` |
 | [The run as a typed dataflow](the-typed-dataflow.md) | How steps are declared |
 | [The tests after the new engine](tests-after-the-new-engine.md) | Which tests went, what took their place, and what the restored ones found |
 | [Deploying](deploying.md) | The image, the examples and the alerts; the oldest Dask and Ray |

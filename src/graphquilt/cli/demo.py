@@ -49,14 +49,12 @@ def _heading(text: str) -> None:
 def _show_neighbours(run: "Run", truth: Path) -> None:
     import pyarrow.parquet as pq
 
-    labels, rings = (pq.read_table(truth / f"{name}.parquet").to_pylist() for name in ("labels", "rings"))
+    labels = pq.read_table(truth / "labels.parquet").to_pylist()
+    rings = pq.read_table(truth / "rings.parquet").to_pylist()
     planted = {(row["type"], row["id"]): f"community {row['community']}" for row in labels}
     planted |= {(row["type"], row["id"]): f"fraud ring {row['ring']}" for row in rings}
-    for rows, type, among in (
-        (labels, "shopper", "product"),
-        (labels, "term", "product"),
-        (rings, "shopper", "shopper"),
-    ):
+    examples = [(labels, "shopper", "product"), (labels, "term", "product"), (rings, "shopper", "shopper")]
+    for rows, type, among in examples:
         one = next(row["id"] for row in rows if row["type"] == type)
         typer.echo(f"{among}s nearest to {type} {one} ({planted[type, one]})")
         for other in run.similar(type, one, among, k=4):

@@ -34,6 +34,9 @@ def describe(evaluation: "Evaluation") -> str:
     if evaluation.by_degree:
         lines += ["", f"{'degree':<10}{'nodes':>7}{'community':>11}{'link':>7}"]
     for band in evaluation.by_degree:
-        community, link = ("-" if score is None else f"{score:.3f}" for score in (band.community, band.link))
-        lines.append(f"{band.degree:<10}{band.share:>7.1%}{community:>11}{link:>7}")
+        lines.append(f"{band.degree:<10}{band.share:>7.1%}{_shown(band.community):>11}{_shown(band.link):>7}")
     return "\n".join(lines)
+
+
+def _shown(score: float | None) -> str:
+    return "-" if score is None else f"{score:.3f}"

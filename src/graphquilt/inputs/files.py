@@ -71,6 +71,9 @@ class Block(NamedTuple):
     stop: int
 
 
+NO_ROWS = Block(rows=0, start=0, stop=0)
+
+
 def span_of(blocks: Mapping[int, Block]) -> tuple[int, int]:
     """The range of bytes that these blocks occupy."""
     return min(block.start for block in blocks.values()), max(block.stop for block in blocks.values())
@@ -169,7 +172,8 @@ class RangeFile(io.RawIOBase):
         return self._range(start, stop)
 
     def seek(self, offset: int, whence: int = io.SEEK_SET, /) -> int:
-        self._position = offset + (0, self._position, self._size)[whence]
+        origins = {io.SEEK_SET: 0, io.SEEK_CUR: self._position, io.SEEK_END: self._size}
+        self._position = origins[whence] + offset
         return self._position
 
     def readable(self) -> bool:

@@ -10,7 +10,7 @@ import xxhash
 
 from graphquilt.errors import BadInputError, UsageError
 from graphquilt.inputs import in_memory, parquet, schema, sources, stored, text, values
-from graphquilt.inputs.files import Block, FileKind, Metadata, SourceFile, is_text
+from graphquilt.inputs.files import NO_ROWS, FileKind, Metadata, SourceFile, is_text
 from graphquilt.inputs.tables import Graph, Table, location, tables_of
 from graphquilt.settings import InputSettings
 from graphquilt.storage.blobs import Blobs
@@ -137,5 +137,5 @@ def _within_window(file: BoundFile) -> BoundFile:
             wanted = parquet.groups_in_window(file.source, field.stored_as, settings)
         else:
             return file
-    blocks = tuple(block if at in wanted else Block(0, 0, 0) for at, block in enumerate(file.metadata.blocks))
+    blocks = tuple(block if at in wanted else NO_ROWS for at, block in enumerate(file.metadata.blocks))
     return file._replace(metadata=file.metadata.model_copy(update={"blocks": blocks}))

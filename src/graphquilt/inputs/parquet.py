@@ -9,6 +9,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from graphquilt.inputs.files import (
+    NO_ROWS,
     PARQUET_SUFFIXES,
     SECTION_BYTES,
     Block,
@@ -25,6 +26,8 @@ FOOTER_PROBE_BYTES = 1 << 16
 """Arrow reads this much of a file's end, however short the footer is."""
 PREFETCH_BYTES = 1 << 27
 """Row groups up to this size are fetched in one request. Larger ones are streamed."""
+_TRAILER_BYTES = 8
+"""The footer is followed by its length and the format's magic number."""
 _FIELD_ID = b"PARQUET:field_id"
 
 
@@ -45,7 +48,7 @@ def read_metadata(file: SourceFile) -> Metadata:
         columns={field.name: _kind(field.type) for field in schema},
         blocks=blocks,
         field_ids={f.name: int(f.metadata[_FIELD_ID]) for f in schema if _FIELD_ID in (f.metadata or ())},
-        tail_bytes=min(max(footer.serialized_size + 8, FOOTER_PROBE_BYTES), size),
+        tail_bytes=min(max(footer.serialized_size + _TRAILER_BYTES, FOOTER_PROBE_BYTES), size),
     )
 
 
@@ -71,13 +74,13 @@ def _check_chunks(footer: pq.FileMetaData, size: int) -> None:
 
 def _block(group: pq.RowGroupMetaData, size: int) -> Block:
     if group.num_rows == 0:
-        return Block(0, 0, 0)
+        return NO_ROWS
     chunks = [group.column(index) for index in range(group.num_columns)]
     starts = [min(c.dictionary_page_offset or c.data_page_offset, c.data_page_offset) for c in chunks]
     stop = max(start + chunk.total_compressed_size for start, chunk in zip(starts, chunks, strict=True))
     if group.num_rows < 0 or not 0 <= min(starts) < stop <= size:
         raise ValueError("a row group lies outside the file")
-    return Block(group.num_rows, min(starts), stop)
+    return Block(rows=group.num_rows, start=min(starts), stop=stop)
 
 
 def _kind(type_: pa.DataType) -> str:

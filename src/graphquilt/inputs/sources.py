@@ -109,7 +109,7 @@ def _entries(folder: str) -> list[str]:
     if is_object_url(folder):
         return objects.entries(folder)
     paths = Path(folder).iterdir() if Path(folder).is_dir() else ()
-    return [path.name + "/" * path.is_dir() for path in paths]
+    return [f"{path.name}/" if path.is_dir() else path.name for path in paths]
 
 
 def _files_under(folder: str) -> dict[str, _Listed]:

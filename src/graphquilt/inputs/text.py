@@ -87,7 +87,7 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
         if b'"' in lines:
             _refuse_line_breaks(name, table)
         integers = {column for column in integers if _are_canonical_integers(table[column])}
-        blocks.append(Block(len(table), start, start + len(lines)))
+        blocks.append(Block(rows=len(table), start=start, stop=start + len(lines)))
         start += len(lines)
     return Metadata(
         columns={column: "integer" if column in integers else "string" for column in columns},

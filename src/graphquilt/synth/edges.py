@@ -1,5 +1,6 @@
 """The edges of the synthetic market, divided into *shards* that can each be generated alone."""
 
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from typing import Final, NamedTuple
@@ -77,7 +78,7 @@ class Shard:
 
 
 def shards(market: Market) -> list[Shard]:
-    count = -(-market.recipe.edges // EDGES_PER_SHARD)
+    count = math.ceil(market.recipe.edges / EDGES_PER_SHARD)
     return [Shard(index, count) for index in range(count)]
 
 
@@ -166,7 +167,7 @@ def _rings(market: Market, shard: Shard) -> Iterator[Edges]:
     items = products.ring_slot(ring, item)
     random = KeyedRandom.of(market.recipe.seed, "ring", accounts).fork("item", items)
 
-    yield _unweighted("sold_by", products, sellers, items, sellers.ring_slot(ring, 0 * ring))[account == 0]
+    yield _unweighted("sold_by", products, sellers, items, sellers.ring_slot(ring, position=0))[account == 0]
     yield _unweighted("bought", shoppers, products, accounts, items)[random.uniform("buys") < 0.75]
     yield _unweighted("viewed", shoppers, products, random.below("passer-by", shoppers.members), items)
     yield _unweighted("viewed", shoppers, products, accounts, random.below("cover", products.members))

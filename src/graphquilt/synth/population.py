@@ -97,7 +97,7 @@ class Population:
             ranks, sizes, KeyedRandom.of(self.recipe.seed, "ranking", rankings), nights
         )
 
-    def ring_slot(self, ring: Ints, position: Ints) -> Ints:
+    def ring_slot(self, ring: Ints, position: Ints | int) -> Ints:
         return self.members + ring * RING_SLOTS[self.type] + position
 
     def ids(self, slots: Ints) -> Ints:
