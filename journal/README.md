@@ -75,7 +75,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Sick machines, hung tasks and wrong clocks](blame-hangs-and-clocks.md) | Who is blamed for a failure |
 | [One faulty machine among hundreds](one-faulty-machine.md) | Keeping one worker or leader from failing a run |
 | [Upgrading one machine at a time](upgrades.md) | Mixed versions. Its restart has since become a [replan](replanning.md) |
-| [The checker](the-checker.md), [checking mishaps](checking-mishaps.md), [checking the run as production has it](checking-the-nightly-run.md) | Recording what clients see, and holding it against the promises |
+| [The checker](the-checker.md), [checking mishaps](checking-mishaps.md), [checking the run as production has it](checking-the-nightly-run.md), [checking every way to run](checking-every-mode.md) | Recording what clients see, and holding it against the promises |
 | [Bugs found by fault tests](bugs-found-by-fault-tests.md), [faults on real machines](faults-on-real-machines.md) | What those tests found |
 
 ## Input, publishing and reading
