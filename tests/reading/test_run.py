@@ -77,7 +77,7 @@ def test_no_ids_give_no_vectors(run, name, ids):
     [
         ("product", 9000, "has no product with id 9000$"),
         ("product", "17", "id '17'; its ids are int64"),
-        ("product", 17.0, "id 17.0"),
+        ("product", 17.5, "id 17.5"),
         ("product", True, "id True"),
         ("product", 2**64 + 17, "its ids are int64"),
         ("product", None, "id None"),

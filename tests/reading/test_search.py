@@ -115,12 +115,24 @@ def test_a_node_is_not_recommended_to_itself(run):
         ({"exclude": [[1]]}, "a list for each of the 2 source"),
         ({"exclude": [1, 2]}, "expected a list of ids"),
         ({"exclude": [["1"], []]}, "the ids of product are int64, found '1'"),
-        ({"only": [1.0]}, "the ids of product are int64, found 1.0"),
+        ({"only": [1.5]}, "the ids of product are int64, found 1.5"),
+        ({"only": [2.0**53]}, "the ids of product are int64"),
+        ({"only": pd.DataFrame({"product": [1]})}, "expected one column, found a table"),
+        ({"exclude": {1: [5]}}, "the ids of term are strings, found 1"),
+        ({"exclude": pd.DataFrame({"term": ["1"], "id": [5]}).groupby("term").agg(list)}, "takes no table"),
     ],
 )
 def test_a_filter_that_would_match_nothing_is_refused(run, mistake, message):
     with pytest.raises(UsageError, match=message):
         run.recommend("term", ["1", "2"], among="product", **mistake)
+
+
+def test_ids_from_a_pandas_column_with_gaps_are_understood(run):
+    orders = pd.DataFrame({"seller": [17, 17, None], "product": [5, None, 6]})
+    sellers = orders["seller"].dropna().unique()
+    sold = orders.groupby("seller")["product"].agg(list)
+    found = run.recommend("seller", sellers, among="product", exclude=sold, only=orders["product"])
+    assert ids_of(found) == [[6]]
 
 
 def test_similar_takes_many_ids_and_gives_a_table(run):
@@ -142,6 +154,35 @@ def test_the_command_recommends_with_filters(run, tmp_path):
     assert [row["id"] for row in json.loads(CliRunner().invoke(app, command).stdout)] == [
         one.id for ranking in expected for one in ranking
     ]
+
+
+@pytest.mark.parametrize("name", ["orders.csv", "orders.csv.gz", "orders.parquet"])
+def test_the_command_leaves_out_each_sources_own_edges(run, tmp_path, name):
+    orders = pd.DataFrame({"who": ["1", "1", "2", "02", None, "2"], "sku": [5, 6, 7, 5, 6, None]})
+    write = pd.DataFrame.to_csv if ".csv" in name else pd.DataFrame.to_parquet
+    write(orders.convert_dtypes(), tmp_path / name)
+    (tmp_path / "stock.txt").write_text("5\n6\n7\n", encoding="utf-8-sig")
+    command = ["recommend", "term", "1", "2", "--among=product", f"--home={tmp_path}", "--json"]
+    command += [f"--exclude-edges={tmp_path / name}", f"--only={tmp_path}/stock.txt"]
+
+    named = CliRunner().invoke(app, [*command, "--column=src=who", "--column=dst=sku"])
+
+    assert {(row["source"], row["id"]) for row in json.loads(named.stdout)} == {("1", 7), ("2", 5), ("2", 6)}
+    assert "say --column src=NAME" in str(CliRunner().invoke(app, command).exception)
+
+
+@pytest.mark.parametrize(("flag", "message"), [("--only", "no line is the id"), ("--exclude", "takes an id")])
+def test_the_command_refuses_a_file_that_would_filter_wrongly(run, tmp_path, flag, message):
+    (tmp_path / "stock.csv").write_text("term,count\n1,20\n")
+    command = [
+        "recommend",
+        "seller",
+        "17",
+        "--among=term",
+        f"--home={tmp_path}",
+        f"{flag}={tmp_path}/stock.csv",
+    ]
+    assert message in str(CliRunner().invoke(app, command).exception)
 
 
 def test_a_new_node_is_the_weighted_mean_of_its_known_neighbours(run):

@@ -2,14 +2,17 @@
 
 import json
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 import graphquilt
+from graphquilt.cli.input_options import Columns, input_settings
 from graphquilt.cli.options import HomeOption, JsonOption, RunOption
+from graphquilt.errors import UsageError
+from graphquilt.settings import InputSettings
 
 if TYPE_CHECKING:
     from graphquilt.pipeline.published import NodeType
@@ -35,6 +38,11 @@ def recommend(
     exclude: Annotated[
         list[str] | None, typer.Option(metavar="ID", help="Never recommend this. It may be repeated.")
     ] = None,
+    exclude_edges: Annotated[
+        Path | None,
+        typer.Option(help="A CSV or Parquet file of edges, such as orders, not to recommend again."),
+    ] = None,
+    column: Columns = None,
     only: Annotated[Path | None, typer.Option(help="A file of the allowed ids, one on a line.")] = None,
     exact: ExactOption = False,
     run_id: RunOption = None,
@@ -43,13 +51,26 @@ def recommend(
     """List what each node is most likely to have an edge to next."""
     with graphquilt.open(home, run_id) as run:
         targets = run.kind(among)
+        excluded = {source: list(exclude or []) for source in ids}
+        if exclude_edges:
+            settings = input_settings(InputSettings(), columns=column, defaults=None)
+            for source, target in _edges_from(exclude_edges, ids, settings):
+                excluded[source].append(target)
+        for name in exclude or []:
+            if Path(name).is_file() and not run.find(among, _parsed(targets, [name])).known.any():
+                raise UsageError(f"--exclude takes an id; for a file, say --exclude-edges {name}")
+        allowed = None
+        if only:
+            allowed = _parsed(targets, only.read_text(encoding="utf-8-sig").splitlines())
+            if allowed and not run.find(among, allowed).known.any():
+                raise UsageError(f"{only}: no line is the id of a {among}; the first is {allowed[0]!r}")
         rankings = run.recommend(
             type,
             _parsed(run.kind(type), ids),
             among=among,
             k=k,
-            exclude=[_parsed(targets, exclude or [])] * len(ids),
-            only=_parsed(targets, only.read_text(encoding="utf-8").splitlines()) if only else None,
+            exclude=[_parsed(targets, excluded[source]) for source in ids],
+            only=allowed,
             relation=relation,
             exact=exact,
         )
@@ -70,6 +91,26 @@ def similar(
     with graphquilt.open(home, run_id) as run:
         rankings = run.similar(type, _parsed(run.kind(type), ids), among=among, k=k, exact=exact)
     _print(rankings, as_json=as_json)
+
+
+def _edges_from(path: Path, sources: Sequence[str], settings: InputSettings) -> Iterator[tuple[str, str]]:
+    """The file's edges that start at these sources, with their ids as text."""
+    import pyarrow as pa
+    from pyarrow import csv, dataset
+
+    from graphquilt.inputs.schema import as_bad_input
+
+    src = settings.columns.get("src", "src")
+    dst = settings.columns.get("dst", "dst")
+    as_text = {src: pa.string(), dst: pa.string()}
+    text_format = dataset.CsvFileFormat(convert_options=csv.ConvertOptions(column_types=as_text))
+    with as_bad_input(str(path)):
+        table = dataset.dataset(path, format=text_format if ".csv" in path.suffixes else "parquet")
+        if not as_text.keys() <= set(table.schema.names):
+            raise UsageError(f"{path} lacks {src!r} or {dst!r}; say --column src=NAME --column dst=NAME")
+        wanted = dataset.field(src).cast(pa.string()).isin(sources)
+        edges = table.to_table(columns=[src, dst], filter=wanted).drop_null().cast(pa.schema(as_text))
+    return zip(edges[src].to_pylist(), edges[dst].to_pylist(), strict=True)
 
 
 def _parsed(kind: "NodeType", texts: Sequence[str]) -> list[int | str]:

@@ -1,6 +1,7 @@
-"""Turning the ids that callers pass into Arrow arrays. Nothing is coerced, so 17 never matches "17"."""
+"""Turning the ids that callers pass into Arrow arrays. Text is not coerced: 17 never matches "17"."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import islice
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -35,19 +36,48 @@ def listed(ids: Ids) -> Any:
     """Put the ids in a container that can be indexed by position and read more than once."""
     if isinstance(ids, str | bytes) or not isinstance(ids, Iterable):
         raise UsageError(f"expected a list of ids, found {ids!r}; for a single node, pass [{ids!r}]")
+    if hasattr(ids, "columns"):  # Iterating over it would give the columns, or their names.
+        raise UsageError("expected one column, found a table")
     if isinstance(ids, pa.ChunkedArray):
         return ids.combine_chunks()
     return ids if isinstance(ids, np.ndarray | pa.Array) else list(ids)
 
 
 def plain_ids(kind: NodeType, ids: Ids) -> list[Id]:
-    """The ids as Python's own values. One of the wrong kind is refused, since it would match nothing."""
+    """The ids as Python's own values, without the missing ones, which are None or NaN.
+
+    One of the wrong kind is refused, since it would match nothing.
+    """
     given = listed(ids)
+    if isinstance(given, pa.Array):
+        given = given.drop_null()
     array = id_array(kind, given)
-    if array.null_count:
-        wrong = given[array.to_pylist().index(None)]
-        raise UsageError(f"the ids of {kind.name} are {_kind_of_id(kind)}, found {wrong!r}")
-    return list(array.to_pylist())
+    for position in np.flatnonzero(array.is_null()):
+        wrong = given[position]
+        is_missing = wrong is None or (isinstance(wrong, float) and np.isnan(wrong))
+        if not is_missing:
+            raise UsageError(f"the ids of {kind.name} are {_kind_of_id(kind)}, found {wrong!r}")
+    return list(array.drop_null().to_pylist())
+
+
+def lists_for(kind: NodeType, sources: Sequence[Id], lists: Any) -> list[Ids]:
+    """A list for each source, from any of the forms that `recommend` takes as `exclude`."""
+    if lists is None:
+        return [()] * len(sources)
+    if hasattr(lists, "columns"):
+        raise UsageError('exclude takes no table; pass a dict, or table.groupby("src")["dst"].agg(list)')
+    if getattr(getattr(lists, "index", None), "name", None):
+        # pandas has grouped them by source, and sorted them, so their order is not that of `sources`.
+        lists = dict(lists.items())
+    if isinstance(lists, Mapping):
+        plain_ids(kind, islice(lists, 1))  # Keys of the wrong kind would exclude nothing.
+        return [lists.get(source, ()) for source in sources]
+    in_order = list(lists)
+    if len(in_order) != len(sources):
+        raise UsageError(
+            f"exclude needs a list for each of the {len(sources)} source(s), found {len(in_order)}"
+        )
+    return in_order
 
 
 def unknown(run_id: str, kind: NodeType, first: object, count: int) -> UnknownNodeError:
@@ -69,6 +99,9 @@ def _kind_of_id(kind: NodeType) -> str:
 
 
 def _integer(one: object) -> int | None:
+    # With one value missing, pandas holds integers as floats. A large one may have lost digits.
+    if isinstance(one, float) and one.is_integer() and abs(one) < 2**53:
+        return int(one)
     if isinstance(one, int | np.integer) and not isinstance(one, bool) and -(2**63) <= int(one) < 2**63:
         return int(one)
     return None

@@ -4,7 +4,7 @@ import logging
 import os
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import Any, NamedTuple, Self, cast, overload
+from typing import Any, NamedTuple, Self, overload
 
 import numpy as np
 import pyarrow as pa
@@ -18,7 +18,7 @@ from graphquilt.kernels.linalg import unit
 from graphquilt.pipeline.published import Manifest, NodeType
 from graphquilt.pipeline.scan import BiasFormula, batches
 from graphquilt.reading import index, shards
-from graphquilt.reading.ids import Id, Ids, id_array, listed, plain_ids, unknown
+from graphquilt.reading.ids import Id, Ids, id_array, listed, lists_for, plain_ids, unknown
 from graphquilt.reading.pin import Pin
 from graphquilt.reading.search import Candidates, Neighbour, Rankings, Search
 from graphquilt.settings import DIMENSION
@@ -182,7 +182,8 @@ class Run:
         ids = listed(ids)
         queries = self.queries(type, ids, relation)
         sources = plain_ids(self.kind(type), ids)
-        excluded = [set(plain_ids(self.kind(among), some)) for some in _lists_for(sources, exclude)]
+        lists = lists_for(self.kind(type), sources, exclude)
+        excluded = [set(plain_ids(self.kind(among), some)) for some in lists]
         if among == type:
             excluded = [some | {source} for some, source in zip(excluded, sources, strict=True)]
         search = Search(type=among, k=k, with_bias=True, relation=relation, exact=exact)
@@ -350,17 +351,3 @@ class Run:
     def __repr__(self) -> str:
         counts = ", ".join(f"{kind.nodes:,} {name}" for name, kind in self.types.items())
         return f"<run {self.id}: {counts}>"
-
-
-def _lists_for(sources: Sequence[Id], lists: Iterable[Ids] | Mapping[Any, Ids] | None) -> list[Ids]:
-    if lists is None:
-        return [()] * len(sources)
-    if getattr(getattr(lists, "index", None), "name", None):
-        # pandas has grouped them by source, and sorted them, so their order is not that of `sources`.
-        lists = dict(cast(Any, lists).items())
-    if isinstance(lists, Mapping):
-        return [lists.get(source, ()) for source in sources]
-    lists = list(lists)
-    if len(lists) != len(sources):
-        raise UsageError(f"exclude needs a list for each of the {len(sources)} source(s), found {len(lists)}")
-    return lists
