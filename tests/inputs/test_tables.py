@@ -72,6 +72,18 @@ def test_pandas_ids_that_a_missing_value_made_floats_are_integers(rows_of):
             rows_of(orders.fillna(inexact))
 
 
+def test_a_pandas_column_of_numbers_and_text_is_refused_with_advice(rows_of):
+    for skus in ([71053, "85123A"], ["85123A", 71053]):
+        with pytest.raises(BadInputError, match=r"column 'dst'.*astype"):
+            rows_of(pd.DataFrame({"src": [1, 2], "dst": skus}))
+
+
+def test_a_spreadsheets_semicolons_are_recognised(graph, rows_of):
+    graph.mkdir(exist_ok=True)
+    (graph / "orders.csv").write_text("src;price;dst\n1;2,50;7\n")
+    assert rows_of(graph / "orders.csv") == rows_of(pd.DataFrame({"src": [1], "dst": [7]}))
+
+
 def test_each_table_has_its_own_columns_types_and_relation(graph, rows_of):
     write(graph / "orders.csv", ORDERS)
     write(graph / "products.parquet", pa.table({"sku": ["A7"], "aisle": [3], "weight": [-1], "by": ["in"]}))

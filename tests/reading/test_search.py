@@ -168,6 +168,8 @@ def test_the_command_leaves_out_each_sources_own_edges(run, tmp_path, name):
     named = CliRunner().invoke(app, [*command, "--column=src=who", "--column=dst=sku"])
 
     assert {(row["source"], row["id"]) for row in json.loads(named.stdout)} == {("1", 7), ("2", 5), ("2", 6)}
+    mistaken = CliRunner().invoke(app, [*command, "--column=src=sku", "--column=dst=who"])
+    assert "warning: no row" in mistaken.stderr
     assert "say --column src=NAME" in str(CliRunner().invoke(app, command).exception)
 
 

@@ -53,7 +53,7 @@ def recommend(
         targets = run.kind(among)
         excluded = {source: list(exclude or []) for source in ids}
         if exclude_edges:
-            settings = input_settings(InputSettings(), columns=column, defaults=None)
+            settings = input_settings(InputSettings.model_validate({}), columns=column, defaults=None)
             for source, target in _edges_from(exclude_edges, ids, settings):
                 excluded[source].append(target)
         for name in exclude or []:
@@ -110,6 +110,8 @@ def _edges_from(path: Path, sources: Sequence[str], settings: InputSettings) -> 
             raise UsageError(f"{path} lacks {src!r} or {dst!r}; say --column src=NAME --column dst=NAME")
         wanted = dataset.field(src).cast(pa.string()).isin(sources)
         edges = table.to_table(columns=[src, dst], filter=wanted).drop_null().cast(pa.schema(as_text))
+    if not len(edges):
+        typer.echo(f"warning: no row of {path} has one of these ids as its {src!r}", err=True)
     return zip(edges[src].to_pylist(), edges[dst].to_pylist(), strict=True)
 
 

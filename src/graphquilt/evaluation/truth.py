@@ -108,7 +108,10 @@ def encoded(column: pa.ChunkedArray) -> tuple[list[str], I32]:
 
 def _open(file: Path, needs: list[str]) -> ds.Dataset:
     if not file.is_file():
-        raise BadInputError(f"{file}: no such file; `graphquilt synth` makes a graph with its truth")
+        raise BadInputError(
+            f"{file}: no such file; `graphquilt synth` makes a graph with its truth. "
+            "For the scores that every run gives itself, use `graphquilt status`"
+        )
     with as_bad_input(str(file)):
         dataset = ds.dataset(file, format="parquet")
     if missing := [name for name in needs if name not in dataset.schema.names]:

@@ -43,7 +43,12 @@ def _from_pandas(series: Any) -> pa.Array:
         exact_below = 2 ** np.finfo(f"f{series.dtype.itemsize}").nmant
         if (series.abs() >= exact_below).any():
             return pa.array(series)
-    return pa.array(series.convert_dtypes())
+    try:
+        return pa.array(series.convert_dtypes())
+    except (pa.ArrowTypeError, pa.ArrowInvalid) as error:
+        raise ValueError(
+            f'{error}. If it mixes numbers and text, convert it with .astype("string")'
+        ) from error
 
 
 def _plain(values: pa.ChunkedArray) -> pa.ChunkedArray:

@@ -99,6 +99,8 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
 
 def _delimiter(name: str, first_line: str) -> str:
     by_suffix = {".csv": ",", ".tsv": "\t"}.get(format_suffix(name))
+    if by_suffix == "," and "," not in first_line and ";" in first_line:
+        return ";"  # Spreadsheets write this wherever the decimal mark is a comma.
     return by_suffix or next((mark for mark in "\t, " if mark in first_line), ",")
 
 
