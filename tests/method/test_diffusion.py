@@ -35,7 +35,8 @@ def frame(arcs, known, threads):
 
 def test_the_link_graph_has_the_arcs_that_a_search_by_handle_finds():
     known, links = cliques()
-    plain = landmarks.linked(links, np.arange(COUNT, dtype=np.int32), known).scaled(handles.damping(known))
+    plain = landmarks.linked(links, np.arange(COUNT, dtype=np.int32), known)
+    plain = plain._replace(weights=plain.weights * handles.damping(known)[plain.heads])
     fast = link_graph(known, links)
     assert sorted(zip(fast.tails(), *fast[1:], strict=True)) == sorted(
         zip(plain.tails(), *plain[1:], strict=True)

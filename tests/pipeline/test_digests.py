@@ -19,7 +19,10 @@ HOW_TO_PIN = (
 
 
 def digests(folder: Path) -> dict[str, str]:
-    """Of a fresh run, the next night's, and an incremental one. Each has a few more edges and nodes."""
+    """Of a fresh run, the next night's, and an incremental one. Each has a few more edges and nodes.
+
+    Last comes a fresh run of a graph without times, in many partitions and shards.
+    """
     edges = np.hstack([communities(2000), star(2100)])
     times = np.arange(edges.shape[1]).astype("datetime64[m]").astype("datetime64[s]")
     found, previous = {"code_version": CODE_VERSION}, None
@@ -32,6 +35,10 @@ def digests(folder: Path) -> dict[str, str]:
         assert done.spec.continuation == continuation
         [found[night]] = done.facts("write_manifest", "digest")
         previous = done.manifest
+
+    graph = write_graph(folder / "untimed", edge_table(edges[0], edges[1]))
+    done = run(*prepare(graph, folder / "blobs", partitions=16, task_memory_gib=0.002))
+    [found["untimed"]] = done.facts("write_manifest", "digest")
     return found
 
 

@@ -19,7 +19,7 @@ from graphquilt.errors import UsageError
 from graphquilt.export.options import Precision
 from graphquilt.export.places import Claim
 from graphquilt.pipeline import scan
-from graphquilt.pipeline.published import Contents, NodeType, Shard
+from graphquilt.pipeline.published import Manifest, NodeType, Shard
 from graphquilt.settings import DIMENSION, Frozen
 from graphquilt.storage.blobs import Blobs
 
@@ -69,12 +69,12 @@ class File(Frozen):
                 return _column_array(blobs, self)
 
 
-def chosen_types(contents: Contents, claim: Claim) -> dict[int, NodeType]:
+def chosen_types(contents: Manifest, claim: Claim) -> dict[int, NodeType]:
     numbered = enumerate(contents.types)
     return {number: kind for number, kind in numbered if not claim.types or kind.name in claim.types}
 
 
-def list_files(contents: Contents, claim: Claim) -> list[File]:
+def list_files(contents: Manifest, claim: Claim) -> list[File]:
     whole = File(
         name="",
         content="table",

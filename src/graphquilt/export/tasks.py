@@ -15,7 +15,7 @@ from graphquilt.export import formats, places
 from graphquilt.export.formats import File
 from graphquilt.export.options import ExportOptions
 from graphquilt.export.places import CLAIM, SUCCESS, Claim, OutOfReachError, Place
-from graphquilt.pipeline.published import Contents
+from graphquilt.pipeline.published import Manifest
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import Blobs
 
@@ -47,7 +47,7 @@ class Exported(NamedTuple):
 
 
 def write_export(
-    contents: Contents, options: ExportOptions, perform_all: PerformAll, *, run_id: str, digest: str
+    contents: Manifest, options: ExportOptions, perform_all: PerformAll, *, run_id: str, digest: str
 ) -> Exported:
     """See an export through. This touches the place only by its tasks."""
     claim = Claim.of(options, run_id=run_id, digest=digest)

@@ -5,7 +5,8 @@ from typing import Any, NamedTuple, Self
 import numpy as np
 from numpy.typing import NDArray
 
-from graphquilt.kernels.columns import F32, I32, I64, Mask
+from graphquilt.kernels import fixed_point
+from graphquilt.kernels.columns import F32, I8, I32, I64, Mask
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.grouping import bounds_of, group, scatter, spread, take
 from graphquilt.kernels.randomness import fraction, mix
@@ -19,6 +20,8 @@ _BLOCK_BITS = 8
 _NEXT_BLOCK = 16_384
 """About how far the next block's arcs are. A processor cannot foresee reads that jump about in a block."""
 _SMALLEST_TABLE = 2048
+_HEAVIEST = 3e38
+"""About the largest float32."""
 _ARCS_AHEAD = 128
 _NODES_AHEAD = 24
 
@@ -55,25 +58,26 @@ class Arcs(NamedTuple):
         starts = self.bounds[nodes]
         counts = self.bounds[nodes + 1] - starts
         chosen = _unfilled(bounds_of(counts))
-        _copy_runs(starts, self.heads, self.weights, counts, *chosen)
+        _copy_runs(starts, self.heads, self.weights, counts, chosen.bounds, chosen.heads, chosen.weights)
         return chosen
 
     def where(self, kept: Mask) -> "Arcs":
         count = np.count_nonzero(kept)
-        bounds, heads, weights = (
-            np.zeros_like(self.bounds),
-            np.empty(count + 1, np.int32),
-            np.empty(count + 1, np.float32),
-        )
-        _copy_kept(*self, kept, bounds, heads, weights)
+        bounds = np.zeros_like(self.bounds)
+        heads = np.empty(count + 1, np.int32)
+        weights = np.empty(count + 1, np.float32)
+        _copy_kept(self.bounds, self.heads, self.weights, kept, bounds, heads, weights)
         return Arcs(bounds, heads[:count], weights[:count])
 
     def joined(self, other: "Arcs") -> "Arcs":
         """Each node's arcs in this, and then those in the other, which may have more nodes."""
         mine = np.pad(self.bounds, (0, other.nodes - self.nodes), "edge")
         both = _unfilled(mine + other.bounds)
-        _copy_runs(mine, self.heads, self.weights, np.diff(mine), *both)
-        _copy_runs(*other, other.counts(), mine[1:] + other.bounds[:-1], both.heads, both.weights)
+        _copy_runs(mine, self.heads, self.weights, np.diff(mine), both.bounds, both.heads, both.weights)
+        after_mine = mine[1:] + other.bounds[:-1]
+        _copy_runs(
+            other.bounds, other.heads, other.weights, other.counts(), after_mine, both.heads, both.weights
+        )
         return both
 
     def split(self, heads: Mask) -> tuple["Arcs", "Arcs"]:
@@ -81,19 +85,21 @@ class Arcs(NamedTuple):
         is_chosen = _are_among(self.heads, heads)
         return self.where(is_chosen), self.where(~is_chosen)
 
-    def scaled(self, by_head: F32) -> "Arcs":
-        return self._replace(weights=self.weights * by_head.take(self.heads))
+    def sums(self, table: I8) -> F32:
+        """For each node, the sum over its arcs of the weight times the head's vector in the table."""
+        return fixed_point.weighted_sums(table, self.bounds, self.heads, self.weights)
 
     def normalised(self, by_head: F32) -> "Arcs":
         """With each weight scaled by a factor for its head, and then so that a node's weights sum to 1."""
         weights = np.empty_like(self.weights)
-        _normalise(*self, by_head, weights)
+        _normalise(self.bounds, self.heads, self.weights, by_head, weights)
         return self._replace(weights=weights)
 
 
 @kernel("b1[::1](i4[::1], b1[::1])")
 def _are_among(rows: I32, chosen: Mask) -> Mask:
-    found, last = np.zeros(len(rows), np.bool_), len(chosen) - 1
+    found = np.zeros(len(rows), np.bool_)
+    last = len(chosen) - 1
     for i in range(len(rows) if len(chosen) else 0):
         found[i] = chosen[np.uint32(min(rows[i], last))] & (rows[i] <= last)
     return found
@@ -114,8 +120,10 @@ def _copy_runs(
             prefetch_item(heads, arc)
             prefetch_item(weights, arc)
         for step in range(count):
-            old, new = np.uint64(starts[i] + step), np.uint64(new_starts[i] + step)
-            new_heads[new], new_weights[new] = heads[old], weights[old]
+            old = np.uint64(starts[i] + step)
+            new = np.uint64(new_starts[i] + step)
+            new_heads[new] = heads[old]
+            new_weights[new] = weights[old]
 
 
 @kernel(f"void({ARCS}, b1[::1], {ARCS})")
@@ -126,7 +134,8 @@ def _copy_kept(
     done = np.uint64(0)
     for node in range(len(bounds) - 1):
         for arc in range(np.uint64(bounds[node]), np.uint64(bounds[node + 1])):
-            new_heads[done], new_weights[done] = heads[arc], weights[arc]
+            new_heads[done] = heads[arc]
+            new_weights[done] = weights[arc]
             done += np.uint64(kept[arc])
         new_bounds[node + 1] = done
 
@@ -147,7 +156,8 @@ def _normalise(bounds: I64, heads: I32, weights: F32, by_head: F32, result: F32)
         prefetch_head(by_head, heads, arc)
         result[arc] = weights[arc] * by_head[np.uint32(heads[arc])]
     for node in range(len(bounds) - 1):
-        around, whole = result[bounds[node] : bounds[node + 1]], 1e-30
+        around = result[bounds[node] : bounds[node + 1]]
+        whole = 1e-30
         for weight in around:
             whole += weight
         around *= 1 / whole
@@ -158,7 +168,8 @@ def sample_hubs(tails: I32, relations: I32, weights: F32, degrees: F32, seed: in
 
     A hub's first arc of each relation is always kept, so that a rare relation survives.
     """
-    hubs, hub_of_node = np.flatnonzero(degrees > MOST_ARCS), np.full(len(degrees), -1, np.int32)
+    hubs = np.flatnonzero(degrees > MOST_ARCS)
+    hub_of_node = np.full(len(degrees), -1, np.int32)
     hub_of_node[hubs] = np.arange(len(hubs))
     return _sample(take(hub_of_node, tails), relations, weights, degrees[hubs], seed)
 
@@ -166,24 +177,25 @@ def sample_hubs(tails: I32, relations: I32, weights: F32, degrees: F32, seed: in
 @kernel("f4[::1](i4[::1], i4[::1], f4[::1], f4[::1], i8)")
 def _sample(hubs: I32, relations: I32, weights: F32, degrees: F32, seed: int) -> F32:
     """hubs[arc] is the row of the arc's tail in `degrees`, or -1 if that is not a hub."""
-    sampled, arcs = weights.copy(), np.flatnonzero(hubs >= 0)
+    sampled = weights.copy()
+    arcs = np.flatnonzero(hubs >= 0)
     if not len(arcs):
         return sampled
-    sums = np.zeros((len(degrees), 2))
-    seen = np.zeros((len(degrees), relations.max() // 64 + 1), np.int64)  # one bit for each relation
+    arcs_of_hub = np.zeros(len(degrees))
+    weight_of_hub = np.zeros(len(degrees))
+    seen = np.zeros((len(degrees), relations.max() // 64 + 1), np.int64)  # One bit for each relation.
     for arc in arcs:
-        sums[hubs[arc], 0] += 1
-        sums[hubs[arc], 1] += weights[arc]
+        arcs_of_hub[hubs[arc]] += 1
+        weight_of_hub[hubs[arc]] += weights[arc]
     for arc in arcs:
         if weights[arc] > 0:
-            hub, word, bit = hubs[arc], relations[arc] >> 6, 1 << (relations[arc] & 63)
-            probability = MOST_ARCS / degrees[hub] * weights[arc] * sums[hub, 0] / sums[hub, 1]
+            hub = hubs[arc]
+            word = relations[arc] >> 6
+            bit = 1 << (relations[arc] & 63)
+            probability = MOST_ARCS / degrees[hub] * weights[arc] * arcs_of_hub[hub] / weight_of_hub[hub]
             if seen[hub, word] & bit and probability < 1:
-                sampled[arc] = (
-                    min(weights[arc] / probability, 3e38)
-                    if fraction(mix(seed, int(arc))) < probability
-                    else 0
-                )
+                is_kept = fraction(mix(seed, int(arc))) < probability
+                sampled[arc] = min(weights[arc] / probability, _HEAVIEST) if is_kept else 0
             seen[hub, word] |= bit
     return sampled
 
@@ -194,25 +206,33 @@ def _slot(head: int, heads: I32, first: int, table: I32, mask: int) -> int:
 
     A slot with a place before `first` was filled for an earlier node and is free, so none need be cleared.
     """
-    slot = head * 0x9E3779B1 >> 20 & mask
+    slot = ((head * 0x9E3779B1) >> 20) & mask  # Fibonacci hashing.
     while table[slot] >= first and heads[table[slot]] != head:
-        slot = slot + 1 & mask
+        slot = (slot + 1) & mask
     return slot
 
 
 @kernel("Tuple((i8[::1], i4[::1], f4[::1]))(i4[::1], i8[::1], i4[::1], f4[::1], i4[::1])")
 def _merge(order: I32, bounds: I64, heads: I32, weights: F32, relations: I32) -> tuple[I64, I32, F32]:
     """Node i has the arcs order[bounds[i]:bounds[i + 1]]."""
-    new_bounds, new_heads = np.zeros(len(bounds), np.int64), np.empty(len(heads), np.int32)
-    new_weights, table = np.zeros(len(heads), np.float32), np.full(_SMALLEST_TABLE, -1, np.int32)
-    masses, done = np.zeros(relations.max() + 1 if len(relations) else 0), 0
+    new_bounds = np.zeros(len(bounds), np.int64)
+    new_heads = np.empty(len(heads), np.int32)
+    new_weights = np.zeros(len(heads), np.float32)
+    table = np.full(_SMALLEST_TABLE, -1, np.int32)
+    masses = np.zeros(relations.max() + 1 if len(relations) else 0)
+    done = 0
     for node in range(len(bounds) - 1):
-        arcs, size = order[bounds[node] : bounds[node + 1]], _SMALLEST_TABLE
+        arcs = order[bounds[node] : bounds[node + 1]]
+        size = _SMALLEST_TABLE
         while size < 4 * len(arcs):
             size *= 2
         if size > len(table):
             table = np.full(size, -1, np.int32)
-        whole, first, strength, relation, divisor = 0.0, done, 0.0, -1, 1.0
+        whole = 0.0
+        first = done
+        strength = 0.0
+        relation = -1
+        divisor = 1.0
         for ahead in range(bounds[node] + _NEXT_BLOCK, bounds[node + 1] + _NEXT_BLOCK, 16):
             prefetch_item(heads, ahead)
             prefetch_item(weights, ahead)
@@ -223,9 +243,12 @@ def _merge(order: I32, bounds: I64, heads: I32, weights: F32, relations: I32) ->
         for arc in arcs:
             slot = _slot(heads[arc], new_heads, first, table, size - 1)
             if table[slot] < first:
-                table[slot], new_heads[done], done = done, heads[arc], done + 1
+                table[slot] = done
+                new_heads[done] = heads[arc]
+                done += 1
             if relations[arc] != relation:
-                relation, divisor = relations[arc], np.sqrt(np.sqrt(masses[relations[arc]] / whole))
+                relation = relations[arc]
+                divisor = np.sqrt(np.sqrt(masses[relation] / whole))
             share = weights[arc] / whole / divisor
             new_weights[table[slot]] += share
             strength += share
@@ -245,7 +268,8 @@ def neighbourhoods(tails: I32, heads: I32, weights: F32, relations: I32, nodes: 
     """
     # The arcs are first brought together in blocks of nodes, so that the rest is done within the cache.
     places, _ = spread(tails >> _BLOCK_BITS, (nodes >> _BLOCK_BITS) + 1)
-    by_tail = group(scatter(tails, places), nodes)
-    return Arcs(
-        *_merge(*by_tail, scatter(heads, places), scatter(weights, places), scatter(relations, places))
+    order, bounds = group(scatter(tails, places), nodes)
+    bounds, heads, weights = _merge(
+        order, bounds, scatter(heads, places), scatter(weights, places), scatter(relations, places)
     )
+    return Arcs(bounds, heads, weights)

@@ -31,7 +31,8 @@ def _bisect(table: I8, rows: I32, clusters: int, seed: int) -> Iterator[I32]:
     sample = fixed_point.as_floats(table[rows[:: len(rows) // _SAMPLE_SIZE + 1]])
     axis, _ = main_axis(sample, np.arange(len(sample), dtype=np.int32), seed)
     # The row breaks ties, so that even identical vectors are divided evenly.
-    ranks = (fixed_point.projections(table, rows, axis) * 2**20).astype(np.int64) << 32 | rows
+    positions = (fixed_point.projections(table, rows, axis) * 2**20).astype(np.int64)
+    ranks = (positions << 32) | rows
     half = clusters // 2
     middle = len(rows) * half // clusters
     is_lower = ranks < np.partition(ranks, middle)[middle]

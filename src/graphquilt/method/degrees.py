@@ -9,6 +9,7 @@ from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import bounds_of, ranges, scatter, spread, take
 
 _BLOCK_BITS = 13
+_BLOCK = 1 << _BLOCK_BITS
 
 
 class Degrees(Columns):
@@ -31,7 +32,9 @@ class Degrees(Columns):
         labels += relations
         places, bounds = spread(labels.ravel(), ((node_count >> _BLOCK_BITS) + 1) * kinds)
         counts = np.empty(0, np.int64) if edge_counts is None else scatter(edge_counts, places)
-        return cls(*_add_up(scatter(ends.ravel(), places), counts, bounds, kinds, node_count))
+        nodes = scatter(ends.ravel(), places)
+        relation_counts, relations, sums = _add_up(nodes, counts, bounds, kinds, node_count)
+        return cls(relation_counts, relations, sums)
 
     def of(self, relation: int | None = None) -> I64:
         """Each node's degree in the relation with this code, or in all relations together."""
@@ -52,24 +55,32 @@ def _add_up(nodes: I32, edge_counts: I64, bounds: I64, kinds: int, node_count: i
     So a node needs to remember only the last relation that it had, however many there are. For each block,
     the first pass counts each node's relations, and the second fills in their entries.
     """
-    relation_counts, found = np.zeros(node_count, np.int64), 0
-    relations, sums = np.empty(len(nodes), np.int32), np.empty(len(nodes), np.int64)
-    last, entries = np.empty(1 << _BLOCK_BITS, np.int32), np.empty(1 << _BLOCK_BITS, np.uint32)
+    relation_counts = np.zeros(node_count, np.int64)
+    found = 0
+    relations = np.empty(len(nodes), np.int32)
+    sums = np.empty(len(nodes), np.int64)
+    last = np.empty(_BLOCK, np.int32)
+    entries = np.empty(_BLOCK, np.uint32)
     for block in range((len(bounds) - 1) // kinds):
-        starts, counts = bounds[block * kinds :], relation_counts[block << _BLOCK_BITS :][: len(last)]
+        starts = bounds[block * kinds :]
+        counts = relation_counts[block * _BLOCK : (block + 1) * _BLOCK]
         last[:] = -1
         for relation in range(kinds):
             for node in nodes[starts[relation] : starts[relation + 1]]:
-                at = node & (1 << _BLOCK_BITS) - 1
-                counts[at], last[at] = counts[at] + (last[at] != relation), relation
-        last[:], first = -1, found
+                at = node & (_BLOCK - 1)
+                counts[at] += last[at] != relation
+                last[at] = relation
+        last[:] = -1
+        first = found
         for at in range(len(counts)):
-            entries[at], found = found, found + counts[at]
+            entries[at] = found
+            found += counts[at]
         sums[first:found] = 0
         for relation in range(kinds):
             for row in range(starts[relation], starts[relation + 1]):
-                at = nodes[row] & (1 << _BLOCK_BITS) - 1
-                entries[at], last[at] = entries[at] + (last[at] != relation), relation
+                at = nodes[row] & (_BLOCK - 1)
+                entries[at] += last[at] != relation
+                last[at] = relation
                 relations[entries[at] - 1] = relation
                 sums[entries[at] - 1] += edge_counts[row] if len(edge_counts) else 1
     return relation_counts, relations[:found], sums[:found]

@@ -54,7 +54,7 @@ def last_nights_table(codes: U8, threads: int) -> I8:
 def place_newcomers(arcs: Arcs, table: I8, numbers: I64, seed: int) -> None:
     """Give each landmark that has no vector from last night one that lies among its neighbours."""
     new = np.flatnonzero(~fixed_point.has_vector(table[: arcs.nodes])).astype(np.int32)
-    around = unit(fixed_point.weighted_sums(table, *arcs.of_nodes(new)))
+    around = unit(arcs.of_nodes(new).sums(table))
     noise = np.float32(tuning.NOISE_OF_NEW_LANDMARKS) * random_vectors(seed, numbers[new])
     fixed_point.set_rows(table, new, unit(around + noise))
 
@@ -75,11 +75,10 @@ def agreement(arcs: Arcs, table: I8, types: I32) -> float:
     It is about 0 for vectors of another graph, and 1 if linked landmarks are always nearer than random ones.
     """
     places = _without_types(lambda rows: fixed_point.as_floats(table[rows]), types)
-    probes, known = (
-        np.arange(0, len(arcs.heads), len(arcs.heads) // 100_000 + 1),
-        fixed_point.has_vector(table),
-    )
-    tails, heads = np.searchsorted(arcs.bounds, probes, side="right") - 1, arcs.heads[probes]
+    probes = np.arange(0, len(arcs.heads), len(arcs.heads) // 100_000 + 1)
+    known = fixed_point.has_vector(table)
+    tails = np.searchsorted(arcs.bounds, probes, side="right") - 1
+    heads = arcs.heads[probes]
     others = np.roll(heads, len(heads) // 2)
     nearer = np.sign(row_dots(places(tails), places(heads) - places(others)))
     compared = nearer[known[tails] & known[heads] & known[others]]

@@ -52,13 +52,15 @@ def choose_held_out(candidates: I64, informative_ties: I64) -> I64:
     usable = np.count_nonzero(informative_ties)
     hub_degrees = handles.degrees(candidates).clip(min=MOST_ARCS)
     best_first = np.lexsort((hub_degrees, -informative_ties.clip(max=tuning.ENOUGH_TIES)))
-    return best_first[: min(usable, tuning.MOST_HELD_OUT) if usable >= tuning.FEWEST_HELD_OUT else 0]
+    count = min(usable, tuning.MOST_HELD_OUT) if usable >= tuning.FEWEST_HELD_OUT else 0
+    return best_first[:count]
 
 
 def align(subgraph: Subgraph, model: Model) -> Alignment:
     """Fit the rotation to the anchors that are not held out, and test it."""
     anchors = subgraph.anchors
-    rows, frame = anchors.rows[~anchors.held_out], anchors.frame[~anchors.held_out]
+    rows = anchors.rows[~anchors.held_out]
+    frame = anchors.frame[~anchors.held_out]
     arcs_in = count_arcs_in(subgraph.arcs.heads, len(subgraph.handles)).astype(np.float32)
     fitted = procrustes.fit(model.vectors(rows), frame, np.sqrt(1 + arcs_in[rows]))
     if _has_broken_vectors(model) or _has_untrained_nodes(subgraph, model):
@@ -80,7 +82,8 @@ def _has_broken_vectors(model: Model) -> bool:
 
 def _has_untrained_nodes(subgraph: Subgraph, model: Model) -> bool:
     """The start alone leaves nodes near their neighbours in the frame, so the tests would not notice."""
-    anchors, nodes = subgraph.anchors, subgraph.arcs.nodes
+    anchors = subgraph.anchors
+    nodes = subgraph.arcs.nodes
     may_stand_still = subgraph.mask(anchors.rows[~anchors.held_out])[:nodes] | (subgraph.arcs.counts() == 0)
     return not (model.trained[:nodes] | may_stand_still).all()
 
@@ -94,9 +97,8 @@ def _place_held_out(subgraph: Subgraph, model: Model) -> F32:
     rows = subgraph.anchors.held_out_rows
     is_held_out = subgraph.mask(rows)
     ties = subgraph.links() if len(subgraph.anchors.links) else subgraph.arcs_both_ways(is_held_out)
-    return model.neighbour_sums(
-        ties.of_nodes(rows).normalised(handles.damping(subgraph.handles) * ~is_held_out)
-    )
+    damping = handles.damping(subgraph.handles) * ~is_held_out
+    return ties.of_nodes(rows).normalised(damping).sums(model.table)
 
 
 def _ranking_error(subgraph: Subgraph, model: Model) -> float:
@@ -107,14 +109,17 @@ def _ranking_error(subgraph: Subgraph, model: Model) -> float:
     """
     anchors = subgraph.anchors
     tails, heads = _probes_of_subgraph(subgraph, model)
-    nodes, neighbours = model.vectors(tails), fixed_point.as_floats(model.table[heads])
+    nodes = model.vectors(tails)
+    neighbours = fixed_point.as_floats(model.table[heads])
     negatives = model.vectors(np.resize(anchors.rows[anchors.is_global], len(nodes)))
     # A partition's nodes lie close together. Without a margin, a wrong rotation would often favour the
     # neighbours of nearly all of them, by luck.
     required = margins(subgraph.handles[tails], tuning.MARGIN_AFTER_TRAINING)
     misses = row_dots(nodes, neighbours) <= row_dots(nodes, negatives) + required
     by_chance = (1 + required.astype(np.float64) / tuning.MARGIN_AFTER_TRAINING) / 2
-    groups = np.ones(len(heads), np.bool_), subgraph.mask(anchors.rows)[heads], heads >= subgraph.arcs.nodes
+    to_anchors = subgraph.mask(anchors.rows)[heads]
+    leaving = heads >= subgraph.arcs.nodes
+    groups = [np.ones(len(heads), np.bool_), to_anchors, leaving]
     errors = [misses[each].sum() / by_chance[each].sum() for each in groups if each.sum() >= FEWEST_PROBES]
     return float(max(errors, default=0))
 
@@ -148,9 +153,8 @@ def probes(arcs: Arcs, nodes: I64, tails: I32, count: int, size_of_a_partition: 
     tails = tails[turns * len(tails) // max(count, 1)]
     chosen, firsts = np.unique(arcs.bounds[tails] + turns % arcs.counts()[tails], return_index=True)
     heads = arcs.heads[chosen]
-    fair = (arcs.weights[chosen] > 0.5) & (
-        handles.degrees(nodes[heads]) < tuning.CROWD_OF_A_PARTITION * size_of_a_partition
-    )
+    is_crowded = handles.degrees(nodes[heads]) >= tuning.CROWD_OF_A_PARTITION * size_of_a_partition
+    fair = (arcs.weights[chosen] > 0.5) & ~is_crowded
     return tails[firsts][fair], heads[fair]
 
 

@@ -15,7 +15,9 @@ from graphquilt.method import tuning
 
 TYPES = 16
 NUMBER_SHIFT = 10
-TYPE_BITS, GRADE_BITS = TYPES - 1 << 6, 63
+_TYPE_SHIFT = 6
+TYPE_BITS = (TYPES - 1) << _TYPE_SHIFT
+GRADE_BITS = (1 << _TYPE_SHIFT) - 1
 
 DEGREES = np.sqrt((1 << np.arange(64, dtype=np.uint64)).astype(np.float32))
 """The least degree of each grade."""
@@ -26,7 +28,7 @@ MASSES = elementary.power(DEGREES, tuning.MASS_EXPONENT).astype(np.float32)
 
 def make(numbers: I64, types: I32, degrees: I64) -> I64:
     grades = np.searchsorted(DEGREES, np.maximum(degrees, 1), side="right") - 1
-    return numbers << NUMBER_SHIFT | (types % TYPES) << 6 | grades
+    return (numbers << NUMBER_SHIFT) | ((types % TYPES) << _TYPE_SHIFT) | grades
 
 
 def in_shard(local: I64, shard: int | I64, shards: int) -> I64:
@@ -43,7 +45,7 @@ def numbers(handles: I64) -> I64:
 
 
 def types(handles: I64) -> I32:
-    return (handles >> 6 & TYPES - 1).astype(np.int32)
+    return ((handles & TYPE_BITS) >> _TYPE_SHIFT).astype(np.int32)
 
 
 def grades(handles: I64) -> I64:
@@ -53,7 +55,7 @@ def grades(handles: I64) -> I64:
 def types_and_grades(handles: I64) -> tuple[U8, U8]:
     """In a byte each, for loops that look them up at random and are faster if they fit in the cache."""
     low = handles.astype(np.uint16)
-    return (low >> 6 & TYPES - 1).astype(np.uint8), (low & 63).astype(np.uint8)
+    return ((low & TYPE_BITS) >> _TYPE_SHIFT).astype(np.uint8), (low & GRADE_BITS).astype(np.uint8)
 
 
 def degrees(handles: I64) -> F32:

@@ -16,7 +16,9 @@ from graphquilt.method import tuning
 from graphquilt.method.gate import FEWEST_PROBES, margins
 
 
-def tally(tails: I64, owners: I32, leaves: Mask, codes: tuple[U8, U8], partitions: int) -> tuple[I64, I64]:
+def tally(
+    tails: I64, owners: I32, leaves: Mask, tail_codes: U8, head_codes: U8, partitions: int
+) -> tuple[I64, I64]:
     """How many probes there were, and how many missed, for each partition's inner and then leaving arcs.
 
     For each probe, this takes the handle and the partition of its tail, whether its head is in another
@@ -24,7 +26,8 @@ def tally(tails: I64, owners: I32, leaves: Mask, codes: tuple[U8, U8], partition
     """
     groups = 2 * owners + leaves
     fellows = _fellows(groups, 2 * partitions)
-    of_tails, of_heads = (unit(quantization.decode(each), in_place=True) for each in codes)
+    of_tails = unit(quantization.decode(tail_codes), in_place=True)
+    of_heads = unit(quantization.decode(head_codes), in_place=True)
     cosines = row_dots(of_tails, of_heads)
     to_beat = row_dots(of_tails[fellows], of_heads) + margins(tails, tuning.MARGIN_WHEN_PUBLISHED)
     misses = cosines <= to_beat.clip(max=tuning.NEAR_ENOUGH)

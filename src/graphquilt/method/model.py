@@ -49,18 +49,15 @@ class Model(NamedTuple):
 
     def move_towards_neighbours(self, arcs: Arcs, rows: I32, own_weight: float) -> None:
         """Mix each of these rows' vectors with the mean direction of its neighbours, which has weight 1."""
-        blocks, moved = in_blocks(rows), []
+        blocks = in_blocks(rows)
+        moved = []
         for block in blocks:
-            mixed = unit(self.neighbour_sums(arcs.of_nodes(block)), in_place=True)
+            mixed = unit(arcs.of_nodes(block).sums(self.table), in_place=True)
             if own_weight:
                 mixed += np.float32(own_weight) * self.vectors(block)
             moved.append(fixed_point.table_of(unit(mixed, in_place=True)))
         for block, new in zip(blocks, moved, strict=True):  # Only now, so that all saw the same neighbours.
             self.table[block] = new
-
-    def neighbour_sums(self, arcs: Arcs) -> F32:
-        """For each node that `arcs` lists, the sum over its arcs of the weight times the head's vector."""
-        return fixed_point.weighted_sums(self.table, *arcs)
 
 
 class Objective(NamedTuple):

@@ -26,13 +26,20 @@ NOWHERE = -1
 
 BIDS = 4
 """A node bids for the three partitions with the most votes, and for one at random, so that prices can move
-it out of a crowded region or into an empty partition. A bid is stored as its votes * 2^16 + the partition."""
+it out of a crowded region or into an empty partition."""
+_VOTES_SHIFT = 16
+_PARTITION_BITS = (1 << _VOTES_SHIFT) - 1
+"""A bid is one integer, with its votes above its partition, so that the larger integer is the higher bid."""
 
 LANDMARK_BIDS_PER_PARTITION = 200
 """The size of the sample from which the prices of those votes are found."""
 
 _ALL_VOTES = 1024
 """The votes of all of a node's neighbours add up to this."""
+_MOST_SPARE_VOTES = 31
+"""The random bid has up to so many votes. Every other bid is given more, so that it wins at equal prices."""
+_MOST_NOISE = 15
+"""Up to so many votes are added to a bid at random, so that a price can move some of many identical nodes."""
 _FEW = 3
 """The centre of a small component has at most so many neighbours, or they have at most so many edges each."""
 _GRADE_OF_FEW = int(np.searchsorted(handles.DEGREES, _FEW, side="right")) - 1
@@ -41,23 +48,26 @@ _GRADE_OF_FEW = int(np.searchsorted(handles.DEGREES, _FEW, side="right")) - 1
 @kernel("UniTuple(f4[::1], 2)(f4[:, ::1], i4[::1], i8)")
 def main_axis(vectors: F32, members: I32, seed: int) -> tuple[F32, F32]:
     """An axis that separates the members well, found by 2-means on a sample, and their positions along it."""
-    axis, stride = np.zeros((3, DIMENSION), np.float32), len(members) // 2048 + 1
+    work = np.zeros((3, DIMENSION), np.float32)
+    mean, axis, next_axis = 0, 1, 2  # The rows of `work`.
+    stride = len(members) // 2048 + 1
     for i in range(0, len(members), stride):
-        add_scaled(axis, 0, stride / len(members), vectors, members[i])
-        add_scaled(axis, 1, fraction(mix(seed, i)) - 0.5, vectors, members[i])
+        add_scaled(work, mean, stride / len(members), vectors, members[i])
+        add_scaled(work, axis, fraction(mix(seed, i)) - 0.5, vectors, members[i])
     for _ in range(12):
-        middle, balance = dot(axis, 0, axis, 1), 0.0
-        set_scaled(axis, 2, 0, axis, 0)
+        middle = dot(work, mean, work, axis)
+        balance = 0.0
+        set_scaled(work, next_axis, 0, work, mean)
         for i in range(0, len(members), stride):
-            side = 1.0 if dot(vectors, members[i], axis, 1) > middle else -1.0
-            add_scaled(axis, 2, side, vectors, members[i])
+            side = 1.0 if dot(vectors, members[i], work, axis) > middle else -1.0
+            add_scaled(work, next_axis, side, vectors, members[i])
             balance += side
-        add_scaled(axis, 2, -balance, axis, 0)
-        set_scaled(axis, 1, inverse_length(axis, 2), axis, 2)
+        add_scaled(work, next_axis, -balance, work, mean)
+        set_scaled(work, axis, inverse_length(work, next_axis), work, next_axis)
     places = np.empty(len(members), np.float32)
     for i, member in enumerate(members):
-        places[i] = dot(vectors, member, axis, 1)
-    return axis[1], places
+        places[i] = dot(vectors, member, work, axis)
+    return work[axis], places
 
 
 def _halve(vectors: F32, members: I32, work: I64, partitions: int, seed: int) -> tuple[F32, float, I32, I32]:
@@ -98,8 +108,9 @@ class Regions(Columns):
     @classmethod
     def fit(cls, sample: F32, work: I64, partitions: int, most: int, seed: int) -> "Regions":
         """`most` is a power of two. There are fewer regions than that only if there are fewer partitions."""
-        count = min(most, 1 << partitions.bit_length() - 1)
-        axes, thresholds = np.zeros((count, DIMENSION), np.float32), np.zeros(count, np.float32)
+        count = min(most, 1 << (partitions.bit_length() - 1))
+        axes = np.zeros((count, DIMENSION), np.float32)
+        thresholds = np.zeros(count, np.float32)
         nodes = {1: (np.arange(len(sample), dtype=np.int32), partitions)}
         for plane in range(1, count):
             members, share = nodes.pop(plane)
@@ -133,25 +144,36 @@ def firm_bids(labels: I32) -> I32:
 @kernel("i4[:, ::1](i8[::1], i4[::1], f4[::1], i4[::1], b1[::1], i8, i8)")
 def _bid(bounds: I64, heads: I32, weights: F32, labels: I32, pinned: Mask, partitions: int, seed: int) -> I32:
     bids = np.empty((len(bounds) - 1, BIDS), np.int32)
-    tally, named = np.zeros(partitions + 1, np.float32), np.empty(partitions + 2, np.int32)
+    # A partition is tallied at its number plus 1. NOWHERE is then tallied too, which saves a branch.
+    tally = np.zeros(partitions + 1, np.float32)
+    named = np.empty(partitions + 2, np.int32)
     for node in range(len(bids)):
-        count, whole, draw = 1, 1e-20, mix(seed, node)
-        named[0], tally[labels[node] + 1] = labels[node] + 1, 1e-30
+        own_place = labels[node] + 1
+        named[0] = own_place
+        tally[own_place] = 1e-30  # It is not zero, so it will not be named twice.
+        count = 1
+        whole = 1e-20
         for arc in range(bounds[node], bounds[node + 1]):
             prefetch_head(labels, heads, arc)
-            place = labels[heads[arc]] + 1  # NOWHERE is tallied too, which saves a branch.
+            place = labels[heads[arc]] + 1
             named[count] = place
             count += tally[place] == 0
             tally[place] += weights[arc]
             whole += weights[arc]
-        # A little noise is added to the votes, so that a price can move some of many identical nodes.
+
+        draw = mix(seed, node)
         own_vote = tuning.OWN_VOTE + pinned[node]
-        first = second = third = spare = (draw & 31) << 16 | below(draw, partitions)
+        spare = ((draw & _MOST_SPARE_VOTES) << _VOTES_SHIFT) | below(draw, partitions)
+        first = second = third = spare
         for place in named[:count]:
-            share = tally[place] / whole + (own_vote if place - 1 == labels[node] else 0)
-            offer = int(share * _ALL_VOTES) + 32 + (mix(draw, place) & 15) << 16 | place - 1
+            share = tally[place] / whole + (own_vote if place == own_place else 0)
+            tally[place] = 0
+            noise = mix(draw, place) & _MOST_NOISE
+            votes = int(share * _ALL_VOTES) + _MOST_SPARE_VOTES + 1 + noise
+            offer = (votes << _VOTES_SHIFT) | (place - 1)  # For NOWHERE this is -1, which never wins.
             third = max(third, min(second, offer))
-            second, first, tally[place] = max(second, min(first, offer)), max(first, offer), 0
+            second = max(second, min(first, offer))
+            first = max(first, offer)
         bids[node] = first, second, third, spare
     return bids
 
@@ -162,7 +184,7 @@ def bid(arcs: Arcs, labels: I32, pinned: Mask, partitions: int, seed: int) -> I3
     `labels` has a partition, or NOWHERE, for the nodes and then for the other heads of their arcs. A `pinned`
     node's own vote counts for more than all its neighbours' votes, so only a price can move it.
     """
-    return _bid(*arcs, labels, pinned, partitions, seed)
+    return _bid(arcs.bounds, arcs.heads, arcs.weights, labels, pinned, partitions, seed)
 
 
 @kernel("b1[::1](i8[::1], i4[::1], f4[::1], i8[::1])")
@@ -170,11 +192,12 @@ def above_their_neighbours(bounds: I64, heads: I32, weights: F32, nodes: I64) ->
     """Whether each node has a higher degree than most of its neighbours of other types, counted by weight."""
     above = np.empty(len(bounds) - 1, np.bool_)
     for row in range(len(above)):
-        margin, grade = 0.0, nodes[row] & handles.GRADE_BITS
+        margin = 0.0
+        grade = nodes[row] & handles.GRADE_BITS
         for arc in range(bounds[row], bounds[row + 1]):
             prefetch_head(nodes, heads, arc)
             head = nodes[heads[arc]]
-            is_other_type = (head ^ nodes[row]) & handles.TYPE_BITS != 0
+            is_other_type = ((head ^ nodes[row]) & handles.TYPE_BITS) != 0
             margin += weights[arc] * (np.sign(grade - (head & handles.GRADE_BITS)) * is_other_type)
         above[row] = margin > 0
     return above
@@ -204,8 +227,10 @@ def centres(bounds: I64, heads: I32, nodes: I64) -> Mask:
 def _best_bid(bids: I32, node: int, prices: I32) -> int:
     best = -(1 << 60)
     for place in range(BIDS):
-        best = max(best, bids[node, place] - (prices[bids[node, place] & 0xFFFF] << 16))
-    return best & 0xFFFF
+        offer = bids[node, place]
+        price = prices[offer & _PARTITION_BITS]
+        best = max(best, offer - (price << _VOTES_SHIFT))
+    return best & _PARTITION_BITS
 
 
 @kernel("i4[::1](i4[:, ::1], i4[::1])")
@@ -246,8 +271,11 @@ def find_prices(sample: I32, prices: I32, threads: int = 1, slack: float = 0) ->
     """
     if not len(sample):
         return prices
-    partitions, least, most = len(prices), tuning.LEAST_LOAD - slack, tuning.MOST_LOAD + slack
-    steps, trend = np.full(partitions, 16.0), np.zeros(partitions)
+    partitions = len(prices)
+    least = tuning.LEAST_LOAD - slack
+    most = tuning.MOST_LOAD + slack
+    steps = np.full(partitions, 16.0)
+    trend = np.zeros(partitions)
     for _ in range(40):
         load = _wins(sample, prices, threads) * partitions / len(sample)
         rising = (load > most) | ((prices < 0) & (load > least + tuning.LOAD_TOLERANCE))
@@ -255,7 +283,8 @@ def find_prices(sample: I32, prices: I32, threads: int = 1, slack: float = 0) ->
         direction = rising.astype(np.float64) - falling
         # A step grows while the price keeps going one way, and shrinks once the price has overshot.
         steps = np.clip(steps * np.where(direction * trend > 0, 1.3, 0.5), 1, 128)
-        prices, trend = prices + np.rint(direction * steps).astype(np.int32), direction
+        prices = prices + np.rint(direction * steps).astype(np.int32)
+        trend = direction
     return prices
 
 
@@ -263,7 +292,8 @@ def find_prices(sample: I32, prices: I32, threads: int = 1, slack: float = 0) ->
 def _weights_between_types(bounds: I64, heads: I32, weights: F32, types: I32) -> F32:
     raised = weights.copy()
     for node in range(len(bounds) - 1):
-        same, other = 0.0, 1e-20
+        same = 0.0
+        other = 1e-20
         for arc in range(bounds[node], bounds[node + 1]):
             if types[heads[arc]] == types[node]:
                 same += weights[arc]
@@ -282,7 +312,7 @@ def tie_types_together(links: Arcs, types: I32) -> Arcs:
     Most links join two landmarks of one type, such as two products with the same buyers. Yet most edges join
     different types, and a cut that separated the products from their buyers would cut all of those.
     """
-    return links._replace(weights=_weights_between_types(*links, types))
+    return links._replace(weights=_weights_between_types(links.bounds, links.heads, links.weights, types))
 
 
 def work_of_landmarks(degrees: F32) -> I64:

@@ -39,9 +39,10 @@ def alignment_error(fitted: Fit, held_out: F32, frame: F32, everywhere: F32) -> 
     however well the held-out anchors land: they may all lie in the few directions that the fit does fix.
     """
     everywhere = unit(everywhere)
-    if fitted.rank < tuning.LEAST_COVERAGE * _effective_rank(svd(cross_products(everywhere, everywhere))[1]):
+    _, singular_values, _ = svd(cross_products(everywhere, everywhere))
+    if fitted.rank < tuning.LEAST_COVERAGE * _effective_rank(singular_values):
         return 1.0
-    if not len(held_out):  # the graph is tiny, or hardly any two landmarks meet: the frame says nothing
+    if not len(held_out):  # The graph is tiny, or hardly any two landmarks meet.
         return 0.0
     landed = unit(multiply(held_out, fitted.rotation))
     matched = row_dots(landed, unit(frame)).mean(dtype=np.float64)

@@ -48,7 +48,8 @@ def _signature(bits: int) -> int:
 @kernel("u4[:, ::1](i8[::1], i8[::1], i8[::1])")
 def _sign_ends(seeds: I64, sources: I64, targets: I64) -> NDArray[np.uint32]:
     signatures = np.empty((2, len(seeds)), np.uint32)
-    of_sources, of_targets = signatures[0], signatures[1]
+    of_sources = signatures[0]
+    of_targets = signatures[1]
     for edge in range(len(seeds)):
         bits = mix(mix(seeds[edge], sources[edge]), targets[edge])
         of_sources[edge] = _signature(bits)
@@ -70,13 +71,15 @@ def sign(ends: I32, hashes: I64, seeds: I64, relations: I32, weights: F32, nodes
 @kernel("u1[:, ::1](u1[:, ::1], i4[::1], i8)")
 def merge(parts: U8, node_of_part: I32, nodes: int) -> U8:
     """Each node's signature, from those of parts of its edges."""
-    signatures, words = np.full((nodes, LANES), _NO_EDGES, np.uint8), parts.ravel().view(np.uint32)
+    signatures = np.full((nodes, LANES), _NO_EDGES, np.uint8)
+    words = parts.ravel().view(np.uint32)
     merged = signatures.ravel().view(np.uint32)
     for part, node in enumerate(node_of_part):
         prefetch_item(merged, node_of_part[min(part + _AHEAD, len(parts) - 1)])
         least = 0
         for lane in range(LANES):
-            least |= min(merged[node] & 255 << 8 * lane, words[part] & 255 << 8 * lane)
+            lane_bits = 255 << (8 * lane)
+            least |= min(merged[node] & lane_bits, words[part] & lane_bits)
         merged[node] = least
     return signatures
 

@@ -79,7 +79,8 @@ class Subgraph:
 
         If `rows` is given, only those rows get any.
         """
-        own, lacks_arcs = self.arcs, ~self.mask(np.flatnonzero(self.arcs.counts()).astype(np.int32))
+        own = self.arcs
+        lacks_arcs = ~self.mask(np.flatnonzero(self.arcs.counts()).astype(np.int32))
         out = own if rows is None else own.where(rows[: own.nodes].repeat(own.counts()))
         back = own.where(take(lacks_arcs if rows is None else lacks_arcs & rows, own.heads))
         return out.joined(Arcs.of(back.heads, back.tails(), back.weights, self.size))

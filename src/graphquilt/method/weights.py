@@ -19,7 +19,7 @@ from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.settings import Frozen
 
 _DROPPED_BITS = 18
-_OCTAVE = 1 << 23 - _DROPPED_BITS
+_OCTAVE = 1 << (23 - _DROPPED_BITS)
 """How much the logarithm of a weight grows when the weight doubles."""
 _LOGARITHM_OF_ONE = 127 * _OCTAVE
 _WIDEST_SPREAD = _OCTAVE / 2
@@ -45,8 +45,9 @@ class Moments(Frozen):
 
 @inline
 def _logarithm(bits: int) -> int:
-    """Of the weight with these bits."""
-    return bits + (1 << _DROPPED_BITS - 1) >> _DROPPED_BITS
+    """Of the weight with these bits, rounded to the nearest."""
+    half = 1 << (_DROPPED_BITS - 1)
+    return (bits + half) >> _DROPPED_BITS
 
 
 @kernel("i8[:, ::1](i4[::1], f4[::1], i8)")
@@ -81,7 +82,7 @@ class Tempering(NamedTuple):
         return cls(means, _WIDEST_SPREAD / np.maximum(spreads, _WIDEST_SPREAD), new_means)
 
     def apply(self, relations: I32, weights: F32) -> F32:
-        return _temper(relations, weights, *self)
+        return _temper(relations, weights, self.means, self.factors, self.new_means)
 
 
 @kernel("f4[::1](i4[::1], f4[::1], f8[::1], f8[::1], f8[::1])")

@@ -33,6 +33,17 @@ class Owners(Columns):
     partitions: I32
 
 
+class Addresses(Columns):
+    """Each node's partition, and its row in a table."""
+
+    partitions: I32
+    rows: I32
+
+
+class Rows(Columns):
+    rows: I32
+
+
 class Signed(Columns):
     signatures: Signatures
 
@@ -59,10 +70,12 @@ class Links(Columns):
 
 
 class Adjacency(Columns):
-    """The arcs of a `Graph` without its handles, for the steps that have no need of those."""
+    """The arcs of the nodes of one shard, one partition or one piece of the frame."""
 
     lengths: I64
+    """How many arcs each node has."""
     heads: I32
+    """The row to which each arc leads. The nodes themselves come first, and then their other neighbours."""
     weights: Weights
 
     @cached_property
@@ -70,20 +83,9 @@ class Adjacency(Columns):
         return Arcs(bounds_of(self.lengths), self.heads, self.weights)
 
 
-class Graph(Columns):
-    """The arcs of the nodes of one shard or one partition."""
-
+class Graph(Adjacency):
     handles: I64
-    """First the nodes themselves, and then every other node that an arc leads to."""
-    lengths: I64
-    """How many arcs each of the nodes themselves has."""
-    heads: I32
-    """Where each arc leads, as a row of `handles`."""
-    weights: Weights
-
-    @cached_property
-    def arcs(self) -> Arcs:
-        return Arcs(bounds_of(self.lengths), self.heads, self.weights)
+    """Of every row."""
 
 
 class ShardSize(Facts):
@@ -97,7 +99,8 @@ def landmark_counts(sizes: Sequence[ShardSize]) -> I64:
 
 def locate(numbers: I64, shards: int) -> tuple[I32, I32]:
     """The shard of each node, and its rank there. The number of shards is a power of two."""
-    return (numbers & shards - 1).astype(np.int32), (numbers >> shards.bit_length() - 1).astype(np.int32)
+    shard_bits = shards.bit_length() - 1
+    return (numbers & (shards - 1)).astype(np.int32), (numbers >> shard_bits).astype(np.int32)
 
 
 def is_landmark(nodes: I64, sizes: Sequence[ShardSize]) -> Mask:
@@ -109,7 +112,8 @@ def _is_landmark(nodes: I64, counts: I64) -> Mask:
     found = np.empty(len(nodes), np.bool_)
     for row, node in enumerate(nodes):
         number = node >> handles.NUMBER_SHIFT
-        found[row] = number < counts[number & len(counts) - 1] * len(counts)
+        shard = number & (len(counts) - 1)
+        found[row] = number < counts[shard] * len(counts)
     return found
 
 
@@ -123,4 +127,5 @@ def look_up_landmarks(table: Table[T], nodes: I64, sizes: Sequence[ShardSize]) -
 
 def look_up(table: Table[T], nodes: I64) -> T:
     """The rows of the nodes with these handles, from a table with a part for each shard."""
-    return table.gather(*locate(handles.numbers(nodes), len(table.parts)))
+    shards, ranks = locate(handles.numbers(nodes), len(table.parts))
+    return table.gather(shards, ranks)

@@ -77,15 +77,22 @@ def first_vote(
     sizes: Sequence[ShardSize],
 ) -> Voted:
     """Follow the landmarks, which stay where the frame stage put them. No other node has a partition yet."""
-    arcs, landmarks = adjacency.arcs, np.flatnonzero(is_landmark(nodes.handles, sizes))
+    arcs = adjacency.arcs
+    landmarks = np.flatnonzero(is_landmark(nodes.handles, sizes))
     voters = landmarks[~is_hub(task, nodes.handles.take(landmarks))]
     labels = np.full(len(nodes.handles), NOWHERE, np.int32)
     labels[voters] = look_up_landmarks(seeds, nodes.handles.take(voters), sizes).partitions
     bids = _bid(task, 1, arcs, labels, pinned=np.ones(arcs.nodes, np.bool_))
     prices = _own_prices(task, bids, arcs, np.zeros(layout(task.spec).partitions, np.int32))
-    above = partitioning.above_their_neighbours(*arcs, nodes.handles)
+    above = partitioning.above_their_neighbours(arcs.bounds, arcs.heads, arcs.weights, nodes.handles)
     centres = partitioning.centres(arcs.bounds, arcs.heads, nodes.handles)
-    standing = Standing(partitioning.choose(bids, prices), is_hub(task, nodes.own), above, centres, prices)
+    standing = Standing(
+        partitions=partitioning.choose(bids, prices),
+        hubs=is_hub(task, nodes.own),
+        above_their_neighbours=above,
+        centres=centres,
+        prices=prices,
+    )
     return Voted(standing, answer(wanted, standing.votes))
 
 
@@ -94,7 +101,8 @@ def second_vote(
     task: Task, adjacency: Adjacency, wanted: Shuffle[Wanted], last: Standing, others: Shuffle[VotedFor]
 ) -> Voted:
     """Let every node follow its neighbours, except for the centres of small components."""
-    arcs, labels = adjacency.arcs, np.concatenate([last.votes.partitions, others.rows.partitions])
+    arcs = adjacency.arcs
+    labels = np.concatenate([last.votes.partitions, others.rows.partitions])
     bids = _bid(task, 2, arcs, labels, pinned=last.centres)
     prices = _own_prices(task, bids, arcs, last.prices)
     standing = replace(last, partitions=partitioning.choose(bids, prices), prices=prices)
@@ -133,7 +141,8 @@ def _bid(task: Task, turn: int, arcs: Arcs, labels: I32, pinned: Mask) -> I32:
 
 def _own_prices(task: Task, bids: I32, arcs: Arcs, last_prices: I32) -> I32:
     """Prices from the shard's bids alone. They ignore any imbalance that may be the chance of the sample."""
-    shards, partitions = layout(task.spec).shards, len(last_prices)
+    shards = layout(task.spec).shards
+    partitions = len(last_prices)
     count = min(_EARLY_SAMPLE * partitions, len(bids))
     sample = bids[partitioning.sample_by_work(arcs.counts() + tuning.WORK_OF_A_NODE, count)]
     standard_error = math.sqrt((1 - 1 / shards) * partitions / max(len(bids), 1))
@@ -142,10 +151,12 @@ def _own_prices(task: Task, bids: I32, arcs: Arcs, last_prices: I32) -> I32:
 
 def sample_bids(task: Task, bids: I32, arc_counts: I64) -> Bids:
     """One shard's share of the sample for the final prices, in which each bid stands for equal work."""
-    shards, partitions = layout(task.spec).shards, layout(task.spec).partitions
+    shards = layout(task.spec).shards
+    partitions = layout(task.spec).partitions
     # A thousand bids measure a partition's load to 3%. One task reads them all, so it gets more only if the
     # partitions are few.
-    count = -(-min(max(1000, 2**20 // partitions), 4000) * partitions // shards)
+    per_partition = min(max(1000, 2**20 // partitions), 4000)
+    count = math.ceil(per_partition * partitions / shards)
     return Bids(bids[partitioning.sample_by_work(arc_counts + tuning.WORK_OF_A_NODE, count)])
 
 

@@ -9,13 +9,13 @@ import numpy as np
 
 from graphquilt.dataflow import Facts, Outputs, Shuffle, Table, Task, step
 from graphquilt.kernels import fixed_point, quantization
-from graphquilt.kernels.columns import I8, I32, I64, Columns, Weights
+from graphquilt.kernels.columns import I8, I32, I64
 from graphquilt.kernels.grouping import bounds_of, distinct, inverse, ranges
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import diffusion, handles, landmarks, partitioning
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.landmarks import LinkList
-from graphquilt.pipeline.common import CoarseVectors, Links, Nodes, ShardSize, Vectors, locate
+from graphquilt.pipeline.common import Adjacency, CoarseVectors, Links, Nodes, ShardSize, T, Vectors, locate
 from graphquilt.pipeline.graph_sample import offer
 from graphquilt.pipeline.history import NEW, History, last_codes
 from graphquilt.pipeline.index import Cooccurrences
@@ -48,14 +48,18 @@ def link(task: Task, pairs: Shuffle[Cooccurrences], own: Nodes, history: History
     )
 
 
-def _rows_of_piece(task: Task, counts: I64) -> tuple[I64, I32]:
-    """What `Table.gather_grouped` takes to fetch the landmarks of the task's piece from a table by shard.
-
-    `counts` says how many landmarks each shard has.
-    """
+def _read_piece(task: Task, by_shard: Table[T], counts: I64) -> T:
+    """The rows of the landmarks of the task's piece. `counts` says how many landmarks each shard has."""
     pieces = np.arange(len(counts)) * layout(task.spec).pieces // len(counts)
     counts = np.where(pieces == task.index, counts, 0)
-    return bounds_of(counts), ranges(np.zeros_like(counts), counts)
+    return by_shard.gather_grouped(bounds_of(counts), ranges(np.zeros_like(counts), counts))
+
+
+def rows_in_parts(positions: I64, starts: I64) -> tuple[I64, I32]:
+    """What `Table.gather_grouped` takes, for ascending positions in parts that begin at these `starts`."""
+    bounds = np.searchsorted(positions, starts)
+    rows = positions - starts[:-1].repeat(np.diff(bounds))
+    return bounds, rows.astype(np.int32)
 
 
 def _positions(nodes: I64, counts: I64) -> I64:
@@ -74,40 +78,36 @@ class Sent(Outputs):
 @step("frame", per="piece")
 def send_links(task: Task, links: Table[Links], nodes: Table[Nodes]) -> Sent:
     """Send each link to the piece at its far end, since a link pulls both ways."""
-    shards, pieces = layout(task.spec).shards, layout(task.spec).pieces
+    shards = layout(task.spec).shards
+    pieces = layout(task.spec).pieces
 
     def pieces_of(ends: I64) -> I32:
-        return locate(handles.numbers(ends), shards)[0] // np.int32(shards // pieces)
+        their_shards, _ = locate(handles.numbers(ends), shards)
+        return their_shards // np.int32(shards // pieces)
 
-    rows = _rows_of_piece(task, links.lengths)
-    known = nodes.gather_grouped(*rows)
-    own = LinkList.of(known.handles, links.gather_grouped(*rows).links)
+    known = _read_piece(task, nodes, links.lengths)
+    own = LinkList.of(known.handles, _read_piece(task, links, links.lengths).links)
     leaving = own.take(np.flatnonzero(pieces_of(own.heads) != task.index))
     leaving = leaving.thinned(-(-_MOST_LINKS_TO_A_HUB // pieces))
     return Sent(Table.write(task, known), own, Shuffle.by(leaving, pieces_of(leaving.heads), pieces))
 
 
-class Piece(Columns):
-    """The arcs of a piece's landmarks. They lead to its own rows, and then to those of its neighbours."""
+class Piece(Adjacency):
+    """The arcs of a piece's landmarks."""
 
-    lengths: I64
-    heads: I32
-    weights: Weights
     types: I32
     """Of every row."""
     bounds: I64
     """With `rows_there`, this says where the neighbours are in a table with a part for each piece."""
     rows_there: I32
 
-    def arcs(self) -> Arcs:
-        return Arcs(bounds_of(self.lengths), self.heads, self.weights)
-
     def arcs_for_the_cut(self) -> Arcs:
-        return partitioning.tie_types_together(self.arcs(), self.types)
+        return partitioning.tie_types_together(self.arcs, self.types)
 
     def table(self, own: Table[Vectors], others: Table[CoarseVectors]) -> I8:
         """The vectors of all the rows."""
-        table, count = fixed_point.empty_table(len(self.types)), len(self.lengths)
+        table = fixed_point.empty_table(len(self.types))
+        count = len(self.lengths)
         table[:count] = fixed_point.from_codes(own.read().codes)
         gathered = others.gather_grouped(self.bounds, self.rows_there)
         fixed_point.set_from_coarse(table, np.arange(count, len(table), dtype=np.int32), gathered.codes)
@@ -121,9 +121,12 @@ class Round(Outputs):
     coarse: Table[CoarseVectors]
 
 
-def _written(task: Task, table: I8) -> tuple[Table[Vectors], Table[CoarseVectors]]:
+def _write_round(task: Task, table: I8) -> Round:
     coarse = quantization.coarsen(fixed_point.as_floats(table))
-    return Table.write(task, Vectors(fixed_point.as_codes(table))), Table.write(task, CoarseVectors(coarse))
+    return Round(
+        vectors=Table.write(task, Vectors(fixed_point.as_codes(table))),
+        coarse=Table.write(task, CoarseVectors(coarse)),
+    )
 
 
 class Started(Round):
@@ -146,13 +149,14 @@ def start_piece(
     counts = links.lengths
     known, piece = _arrange(task, nodes.read().handles, own.joined(incoming.rows), counts)
     if task.spec.continues:
-        codes = last_night.gather_grouped(*_rows_of_piece(task, counts)).codes
+        codes = _read_piece(task, last_night, counts).codes
         table = diffusion.last_nights_table(codes, task.threads)
     else:
         seed = derive(task.spec.settings.seed, "frame")
         table = diffusion.random_table(handles.numbers(known), seed, task.threads)
-        table = diffusion.diffuse(1, piece.arcs(), table, task.threads)
-    return Started(*_written(task, table), piece)
+        table = diffusion.diffuse(1, piece.arcs, table, task.threads)
+    written = _write_round(task, table)
+    return Started(written.vectors, written.coarse, piece)
 
 
 def _arrange(task: Task, own: I64, links: LinkList, counts: I64) -> tuple[I64, Piece]:
@@ -162,28 +166,36 @@ def _arrange(task: Task, own: I64, links: LinkList, counts: I64) -> tuple[I64, P
     theirs = _positions(ends.take(firsts[len(own) :]), counts)
     by_position = np.argsort(theirs)
     order = np.concatenate([np.arange(len(own)), len(own) + by_position])
-    known, theirs = ends.take(firsts.take(order)), theirs.take(by_position)
+    known = ends.take(firsts.take(order))
+    theirs = theirs.take(by_position)
     tails, heads = inverse(order).take(rows[len(own) :]).reshape(2, -1)
     arcs = landmarks.link_graph(tails, heads, links.counts, known, len(own))
 
     starts = bounds_of(counts)[:: len(counts) // layout(task.spec).pieces]
-    bounds = np.searchsorted(theirs, starts)
-    rows_there = (theirs - starts[:-1].repeat(np.diff(bounds))).astype(np.int32)
-    return known, Piece(arcs.counts(), arcs.heads, arcs.weights, handles.types(known), bounds, rows_there)
+    bounds, rows_there = rows_in_parts(theirs, starts)
+    piece = Piece(
+        lengths=arcs.counts(),
+        heads=arcs.heads,
+        weights=arcs.weights,
+        types=handles.types(known),
+        bounds=bounds,
+        rows_there=rows_there,
+    )
+    return known, piece
 
 
 @step("frame", per="piece", threaded=True)
 def diffuse(task: Task, turn: int, piece: Piece, own: Table[Vectors], others: Table[CoarseVectors]) -> Round:
     """Mix each landmark's vector with those that it is linked to."""
-    table = diffusion.diffuse(turn, piece.arcs(), piece.table(own, others), task.threads)
-    return Round(*_written(task, table))
+    table = diffusion.diffuse(turn, piece.arcs, piece.table(own, others), task.threads)
+    return _write_round(task, table)
 
 
 @step("frame", per="piece", threaded=True)
 def blur(task: Task, piece: Piece, own: Table[Vectors], others: Table[CoarseVectors]) -> Round:
     """Blur the frame, so that the bisection follows its coarse structure."""
     table = diffusion.blur(piece.arcs_for_the_cut(), piece.table(own, others), piece.types, task.threads)
-    return Round(*_written(task, table))
+    return _write_round(task, table)
 
 
 class Agreement(Facts):
@@ -201,8 +213,10 @@ def place_newcomers(
     task: Task, nodes: Table[Nodes], piece: Piece, own: Table[Vectors], others: Table[CoarseVectors]
 ) -> Placed:
     """Put each landmark that had no vector last night among its neighbours."""
-    arcs, table = piece.arcs(), piece.table(own, others)
+    arcs = piece.arcs
+    table = piece.table(own, others)
     agreement = Agreement(score=diffusion.agreement(arcs, table, piece.types))
     seed = derive(task.spec.settings.seed, "frame")
     diffusion.place_newcomers(arcs, table, handles.numbers(nodes.read().handles), seed)
-    return Placed(*_written(task, table[: arcs.nodes]), agreement)
+    written = _write_round(task, table[: arcs.nodes])
+    return Placed(written.vectors, written.coarse, agreement)

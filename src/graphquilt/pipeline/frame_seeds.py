@@ -15,15 +15,16 @@ from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.randomness import derive, random_vectors
 from graphquilt.method import handles, partitioning
 from graphquilt.method.partitioning import Regions
-from graphquilt.pipeline.common import Nodes, Owners, Vectors
+from graphquilt.pipeline.common import Nodes, Owners, Rows, Vectors
 from graphquilt.pipeline.cut import Bids, Prices
-from graphquilt.pipeline.frame import Agreement, Piece
+from graphquilt.pipeline.frame import Agreement, Piece, rows_in_parts
 from graphquilt.pipeline.index import NodeCounts
 from graphquilt.pipeline.layout import layout
 
 _LEAST_AGREEMENT = 0.2
 """Related graphs score 0.45 or more, and unrelated ones about 0."""
-_SAMPLED, _SAMPLED_PER_REGION = 65_536, 256
+_SAMPLED = 65_536
+_SAMPLED_PER_REGION = 256
 """The sample has at least so many landmarks, which measure each region's work to within about 7%."""
 _NOISE = np.float32(0.01)
 """Landmarks with the same links have the same vector, and without noise no plane could divide them."""
@@ -50,26 +51,22 @@ def fit_regions(
 
     Only a single task may change the plan, so this one also judges the sum of the pieces' `agreement`.
     """
-    partitions, pieces = layout(task.spec).partitions, layout(task.spec).pieces
+    partitions = layout(task.spec).partitions
+    pieces = layout(task.spec).pieces
     # Equal ids do not prove that this is last night's graph. Its edges must, or else the fit of the vectors.
     if agreement and agreement.score / pieces <= _LEAST_AGREEMENT and not counts.changes.are_few:
         afresh = task.spec.model_copy(update={"continuation": "none"})
         return Replan(afresh, "last night's vectors do not suit this graph")
     starts = bounds_of(nodes.lengths)
-    picks = np.arange(0, starts[-1], max(starts[-1] // max(_SAMPLED, _SAMPLED_PER_REGION * pieces), 1))
-    bounds = np.searchsorted(picks, starts)
-    rows = (picks - starts[:-1].repeat(np.diff(bounds))).astype(np.int32)
+    stride = max(starts[-1] // max(_SAMPLED, _SAMPLED_PER_REGION * pieces), 1)
+    bounds, rows = rows_in_parts(np.arange(0, starts[-1], stride), starts)
     sample = Points(nodes.gather_grouped(bounds, rows).handles, blurred.gather_grouped(bounds, rows).codes)
     return Regions.fit(sample.vectors(), sample.work(), partitions, pieces, _seed(task))
 
 
-class Order(Columns):
-    rows: I32
-
-
 class Grouped(Outputs):
     points: Shuffle[Points]
-    order: Order
+    order: Rows
     """The piece's rows, in the order in which they were sent."""
 
 
@@ -78,13 +75,14 @@ def send_to_regions(task: Task, nodes: Table[Nodes], blurred: Table[Vectors], re
     """Send each of the piece's landmarks to the task of the region that it lies in."""
     points = Points(nodes.read().handles, blurred.read().codes)
     order, bounds = group(regions.find(points.vectors()), layout(task.spec).pieces)
-    return Grouped(Shuffle(points.take(order), bounds), Order(order))
+    return Grouped(Shuffle(points.take(order), bounds), Rows(order))
 
 
 @step("frame", per="piece")
 def bisect_region(task: Task, sent: Shuffle[Points], regions: Regions) -> Shuffle[Owners]:
     """Divide a region's landmarks among its partitions, and tell their pieces. Spare tasks have no region."""
-    first, count = regions.partitions[: task.index].sum(), regions.partitions[task.index :][:1].sum()
+    first = regions.partitions[: task.index].sum()
+    count = regions.partitions[task.index : task.index + 1].sum()
     labels = partitioning.bisect(sent.rows.vectors(), sent.rows.work(), count, _seed(task))
     return Shuffle(Owners(labels + np.int32(first)), sent.bounds)
 
@@ -97,14 +95,15 @@ class Ballot(Outputs):
 
 
 def _ballot(task: Task, nodes: Table[Nodes], bids: I32, last_prices: I32) -> Ballot:
-    work, shape = partitioning.work_of_landmarks(handles.degrees(nodes.read().handles)), layout(task.spec)
+    work = partitioning.work_of_landmarks(handles.degrees(nodes.read().handles))
+    shape = layout(task.spec)
     count = -(-partitioning.LANDMARK_BIDS_PER_PARTITION * shape.partitions // shape.pieces)
     sample = bids[partitioning.sample_by_work(work, min(len(work), count))]
     return Ballot(Table.write(task, Bids(bids)), Bids(sample), Prices(last_prices))
 
 
 @step("frame", per="piece")
-def receive_seeds(task: Task, replies: Shuffle[Owners], order: Order) -> Table[Bids]:
+def receive_seeds(task: Task, replies: Shuffle[Owners], order: Rows) -> Table[Bids]:
     """Put the partitions that the regions have sent back in the order of the piece's rows."""
     labels = replies.rows.partitions.take(inverse(order.rows))
     return Table.write(task, Bids(partitioning.firm_bids(labels)))
@@ -121,19 +120,20 @@ def vote_on_seeds(
     last_prices: Prices | None,
 ) -> Ballot:
     """See where the last round's bids have put the piece's landmarks and their neighbours, and bid anew."""
-    prices, arcs = _prices(task, sample, last_prices), piece.arcs_for_the_cut()
+    prices = _prices(task, sample, last_prices)
+    arcs = piece.arcs_for_the_cut()
     rows = bids.part(task.index).read(), bids.gather_grouped(piece.bounds, piece.rows_there)
     labels = np.concatenate([partitioning.choose(some.bids, prices) for some in rows])
-    nobody, seed = np.zeros(arcs.nodes, np.bool_), derive(_seed(task), turn, task.index)
+    nobody = np.zeros(arcs.nodes, np.bool_)
+    seed = derive(_seed(task), turn, task.index)
     return _ballot(task, nodes, partitioning.bid(arcs, labels, nobody, len(prices), seed), prices)
 
 
 @step("frame", per="piece", threaded=True)
 def settle_seeds(task: Task, bids: Table[Bids], sample: Bids, last_prices: Prices) -> Table[Owners]:
     """Give each of the piece's landmarks to its best bid at the final prices."""
-    return Table.write(
-        task, Owners(partitioning.choose(bids.read().bids, _prices(task, sample, last_prices)))
-    )
+    owners = partitioning.choose(bids.read().bids, _prices(task, sample, last_prices))
+    return Table.write(task, Owners(owners))
 
 
 def _prices(task: Task, sample: Bids | None, last: Prices | None) -> I32:

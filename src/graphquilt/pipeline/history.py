@@ -22,7 +22,6 @@ from graphquilt.pipeline.published import (
     read_shards,
 )
 from graphquilt.settings import Frozen
-from graphquilt.storage.blobs import Blobs
 
 NEW = -1
 _CONTROLS_PER_PARTITION = 256
@@ -76,10 +75,13 @@ class _Before(NamedTuple):
 
     @classmethod
     def of_new_nodes(cls, count: int) -> "_Before":
-        places = np.full((3, count), NEW, np.int32)
-        unsigned = np.zeros((count, signatures.LANES), np.uint8)
         return cls(
-            places[0], places[1], places[2], np.zeros(count, np.float32), np.zeros(count, np.int64), unsigned
+            shards=np.full(count, NEW, np.int32),
+            rows=np.full(count, NEW, np.int32),
+            partitions=np.full(count, NEW, np.int32),
+            base_bias=np.zeros(count, np.float32),
+            degrees=np.zeros(count, np.int64),
+            signatures=np.zeros((count, signatures.LANES), np.uint8),
         )
 
 
@@ -140,10 +142,12 @@ def _find(task: Task, keys: Keys, types: dict[str, bool]) -> _Before:
     found = _Before.of_new_nodes(len(keys))
     if task.spec.previous is None:
         return found
-    manifest, shards = last_run(task), layout(task.spec).shards
+    manifest = last_run(task)
+    shards = layout(task.spec).shards
     old_code_of = {(kind.name, kind.textual): code for code, kind in enumerate(manifest.types)}
     old_codes = np.array([old_code_of.get(kind, len(old_code_of)) for kind in types.items()], np.int32)
-    wanted, count = Keys(old_codes[keys.types], keys.words, keys.lengths, keys.text), manifest.shard_count
+    wanted = Keys(old_codes[keys.types], keys.words, keys.lengths, keys.text)
+    count = manifest.shard_count
     numbers = range(task.index * count // shards, -(-(task.index + 1) * count // shards))
     for number, shard in zip(numbers, _last_shards(task, numbers), strict=True):
         if not task.spec.can_use(shard.keys, shard.vectors):
@@ -152,28 +156,27 @@ def _find(task: Task, keys: Keys, types: dict[str, bool]) -> _Before:
         rows = entries.keys.find(wanted)
         known = np.flatnonzero(rows >= 0)
         rows = rows[known]
-        found.shards[known], found.rows[known] = number, rows
+        found.shards[known] = number
+        found.rows[known] = rows
         found.partitions[known] = entries.partitions[rows]
         if task.spec.can_use(shard.degrees, shard.signatures):
-            found.base_bias[known], found.degrees[known], found.signatures[known] = (
-                column[rows] for column in _read_state(task.blobs, shard)
-            )
+            buckets = [(shard.degrees, bucket) for bucket in range(shard.degrees.count)]
+            base_bias, degrees = read_degrees(task.blobs, buckets)
+            [signed] = task.blobs.read_sections([(shard.signatures, 0)])
+            found.base_bias[known] = base_bias[rows]
+            found.degrees[known] = degrees.of()[rows]
+            found.signatures[known] = np.frombuffer(signed, np.uint8).reshape(-1, signatures.LANES)[rows]
     return found
-
-
-def _read_state(blobs: Blobs, shard: Shard) -> tuple[F32, I64, U8]:
-    """Every node's base bias, degree and signature, in the order of the shard's vectors."""
-    base_bias, degrees = read_degrees(blobs, [(shard.degrees, each) for each in range(shard.degrees.count)])
-    [signed] = blobs.read_sections([(shard.signatures, 0)])
-    return base_bias, degrees.of(), np.frombuffer(signed, np.uint8).reshape(-1, signatures.LANES)
 
 
 def last_codes(task: Task, shards: I32, rows: I32) -> U8:
     """The codes that were published last night at these places of a `History`. New nodes get zeros."""
     codes = np.zeros((len(rows), quantization.WIDTH_8), np.uint8)
-    if len(known := np.flatnonzero(rows != NEW)):
+    known = np.flatnonzero(rows != NEW)
+    if len(known):
         used = np.bincount(shards[known]) > 0
         tables = [shard.vectors for shard in _last_shards(task, np.flatnonzero(used).tolist())]
-        places = (np.cumsum(used, dtype=np.int32) - 1).take(shards[known]), rows[known]
-        codes[known] = Table(task.blobs, tables, Vectors).gather(*places).codes
+        table_of_shard = np.cumsum(used, dtype=np.int32) - 1
+        parts = table_of_shard.take(shards[known])
+        codes[known] = Table(task.blobs, tables, Vectors).gather(parts, rows[known]).codes
     return codes

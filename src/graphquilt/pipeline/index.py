@@ -61,7 +61,8 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
     """Rank the shard's nodes, landmarks first, and tell each split the handles of the keys that it sent."""
     types = _recode(sent.rows.types, sent.bounds, codes.types, bounds_of(codes.type_counts))
     keys = Keys(types, sent.rows.words, sent.rows.lengths, sent.rows.text).with_hashes()
-    groups, shards = len(keys) // _CACHED_KEYS + 1, layout(task.spec).shards
+    groups = len(keys) // _CACHED_KEYS + 1
+    shards = layout(task.spec).shards
     keys, _, node_of_key = keys.distinct_by(place(_rank_hashes(keys), groups), groups)
     by_relation = _add_degrees(sent, codes, node_of_key, len(keys))
     degrees = by_relation.of()

@@ -8,10 +8,10 @@ from collections.abc import Sequence
 import numpy as np
 
 from graphquilt.dataflow import Table, Task, step
-from graphquilt.kernels.columns import F64, I32, I64, Columns
+from graphquilt.kernels.columns import F64, I64, Columns
 from graphquilt.method import gate, handles, inspection
 from graphquilt.method.arcs import Arcs
-from graphquilt.pipeline.common import Vectors, locate, look_up
+from graphquilt.pipeline.common import Addresses, Vectors, locate, look_up
 from graphquilt.pipeline.graph_sample import quota_of_shard
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import USUAL_ALIGNMENT_LIMIT, Frozen
@@ -37,15 +37,8 @@ class Probes(Columns):
         return cls(nodes[tails], nodes[heads])
 
 
-class Places(Columns):
-    """Each node's partition, and its row in its published shard."""
-
-    partitions: I32
-    rows: I32
-
-
-class Tally(Frozen):
-    """See `inspection.tally`."""
+class ProbeCounts(Frozen):
+    """For each partition, first of the arcs within it and then of those that leave it."""
 
     probes: tuple[int, ...] = ()
     misses: tuple[int, ...] = ()
@@ -59,23 +52,21 @@ class Tally(Frozen):
         errors = self.errors()
         if errors.max(initial=0) <= threshold:
             return None
-        return (
+        reason = (
             f"partition {errors.argmax()} does not align as it would be published: its error is "
             f"{errors.max():.2f}, and the threshold is {threshold}"
-            + (
-                ". If last night's vectors are to blame, a full night mends them"
-                if task.spec.is_incremental
-                else ""
-            )
         )
+        if task.spec.is_incremental:
+            reason += ". If last night's vectors are to blame, a full night mends them"
+        return reason
 
 
 @step("publish", per="shard")
-def inspect(task: Task, probes: Probes, places: Table[Places], vectors: Sequence[BlobRef]) -> Tally:
+def inspect(task: Task, probes: Probes, places: Table[Addresses], vectors: Sequence[BlobRef]) -> ProbeCounts:
     """Test the shard's probes on the published vectors. In a large graph, only the first shards have any."""
     count = len(probes.tails)
     if not count:
-        return Tally()
+        return ProbeCounts()
     ends = np.concatenate([probes.tails, probes.heads])
     found = look_up(places, ends)
     shards, _ = locate(handles.numbers(ends), len(vectors))
@@ -84,7 +75,8 @@ def inspect(task: Task, probes: Probes, places: Table[Places], vectors: Sequence
         tails=probes.tails,
         owners=found.partitions[:count],
         leaves=found.partitions[:count] != found.partitions[count:],
-        codes=(codes[:count], codes[count:]),
+        tail_codes=codes[:count],
+        head_codes=codes[count:],
         partitions=layout(task.spec).partitions,
     )
-    return Tally(probes=tested.tolist(), misses=missed.tolist())
+    return ProbeCounts(probes=tested.tolist(), misses=missed.tolist())

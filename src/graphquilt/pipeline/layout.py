@@ -67,10 +67,11 @@ def layout_for(edge_rows: int, node_rows: int, nodes: int, settings: RunSettings
     rows = edge_rows + node_rows
 
     def tasks(memory: _Memory, enough: int, quick_rows: int = _QUICK_ROWS) -> int:
-        needed, count = max(rows * memory.per_row, max(node_rows, nodes) * memory.per_node), 1
-        while needed / count > settings.task_memory_gib * 2**30 or (
-            rows / count > quick_rows and count < enough
-        ):
+        needed = max(rows * memory.per_row, max(node_rows, nodes) * memory.per_node)
+        for_memory = needed / (settings.task_memory_gib * 2**30)
+        for_speed = min(rows / quick_rows, enough)
+        count = 1
+        while count < max(for_memory, for_speed):
             count *= 2
         return count
 
@@ -89,7 +90,8 @@ def _pieces(edge_rows: int, node_rows: int, nodes: int, settings: RunSettings) -
     expected = quota(node_rows or edge_rows // _USUAL_EDGES_PER_NODE, 1, settings.nodes_per_landmark)
     landmarks = quota(nodes, 1, settings.nodes_per_landmark) if nodes else expected
     quickest = min(expected / _QUICK_LANDMARKS, _ENOUGH_PIECES)
-    wanted, count = max(quickest, landmarks * _BYTES_PER_LANDMARK_OF_A_PIECE / memory), 1
+    wanted = max(quickest, landmarks * _BYTES_PER_LANDMARK_OF_A_PIECE / memory)
+    count = 1
     while count < wanted and landmarks / (2 * count) >= _FEWEST_LANDMARKS_OF_A_PIECE:
         count *= 2
     return count

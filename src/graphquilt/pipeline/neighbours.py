@@ -10,17 +10,10 @@ from graphquilt.dataflow import Outputs, Shuffle, Table, Task, step
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import I8, I32, I64, Columns
 from graphquilt.kernels.grouping import bounds_of, group, inverse
-from graphquilt.pipeline.common import CoarseVectors, Graph, Owners
+from graphquilt.pipeline.common import Addresses, CoarseVectors, Graph, Owners, Rows
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.pack import Enquiries, Rows
+from graphquilt.pipeline.pack import Enquiries
 from graphquilt.pipeline.wanted import Wanted, answer
-
-
-class Addresses(Columns):
-    """Each node's partition, and its row there."""
-
-    partitions: I32
-    rows: I32
 
 
 class Addressed(Outputs):
@@ -31,7 +24,8 @@ class Addressed(Outputs):
 @step("pack", per="shard")
 def address(task: Task, owners: Owners, sent: Shuffle[Enquiries]) -> Addressed:
     """Work out where each of the shard's nodes has ended up, and tell the partitions that have asked."""
-    partitions, first_rows = owners.partitions, sent.rows.first_rows
+    partitions = owners.partitions
+    first_rows = sent.rows.first_rows
     order, bounds = group(partitions, len(first_rows))
     rows = inverse(order) - bounds[partitions] + first_rows[partitions]
     addresses = Addresses(partitions, rows.astype(np.int32))

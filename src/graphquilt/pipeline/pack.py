@@ -17,6 +17,7 @@ from graphquilt.pipeline.common import (
     Graph,
     Links,
     Nodes,
+    Rows,
     ShardSize,
     Vectors,
     is_landmark,
@@ -60,10 +61,6 @@ class Enquiries(Columns):
     """The shard's nodes that the partition has arcs to but does not own, as in `Wanted`."""
 
 
-class Rows(Columns):
-    rows: I32
-
-
 class PartitionSize(Facts):
     subgraph_rows: int
     """The own nodes, the halo and the anchors are so many of the first rows of the graph."""
@@ -94,22 +91,24 @@ def pack(
     sizes: Sequence[ShardSize],
 ) -> Packed:
     """Put together the partition's nodes and arcs, its halo, and its anchors with their frame vectors."""
-    members, own = sent.rows, sent.rows.handles
+    members = sent.rows
+    own = sent.rows.handles
     nodes, heads = renumber(own, members.head_handles)
     sample = GraphSample.draw(task, offered, sizes)
-    room = int(len(own) * tuning.HALO_PER_NODE)
-    overlap = _choose_overlap(nodes, heads, len(own), room, sample.landmarks, links, sizes)
+    overlap = _choose_overlap(nodes, heads, len(own), sample.landmarks, links, sizes)
     subgraph, _ = renumber(own, np.concatenate(overlap))
 
     sample = sample._replace(landmarks=overlap.global_anchors)
-    in_order, new_rows = renumber(subgraph, np.concatenate([nodes, *sample]))
+    in_order, new_rows = renumber(subgraph, np.concatenate([nodes, sample.landmarks, sample.others]))
 
     returning = slice(len(own) if task.spec.continues else 0)
     last_night = last_codes(task, members.last_shards[returning], members.last_rows[returning])
     cut_arcs = int(np.count_nonzero(heads >= len(own)))
     enquiries, enquired = _enquire(in_order, sent.bounds)
     return Packed(
-        graph=Graph(in_order, members.lengths, take(new_rows, heads), members.weights),
+        graph=Graph(
+            lengths=members.lengths, heads=take(new_rows, heads), weights=members.weights, handles=in_order
+        ),
         anchors=_pack_anchors(task, subgraph, overlap, frame, links, sizes),
         sample=NodeSample(new_rows[len(nodes) :], sample.represents(sizes)),
         last_night=Vectors(last_night),
@@ -123,7 +122,8 @@ def pack(
 
 def _enquire(nodes: I64, bounds_by_shard: I64) -> tuple[Shuffle[Enquiries], Rows]:
     """Ask where the nodes of the partition's graph are that other partitions own."""
-    shards, owned = len(bounds_by_shard) - 1, bounds_by_shard[-1]
+    shards = len(bounds_by_shard) - 1
+    owned = bounds_by_shard[-1]
     outside, places = number_rows(nodes[:0], nodes[owned:], shards)
     wanted = ask(outside, shards)
     enquiries = Enquiries(bounds_by_shard[:-1], np.diff(wanted.bounds), wanted.rows.gaps)
@@ -169,18 +169,20 @@ def _choose_overlap(
     nodes: I64,
     heads: I32,
     owned: int,
-    room: int,
     global_anchors: I64,
     links: Table[Links],
     sizes: Sequence[ShardSize],
 ) -> _Overlap:
-    arcs_in, landmark = count_arcs_in(heads, len(nodes)), is_landmark(nodes, sizes)
+    room = int(owned * tuning.HALO_PER_NODE)
+    arcs_in = count_arcs_in(heads, len(nodes))
+    landmark = is_landmark(nodes, sizes)
     outside = np.arange(len(nodes)) >= owned
     boundary = nodes[_highest(arcs_in, outside & landmark, max(room, tuning.FEWEST_BOUNDARY_ANCHORS))]
     halo = nodes[_highest(arcs_in, outside & ~landmark & (arcs_in > 1), room)]
 
     # The partition's own landmarks test it best, so they come first.
-    ranked = np.concatenate([nodes[_highest(arcs_in, ~outside & landmark, owned)], boundary, global_anchors])
+    own_landmarks = nodes[_highest(arcs_in, ~outside & landmark, owned)]
+    ranked = np.concatenate([own_landmarks, boundary, global_anchors])
     first_mentions, _ = distinct(ranked)
     candidates = gate.candidates_to_hold_out(ranked[first_mentions])
     their_links = look_up(links, candidates).links
@@ -188,7 +190,8 @@ def _choose_overlap(
     is_common = gate.is_common(others_of(their_links), sum(size.nodes for size in sizes))
     # If an anchor has no neighbours but common ones, it occurs with other landmarks only by chance.
     has_other_neighbours = (is_link & is_common).sum(axis=1) < handles.degrees(candidates)
-    chosen = gate.choose_held_out(candidates, (is_link & ~is_common).sum(axis=1) * has_other_neighbours)
+    informative = (is_link & ~is_common).sum(axis=1) * has_other_neighbours
+    chosen = gate.choose_held_out(candidates, informative)
     held_out = candidates[chosen]
     context = others_of(their_links[chosen][is_link[chosen]])
     return _Overlap(global_anchors[~np.isin(global_anchors, held_out)], boundary, halo, held_out, context)
@@ -197,4 +200,5 @@ def _choose_overlap(
 def _highest(scores: I32 | I64, eligible: Mask, count: int) -> I64:
     """Up to `count` eligible rows, by falling score. NumPy sorts 16-bit integers in linear time."""
     rows = np.flatnonzero(eligible)
-    return rows[np.argsort(-np.minimum(scores[rows], 32_000).astype(np.int16), kind="stable")[:count]]
+    capped = np.minimum(scores[rows], 32_000).astype(np.int16)
+    return rows[np.argsort(-capped, kind="stable")[:count]]

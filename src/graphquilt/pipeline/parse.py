@@ -91,8 +91,10 @@ class Parsed(Outputs):
 def parse(task: Task) -> Parsed:
     """Read one split, send each of its distinct keys to the shard that numbers it, and keep its edges."""
     split = read_split(task.blobs, task.spec.snapshot, task.index)
-    types, shards = _types_in(split), layout(task.spec).shards
-    type_names, edges = [use.name for use in types], [rows for rows in split if rows.relations is not None]
+    types = _types_in(split)
+    shards = layout(task.spec).shards
+    type_names = [use.name for use in types]
+    edges = [rows for rows in split if rows.relations is not None]
     # The keys are listed as every source, then every target, and then the nodes that have only a listing.
     ends = [rows.ends[end] for end in (0, 1) for rows in edges]
     ends += [rows.ends[0] for rows in split if rows.relations is None]
@@ -101,26 +103,31 @@ def parse(task: Task) -> Parsed:
     keys, bounds, key_of_end = keys.distinct_by(place(hashes, shards), shards)
 
     relation_names, relations, weights = _relations_and_weights(edges)
-    pairs, hashes = key_of_end[: 2 * len(weights)].reshape(2, -1), hashes[: 2 * len(weights)].reshape(2, -1)
+    pairs = key_of_end[: 2 * len(weights)].reshape(2, -1)
+    hashes = hashes[: 2 * len(weights)].reshape(2, -1)
     # A self-loop or an edge of weight zero shows that its nodes exist, and nothing more.
     counts = np.array([task.spec.settings.relation_weights.get(name) != 0 for name in relation_names], bool)
     useful = (pairs[0] != pairs[1]) & (weights > 0) & take(counts, relations)
     has_times = task.spec.snapshot.has_times
     times = _times(edges)[useful] if has_times else np.empty(0, np.int64)
     if not useful.all():
-        pairs, hashes = pairs.compress(useful, axis=1), hashes.compress(useful, axis=1)
-        relations, weights = relations[useful], weights[useful]
+        pairs = pairs.compress(useful, axis=1)
+        hashes = hashes.compress(useful, axis=1)
+        relations = relations[useful]
+        weights = weights[useful]
     kept = SplitEdges(pairs[0], pairs[1], relations, weights, times)
-    sums, sample = moments(relations, weights, len(relation_names)), sample_edges(task.spec, hashes)
+    sums = moments(relations, weights, len(relation_names))
+    sample = sample_edges(task.spec, hashes)
     seeds = _relation_seeds(task.spec.settings, relation_names)
+    first_times = (
+        _first_times(pairs, times, sample, len(keys)) if has_times else np.zeros(len(keys), np.int64)
+    )
     # The degrees travel with the keys, so counting them needs no exchange of its own.
     sent = SplitKeys(
         **vars(keys.without_hashes()),
         **vars(Degrees.count(pairs, relations, None, len(keys))),
         sampled_degrees=np.bincount(pairs[:, sample.edge_rows].ravel(), minlength=len(keys)),
-        first_times=_first_times(pairs, times, sample, len(keys))
-        if has_times
-        else np.zeros(len(keys), np.int64),
+        first_times=first_times,
         signatures=sign(pairs, hashes, seeds, relations, weights, len(keys)),
     )
     return Parsed(
@@ -200,10 +207,8 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
     """Merge the splits' types and relations into one list of each."""
     tables = by_table(tally for split in splits for tally in split.tables)
     check_tallies(tables)
-    types, edges = (
-        _reconcile(use for split in splits for use in split.types),
-        defaultdict[str, Moments](Moments),
-    )
+    types = _reconcile(use for split in splits for use in split.types)
+    edges = defaultdict[str, Moments](Moments)
     for split in splits:
         for name, sums in split.relations.items():
             edges[name] += sums
@@ -220,9 +225,12 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
             sampled_times=[time for split in splits for time in split.sampled_times],
         ),
     )
+    type_counts, type_codes = _codes(labels.types, [[use.name for use in split.types] for split in splits])
+    relation_counts, relation_codes = _codes(
+        labels.relations_with_edges, [list(split.relations) for split in splits]
+    )
     codes = LabelCodes(
-        *_codes(labels.types, [[use.name for use in split.types] for split in splits]),
-        *_codes(labels.relations_with_edges, [list(split.relations) for split in splits]),
+        type_counts=type_counts, types=type_codes, relation_counts=relation_counts, relations=relation_codes
     )
     return Listed(labels, codes)
 
@@ -250,7 +258,8 @@ def _reconcile(uses: Iterable[TypeUse]) -> list[TypeUse]:
     """
     first: dict[str, TypeUse] = {}
     for use in uses:
-        if (other := first.setdefault(use.name, use)).textual != use.textual:
+        other = first.setdefault(use.name, use)
+        if other.textual != use.textual:
             text, number = (use, other) if use.textual else (other, use)
             raise BadInputError(
                 f"{text.file}: column {text.column!r} gives the type {use.name!r} string ids, "
@@ -270,7 +279,8 @@ def _relations_and_weights(edges: list[Rows]) -> tuple[list[str], I32, F32]:
     columns = [rows.relations for rows in edges if rows.relations is not None]
     names = _relation_names(edges)
     _check_count("relations", len(names), MOST_RELATIONS)
-    relations, weights = [np.empty(0, np.int32)], [np.empty(0, np.float32)]
+    relations = [np.empty(0, np.int32)]
+    weights = [np.empty(0, np.float32)]
     for rows, column in zip(edges, columns, strict=True):
         relations.append(_positions(names, column))
         weights.append(np.ones(len(column), np.float32) if rows.weights is None else rows.weights)

@@ -84,7 +84,7 @@ def _subgraph(
     """The stale nodes, the global anchors and then the other neighbours, with a table of their vectors."""
     sample = GraphSample.draw(task, offered, sizes)
     first, _ = renumber(members.handles, sample.landmarks)
-    nodes, rows = renumber(first, np.concatenate([*sample, members.head_handles]))
+    nodes, rows = renumber(first, np.concatenate([sample.landmarks, sample.others, members.head_handles]))
     sampled, heads = np.split(rows, [len(sample.landmarks) + len(sample.others)])
 
     own = quantization.decode(last_codes(task, members.last_shards, members.last_rows))

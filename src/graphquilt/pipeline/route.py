@@ -68,8 +68,12 @@ def route(
     )
     seed = derive(task.spec.settings.seed, "route", task.index)
     weights = sample_hubs(tails, relations, weights, handles.degrees(graph.nodes), seed)
-    receivers, arcs = _address(take(graph.nodes, tails), relations, weights, shards.bit_length() - 1)
-    return Routed(Shuffle.by(RoutedArcs(*arcs), receivers, shards), sampled, known)
+    shard_bits = shards.bit_length() - 1
+    receivers, ranks, heads, relations, weights = _address(
+        take(graph.nodes, tails), relations, weights, shard_bits
+    )
+    arcs = RoutedArcs(tail_ranks=ranks, head_handles=heads, relations=relations, weights=weights)
+    return Routed(Shuffle.by(arcs, receivers, shards), sampled, known)
 
 
 def split_graph(edges: SplitEdges, replies: Shuffle[Replies], own: SplitLabels, labels: Labels) -> SplitGraph:
@@ -88,15 +92,14 @@ def split_graph(edges: SplitEdges, replies: Shuffle[Replies], own: SplitLabels, 
 
 def _final_weights(task: Task, labels: Labels, relations: I32, weights: F32) -> F32:
     """The weights tempered, unless the settings say otherwise, and then times their relations' factors."""
-    settings, names = task.spec.settings, labels.relations_with_edges
+    settings = task.spec.settings
+    names = labels.relations_with_edges
     if settings.weights == "tempered" and names:
         weights = Tempering.of([labels.relations[name] for name in names]).apply(relations, weights)
     if not settings.relation_weights:
         return weights
-    factors, limits = (
-        np.array([settings.relation_weights.get(name, 1.0) for name in names]),
-        np.finfo(np.float32),
-    )
+    factors = np.array([settings.relation_weights.get(name, 1.0) for name in names])
+    limits = np.finfo(np.float32)
     return np.asarray((weights * factors.take(relations)).clip(limits.tiny, limits.max), np.float32)
 
 
@@ -109,33 +112,42 @@ def _arcs(
     First come the arcs from their sources, and then those from their targets. If a tail is not stale, its arc
     weighs nothing.
     """
-    wanted, count = np.empty(len(sources), np.uint32), 0
+    wanted = np.empty(len(sources), np.uint32)
+    count = 0
     for edge in range(len(sources)):
         wanted[count] = edge  # A branch here would often be mispredicted.
         count += trained[edge] & (stale[np.uint32(sources[edge])] | stale[np.uint32(targets[edge])])
-    tails, kinds = np.empty((2, count), np.int32), np.empty((2, count), np.int32)
+    tails = np.empty((2, count), np.int32)
+    kinds = np.empty((2, count), np.int32)
     masses = np.empty((2, count), np.float32)
     for way, ends in enumerate((sources, targets)):
         for at, row in enumerate(wanted[:count]):
-            tails[way, at], kinds[way, at] = ends[row], 2 * relations[row] + way
+            tails[way, at] = ends[row]
+            kinds[way, at] = 2 * relations[row] + way
             masses[way, at] = weights[row] * stale[np.uint32(ends[row])]
     return tails.ravel(), kinds.ravel(), masses.ravel()
 
 
-@kernel("Tuple((i4[::1], Tuple((i4[::1], i8[::1], i4[::1], f4[::1]))))(i8[::1], i4[::1], f4[::1], i8)")
-def _address(
-    tails: I64, relations: I32, weights: F32, shard_bits: int
-) -> tuple[I32, tuple[I32, I64, I32, F32]]:
+@kernel("Tuple((i4[::1], i4[::1], i8[::1], i4[::1], f4[::1]))(i8[::1], i4[::1], f4[::1], i8)")
+def _address(tails: I64, relations: I32, weights: F32, shard_bits: int) -> tuple[I32, I32, I64, I32, F32]:
     """The shard of each arc that has a weight, and the columns of its `RoutedArcs`.
 
     The tails are handles, in the order of `_arcs`, so an arc's head is the tail in the other half. The
     relations and the weights are overwritten.
     """
-    shards, ranks, heads = np.empty_like(relations), np.empty_like(relations), np.empty_like(tails)
-    edges, sent = len(tails) // 2, 0
+    shards = np.empty_like(relations)
+    ranks = np.empty_like(relations)
+    heads = np.empty_like(tails)
+    edges = len(tails) // 2
+    sent = 0
     for arc in range(len(tails)):
-        number, weight, at = tails[arc] >> handles.NUMBER_SHIFT, weights[arc], np.uint64(sent)
-        shards[at], ranks[at] = number & (1 << shard_bits) - 1, number >> shard_bits
+        number = tails[arc] >> handles.NUMBER_SHIFT
+        weight = weights[arc]
+        at = np.uint64(sent)
+        shards[at] = number & ((1 << shard_bits) - 1)
+        ranks[at] = number >> shard_bits
         heads[at] = tails[np.uint64(arc + edges if arc < edges else arc - edges)]
-        relations[at], weights[at], sent = relations[arc], weight, sent + (weight > 0)
-    return shards[:sent], (ranks[:sent], heads[:sent], relations[:sent], weights[:sent])
+        relations[at] = relations[arc]
+        weights[at] = weight
+        sent += weight > 0
+    return shards[:sent], ranks[:sent], heads[:sent], relations[:sent], weights[:sent]

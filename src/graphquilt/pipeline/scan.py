@@ -11,7 +11,7 @@ from graphquilt.kernels.columns import F32, I64
 from graphquilt.method.bias import bias
 from graphquilt.method.recency import POPULARITY_STEPS
 from graphquilt.pipeline.published import (
-    Contents,
+    Manifest,
     NodeType,
     Shard,
     published_vectors,
@@ -33,7 +33,7 @@ class BiasFormula(NamedTuple):
     """A position in the manifest's list of relations, or None for all relations together."""
 
     @classmethod
-    def of(cls, contents: Contents, relation: str | None) -> Self:
+    def of(cls, contents: Manifest, relation: str | None) -> Self:
         if relation is not None and relation not in contents.relations:
             names = ", ".join(map(repr, contents.relations[:_MOST_NAMES_IN_AN_ERROR])) or "none"
             more = " and more" if len(contents.relations) > _MOST_NAMES_IN_AN_ERROR else ""

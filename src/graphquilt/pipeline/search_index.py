@@ -48,16 +48,16 @@ class Divided(Outputs):
 @step("publish", per="partition")
 def divide(task: Task, nodes: Shuffle[CellNodes], ranking: Ranking, labels: Labels) -> Divided:
     """Write the partition's nodes in cells."""
-    relations = list(labels.relations_with_edges)
+    relations = labels.relations_with_edges
     cells, directory = write_cells(task.blobs, task.space, task.index, nodes.rows, ranking, relations)
     return Divided(cells=cells, directory=directory)
 
 
-class Listed(Outputs):
+class ListedCells(Outputs):
     directory: Kept[BlobRef]
 
 
 @step("publish", per="run")
-def list_cells(task: Task, directory: Directory, labels: Labels) -> Listed:
+def list_cells(task: Task, directory: Directory, labels: Labels) -> ListedCells:
     """Write the directory of all the partitions' cells."""
-    return Listed(write_directory(task.blobs, task.space, directory, type_count=len(labels.types)))
+    return ListedCells(write_directory(task.blobs, task.space, directory, type_count=len(labels.types)))

@@ -89,12 +89,15 @@ def bid_for_stale(
     owners: Table[Owners],
 ) -> StaleBids:
     """Merge the arcs of the shard's stale nodes, and let those bid for their neighbours' partitions."""
-    sent, shape = routed.rows, layout(task.spec)
+    sent = routed.rows
+    shape = layout(task.spec)
     nodes, heads = number_rows(own.handles, sent.head_handles, shape.shards)
     arcs = neighbourhoods(sent.tail_ranks, heads, sent.weights, sent.relations, len(own.handles))
     labels = np.concatenate([history.partitions, look_up(owners, nodes[len(own.handles) :]).partitions])
-    is_new, ends = labels == NEW, (labels.take(arcs.tails()), labels.take(arcs.heads))
-    cut_arcs = int(np.count_nonzero((ends[0] != ends[1]) & (np.minimum(*ends) != NEW)))
+    is_new = labels == NEW
+    of_tails = labels.take(arcs.tails())
+    of_heads = labels.take(arcs.heads)
+    cut_arcs = int(np.count_nonzero((of_tails != of_heads) & (np.minimum(of_tails, of_heads) != NEW)))
 
     labels[is_hub(task, nodes) | is_new] = partitioning.NOWHERE
     seed = derive(task.spec.settings.seed, "stale nodes", task.index)
@@ -129,9 +132,8 @@ def _arc_counts(degrees: Degrees) -> I64:
 
 def _among(arcs: Arcs, nodes: I64, is_new: Mask) -> Arcs:
     """The arcs between new nodes. The followers of a new hub would be too many for one partition."""
-    return arcs.where(
-        is_new.take(arcs.tails()) & (is_new & (handles.degrees(nodes) < MOST_ARCS)).take(arcs.heads)
-    )
+    may_be_followed = is_new & (handles.degrees(nodes) < MOST_ARCS)
+    return arcs.where(is_new.take(arcs.tails()) & may_be_followed.take(arcs.heads))
 
 
 def _highest_nearby(arcs: Arcs, values: I32) -> I32:

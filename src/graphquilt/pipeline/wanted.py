@@ -14,7 +14,7 @@ from graphquilt.dataflow import Shuffle
 from graphquilt.kernels.columns import I32, I64, Columns
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.simd import count_ones, prefetch_item
-from graphquilt.method.handles import NUMBER_SHIFT
+from graphquilt.method.handles import GRADE_BITS, NUMBER_SHIFT, TYPE_BITS
 from graphquilt.pipeline.common import T
 
 _LINE = 8
@@ -40,7 +40,8 @@ class ShardNodes(Columns):
     @classmethod
     def of(cls, nodes: I64, owned: int, shards: int) -> Self:
         """From the list that `number_rows` returns."""
-        wanted, traits = ask(nodes[owned:], shards), nodes[owned:].astype(np.int32) & (1 << NUMBER_SHIFT) - 1
+        wanted = ask(nodes[owned:], shards)
+        traits = nodes[owned:].astype(np.int32) & (TYPE_BITS | GRADE_BITS)
         return cls(nodes[:owned], wanted.bounds, wanted.rows.gaps, traits)
 
     @property
@@ -73,10 +74,15 @@ def answer(wanted: Shuffle[Wanted], by_rank: T) -> Shuffle[T]:
 
 @kernel("Tuple((i4[::1], i8[::1]))(i8[::1], i8)")
 def _gaps(nodes: I64, shard_bits: int) -> tuple[I32, I64]:
-    gaps, counts, last = np.empty(len(nodes), np.int32), np.zeros((1 << shard_bits) + 1, np.int64), 0
+    gaps = np.empty(len(nodes), np.int32)
+    counts = np.zeros((1 << shard_bits) + 1, np.int64)
+    last = 0
     for row, node in enumerate(nodes):
-        shard, rank = node >> NUMBER_SHIFT & (1 << shard_bits) - 1, node >> NUMBER_SHIFT + shard_bits
-        gaps[row], last = rank - last if counts[shard + 1] else rank, rank
+        number = node >> NUMBER_SHIFT
+        shard = number & ((1 << shard_bits) - 1)
+        rank = number >> shard_bits
+        gaps[row] = rank - last if counts[shard + 1] else rank
+        last = rank
         counts[shard + 1] += 1
     return gaps, np.cumsum(counts)
 
@@ -87,13 +93,15 @@ def _ranks(gaps: I32, bounds: I64) -> I32:
     for task in range(len(bounds) - 1):
         rank = 0
         for row in range(bounds[task], bounds[task + 1]):
-            ranks[row] = rank = rank + gaps[row]
+            rank += gaps[row]
+            ranks[row] = rank
     return ranks
 
 
 @kernel("i8[::1](i8[::1], i8[::1], i4[::1], i4[::1])")
 def _handles(own: I64, bounds: I64, gaps: I32, traits: I32) -> I64:
-    nodes, shards = np.empty(len(own) + len(gaps), np.int64), len(bounds) - 1
+    nodes = np.empty(len(own) + len(gaps), np.int64)
+    shards = len(bounds) - 1
     nodes[: len(own)] = own
     for shard in range(shards):
         number = shard
@@ -106,16 +114,24 @@ def _handles(own: I64, bounds: I64, gaps: I32, traits: I32) -> I64:
 @kernel("UniTuple(i8[::1], 2)(i8[::1], i8)")
 def _by_shard(nodes: I64, shard_bits: int) -> tuple[I64, I64]:
     """The handles in a stable order of shard, and the bounds of each shard's."""
-    mask, counts = (1 << shard_bits) - 1, np.zeros((1 << shard_bits) + 2, np.int64)
+    mask = (1 << shard_bits) - 1
+    counts = np.zeros((1 << shard_bits) + 2, np.int64)
     for node in nodes:
         counts[(node >> NUMBER_SHIFT & mask) + 2] += 1
-    bounds, grouped = np.cumsum(counts), np.empty_like(nodes)
+    bounds = np.cumsum(counts)
+    grouped = np.empty_like(nodes)
     for node in nodes:
         after = (node >> NUMBER_SHIFT & mask) + 1
         prefetch_item(grouped, bounds[after] + _LINE)
         grouped[bounds[after]] = node
         bounds[after] += 1
     return grouped, bounds[:-1]
+
+
+@inline
+def _word(rank: int) -> int:
+    """A bitmap has 64 ranks in each word."""
+    return rank >> 6
 
 
 @inline
@@ -126,29 +142,36 @@ def _bit(rank: int) -> int:
 @kernel("Tuple((i8[::1], i4[::1]))(i8[::1], i8[::1], i8)")
 def _number_rows(own: I64, others: I64, shard_bits: int) -> tuple[I64, I32]:
     """Takes one shard at a time, and marks its ranks in a bitmap. A rank's row is then a count of marks."""
-    shift, mask = NUMBER_SHIFT + shard_bits, (1 << shard_bits) - 1
+    shift = NUMBER_SHIFT + shard_bits
+    mask = (1 << shard_bits) - 1
     grouped, bounds = _by_shard(others, shard_bits)
     # In these handles the rank is replaced with the row.
-    own_rows, own_bounds = _by_shard(np.arange(len(own)) << shift | own & (1 << shift) - 1, shard_bits)
-    ranks = (max(own.max() if len(own) else 0, others.max() if len(others) else 0) >> shift) + 1
-    marks, first_rows = np.zeros(ranks // 64 + 1, np.int64), np.empty(ranks // 64 + 1, np.int32)
+    by_row = (np.arange(len(own)) << shift) | (own & ((1 << shift) - 1))
+    own_rows, own_bounds = _by_shard(by_row, shard_bits)
+    highest = max(own.max() if len(own) else 0, others.max() if len(others) else 0)
+    ranks = (highest >> shift) + 1
+    marks = np.zeros(ranks // 64 + 1, np.int64)
+    first_rows = np.empty(ranks // 64 + 1, np.int32)
     own_row_of_rank = np.empty(ranks, np.int32)
-    nodes, count = np.empty(len(own) + len(others), np.int64), len(own)
+    nodes = np.empty(len(own) + len(others), np.int64)
+    count = len(own)
     nodes[:count] = own
     for shard in range(mask + 1):
         some = grouped[bounds[shard] : bounds[shard + 1]]
         for node in some:
-            marks[node >> shift + 6] |= _bit(node >> shift)
+            marks[_word(node >> shift)] |= _bit(node >> shift)
         for row in own_rows[own_bounds[shard] : own_bounds[shard + 1]]:
             rank = own[row >> shift] >> shift
-            marks[rank >> 6] &= ~_bit(rank)
+            marks[_word(rank)] &= ~_bit(rank)
             own_row_of_rank[rank] = row >> shift
         for word in range(len(marks)):
-            first_rows[word], count = count, count + count_ones(marks[word])
+            first_rows[word] = count
+            count += count_ones(marks[word])
         for i, node in enumerate(some):
-            rank, word = node >> shift, node >> shift + 6
+            rank = node >> shift
+            word = _word(rank)
             if marks[word] & _bit(rank):
-                some[i] = first_rows[word] + count_ones(marks[word] & _bit(rank) - 1)
+                some[i] = first_rows[word] + count_ones(marks[word] & (_bit(rank) - 1))
                 nodes[some[i]] = node
             else:
                 some[i] = own_row_of_rank[rank]

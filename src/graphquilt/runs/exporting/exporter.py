@@ -56,11 +56,11 @@ def end_due(ledger: Ledger, blobs: Blobs, perform_all: "PerformAll", fence: int)
 def write(blobs: Blobs, export: ExportRecord, run: RunRecord, perform_all: "PerformAll") -> dict[str, Any]:
     """Write an export, and return the fields that record it as complete."""
     from graphquilt.export.tasks import write_export  # These load the compiler, which is slow.
-    from graphquilt.pipeline.published import Contents
+    from graphquilt.pipeline.published import Manifest
 
     assert run.manifest and run.facts, "only a run that has vectors is exported"
     began = time.monotonic()
-    contents = patiently(partial(Contents.read, blobs, run.manifest))
+    contents = patiently(partial(Manifest.read, blobs, run.manifest))
     exported = write_export(contents, export.options, perform_all, run_id=run.id, digest=run.facts.digest)
     seconds = round(time.monotonic() - began, 2)
     return {"state": "complete", "reason": None, "seconds": seconds, **exported._asdict()}
