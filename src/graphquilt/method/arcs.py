@@ -58,7 +58,15 @@ class Arcs(NamedTuple):
         starts = self.bounds[nodes]
         counts = self.bounds[nodes + 1] - starts
         chosen = _unfilled(bounds_of(counts))
-        _copy_runs(starts, self.heads, self.weights, counts, chosen.bounds, chosen.heads, chosen.weights)
+        _copy_runs(
+            starts=starts,
+            heads=self.heads,
+            weights=self.weights,
+            counts=counts,
+            new_starts=chosen.bounds,
+            new_heads=chosen.heads,
+            new_weights=chosen.weights,
+        )
         return chosen
 
     def where(self, kept: Mask) -> "Arcs":
@@ -73,10 +81,24 @@ class Arcs(NamedTuple):
         """Each node's arcs in this, and then those in the other, which may have more nodes."""
         mine = np.pad(self.bounds, (0, other.nodes - self.nodes), "edge")
         both = _unfilled(mine + other.bounds)
-        _copy_runs(mine, self.heads, self.weights, np.diff(mine), both.bounds, both.heads, both.weights)
+        _copy_runs(
+            starts=mine,
+            heads=self.heads,
+            weights=self.weights,
+            counts=np.diff(mine),
+            new_starts=both.bounds,
+            new_heads=both.heads,
+            new_weights=both.weights,
+        )
         after_mine = mine[1:] + other.bounds[:-1]
         _copy_runs(
-            other.bounds, other.heads, other.weights, other.counts(), after_mine, both.heads, both.weights
+            starts=other.bounds,
+            heads=other.heads,
+            weights=other.weights,
+            counts=other.counts(),
+            new_starts=after_mine,
+            new_heads=both.heads,
+            new_weights=both.weights,
         )
         return both
 
@@ -171,7 +193,9 @@ def sample_hubs(tails: I32, relations: I32, weights: F32, degrees: F32, seed: in
     hubs = np.flatnonzero(degrees > MOST_ARCS)
     hub_of_node = np.full(len(degrees), -1, np.int32)
     hub_of_node[hubs] = np.arange(len(hubs))
-    return _sample(take(hub_of_node, tails), relations, weights, degrees[hubs], seed)
+    return _sample(
+        hubs=take(hub_of_node, tails), relations=relations, weights=weights, degrees=degrees[hubs], seed=seed
+    )
 
 
 @kernel("f4[::1](i4[::1], i4[::1], f4[::1], f4[::1], i8)")
@@ -270,6 +294,10 @@ def neighbourhoods(tails: I32, heads: I32, weights: F32, relations: I32, nodes: 
     places, _ = spread(tails >> _BLOCK_BITS, (nodes >> _BLOCK_BITS) + 1)
     order, bounds = group(scatter(tails, places), nodes)
     bounds, heads, weights = _merge(
-        order, bounds, scatter(heads, places), scatter(weights, places), scatter(relations, places)
+        order,
+        bounds,
+        heads=scatter(heads, places),
+        weights=scatter(weights, places),
+        relations=scatter(relations, places),
     )
     return Arcs(bounds, heads, weights)

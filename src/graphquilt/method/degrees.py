@@ -33,7 +33,7 @@ class Degrees(Columns):
         places, bounds = spread(labels.ravel(), ((node_count >> _BLOCK_BITS) + 1) * kinds)
         counts = np.empty(0, np.int64) if edge_counts is None else scatter(edge_counts, places)
         nodes = scatter(ends.ravel(), places)
-        relation_counts, relations, sums = _add_up(nodes, counts, bounds, kinds, node_count)
+        relation_counts, relations, sums = _add_up(nodes, counts, bounds, kinds=kinds, node_count=node_count)
         return cls(relation_counts, relations, sums)
 
     def of(self, relation: int | None = None) -> I64:

@@ -3,7 +3,11 @@
 The error is the worse of two tests, each scaled so that chance scores 1. One asks whether held-out anchors
 land where the frame has them, and the other whether ordinary nodes are near their neighbours. Both are
 needed: a held-out anchor is placed by other anchors, and so says little of the ordinary nodes.
-`inspection` judges the vectors again when they are finished.
+
+The vectors are judged again exactly as they are published, by a sample of arcs that are called *probes*. A
+probe's tail should be nearer to its head than a *fellow* is, which is the tail of another probe from the same
+partition. If the partition's vectors are noise, or have been shuffled, that is so only by chance. If they
+have been rotated together, it is so by chance for the arcs that leave it, which are therefore scored apart.
 """
 
 from typing import NamedTuple, TypeVar
@@ -11,9 +15,10 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from graphquilt.kernels import fixed_point
-from graphquilt.kernels.columns import F32, I32, I64, Mask
-from graphquilt.kernels.linalg import row_dots
+from graphquilt.kernels import fixed_point, quantization
+from graphquilt.kernels.columns import F32, F64, I32, I64, U8, Mask
+from graphquilt.kernels.grouping import group
+from graphquilt.kernels.linalg import row_dots, unit
 from graphquilt.method import handles, procrustes, tuning
 from graphquilt.method.arcs import MOST_ARCS, Arcs, count_arcs_in
 from graphquilt.method.model import Model
@@ -40,7 +45,7 @@ def candidates_to_hold_out(anchors: NDArray[Integer]) -> NDArray[Integer]:
 
 
 def is_common(nodes: I64, graph_nodes: int) -> Mask:
-    """A tie to a node that nearly everyone has, such as the centre of a star, cannot place an anchor."""
+    """Which nodes are tied to nearly everyone, as a star's centre is. Such a tie cannot place an anchor."""
     return handles.degrees(nodes) >= graph_nodes / 4
 
 
@@ -81,7 +86,7 @@ def _has_broken_vectors(model: Model) -> bool:
 
 
 def _has_untrained_nodes(subgraph: Subgraph, model: Model) -> bool:
-    """The start alone leaves nodes near their neighbours in the frame, so the tests would not notice."""
+    """Whether the trainer skipped a node. It started near its neighbours, so it would pass the tests."""
     anchors = subgraph.anchors
     nodes = subgraph.arcs.nodes
     may_stand_still = subgraph.mask(anchors.rows[~anchors.held_out])[:nodes] | (subgraph.arcs.counts() == 0)
@@ -114,7 +119,7 @@ def _ranking_error(subgraph: Subgraph, model: Model) -> float:
     negatives = model.vectors(np.resize(anchors.rows[anchors.is_global], len(nodes)))
     # A partition's nodes lie close together. Without a margin, a wrong rotation would often favour the
     # neighbours of nearly all of them, by luck.
-    required = margins(subgraph.handles[tails], tuning.MARGIN_AFTER_TRAINING)
+    required = _margins(subgraph.handles[tails], tuning.MARGIN_AFTER_TRAINING)
     misses = row_dots(nodes, neighbours) <= row_dots(nodes, negatives) + required
     by_chance = (1 + required.astype(np.float64) / tuning.MARGIN_AFTER_TRAINING) / 2
     to_anchors = subgraph.mask(anchors.rows)[heads]
@@ -125,20 +130,22 @@ def _ranking_error(subgraph: Subgraph, model: Model) -> float:
 
 
 def _probes_of_subgraph(subgraph: Subgraph, model: Model) -> tuple[I32, I32]:
-    """The other test covers the anchors, so they are tails only in a graph that has few other nodes.
+    """Some arcs of ordinary nodes, since the anchors have a test of their own.
 
-    There a rotation can fit even noise to the frame.
+    A tiny graph has hardly any other nodes, so its anchors are probed too: a rotation could fit even noise.
     """
     nodes = nodes_to_probe(subgraph.arcs, subgraph.size)
     ordinary = nodes[~subgraph.mask(subgraph.anchors.rows)[nodes]]
     nodes = ordinary if len(ordinary) >= FEWEST_PROBES else nodes
-    tails, heads = probes(subgraph.arcs, subgraph.handles, nodes, _PROBES, subgraph.size)
+    tails, heads = probes(
+        subgraph.arcs, subgraph.handles, nodes, count=_PROBES, size_of_a_partition=subgraph.size
+    )
     has_vector = fixed_point.has_vector(model.table[heads])
     return tails[has_vector], heads[has_vector]
 
 
 def nodes_to_probe(arcs: Arcs, size_of_a_partition: float) -> I32:
-    """A node with very many arcs need not be near the head of any one of them."""
+    """The nodes that have a few arcs. One with very many need not be near the head of any one of them."""
     counts = arcs.counts()
     most = min(tuning.CROWD_OF_A_PARTITION * size_of_a_partition, _MOST_ARCS_OF_A_PROBED_NODE)
     return np.flatnonzero((counts > 0) & (counts < most)).astype(np.int32)
@@ -158,7 +165,47 @@ def probes(arcs: Arcs, nodes: I64, tails: I32, count: int, size_of_a_partition: 
     return tails[firsts][fair], heads[fair]
 
 
-def margins(tails: I64, full_margin: float) -> F32:
+def _margins(tails: I64, full_margin: float) -> F32:
     """By how much each tail must prefer its neighbour. A node with many arcs cannot be so near to each."""
     shares = np.minimum(tuning.DEGREE_OF_FULL_MARGIN / handles.degrees(tails), 1)
     return np.asarray(full_margin * shares, np.float32)
+
+
+def count_misses(
+    tails: I64, owners: I32, leaves: Mask, tail_codes: U8, head_codes: U8, partitions: int
+) -> tuple[I64, I64]:
+    """How many probes there were, and how many missed, for each partition's inner and then leaving arcs.
+
+    For each probe, this takes the handle and the partition of its tail, whether its head is in another
+    partition, and the codes of the tail and of the head.
+    """
+    groups = 2 * owners + leaves
+    fellows = _fellows(groups, 2 * partitions)
+    of_tails = unit(quantization.decode(tail_codes), in_place=True)
+    of_heads = unit(quantization.decode(head_codes), in_place=True)
+    cosines = row_dots(of_tails, of_heads)
+    to_beat = row_dots(of_tails[fellows], of_heads) + _margins(tails, tuning.MARGIN_WHEN_PUBLISHED)
+    misses = cosines <= to_beat.clip(max=tuning.NEAR_ENOUGH)
+    fair = tails != tails[fellows]
+    probes = np.bincount(groups[fair], minlength=2 * partitions)
+    return probes, np.bincount(groups[fair & misses], minlength=2 * partitions)
+
+
+def published_errors(probes: I64, misses: I64) -> F64:
+    """Each partition's error, from the sums of `count_misses`. Chance scores about 1, or more.
+
+    There is no second attempt, so a partition gets the benefit of one standard error.
+    """
+    tested = probes.clip(min=1)
+    by_group = (2 * misses / tested - 1 / np.sqrt(tested)) * (probes >= FEWEST_PROBES)
+    return np.asarray(by_group.reshape(-1, 2).max(axis=1))
+
+
+def _fellows(groups: I32, count: int) -> I32:
+    """For each probe, the one that is halfway round its group."""
+    order, bounds = group(groups, count)
+    firsts = bounds[groups[order]]
+    sizes = np.diff(bounds)[groups[order]]
+    fellows = np.empty_like(order)
+    fellows[order] = order[firsts + (np.arange(len(order)) - firsts + sizes // 2) % sizes]
+    return fellows

@@ -36,8 +36,8 @@ USUAL_SHARE_OF_TEMPERATURE = 0.9
 
 # The negatives.
 
-CLUSTER_SIZE = 1024
-"""So many similar nodes share their negatives. Smaller clusters cost more, and do no better."""
+BATCH_SIZE = 1024
+"""So many similar nodes share their negatives. Smaller batches cost more, and do no better."""
 SHARE_OF_GLOBAL_NEGATIVES = 0.25
 SHARE_OF_REGIONAL_NEGATIVES = 0.4
 """The rest are local. In a huge catalogue, hardly any global negative is from a node's own market."""

@@ -82,7 +82,7 @@ class Tempering(NamedTuple):
         return cls(means, _WIDEST_SPREAD / np.maximum(spreads, _WIDEST_SPREAD), new_means)
 
     def apply(self, relations: I32, weights: F32) -> F32:
-        return _temper(relations, weights, self.means, self.factors, self.new_means)
+        return _temper(relations, weights, means=self.means, factors=self.factors, new_means=self.new_means)
 
 
 @kernel("f4[::1](i4[::1], f4[::1], f8[::1], f8[::1], f8[::1])")

@@ -18,6 +18,7 @@ from graphquilt.kernels.quantization import Codes4, Codes8
 from graphquilt.method import handles
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.landmarks import LINKS
+from graphquilt.method.partitioning import BIDS
 from graphquilt.method.signatures import Signatures
 
 T = TypeVar("T", bound=Columns)
@@ -42,6 +43,14 @@ class Addresses(Columns):
 
 class Rows(Columns):
     rows: I32
+
+
+class Bids(Columns):
+    bids: Annotated[I32, Width(BIDS)]
+
+
+class Prices(Columns):
+    by_partition: I32
 
 
 class Signed(Columns):

@@ -11,20 +11,24 @@ waits for prices that are found from all the shards.
 import math
 from collections.abc import Sequence
 from dataclasses import replace
-from typing import Annotated
 
 import numpy as np
 
 from graphquilt.dataflow import Outputs, Shuffle, Table, Task, step
-from graphquilt.kernels.columns import I32, I64, Columns, Mask, Ragged, Weights, Width
-from graphquilt.kernels.grouping import group, take
+from graphquilt.kernels.columns import I32, I64, Columns, Mask
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import handles, partitioning, tuning
 from graphquilt.method.arcs import MOST_ARCS, Arcs
-from graphquilt.method.partitioning import BIDS, NOWHERE
-from graphquilt.pipeline.common import Adjacency, Owners, ShardSize, is_landmark, look_up_landmarks
-from graphquilt.pipeline.history import History
-from graphquilt.pipeline.inspection import Probes
+from graphquilt.method.partitioning import NOWHERE
+from graphquilt.pipeline.common import (
+    Adjacency,
+    Bids,
+    Owners,
+    Prices,
+    ShardSize,
+    is_landmark,
+    look_up_landmarks,
+)
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.wanted import ShardNodes, Wanted, answer
 
@@ -32,14 +36,6 @@ _EARLY_SAMPLE = 250
 """How many bids for each partition a shard needs at most to find its own prices."""
 _SHARDS_THAT_SUGGEST_PRICES = 32
 """The final prices start from the mean of so many shards' own."""
-
-
-class Bids(Columns):
-    bids: Annotated[I32, Width(BIDS)]
-
-
-class Prices(Columns):
-    by_partition: I32
 
 
 class VotedFor(Columns):
@@ -129,14 +125,14 @@ def last_vote(task: Task, adjacency: Adjacency, last: Standing, others: Shuffle[
 
 
 def is_hub(task: Task, nodes: I64) -> Mask:
-    """A hub does not vote. Its neighbours cannot all join it, so where it is tells them nothing."""
+    """Which nodes are too large to vote. Their neighbours could not all join them in one partition."""
     edges_of_a_partition = task.spec.snapshot.edge_rows / layout(task.spec).partitions
     return handles.degrees(nodes) >= max(MOST_ARCS, edges_of_a_partition / 4)
 
 
 def _bid(task: Task, turn: int, arcs: Arcs, labels: I32, pinned: Mask) -> I32:
     seed = derive(task.spec.settings.seed, "vote", turn, task.index)
-    return partitioning.bid(arcs, labels, pinned, layout(task.spec).partitions, seed)
+    return partitioning.bid(arcs, labels, pinned=pinned, partitions=layout(task.spec).partitions, seed=seed)
 
 
 def _own_prices(task: Task, bids: I32, arcs: Arcs, last_prices: I32) -> I32:
@@ -167,56 +163,3 @@ def price(task: Task, sample: Bids, suggested: Prices | None) -> Prices:
     if suggested is not None:
         start[:] = np.rint(suggested.by_partition.reshape(-1, len(start)).mean(axis=0))
     return Prices(partitioning.find_prices(sample.bids, start, task.threads))
-
-
-class Members(Columns):
-    """Nodes on their way to their partition, with their arcs."""
-
-    handles: I64
-    last_shards: I32
-    """With `last_rows`, this says where the previous run published the vector to start from."""
-    last_rows: I32
-    lengths: I64
-    head_handles: Ragged[I64]
-    weights: Ragged[Weights]
-
-
-class Assigned(Outputs):
-    members: Shuffle[Members]
-    owners: Owners
-    probes: Probes
-
-
-@step("cut", per="shard")
-def assign(
-    task: Task, nodes: ShardNodes, adjacency: Adjacency, bids: Bids, prices: Prices, history: History
-) -> Assigned:
-    """Send each of the shard's nodes, with its arcs, to its best bid at the final prices."""
-    owners = partitioning.choose(bids.bids, prices.by_partition)
-    return Assigned(
-        members=send_members(task, nodes.handles, adjacency.arcs, history, owners),
-        owners=Owners(owners),
-        probes=Probes.of(task, nodes.handles, adjacency.arcs),
-    )
-
-
-def send_members(task: Task, nodes: I64, arcs: Arcs, history: History, owners: I32) -> Shuffle[Members]:
-    """The shard's stale nodes, each addressed to its owner."""
-    order, bounds = in_order_of_owner(task, owners, history)
-    moved = arcs.of_nodes(order)
-    members = Members(
-        handles=nodes[order],
-        last_shards=history.shards[order],
-        last_rows=history.rows_to_start_from()[order],
-        lengths=moved.counts(),
-        head_handles=take(nodes, moved.heads),
-        weights=moved.weights,
-    )
-    return Shuffle(members, bounds)
-
-
-def in_order_of_owner(task: Task, owners: I32, history: History) -> tuple[I32, I64]:
-    """The ranks of the stale nodes in the order in which they travel, and the bounds of each partition's."""
-    stale = np.flatnonzero(history.stale).astype(np.int32)
-    order, bounds = group(owners.take(stale), layout(task.spec).partitions)
-    return stale.take(order), bounds

@@ -6,6 +6,7 @@ So an edge is sampled once however often it is repeated, and on every night that
 
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import chain
 from typing import TypeAlias
 
 import numpy as np
@@ -44,7 +45,7 @@ def count_distinct(spec: RunSpec, splits: Iterable[Fingerprints]) -> DistinctEdg
             by_relation[name].update(fingerprints)
     # The lowest fingerprint in each bin is written last, and leaves one of its bytes there.
     sketch = bytearray(_SKETCH_LENGTH)
-    for fingerprint in sorted(set().union(*by_relation.values()), reverse=True):
+    for fingerprint in sorted(chain.from_iterable(by_relation.values()), reverse=True):
         rest, place = divmod(fingerprint, _SKETCH_LENGTH)
         sketch[place] = rest % 256
     share = _sampled_share(spec)

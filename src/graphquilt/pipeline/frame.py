@@ -169,7 +169,7 @@ def _arrange(task: Task, own: I64, links: LinkList, counts: I64) -> tuple[I64, P
     known = ends.take(firsts.take(order))
     theirs = theirs.take(by_position)
     tails, heads = inverse(order).take(rows[len(own) :]).reshape(2, -1)
-    arcs = landmarks.link_graph(tails, heads, links.counts, known, len(own))
+    arcs = landmarks.link_graph(tails=tails, heads=heads, counts=links.counts, known=known, nodes=len(own))
 
     starts = bounds_of(counts)[:: len(counts) // layout(task.spec).pieces]
     bounds, rows_there = rows_in_parts(theirs, starts)

@@ -15,8 +15,7 @@ from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.randomness import derive, random_vectors
 from graphquilt.method import handles, partitioning
 from graphquilt.method.partitioning import Regions
-from graphquilt.pipeline.common import Nodes, Owners, Rows, Vectors
-from graphquilt.pipeline.cut import Bids, Prices
+from graphquilt.pipeline.common import Bids, Nodes, Owners, Prices, Rows, Vectors
 from graphquilt.pipeline.frame import Agreement, Piece, rows_in_parts
 from graphquilt.pipeline.index import NodeCounts
 from graphquilt.pipeline.layout import layout
@@ -126,7 +125,9 @@ def vote_on_seeds(
     labels = np.concatenate([partitioning.choose(some.bids, prices) for some in rows])
     nobody = np.zeros(arcs.nodes, np.bool_)
     seed = derive(_seed(task), turn, task.index)
-    return _ballot(task, nodes, partitioning.bid(arcs, labels, nobody, len(prices), seed), prices)
+    return _ballot(
+        task, nodes, partitioning.bid(arcs, labels, pinned=nobody, partitions=len(prices), seed=seed), prices
+    )
 
 
 @step("frame", per="piece", threaded=True)

@@ -138,7 +138,7 @@ def _controls(task: Task, unchanged: I64) -> I64:
 
 
 def _find(task: Task, keys: Keys, types: dict[str, bool]) -> _Before:
-    """Only the last run's shards that cover the same hashes as the task's shard are read."""
+    """Look the keys up in the last run. Only its shards that cover the same hashes as this one are read."""
     found = _Before.of_new_nodes(len(keys))
     if task.spec.previous is None:
         return found

@@ -39,7 +39,7 @@ _MOST_DRAWN = 0.2
 
 
 def _with_those_that_fit(scored: float) -> float:
-    """The settings say how many edges are scored."""
+    """How many edges to hold out, so that this many are left for the score once the fit has had its part."""
     return scored * _ONE_FITS_IN / (_ONE_FITS_IN - 1)
 
 

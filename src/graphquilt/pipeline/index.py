@@ -59,6 +59,7 @@ class Numbered(Outputs):
 @step("index", per="shard")
 def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCodes) -> Numbered:
     """Rank the shard's nodes, landmarks first, and tell each split the handles of the keys that it sent."""
+    # Many splits may have sent the same key. Merge those, and add up their degrees.
     types = _recode(sent.rows.types, sent.bounds, codes.types, bounds_of(codes.type_counts))
     keys = Keys(types, sent.rows.words, sent.rows.lengths, sent.rows.text).with_hashes()
     groups = len(keys) // _CACHED_KEYS + 1
@@ -69,8 +70,10 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
     sampled = np.flatnonzero(sent.rows.sampled_degrees)
     ends = node_of_key[sampled].repeat(sent.rows.sampled_degrees[sampled])
     spared = spared_edges(degrees, np.bincount(ends, minlength=len(keys)))
-    degrees -= spared  # Not even a handle or the choice of landmarks may tell training of a held-out edge.
+    # Training must learn nothing of a held-out edge, even from a handle's grade or the choice of landmarks.
+    degrees -= spared
 
+    # The landmarks get the first ranks, and the other nodes follow in a random order.
     order = np.argsort(_rank_hashes(keys), kind="stable")
     quota = landmarks.quota(len(keys), shards, task.spec.settings.nodes_per_landmark)
     chosen = landmarks.choose(degrees[order], keys.types[order], quota)
@@ -78,7 +81,11 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
     keys = keys.take(order)
     local = handles.make(np.arange(len(keys)), keys.types, degrees[order])
     signed = signatures.merge(sent.rows.signatures, node_of_key, len(keys)).take(order, axis=0)
-    history, changes = compare_with_last_run(task, keys, labels.types, (degrees + spared)[order], signed)
+    history, changes = compare_with_last_run(
+        task, keys, labels.types, degrees=(degrees + spared)[order], signed=signed
+    )
+
+    # Each split is told about its keys in the order in which it sent them.
     ranks = take(inverse(order), node_of_key)
     established = np.zeros(len(keys), np.bool_)
     if task.spec.snapshot.has_times:
@@ -126,7 +133,10 @@ def _add_degrees(sent: Shuffle[SplitKeys], codes: LabelCodes, node_of_key: I32, 
 
 
 def _count(types: I32, degrees: Degrees, labels: Labels, changes: Changes) -> NodeCounts:
-    """A broken join leaves the listed nodes and the rows as they were, but gives the edges to a few nodes."""
+    """Count the shard's nodes, and how the edges are spread over them.
+
+    The spread shows up a broken join in the input, which keeps the totals but gives the edges to a few nodes.
+    """
     relations = labels.relations_with_edges
     largest = sorted(relations, key=lambda name: -labels.relations[name].count)[:_SURVEYED_RELATIONS]
     type_of_entry = types.repeat(degrees.relation_counts)
@@ -199,13 +209,24 @@ def collect(task: Task, routed: Shuffle[RoutedArcs], own: Nodes, sizes: Sequence
     """Merge the arcs of the shard's nodes, and tell landmarks which other landmarks they occur with."""
     sent = routed.rows
     nodes, heads = number_rows(own.handles, sent.head_handles, len(sizes))
-    arcs = neighbourhoods(sent.tail_ranks, heads, sent.weights, sent.relations, len(own.handles))
+    arcs = neighbourhoods(
+        tails=sent.tail_ranks,
+        heads=heads,
+        weights=sent.weights,
+        relations=sent.relations,
+        nodes=len(own.handles),
+    )
 
     to_landmarks = arcs.where(take(is_landmark(nodes, sizes), arcs.heads))
     most = tuning.MOST_COOCCURRENCES // len(sizes) + 1
     seed = derive(task.spec.settings.seed, "companions", task.index)
     pairs = landmarks.cooccurrences(
-        to_landmarks.bounds, to_landmarks.heads, len(nodes), sizes[task.index].landmarks, most, seed
+        to_landmarks.bounds,
+        to_landmarks.heads,
+        targets=len(nodes),
+        landmarks=sizes[task.index].landmarks,
+        most=most,
+        seed=seed,
     )
     ones, others = nodes.take(pairs)
     shards, ranks = locate(handles.numbers(ones), len(sizes))

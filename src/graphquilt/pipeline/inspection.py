@@ -8,33 +8,13 @@ from collections.abc import Sequence
 import numpy as np
 
 from graphquilt.dataflow import Table, Task, step
-from graphquilt.kernels.columns import F64, I64, Columns
-from graphquilt.method import gate, handles, inspection
-from graphquilt.method.arcs import Arcs
+from graphquilt.kernels.columns import F64
+from graphquilt.method import gate, handles
+from graphquilt.pipeline.assignment import Probes
 from graphquilt.pipeline.common import Addresses, Vectors, locate, look_up
-from graphquilt.pipeline.graph_sample import quota_of_shard
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import USUAL_ALIGNMENT_LIMIT, Frozen
 from graphquilt.storage.blobs import BlobRef
-
-_PROBES_PER_PARTITION = 2048
-
-
-class Probes(Columns):
-    """The handles of the ends of some arcs."""
-
-    tails: I64
-    heads: I64
-
-    @classmethod
-    def of(cls, task: Task, nodes: I64, arcs: Arcs) -> "Probes":
-        """From the arcs of one shard."""
-        shape = layout(task.spec)
-        size_of_a_partition = arcs.nodes * shape.shards / shape.partitions
-        tails = gate.nodes_to_probe(arcs, size_of_a_partition)
-        count = quota_of_shard(task, _PROBES_PER_PARTITION, available=int(arcs.counts()[tails].sum()))
-        tails, heads = gate.probes(arcs, nodes, tails, count, size_of_a_partition)
-        return cls(nodes[tails], nodes[heads])
 
 
 class ProbeCounts(Frozen):
@@ -44,7 +24,7 @@ class ProbeCounts(Frozen):
     misses: tuple[int, ...] = ()
 
     def errors(self) -> F64:
-        return inspection.errors(np.array(self.probes), np.array(self.misses))
+        return gate.published_errors(np.array(self.probes), np.array(self.misses))
 
     def reason_to_refuse(self, task: Task) -> str | None:
         # A threshold that was lowered to suit the errors of training says nothing about these.
@@ -71,7 +51,7 @@ def inspect(task: Task, probes: Probes, places: Table[Addresses], vectors: Seque
     found = look_up(places, ends)
     shards, _ = locate(handles.numbers(ends), len(vectors))
     codes = Table(task.blobs, vectors, Vectors).gather(shards, found.rows).codes
-    tested, missed = inspection.tally(
+    tested, missed = gate.count_misses(
         tails=probes.tails,
         owners=found.partitions[:count],
         leaves=found.partitions[:count] != found.partitions[count:],

@@ -50,7 +50,7 @@ def find_neighbours(task: Task, enquired: Rows, answers: Shuffle[Addresses]) -> 
     """
     outside = answers.rows
     order, bounds = group(outside.partitions, layout(task.spec).partitions)
-    return Neighbours(bounds, outside.rows[order], enquired.rows[order])
+    return Neighbours(bounds=bounds, rows_there=outside.rows[order], rows_here=enquired.rows[order])
 
 
 def gather_table(graph: Graph, neighbours: Neighbours, vectors: Table[CoarseVectors]) -> I8:

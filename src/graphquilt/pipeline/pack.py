@@ -13,6 +13,7 @@ from graphquilt.method import gate, handles, tuning
 from graphquilt.method.arcs import count_arcs_in
 from graphquilt.method.landmarks import LINKS, others_of
 from graphquilt.method.negatives import Population
+from graphquilt.pipeline.assignment import Members
 from graphquilt.pipeline.common import (
     Graph,
     Links,
@@ -24,7 +25,6 @@ from graphquilt.pipeline.common import (
     look_up,
     look_up_landmarks,
 )
-from graphquilt.pipeline.cut import Members
 from graphquilt.pipeline.graph_sample import GraphSample
 from graphquilt.pipeline.history import last_codes
 from graphquilt.pipeline.wanted import ask, number_rows
@@ -95,7 +95,9 @@ def pack(
     own = sent.rows.handles
     nodes, heads = renumber(own, members.head_handles)
     sample = GraphSample.draw(task, offered, sizes)
-    overlap = _choose_overlap(nodes, heads, len(own), sample.landmarks, links, sizes)
+    overlap = _choose_overlap(
+        nodes=nodes, heads=heads, owned=len(own), global_anchors=sample.landmarks, links=links, sizes=sizes
+    )
     subgraph, _ = renumber(own, np.concatenate(overlap))
 
     sample = sample._replace(landmarks=overlap.global_anchors)
@@ -126,7 +128,9 @@ def _enquire(nodes: I64, bounds_by_shard: I64) -> tuple[Shuffle[Enquiries], Rows
     owned = bounds_by_shard[-1]
     outside, places = number_rows(nodes[:0], nodes[owned:], shards)
     wanted = ask(outside, shards)
-    enquiries = Enquiries(bounds_by_shard[:-1], np.diff(wanted.bounds), wanted.rows.gaps)
+    enquiries = Enquiries(
+        first_rows=bounds_by_shard[:-1], lengths=np.diff(wanted.bounds), gaps=wanted.rows.gaps
+    )
     return Shuffle(enquiries, np.arange(shards + 1)), Rows(np.int32(owned) + inverse(places))
 
 
@@ -194,7 +198,13 @@ def _choose_overlap(
     chosen = gate.choose_held_out(candidates, informative)
     held_out = candidates[chosen]
     context = others_of(their_links[chosen][is_link[chosen]])
-    return _Overlap(global_anchors[~np.isin(global_anchors, held_out)], boundary, halo, held_out, context)
+    return _Overlap(
+        global_anchors=global_anchors[~np.isin(global_anchors, held_out)],
+        boundary_anchors=boundary,
+        halo=halo,
+        held_out=held_out,
+        context=context,
+    )
 
 
 def _highest(scores: I32 | I64, eligible: Mask, count: int) -> I64:

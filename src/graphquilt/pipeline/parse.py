@@ -115,7 +115,7 @@ def parse(task: Task) -> Parsed:
         hashes = hashes.compress(useful, axis=1)
         relations = relations[useful]
         weights = weights[useful]
-    kept = SplitEdges(pairs[0], pairs[1], relations, weights, times)
+    kept = SplitEdges(sources=pairs[0], targets=pairs[1], relations=relations, weights=weights, times=times)
     sums = moments(relations, weights, len(relation_names))
     sample = sample_edges(task.spec, hashes)
     seeds = _relation_seeds(task.spec.settings, relation_names)
@@ -128,7 +128,9 @@ def parse(task: Task) -> Parsed:
         **vars(Degrees.count(pairs, relations, None, len(keys))),
         sampled_degrees=np.bincount(pairs[:, sample.edge_rows].ravel(), minlength=len(keys)),
         first_times=first_times,
-        signatures=sign(pairs, hashes, seeds, relations, weights, len(keys)),
+        signatures=sign(
+            ends=pairs, hashes=hashes, seeds=seeds, relations=relations, weights=weights, nodes=len(keys)
+        ),
     )
     return Parsed(
         labels=SplitLabels(

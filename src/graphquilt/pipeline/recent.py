@@ -71,7 +71,12 @@ def date_edges(
     relations = np.tile(graph.relations[dated], 2)
     end_ages = np.tile(ages[dated], 2)
     firsts, places = distinct(with_relation(ends, relations) * len(recency.SECONDS) + end_ages)
-    counts = EdgeCounts(numbers[ends[firsts]], relations[firsts], end_ages[firsts], np.bincount(places))
+    counts = EdgeCounts(
+        numbers=numbers[ends[firsts]],
+        relations=relations[firsts],
+        ages=end_ages[firsts],
+        counts=np.bincount(places),
+    )
 
     # The split's own rows stand in for the ranks while it trims, since its sources are of many shards.
     latest = LatestEdges(graph.sources, ages, numbers[graph.targets]).take(dated).trimmed(period.cutoff)
@@ -126,7 +131,9 @@ def make_queries(codes: U8, ranks: I32, latest: LatestEdges, shared: Table[Coars
     )
 
     sources = np.searchsorted(ranks, latest.source_ranks).astype(np.int32)
-    turned = recency.queries(published_vectors(codes), sources, shares[shares > 0], table, targets)
+    turned = recency.queries(
+        published_vectors(codes), sources=sources, shares=shares[shares > 0], table=table, targets=targets
+    )
     # A node with no dated edge of its own keeps exactly its vector.
     queries = codes.copy()
     queries[sources] = quantization.encode(turned)[sources]
@@ -160,7 +167,11 @@ def publish_recent(
     _, counted = locate(counts.numbers, len(shared.parts))
     rows = np.searchsorted(entries, with_relation(counted, counts.relations)).astype(np.int32)
     weighed = recency.popularity(
-        degrees.edge_counts, rows, counts.ages, counts.counts, ranking.half_life_days
+        degrees.edge_counts,
+        rows=rows,
+        ages=counts.ages,
+        counts=counts.counts,
+        half_life_days=ranking.half_life_days,
     )
     popularity = Degrees(degrees.relation_counts, degrees.relations, weighed)
     return Recent(

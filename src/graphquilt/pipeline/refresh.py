@@ -22,9 +22,9 @@ from graphquilt.method.landmarks import LINKS
 from graphquilt.method.negatives import Population
 from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Anchors, Subgraph
+from graphquilt.pipeline.assignment import Members, in_order_of_owner
 from graphquilt.pipeline.attempts import Attempt, Passed, train_until_passed
 from graphquilt.pipeline.common import CoarseVectors, Embedding, Nodes, Owners, ShardSize, Signed, look_up
-from graphquilt.pipeline.cut import Members, in_order_of_owner
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.graph_sample import GraphSample
 from graphquilt.pipeline.history import History, last_codes

@@ -67,7 +67,9 @@ def route(
         graph.sources, graph.targets, graph.relations, weights, trained, replies.rows.stale
     )
     seed = derive(task.spec.settings.seed, "route", task.index)
-    weights = sample_hubs(tails, relations, weights, handles.degrees(graph.nodes), seed)
+    weights = sample_hubs(
+        tails=tails, relations=relations, weights=weights, degrees=handles.degrees(graph.nodes), seed=seed
+    )
     shard_bits = shards.bit_length() - 1
     receivers, ranks, heads, relations, weights = _address(
         take(graph.nodes, tails), relations, weights, shard_bits
@@ -130,7 +132,7 @@ def _arcs(
 
 @kernel("Tuple((i4[::1], i4[::1], i8[::1], i4[::1], f4[::1]))(i8[::1], i4[::1], f4[::1], i8)")
 def _address(tails: I64, relations: I32, weights: F32, shard_bits: int) -> tuple[I32, I32, I64, I32, F32]:
-    """The shard of each arc that has a weight, and the columns of its `RoutedArcs`.
+    """For each arc that has a weight: its tail's shard and rank, its head, its relation and its weight.
 
     The tails are handles, in the order of `_arcs`, so an arc's head is the tail in the other half. The
     relations and the weights are overwritten.

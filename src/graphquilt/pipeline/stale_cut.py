@@ -16,11 +16,20 @@ from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import handles, partitioning
 from graphquilt.method.arcs import MOST_ARCS, Arcs, neighbourhoods
 from graphquilt.method.degrees import Degrees
-from graphquilt.pipeline.common import Adjacency, CoarseVectors, Nodes, Owners, ShardSize, look_up
-from graphquilt.pipeline.cut import Bids, Members, Prices, is_hub, sample_bids, send_members
+from graphquilt.pipeline.assignment import Members, Probes, send_members
+from graphquilt.pipeline.common import (
+    Adjacency,
+    Bids,
+    CoarseVectors,
+    Nodes,
+    Owners,
+    Prices,
+    ShardSize,
+    look_up,
+)
+from graphquilt.pipeline.cut import is_hub, sample_bids
 from graphquilt.pipeline.graph_sample import offer
 from graphquilt.pipeline.history import NEW, History, last_codes
-from graphquilt.pipeline.inspection import Probes
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.route import RoutedArcs
 from graphquilt.pipeline.wanted import number_rows
@@ -92,7 +101,13 @@ def bid_for_stale(
     sent = routed.rows
     shape = layout(task.spec)
     nodes, heads = number_rows(own.handles, sent.head_handles, shape.shards)
-    arcs = neighbourhoods(sent.tail_ranks, heads, sent.weights, sent.relations, len(own.handles))
+    arcs = neighbourhoods(
+        tails=sent.tail_ranks,
+        heads=heads,
+        weights=sent.weights,
+        relations=sent.relations,
+        nodes=len(own.handles),
+    )
     labels = np.concatenate([history.partitions, look_up(owners, nodes[len(own.handles) :]).partitions])
     is_new = labels == NEW
     of_tails = labels.take(arcs.tails())
@@ -101,7 +116,9 @@ def bid_for_stale(
 
     labels[is_hub(task, nodes) | is_new] = partitioning.NOWHERE
     seed = derive(task.spec.settings.seed, "stale nodes", task.index)
-    bids = partitioning.bid(arcs, labels, np.zeros(arcs.nodes, np.bool_), shape.partitions, seed)
+    bids = partitioning.bid(
+        arcs, labels, pinned=np.zeros(arcs.nodes, np.bool_), partitions=shape.partitions, seed=seed
+    )
     bids[~history.changed] = partitioning.firm_bids(history.partitions[~history.changed])
 
     among = _among(arcs, nodes, is_new)
@@ -170,7 +187,14 @@ def assign_stale(
     """Send each of the shard's stale nodes, with its arcs, to its best bid."""
     partitions = layout(task.spec).partitions
     owners = partitioning.choose(offers.bids, prices.by_partition)
-    _keep_new_groups_together(owners, nodes.handles, adjacency.arcs, offers.is_new, draws, partitions)
+    _keep_new_groups_together(
+        owners,
+        nodes=nodes.handles,
+        arcs=adjacency.arcs,
+        is_new=offers.is_new,
+        draws=draws,
+        partitions=partitions,
+    )
     load = Load(
         nodes=np.bincount(owners, minlength=partitions),
         arcs=np.bincount(owners, _arc_counts(degrees), partitions).astype(np.int64),

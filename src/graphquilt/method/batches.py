@@ -1,4 +1,4 @@
-"""Dividing the nodes that are to be trained into *clusters*: batches of similar nodes of one type.
+"""Dividing the nodes that are to be trained into *batches* of similar nodes of one type.
 
 This is a recursive bisection, like the one that seeds the cut. It is redone whenever training starts, so it
 is made cheap: each axis comes from a small sample, and the nodes are read from the model's 8-bit table.
@@ -17,15 +17,15 @@ _SAMPLE_SIZE = 512
 
 
 def similar_rows(table: I8, rows: I32, types: U8, seed: int) -> Iterator[I32]:
-    """The clusters of these sorted rows. Each is sorted too, and is usually much like the one before it."""
+    """The batches of these sorted rows. Each is sorted too, and is usually much like the one before it."""
     kinds = types.take(rows)
     for kind in np.flatnonzero(np.bincount(kinds)):
         members = rows[kinds == kind]
-        yield from _bisect(table, members, -(-len(members) // tuning.CLUSTER_SIZE), seed)
+        yield from _bisect(table, members, -(-len(members) // tuning.BATCH_SIZE), seed)
 
 
-def _bisect(table: I8, rows: I32, clusters: int, seed: int) -> Iterator[I32]:
-    if clusters == 1:
+def _bisect(table: I8, rows: I32, batches: int, seed: int) -> Iterator[I32]:
+    if batches == 1:
         yield rows
         return
     sample = fixed_point.as_floats(table[rows[:: len(rows) // _SAMPLE_SIZE + 1]])
@@ -33,8 +33,8 @@ def _bisect(table: I8, rows: I32, clusters: int, seed: int) -> Iterator[I32]:
     # The row breaks ties, so that even identical vectors are divided evenly.
     positions = (fixed_point.projections(table, rows, axis) * 2**20).astype(np.int64)
     ranks = (positions << 32) | rows
-    half = clusters // 2
-    middle = len(rows) * half // clusters
+    half = batches // 2
+    middle = len(rows) * half // batches
     is_lower = ranks < np.partition(ranks, middle)[middle]
     yield from _bisect(table, rows.compress(is_lower), half, seed)
-    yield from _bisect(table, rows.compress(~is_lower), clusters - half, seed)
+    yield from _bisect(table, rows.compress(~is_lower), batches - half, seed)

@@ -1,0 +1,86 @@
+"""The end of the cut: send each node, with its arcs, to the partition that has won it."""
+
+import numpy as np
+
+from graphquilt.dataflow import Outputs, Shuffle, Task, step
+from graphquilt.kernels.columns import I32, I64, Columns, Ragged, Weights
+from graphquilt.kernels.grouping import group, take
+from graphquilt.method import gate, partitioning
+from graphquilt.method.arcs import Arcs
+from graphquilt.pipeline.common import Adjacency, Bids, Owners, Prices
+from graphquilt.pipeline.graph_sample import quota_of_shard
+from graphquilt.pipeline.history import History
+from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.wanted import ShardNodes
+
+_PROBES_PER_PARTITION = 2048
+
+
+class Probes(Columns):
+    """The handles of the ends of some arcs, by which `inspect` will judge the published vectors."""
+
+    tails: I64
+    heads: I64
+
+    @classmethod
+    def of(cls, task: Task, nodes: I64, arcs: Arcs) -> "Probes":
+        """From the arcs of one shard."""
+        shape = layout(task.spec)
+        size_of_a_partition = arcs.nodes * shape.shards / shape.partitions
+        tails = gate.nodes_to_probe(arcs, size_of_a_partition)
+        count = quota_of_shard(task, _PROBES_PER_PARTITION, available=int(arcs.counts()[tails].sum()))
+        tails, heads = gate.probes(arcs, nodes, tails, count=count, size_of_a_partition=size_of_a_partition)
+        return cls(nodes[tails], nodes[heads])
+
+
+class Members(Columns):
+    """Nodes on their way to their partition, with their arcs."""
+
+    handles: I64
+    last_shards: I32
+    """With `last_rows`, this says where the previous run published the vector to start from."""
+    last_rows: I32
+    lengths: I64
+    head_handles: Ragged[I64]
+    weights: Ragged[Weights]
+
+
+class Assigned(Outputs):
+    members: Shuffle[Members]
+    owners: Owners
+    probes: Probes
+
+
+@step("cut", per="shard")
+def assign(
+    task: Task, nodes: ShardNodes, adjacency: Adjacency, bids: Bids, prices: Prices, history: History
+) -> Assigned:
+    """Send each of the shard's nodes, with its arcs, to its best bid at the final prices."""
+    owners = partitioning.choose(bids.bids, prices.by_partition)
+    return Assigned(
+        members=send_members(task, nodes.handles, adjacency.arcs, history, owners),
+        owners=Owners(owners),
+        probes=Probes.of(task, nodes.handles, adjacency.arcs),
+    )
+
+
+def send_members(task: Task, nodes: I64, arcs: Arcs, history: History, owners: I32) -> Shuffle[Members]:
+    """The shard's stale nodes, each addressed to its owner."""
+    order, bounds = in_order_of_owner(task, owners, history)
+    moved = arcs.of_nodes(order)
+    members = Members(
+        handles=nodes[order],
+        last_shards=history.shards[order],
+        last_rows=history.rows_to_start_from()[order],
+        lengths=moved.counts(),
+        head_handles=take(nodes, moved.heads),
+        weights=moved.weights,
+    )
+    return Shuffle(members, bounds)
+
+
+def in_order_of_owner(task: Task, owners: I32, history: History) -> tuple[I32, I64]:
+    """The ranks of the stale nodes in the order in which they travel, and the bounds of each partition's."""
+    stale = np.flatnonzero(history.stale).astype(np.int32)
+    order, bounds = group(owners.take(stale), layout(task.spec).partitions)
+    return stale.take(order), bounds
