@@ -103,6 +103,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Plainer kernels and readers](plainer-kernels-and-readers.md) | What was taken out, what a library could not replace, and the folders `published` and `tools` |
 | [The run as a typed dataflow](the-typed-dataflow.md) | How steps are declared |
 | [The tests after the new engine](tests-after-the-new-engine.md) | Which tests went, what took their place, and what the restored ones found |
+| [A reference, and tests that notice](tests-that-notice.md) | The method in plain NumPy beside the pipeline; mutations; the quick tests |
 | [Deploying](deploying.md) | The image, the examples and the alerts; the oldest Dask and Ray |
 | [Docs that run](docs-that-run.md) | The guides and what they found; the site; a report without matplotlib |
 | [One entry point for the benchmarks](one-entry-for-benchmarks.md) | Which were kept, and where the others are |

@@ -23,6 +23,41 @@ S3_KEY, S3_SECRET = "tester", "not-a-secret"
 S3_READER_KEY = "reader"
 """With the same secret, this may only read and list."""
 
+QUICK = (
+    "dataflow/",
+    "driver/",
+    "inputs/",
+    "kernels/",
+    "method/",
+    "pipeline/",
+    "reading/",
+    "test_reference.py",
+)
+SLOW_AMONG_THE_QUICK = {
+    "driver/test_simulation.py",
+    "inputs/test_runs.py",
+    "kernels/test_kernel_cache.py",
+    "pipeline/test_any_processor.py",
+    "pipeline/test_drift.py",
+    "pipeline/test_frame_in_pieces.py",
+    "pipeline/test_hubs.py",
+    "pipeline/test_incremental.py",
+    "pipeline/test_nights.py",
+    "pipeline/test_odd_input.py",
+    "pipeline/test_wrecked_nights.py",
+    "reading/test_old_runs.py",
+}
+SERVICES = {"s3_server", "idle_cluster"}
+
+
+def pytest_itemcollected(item: pytest.Function) -> None:
+    """Mark the quick tests, which `scripts/check -m quick` runs."""
+    name = item.path.relative_to(Path(__file__).parent).as_posix()
+    is_listed = name.startswith(QUICK) and name not in SLOW_AMONG_THE_QUICK
+    needs_service = SERVICES.intersection(item.fixturenames) or item.get_closest_marker("integration")
+    if is_listed and not needs_service:
+        item.add_marker("quick")
+
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     """Put each of the longest tests at the start of another process's share, so that they overlap."""

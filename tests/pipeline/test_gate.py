@@ -9,9 +9,10 @@ import pytest
 from graphquilt.dataflow.tasks import Result, RunSpec
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.method import gate, tuning
-from graphquilt.pipeline import attempts
+from graphquilt.method.subgraph import Anchors
+from graphquilt.pipeline import attempts, train
 from graphquilt.settings import InputSettings, RunSettings
-from support.damages import DAMAGES, MISHAPS, after_training, first_error, mean_cosine
+from support.damages import DAMAGES, MISHAPS, SPOILS, after_training, first_error, mean_cosine
 from support.inprocess import run
 from support.shapes import SHAPES, communities, dense_noise, edge_table, noise, star, write_graph
 from tests.pipeline.embedding import by_id, embed, nearest
@@ -99,6 +100,37 @@ def test_a_dense_partition_whose_cut_edges_are_all_noise_passes_a_continued_nigh
     first = embed(tmp_path, edge_table(*communities(10_000, degree=100, mixing=0.05)), partitions=2)
     tonight = run(first.spec.model_copy(update={"previous": first.manifest}), first.blobs, until="train")
     assert all(error < 0.6 for [error] in tonight.facts("train", "errors"))
+
+
+def test_a_partition_that_has_turned_as_a_whole_is_saved_the_right_way_round(sound):
+    def turn(_, vectors):
+        vectors[:] = SPOILS["rotated"](vectors)
+
+    with after_training(turn)():
+        [turned] = segments_of(sound, 0)
+    assert mean_cosine(sound, turned, sound.results["train"][0]) > 0.95
+
+
+def test_the_targets_of_held_out_anchors_decide_the_error_and_not_one_bit_of_the_vectors(sound):
+    def with_wrong_targets(rows, frame, held_out, *others):
+        frame[held_out] = SPOILS["noise"](frame[held_out])
+        return Anchors(rows, frame, held_out, *others)
+
+    with mock.patch.object(train, "Anchors", with_wrong_targets):
+        [misled, _] = sound.again("train", until="train", max_alignment_error=100).results["train"]
+    assert misled.facts["errors"][0] > THRESHOLD
+    assert misled.blobs["vectors"].digest == sound.results["train"][0].blobs["vectors"].digest
+
+
+def test_a_recut_partition_fails_if_only_one_half_is_broken(sound):
+    def spoil_one_half(half, vectors):
+        if 0 in half.owned:
+            vectors[:] = SPOILS["noise"](vectors)
+
+    with mock.patch.object(attempts, "ATTEMPTS", attempts.ATTEMPTS[-1:]):
+        assert not segments_of(sound, 0)[-1].refusal
+        with after_training(spoil_one_half)():
+            assert segments_of(sound, 0)[-1].refusal
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf])

@@ -77,6 +77,15 @@ def test_ten_nights_keep_the_space_and_the_quality(folder, first, continuation, 
     assert continued[new].mean() >= afresh[new].mean() - 0.02
 
 
+def test_nodes_stay_put_where_landmarks_are_too_few_to_hold_them(tmp_path):
+    edges = shapes.edge_table(*shapes.communities(4000, size=500, mixing=0.2))
+    graph = shapes.write_graph(tmp_path / "graph", edges)
+    settings = {"partitions": PARTITIONS, "nodes_per_landmark": 50}
+    last = run(*prepare(graph, tmp_path / "blobs", **settings))
+    tonight = run(*prepare(graph, tmp_path / "blobs", last.manifest, **settings))
+    assert cosine_of_stayers(last, tonight) >= 0.85
+
+
 def test_vectors_do_not_drift_one_way_as_the_nights_add_up(tmp_path):
     def drift(done):
         vectors = done.published().vectors
