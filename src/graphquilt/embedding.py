@@ -13,9 +13,9 @@ from graphquilt.progress import say, showing_progress
 from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.records import ExportStatus
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.maintenance.retention import fail_abandoned
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
+from graphquilt.runs.retention import fail_abandoned
 from graphquilt.runs.submission import Request, Submitter
 
 _NOT_SUBMITTED: Final = (

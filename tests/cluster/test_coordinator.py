@@ -13,8 +13,8 @@ from graphquilt.driver import chores
 from graphquilt.engines.local import LocalEngine
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
 from graphquilt.home import Port
+from graphquilt.runs.copies import verify
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.maintenance.copies import verify
 from tests.local_cluster import eventually
 from tests.runs import toy
 from tests.runs.calm_run import DIGEST, run_until_saved, train_starts

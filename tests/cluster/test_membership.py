@@ -11,9 +11,9 @@ import pytest
 
 from graphquilt.cluster import processes
 from graphquilt.cluster.membership import requests
-from graphquilt.cluster.membership.admin import Admin, Identity
-from graphquilt.cluster.membership.member_disk import MemberDisk
-from graphquilt.cluster.membership.rules import Age, Count, Start, age_of_disk, start_without_quorum
+from graphquilt.cluster.membership.etcd import Admin, Identity
+from graphquilt.cluster.membership.member_disk import Count, MemberDisk
+from graphquilt.cluster.membership.starting import Age, Start, age_of_disk, start_without_quorum
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Port
 from graphquilt.storage.etcd import EtcdCatalog

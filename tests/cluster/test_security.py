@@ -11,7 +11,7 @@ import httpx
 import psutil
 import pytest
 
-from graphquilt.cluster.supervisor import gateway
+from graphquilt.cluster import gateway
 from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Credentials, Home, Port
 from graphquilt.home.authority import create_credentials

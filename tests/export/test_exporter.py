@@ -11,12 +11,12 @@ from graphquilt.export import places, tasks
 from graphquilt.export.options import ExportOptions
 from graphquilt.export.places import OutOfReachError
 from graphquilt.home import Home
+from graphquilt.runs import retention
 from graphquilt.runs.exporting import client
 from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.exporter import end_due
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import LEADER, Ledger
-from graphquilt.runs.maintenance import retention
 from tests.export.looking import contents, exported_run
 from tests.published_runs import publish, random_nodes
 

@@ -8,8 +8,8 @@ from graphquilt.driver.election import campaign
 from graphquilt.driver.recorder import End, Recorder
 from graphquilt.home import Config
 from graphquilt.pipeline.facts import Census, RunFacts
-from graphquilt.runs.maintenance.retention import clean_up
 from graphquilt.runs.records import Cost, Progress, Receipt, TaskId
+from graphquilt.runs.retention import clean_up
 from graphquilt.runs.submission import Request, Submitter
 
 FULL = Census(nodes={"shopper": 100}, edges={"bought": 1000})

@@ -9,8 +9,8 @@ from graphquilt.driver.recorder import Recorder
 from graphquilt.errors import OutcomeUnknownError, UsageError
 from graphquilt.inputs.stored import Part, StoredGraphs
 from graphquilt.runs.ledger import Ledger, run_key
-from graphquilt.runs.maintenance.retention import clean_up
 from graphquilt.runs.records import Progress, Terms
+from graphquilt.runs.retention import clean_up
 from graphquilt.storage.folder import FolderBlobs
 from graphquilt.storage.sqlite import SqliteCatalog
 from tests.driver.fakes import MemoryBlobs, toy_run

@@ -9,7 +9,7 @@ import graphquilt
 from graphquilt.dataflow.tasks import Result
 from graphquilt.driver.recorder import End
 from graphquilt.errors import UnavailableError
-from graphquilt.runs.maintenance.copies import Inventory, verify
+from graphquilt.runs.copies import Inventory, verify
 from graphquilt.runs.records import Cost, Receipt, TaskId
 from graphquilt.storage.blobs import SCRATCH
 from graphquilt.storage.sqlite import SqliteCatalog

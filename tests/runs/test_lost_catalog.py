@@ -12,7 +12,7 @@ from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.maintenance.retention import NOTES_KEPT, clean_up, sweeper
+from graphquilt.runs.retention import NOTES_KEPT, clean_up, sweeper
 
 SPACES = {"run-1-train", "graph-retail"}
 

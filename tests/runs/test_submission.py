@@ -7,9 +7,9 @@ import pytest
 from graphquilt.errors import GraphquiltError, UnavailableError, UnreadableRecordError, UsageError
 from graphquilt.home import Config
 from graphquilt.runs import submission
+from graphquilt.runs.copies import Inventory
 from graphquilt.runs.ledger import history_prefix, run_key
-from graphquilt.runs.maintenance.copies import Inventory
-from graphquilt.runs.maintenance.retention import unknown_spaces
+from graphquilt.runs.retention import unknown_spaces
 from graphquilt.runs.submission import Request, Submitter
 from tests.runs import toy
 from tests.runs.nights import FULL, HALF

@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 from graphquilt.errors import BlobLostError, UnavailableError
-from graphquilt.runs.maintenance.copies import find_lost
+from graphquilt.runs.copies import find_lost
 from graphquilt.storage.blobs import SCRATCH
 from graphquilt.storage.connections import Timing
 from graphquilt.storage.folder import FolderBlobs

@@ -19,7 +19,7 @@ def adopt(
 ) -> None:
     """Start over: give the stores to this home's catalog, after the one that they belonged to was lost."""
     from graphquilt.runs.ledger import Ledger
-    from graphquilt.runs.maintenance.retention import sweeper, unknown_spaces
+    from graphquilt.runs.retention import sweeper, unknown_spaces
 
     installation = Home(home)
     if not (installation.exists() or Path(installation.location).is_dir()):

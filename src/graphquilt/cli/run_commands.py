@@ -170,7 +170,7 @@ def metrics(home: HomeOption) -> None:
 
 def cancel(run_id: RunArgument, home: HomeOption) -> None:
     """End a run that is queued, under way or failed. Its tasks stop, and all its blobs are freed."""
-    from graphquilt.runs.maintenance.retention import free_cancelled
+    from graphquilt.runs.retention import free_cancelled
 
     with _ledger(home) as ledger, closing(Home(home).blobs()) as blobs:
         record = None if ledger.cancel_submission(run_id) else ledger.cancel(run_id)
@@ -217,7 +217,7 @@ def rollback(
 def verify(home: HomeOption, run_id: RunOption = None) -> None:
     """Read every copy of a run's blobs. Exits 0 only if all are sound."""
     from graphquilt.progress import say
-    from graphquilt.runs.maintenance import copies
+    from graphquilt.runs import copies
     from graphquilt.runs.status import chosen_run
 
     with _ledger(home) as ledger, closing(Home(home).blobs()) as blobs, ExitStack() as stack:

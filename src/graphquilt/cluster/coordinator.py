@@ -13,7 +13,7 @@ from typing import Final, NoReturn
 from prometheus_client import Counter, Gauge
 
 from graphquilt.cluster import dask_setup, metrics, processes, reports
-from graphquilt.cluster.reachability import Unreachable
+from graphquilt.cluster.reports import Unreachable
 from graphquilt.cluster.run_metrics import REFRESH_SECONDS, RunMetrics
 from graphquilt.driver import chores, election
 from graphquilt.driver.blame import Health
@@ -25,10 +25,10 @@ from graphquilt.driver.upkeep import REPAIR_SECONDS, Jobs, Repairer
 from graphquilt.engines.task_processes import TaskProcesses
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Port
+from graphquilt.runs import retention
+from graphquilt.runs.copies import Inventory
 from graphquilt.runs.exporting.exporter import end_due
 from graphquilt.runs.ledger import FAILING, LEADER, REASONS, SCRUB, Ledger
-from graphquilt.runs.maintenance import retention
-from graphquilt.runs.maintenance.copies import Inventory
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -67,7 +67,8 @@ def serve(home: Home, name: str) -> NoReturn:
     # Each object is searched for cycles once. A pass over all those of a run would take seconds.
     gc.freeze()
     gc.set_threshold(5_000, 2**30, 2**30)
-    ledger, blobs = Ledger(home.catalog()), home.blobs()
+    ledger = Ledger(home.catalog())
+    blobs = home.blobs()
     Jobs().repeat(partial(_ping_stores, blobs, Unreachable()), PING_SECONDS)
     address = home.require_cluster().node(name).url(Port.SCHEDULER, "tls")
     tls = dask_setup.mutual_tls(home.credentials)
@@ -247,6 +248,7 @@ class Leader:
     def _clean_up(self) -> None:
         """Apply retention. During a run, this happens only once, to delete what the previous run left."""
         if (ended := self._runs_ended) != self._cleaned_up_after or not self._driver:
-            fence, keep_runs = self._fleet.term.fence, self._home.config.keep_runs
+            fence = self._fleet.term.fence
+            keep_runs = self._home.config.keep_runs
             retention.clean_up(self._ledger, self._fleet.blobs, fence, keep_runs, busy=self._is_busy())
             self._cleaned_up_after = ended

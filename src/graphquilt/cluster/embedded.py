@@ -25,10 +25,10 @@ from graphquilt.engines.task_processes import TaskProcesses, Workplace
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.home.guest import Invitation, guest_blobs, invite
+from graphquilt.runs import retention
 from graphquilt.runs.exporting.exporter import end_due, patiently
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.maintenance import retention
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
 

@@ -9,8 +9,7 @@ from datetime import UTC, datetime, timedelta
 from typing import Final
 
 from graphquilt.cluster import processes, reports
-from graphquilt.cluster.reachability import cut_off_from
-from graphquilt.cluster.reports import NodeReport
+from graphquilt.cluster.reports import NodeReport, cut_off_from
 from graphquilt.driver import election
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port, Role

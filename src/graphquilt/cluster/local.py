@@ -17,7 +17,7 @@ from typing import Final, TextIO
 import psutil
 
 from graphquilt.cluster import processes, reports
-from graphquilt.cluster.membership.etcd_command import find_etcd
+from graphquilt.cluster.membership.etcd import find_etcd
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home, Node, Port, Role
 from graphquilt.home.setup import create_cluster

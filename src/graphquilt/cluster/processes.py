@@ -44,7 +44,9 @@ def child(
 
 def attempts() -> Iterator[None]:
     """Yield for ever, with a pause between attempts that grows while they keep ending quickly."""
-    shortest, longest, steady = 0.1, 2.0, 5.0
+    shortest = 0.1
+    longest = 2.0
+    steady = 5.0
     pause = shortest
     while True:
         began = time.monotonic()

@@ -1,7 +1,8 @@
 """The report that a supervisor gives about its node, and the functions that ask for it."""
 
 import ssl
-from collections.abc import Mapping, Sequence
+import time
+from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from datetime import datetime
@@ -25,6 +26,8 @@ _TIMEOUT_SECONDS = 1.5
 DiskState = Literal["empty", "sound", "suspect"]
 Permission = Literal["found", "resume"]
 """What an operator may allow a catalog member that has no quorum to do."""
+CUT_OFF_SECONDS: Final = 30.0
+"""A link counts as broken after this long. A shorter silence may be a restart or a burst of load."""
 
 
 class NodeReport(Frozen):
@@ -78,3 +81,24 @@ def _ask_one(node: Node, tls: ssl.SSLContext) -> NodeReport | None:
             return NodeReport.model_validate_json(connection.getresponse().read())
     except (OSError, HTTPException, ValidationError):
         return None
+
+
+class Unreachable:
+    """Safe to share between threads, because its state is only ever replaced as a whole."""
+
+    def __init__(self) -> None:
+        self._since: dict[str, float] = {}
+
+    def update(self, names: Iterable[str]) -> None:
+        """Record that these nodes, and no others, are out of reach now."""
+        now = time.monotonic()
+        self._since = {name: self._since.get(name, now) for name in names}
+
+    def seconds(self) -> dict[str, float]:
+        now = time.monotonic()
+        return {name: now - since for name, since in self._since.items()}
+
+
+def cut_off_from(seconds: Mapping[str, float]) -> list[str]:
+    """The nodes that have been out of reach for so long that the link to them counts as broken."""
+    return [name for name, silence in seconds.items() if silence >= CUT_OFF_SECONDS]

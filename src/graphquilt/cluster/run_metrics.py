@@ -38,7 +38,8 @@ class RunMetrics(Collector):
             REGISTRY.unregister(self)
 
     def refresh(self) -> None:
-        self._current, self._runs = self._ledger.current(), self._ledger.runs()
+        self._current = self._ledger.current()
+        self._runs = self._ledger.runs()
 
     def collect(self) -> Iterator[Metric]:
         run = self._current

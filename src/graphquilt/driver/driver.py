@@ -21,7 +21,7 @@ from graphquilt.driver.step_indexes import write_step_index
 from graphquilt.driver.unfreed import Unfreed
 from graphquilt.driver.watchdog import Watchdog
 from graphquilt.errors import GraphquiltError, UnavailableError, describe
-from graphquilt.runs.maintenance.copies import find_lost, short_of_copies
+from graphquilt.runs.copies import find_lost, short_of_copies
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import (
     GIVE_UP_SECONDS,

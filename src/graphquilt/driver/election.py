@@ -13,8 +13,7 @@ from typing import NamedTuple
 from graphquilt.errors import OutcomeUnknownError
 from graphquilt.runs.ledger import LEADER
 from graphquilt.settings import Frozen
-from graphquilt.storage.catalog import ABSENT, Catalog
-from graphquilt.storage.leases import Lease
+from graphquilt.storage.catalog import ABSENT, Catalog, Lease
 
 
 class DeposedError(Exception):

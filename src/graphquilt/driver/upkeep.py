@@ -11,7 +11,7 @@ from graphquilt.driver import chores
 from graphquilt.driver.election import DeposedError
 from graphquilt.driver.fleet import Fleet
 from graphquilt.errors import GraphquiltError
-from graphquilt.runs.maintenance.copies import short_of_copies
+from graphquilt.runs.copies import short_of_copies
 from graphquilt.storage.blobs import BlobRef
 
 log = logging.getLogger(__name__)

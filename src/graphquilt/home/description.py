@@ -132,7 +132,8 @@ def expand(pattern: str) -> list[str]:
 def _expand_entry(entry: object) -> list[object]:
     if not isinstance(entry, dict) or not isinstance(entry.get("name"), str):
         return [entry]
-    names, hosts = expand(entry["name"]), expand(str(entry.get("host", entry["name"])))
+    names = expand(entry["name"])
+    hosts = expand(str(entry.get("host", entry["name"])))
     if len(names) != len(hosts):
         raise ValueError(f"{entry['name']!r} has {len(names)} names and {len(hosts)} hosts")
     return [{**entry, "name": name, "host": host} for name, host in zip(names, hosts, strict=True)]

@@ -10,7 +10,7 @@ from graphquilt.home import Home
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import Blobs
-from graphquilt.storage.leases import Lease
+from graphquilt.storage.catalog import Lease
 
 _CHECK_SECONDS = 10
 _LATE_LOOKUP_SECONDS = 0.1

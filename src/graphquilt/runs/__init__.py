@@ -5,7 +5,8 @@ submission         how a client queues a run, or rejoins one
 checks, promotion  whether a complete run becomes current, or is held
 exporting/         when a run is exported, and by whom
 status             what people are shown
-maintenance/       retention, and the checking and repair of stored copies
+retention          what is deleted, and when
+copies             whether the blobs that must last have all their copies
 
 Carrying a run out is the work of `graphquilt.driver`.
 """

@@ -44,9 +44,8 @@ from graphquilt.runs.records import (
     RunRecord,
 )
 from graphquilt.storage.blobs import BlobRef
-from graphquilt.storage.catalog import ABSENT, Catalog
+from graphquilt.storage.catalog import ABSENT, Catalog, Lease
 from graphquilt.storage.holds import FREED, Holds, space_key
-from graphquilt.storage.leases import Lease
 
 CURRENT: Final = "current"
 SUCCESSION: Final = "succession"
@@ -117,7 +116,8 @@ class Ledger:
     """Reads and changes runs. Each change is a compare-and-swap, so any number of processes may do so."""
 
     def __init__(self, catalog: Catalog) -> None:
-        self.catalog, self.holds = catalog, Holds(catalog)
+        self.catalog = catalog
+        self.holds = Holds(catalog)
 
     def stored(self, run_id: str) -> Stored | None:
         entry = self.catalog.get(run_key(run_id))
@@ -128,7 +128,8 @@ class Ledger:
 
     def records(self) -> tuple[list[Stored], dict[str, RunOutline]]:
         """The records that this version can read, oldest first, and what it can tell of the others, by ID."""
-        readable, unreadable = [], {}
+        readable = []
+        unreadable = {}
         for key, (value, revision) in self.catalog.scan(run_key("")).items():
             try:
                 readable.append(Stored(RunRecord.model_validate_json(value), revision))
@@ -167,7 +168,8 @@ class Ledger:
 
     def succession(self) -> list[str]:
         """The runs that readers were given in turn, ending with the current one. Some may be gone."""
-        entry, current = self.catalog.get(SUCCESSION), self.current()
+        entry = self.catalog.get(SUCCESSION)
+        current = self.current()
         if current is None:
             return []
         if entry:
@@ -208,7 +210,8 @@ class Ledger:
         key = past_key(run_id)
         while True:
             count, revision = self._count(ORDER)
-            expect, put = {ORDER: revision}, {ORDER: b"%d" % (count + 1)}
+            expect = {ORDER: revision}
+            put = {ORDER: b"%d" % (count + 1)}
             if self.catalog.get(key) is None:
                 expect[key] = ABSENT
                 put[key] = PastRun.begun(count + 1, source).model_dump_json().encode()
@@ -296,7 +299,8 @@ class Ledger:
         Returns False if someone else has changed the record, or any of the keys in `expect`.
         """
         record = stored.record.model_copy(update=fields)
-        put, delete = {run_key(record.id): record.model_dump_json().encode()}, []
+        put = {run_key(record.id): record.model_dump_json().encode()}
+        delete = []
         expect = {run_key(record.id): stored.revision, **expect}
         if make_current:
             expect.setdefault(CURRENT, self.pointer()[1])
@@ -322,14 +326,16 @@ class Ledger:
 
         Its record is retired under an ID that no user can give, so that retention still removes what it left.
         """
-        record, key = stored.record, run_key(stored.record.id)
+        record = stored.record
+        key = run_key(stored.record.id)
         remains = record.model_copy(update={"id": record.id + FORGOTTEN + record.space, "retired": True})
         put = {run_key(remains.id): remains.model_dump_json().encode(), **self._past_run_entry(record)}
         self.catalog.commit(expect={key: stored.revision}, put=put, delete=[key])
 
     def erase(self, stored: Stored, fence: int) -> None:
         """Remove a retired run from the catalog. The record goes last, so an interruption leaks nothing."""
-        record, key = stored.record, run_key(stored.record.id)
+        record = stored.record
+        key = run_key(stored.record.id)
         put = {} if FORGOTTEN in record.id else self._past_run_entry(record)
         put[space_key(record.space)] = FREED  # A store that is down now may return with copies.
         self.delete_earlier_receipts(record)
@@ -393,7 +399,8 @@ class Ledger:
 
     def _rejections(self, target: RunRecord) -> dict[str, bytes]:
         """The keys to write so that neither the runs which a rollback leaves nor their inputs come back."""
-        succession, runs = self.succession(), {run.id: run for run in self.runs()}
+        succession = self.succession()
+        runs = {run.id: run for run in self.runs()}
         if target.id in succession:
             kept = succession[: succession.index(target.id)]
         else:

@@ -85,7 +85,8 @@ def first_submitted(ledger: Ledger, run_id: str, snapshot: Snapshot, order: int)
     same = [
         past for past_id, past in earlier if past_id == run_id or past.fingerprint == snapshot.fingerprint
     ]
-    source, current = normalised(snapshot.source), ledger.current()
+    source = normalised(snapshot.source)
+    current = ledger.current()
     same_source = [past for _, past in earlier if past.source == source]
     # A path such as /data/latest gets new data every night, so it says nothing about the data's age.
     is_reused = len({past.fingerprint for past in same_source if past.published}) > 1

@@ -32,16 +32,19 @@ def scratch_prefix(run: RunRecord) -> str:
 
 def commits(run: RunRecord, receipts: Iterable[Receipt]) -> Iterator[dict[str, bytes]]:
     """The keys and values of each commit, with the receipts in order from one commit to the next."""
-    lasting, scratch = lasting_prefix(run), scratch_prefix(run)
+    lasting = lasting_prefix(run)
+    scratch = scratch_prefix(run)
     batches: defaultdict[str, list[bytes]] = defaultdict(list)
     size = 0
     for receipt in receipts:
-        step, encoded = receipt.task.step, receipt.model_dump_json(exclude_defaults=True).encode()
+        step = receipt.task.step
+        encoded = receipt.model_dump_json(exclude_defaults=True).encode()
         batches[(lasting if receipt.keeps or step == PARTITION_STEP else scratch) + step].append(encoded)
         size += len(encoded)
         if size >= BYTES_PER_COMMIT:
             yield dict(map(_entry, batches.items()))
-            batches, size = defaultdict(list), 0
+            batches = defaultdict(list)
+            size = 0
     if batches:
         yield dict(map(_entry, batches.items()))
 

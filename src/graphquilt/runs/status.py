@@ -88,7 +88,8 @@ def chosen_run(ledger: Ledger, run_id: str | None) -> RunRecord:
 def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
     run = chosen_run(ledger, run_id)
     progress = ledger.progress(run)
-    facts, current = run.facts, ledger.current()
+    facts = run.facts
+    current = ledger.current()
     return RunStatus(
         run_id=run.id,
         state=run.state,

@@ -20,14 +20,13 @@ from graphquilt.inputs.stored import is_stored
 from graphquilt.inputs.tables import Graph, name_of
 from graphquilt.runs import promotion
 from graphquilt.runs.ledger import LEADER, Ledger, clock_key, past_key, queue_key, run_key
-from graphquilt.runs.maintenance.retention import make_room
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import GIVE_UP_SECONDS, SPACE_PREFIX, Cost, PastRun, RunRecord, Terms
+from graphquilt.runs.retention import make_room
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import Blobs
-from graphquilt.storage.catalog import ABSENT
+from graphquilt.storage.catalog import ABSENT, Lease
 from graphquilt.storage.holds import hold_key
-from graphquilt.storage.leases import Lease
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -69,14 +68,19 @@ class _SnapshotLostError(Exception):
 class Submitter:
     def __init__(self, ledger: Ledger, blobs: Blobs, config: Config, say: Callable[[str], None]) -> None:
         """`say` is called with a message whenever the submission has to wait for something."""
-        self._ledger, self._blobs, self._config, self._say = ledger, blobs, config, say
-        self._began, self._deadline = time.monotonic(), math.inf
+        self._ledger = ledger
+        self._blobs = blobs
+        self._config = config
+        self._say = say
+        self._began = time.monotonic()
+        self._deadline = math.inf
 
     @contextmanager
     def submitted(self, request: Request) -> Iterator[RunRecord]:
         """Yield the run, which is queued unless it has ended. Retention spares it inside the block."""
         settings = self._config.run_settings(request.overrides)
-        self._began, self._deadline = time.monotonic(), request.deadline or math.inf
+        self._began = time.monotonic()
+        self._deadline = request.deadline or math.inf
         with ExitStack() as holds:
             record = None
             self._with_retries(lambda: self._free_id_after_bad_input(request.run_id))
@@ -105,7 +109,8 @@ class Submitter:
 
     def _with_retries(self, job: Callable[[], T]) -> T:
         """Repeat a job while the machines that it needs are down, for an hour or until the run's deadline."""
-        reminder_due, first_try = 0.0, time.monotonic()
+        reminder_due = 0.0
+        first_try = time.monotonic()
         while True:
             try:
                 return job()
@@ -156,7 +161,9 @@ class Submitter:
             raise _SnapshotLostError
         holds.callback(hold.release)
         self._with_retries(lambda: self._ledger.holds.note_begun(space))
-        started, began, cpu = time.time(), time.monotonic(), time.process_time()
+        started = time.time()
+        began = time.monotonic()
+        cpu = time.process_time()
         snapshot = self._with_retries(lambda: self._snapshot_unless_cancelled(request, space))
         cost = Cost(started=started, seconds=time.monotonic() - began, cpu_seconds=time.process_time() - cpu)
         crash_point("before-submission")
@@ -178,7 +185,8 @@ class Submitter:
     def _try_to_queue(
         self, request: Request, order: int, space: str, hold: Lease, spec: RunSpec, cost: Cost
     ) -> None:
-        pipeline, catalog = load_pipeline(), self._ledger.catalog
+        pipeline = load_pipeline()
+        catalog = self._ledger.catalog
         if (held := catalog.get(hold_key(space, hold))) is None:
             raise _SnapshotLostError
         expect = {run_key(request.run_id): ABSENT, hold_key(space, hold): held.revision}

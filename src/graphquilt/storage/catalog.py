@@ -1,10 +1,17 @@
 """The contract of the catalog: a small, linearisable key-value store with transactions and leases."""
 
+import threading
+import time
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from typing import NamedTuple, Protocol
+
+from graphquilt.errors import UnavailableError
 
 ABSENT = 0
 """The revision of a key that does not exist."""
+RENEWALS = 5
+"""How often a lease is renewed within its lifetime. Several tries let it outlast an election in etcd."""
 
 
 class Entry(NamedTuple):
@@ -46,3 +53,36 @@ class Catalog(Protocol):
     def revoke(self, lease: int) -> None: ...
 
     def close(self) -> None: ...
+
+
+class Lease:
+    """A lease that a background thread keeps renewing until it is released."""
+
+    def __init__(self, catalog: Catalog, seconds: int) -> None:
+        self._catalog = catalog
+        self._seconds = seconds
+        self._deadline = time.monotonic() + seconds
+        self.id = catalog.grant(seconds)
+        self._released = threading.Event()
+        threading.Thread(target=self._renew, name="lease", daemon=True).start()
+
+    @property
+    def alive(self) -> bool:
+        """This turns False slightly early, because our clock starts before the catalog's does."""
+        return time.monotonic() < self._deadline
+
+    def release(self) -> None:
+        self._released.set()
+        self._deadline = 0
+        with suppress(UnavailableError):
+            self._catalog.revoke(self.id)
+
+    def _renew(self) -> None:
+        while not self._released.wait(self._seconds / RENEWALS):
+            asked = time.monotonic()
+            with suppress(UnavailableError):
+                if not self._catalog.renew(self.id):
+                    self._deadline = 0
+                    return
+                if not self._released.is_set():
+                    self._deadline = asked + self._seconds

@@ -34,7 +34,10 @@ class Fetch:
         accept: Callable[[int, memoryview], bool],
         weights: Sequence[int] | None = None,
     ) -> None:
-        self._route, self._refs, self._encode, self._accept = route, refs, encode, accept
+        self._route = route
+        self._refs = refs
+        self._encode = encode
+        self._accept = accept
         self._read = read
         self._weights = weights or [0] * len(refs)
         self._missing = set(range(len(refs)))
@@ -95,7 +98,8 @@ class Fetch:
             weight += self._weights[item]
             if end == len(items) or end - start == _ITEMS_PER_REQUEST or weight > _ROWS_PER_REQUEST:
                 yield items[start:end]
-                start, weight = end, 0
+                start = end
+                weight = 0
 
     def _receiver(self, batch: list[int]) -> Callable[[memoryview], None]:
         items = iter(batch)

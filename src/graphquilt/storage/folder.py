@@ -23,7 +23,8 @@ class SingleCopyBlobs(Blobs):
 
     def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
         formats.check_sections(wanted)
-        sections, lost = [], set()
+        sections = []
+        lost = set()
         for (ref, index), stored in zip(wanted, self._stored_sections(wanted), strict=True):
             section = formats.open_section(ref, int(index), stored)
             if section is None:

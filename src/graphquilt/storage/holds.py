@@ -9,8 +9,7 @@ from contextlib import suppress
 from typing import Final
 
 from graphquilt.errors import OutcomeUnknownError
-from graphquilt.storage.catalog import ABSENT, Catalog
-from graphquilt.storage.leases import Lease
+from graphquilt.storage.catalog import ABSENT, Catalog, Lease
 
 BEGUN: Final = b"begun"
 FREED: Final = b"freed"

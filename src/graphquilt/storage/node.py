@@ -286,7 +286,8 @@ class _Handler(BaseHTTPRequestHandler):
         self._send_parts(iter(()))
 
     def _batch(self, route: str) -> None:
-        body, self._unread = self.rfile.read(self._unread), 0
+        body = self.rfile.read(self._unread)
+        self._unread = 0
         self._send_parts(self._ROUTES[route](self, *wire.split_request(body)))
 
     def _sections(self, listing: bytes, _: memoryview) -> _Parts:

@@ -50,7 +50,8 @@ class Stamp:
 
     def __init__(self, folder: Path, store: str) -> None:
         self.store = store
-        self._folder, self._file = folder, folder / ".owner"
+        self._folder = folder
+        self._file = folder / ".owner"
 
     def owner(self) -> Owner | None:
         text = read_checked(self._file)

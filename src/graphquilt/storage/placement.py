@@ -80,7 +80,8 @@ class Ring:
         if self.homes:
             home_lap, turn = divmod(ref.place, len(self.homes))
             if (home := self.homes[turn]) in self._numbers:
-                lap, first = home_lap, self._numbers[home]
+                lap = home_lap
+                first = self._numbers[home]
             elif is_scratch(ref.space):
                 return home, self.names[first]
         # Each lap pairs the nodes differently, so that a lost node's load falls on many others.

@@ -68,7 +68,9 @@ class ReplicatedBlobs(Blobs):
 
     def put(self, blob: Sealed) -> BlobRef:
         check_space(blob.ref.space)
-        nodes, copies, began = self._writable(blob.ref), self.copies, time.monotonic()
+        nodes = self._writable(blob.ref)
+        copies = self.copies
+        began = time.monotonic()
         if here := self._here:
             chosen = list(itertools.islice(nodes, copies))
             if here.name in chosen:
@@ -82,7 +84,8 @@ class ReplicatedBlobs(Blobs):
 
     def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
         formats.check_sections(wanted)
-        refs, indices = [ref for ref, _ in wanted], [int(index) for _, index in wanted]
+        refs = [ref for ref, _ in wanted]
+        indices = [int(index) for _, index in wanted]
         sections = [memoryview(b"")] * len(wanted)
 
         def encode(items: list[int]) -> memoryview:
@@ -102,7 +105,8 @@ class ReplicatedBlobs(Blobs):
 
     def gather_rows(self, wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]]) -> NDArray[np.uint8]:
         gather = Gather(wanted)
-        refs, lengths = gather.refs, gather.lengths
+        refs = gather.refs
+        lengths = gather.lengths
 
         def encode(runs: list[int]) -> memoryview:
             listing = [(refs[run].space, refs[run].digest, refs[run].width, lengths[run]) for run in runs]

@@ -49,10 +49,12 @@ def unseal(
     stored: NDArray[np.uint32], indices: NDArray[np.uint32], first: int, salt: int, rows: NDArray[np.uint32]
 ) -> bool:
     """Fill `rows[first:]` from the `stored` records, which claim to be the table's rows `indices[first:]`."""
-    words, seed = rows.shape[1], np.uint64(salt)
+    words = rows.shape[1]
+    seed = np.uint64(salt)
     keys = _keys(words, seed)
     for i in range(len(stored) // (words + 1)):
-        record, row = stored[i * (words + 1) :], rows[first + i]
+        record = stored[i * (words + 1) :]
+        row = rows[first + i]
         total = seed + (np.uint64(indices[first + i]) + np.uint64(1)) * _GOLDEN
         for j in range(words):
             word = record[j]

@@ -55,7 +55,8 @@ def survey(
     plan = ((blob, everyone.difference(ring.likely_holders(blob.ref), silent)) for blob in short)
     silent |= stores.broadcast(_requests(plan, deep), deep=deep)
 
-    unheard, unfound = silent.difference(without), [blob for blob in blobs if not blob.sound]
+    unheard = silent.difference(without)
+    unfound = [blob for blob in blobs if not blob.sound]
     if deep and not unheard >= everyone:
         # A deep survey has already waited as long as a reader does, and scratch is not worth more.
         unfound = [blob for blob in unfound if not is_scratch(blob.ref.space)]

@@ -12,13 +12,11 @@ from prometheus_client import Metric
 from prometheus_client.parser import text_string_to_metric_families
 
 from graphquilt.cluster import processes, reports
-from graphquilt.cluster.membership.admin import Admin, Identity, make_room
-from graphquilt.cluster.membership.etcd_command import etcd_command, find_etcd
-from graphquilt.cluster.membership.heartbeat import HeartbeatSender
-from graphquilt.cluster.membership.member_disk import SLOTS, MemberDisk
-from graphquilt.cluster.membership.rules import Count, Start
-from graphquilt.cluster.membership.starting import OTHERS, Starter
-from graphquilt.cluster.reachability import Unreachable
+from graphquilt.cluster.membership.etcd import Admin, Identity, etcd_command, find_etcd, make_room
+from graphquilt.cluster.membership.member_disk import SLOTS, Count, MemberDisk
+from graphquilt.cluster.membership.starting import OTHERS, Start, Starter
+from graphquilt.cluster.membership.witnesses import HeartbeatSender
+from graphquilt.cluster.reports import Unreachable
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port
@@ -44,7 +42,8 @@ class Member:
     def __init__(self, home: Home, node: Node, folder: Path) -> None:
         find_etcd()
         self.disk = MemberDisk(folder)
-        self._home, self._node = home, node
+        self._home = home
+        self._node = node
         self._others = [member for member in home.require_cluster().having("catalog") if member != node]
         self._tls = home.credentials.client_context()
         self._http = httpx.Client(verify=self._tls, timeout=_TIMEOUT_SECONDS, trust_env=False)
@@ -71,7 +70,8 @@ class Member:
         return self._peers.seconds()
 
     def permit(self, permission: reports.Permission) -> None:
-        self._permission, self._permitted_until = permission, time.monotonic() + _PERMISSION_SECONDS
+        self._permission = permission
+        self._permitted_until = time.monotonic() + _PERMISSION_SECONDS
 
     def metrics(self) -> list[Metric]:
         try:
@@ -191,7 +191,9 @@ class Member:
     def _serve(self, etcd: Process) -> None:
         self._waiting_for = None
         log.info("the catalog member is ready")
-        me, quota, due = self._admin(self._node), self._home.config.catalog_quota_mib << 20, 0.0
+        me = self._admin(self._node)
+        quota = self._home.config.catalog_quota_mib << 20
+        due = 0.0
         for _ in self._while_sound(etcd, _WATCH_SECONDS):
             if time.monotonic() > due:
                 with suppress(UnavailableError):

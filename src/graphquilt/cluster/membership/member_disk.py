@@ -6,14 +6,21 @@ the free slot, so it can catch up while its old identity is still there to fall 
 
 import shutil
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
-from graphquilt.cluster.membership.rules import Count
 from graphquilt.cluster.reports import DiskState
 from graphquilt.home import Port
 from graphquilt.storage.durable import overwrite_checked, read_checked, replace_file, sync_folder
 
 SLOTS: Final = {"a": Port.CATALOG_PEER_A, "b": Port.CATALOG_PEER_B}
+
+
+class Count(NamedTuple):
+    """The count of heartbeats that is recorded on a member's disk."""
+
+    heartbeats: int = 0
+    witnessed: bool = False
+    """Whether a majority of its witnesses were listening."""
 
 
 class MemberDisk:

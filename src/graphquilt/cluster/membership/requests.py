@@ -7,7 +7,7 @@ from typing import Final
 import httpx
 
 from graphquilt.cluster import reports
-from graphquilt.cluster.membership.rules import majority_of
+from graphquilt.cluster.membership.witnesses import majority_of
 from graphquilt.cluster.reports import PERMIT_PATH, Permission
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home, Node, Port
@@ -42,7 +42,8 @@ def resume(home: Home) -> None:
 def _permit(home: Home, members: Sequence[Node], permission: Permission) -> None:
     if not home.credentials.is_node:
         raise UsageError(f"{home.credentials.folder} does not hold a node's credentials")
-    tls, everyone = home.credentials.client_context(), home.require_cluster().having("catalog")
+    tls = home.credentials.client_context()
+    everyone = home.require_cluster().having("catalog")
     deadline = time.monotonic() + _PATIENCE_SECONDS
     with httpx.Client(verify=tls, trust_env=False) as http:
         while time.monotonic() < deadline:

@@ -5,21 +5,39 @@ be kept elsewhere. A running member therefore counts heartbeats on its disk, and
 witnesses. A disk whose count is lower than a witness remembers is an old copy.
 """
 
+import logging
 import threading
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Final
 
-from graphquilt.home import ClusterDescription, Node
+import httpx
+
+from graphquilt.cluster.membership.member_disk import Count, MemberDisk
+from graphquilt.home import ClusterDescription, Node, Port
 from graphquilt.settings import Frozen
 from graphquilt.storage.durable import make_folder, overwrite_checked, read_checked
+
+log = logging.getLogger(__name__)
 
 HEARTBEAT_PATH: Final = "/heartbeat"
 _STORE_WITNESSES: Final = 3
 
 
+_HEARTBEAT_SECONDS: Final = 1.0
+_SLACK: Final = 3
+"""A witness that is at most this many heartbeats behind still counts as listening."""
+
+
 class Heartbeat(Frozen):
     member: str
     count: int
+
+
+def majority_of(voters: int) -> int:
+    return voters // 2 + 1
 
 
 def store_witnesses(cluster: ClusterDescription) -> list[Node]:
@@ -48,3 +66,54 @@ class Witness:
             make_folder(self._folder)
             overwrite_checked(self._folder / heartbeat.member, str(count))
         return Heartbeat(member=heartbeat.member, count=count)
+
+
+class HeartbeatSender:
+    """Writes each count to the member's own disk before it tells the witnesses."""
+
+    def __init__(self, name: str, disk: MemberDisk, witnesses: Sequence[Node], http: httpx.Client) -> None:
+        self._name = name
+        self._disk = disk
+        self._witnesses = witnesses
+        self._http = http
+        self._heard: dict[str, int] = {}
+        """The highest count that each witness has confirmed."""
+
+    @contextmanager
+    def sending(self, slot: str) -> Iterator[None]:
+        stop = threading.Event()
+        thread = threading.Thread(target=self._send_until, args=(slot, stop), name="heartbeat", daemon=True)
+        thread.start()
+        try:
+            yield
+        finally:
+            stop.set()
+            thread.join()
+
+    def _send_until(self, slot: str, stop: threading.Event) -> None:
+        count = self._disk.count(slot).heartbeats
+        calls: dict[Node, Future[None]] = {}
+        self._heard = {}
+        with ThreadPoolExecutor(len(self._witnesses)) as pool:
+            while not stop.is_set():
+                heard = list(self._heard.copy().values())
+                listening = sum(last >= count - _SLACK for last in heard)
+                # A witness may remember a higher count, from a disk that this member had before.
+                count = max([count, *heard]) + 1
+                try:
+                    self._disk.record(slot, Count(count, listening >= majority_of(len(self._witnesses))))
+                except OSError as error:
+                    log.warning("cannot record a heartbeat: %s", error)
+                else:
+                    for node in self._witnesses:
+                        if node not in calls or calls[node].done():
+                            calls[node] = pool.submit(self._tell, node, count)
+                stop.wait(_HEARTBEAT_SECONDS)
+
+    def _tell(self, node: Node, count: int) -> None:
+        with suppress(httpx.HTTPError):
+            reply = self._http.post(
+                f"{node.url(Port.SUPERVISOR)}{HEARTBEAT_PATH}/{node.name}",
+                content=Heartbeat(member=self._name, count=count).model_dump_json(),
+            )
+            self._heard[node.name] = Heartbeat.model_validate_json(reply.raise_for_status().content).count

@@ -22,7 +22,9 @@ _TIMEOUT_SECONDS = 0.4
 
 class PythonRole:
     def __init__(self, home: Home, node: Node, role: Role, data_dir: Path) -> None:
-        self._node, self._role, self._data_dir = node, role, data_dir
+        self._node = node
+        self._role = role
+        self._data_dir = data_dir
         self._command = [sys.executable, "-m", f"{__package__}.role_process", role, str(home.path), node.name]
         self._env = {**os.environ, DATA_DIR_VARIABLE: str(data_dir)}
         self._pipe: Connection | None = None

@@ -64,14 +64,16 @@ class Inventory:
     """Lists the blobs that the leader must keep repaired. It caches each run's list until the run changes."""
 
     def __init__(self, ledger: Ledger, blobs: Blobs) -> None:
-        self._ledger, self._blobs = ledger, blobs
+        self._ledger = ledger
+        self._blobs = blobs
         self._known: dict[tuple[str, State, float | None, bool], list[BlobRef]] = {}
         self._graph_spaces: set[str] | None = None
         self._graph_blobs: list[BlobRef] = []
 
     def refs(self) -> list[BlobRef]:
         """All such blobs, except the new ones of the run that is being driven, which its driver knows."""
-        known, held = {}, self._ledger.holds.spaces()
+        known = {}
+        held = self._ledger.holds.spaces()
         refs: list[BlobRef] = []
         for run, _ in self._ledger.all_stored():
             key = (run.work_space, run.state, run.ended, run.made_room)
@@ -87,13 +89,15 @@ class Inventory:
         """A graph may have 40,000 files, so they are listed again only when a part has come or gone."""
         graphs = StoredGraphs(self._ledger.catalog, self._blobs)
         if (spaces := graphs.spaces()) != self._graph_spaces:
-            refs, is_complete = [], True
+            refs = []
+            is_complete = True
             for url in graphs.urls():
                 try:
                     refs += graphs.blobs(url)
                 except BlobLostError:
                     is_complete = False
-            self._graph_blobs, self._graph_spaces = refs, spaces if is_complete else None
+            self._graph_blobs = refs
+            self._graph_spaces = spaces if is_complete else None
         return self._graph_blobs
 
     def _of_run(self, run: RunRecord) -> list[BlobRef]:

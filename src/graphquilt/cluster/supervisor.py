@@ -6,29 +6,37 @@ There is no orderly shutdown. Every role must survive a power cut anyway, so it 
 import logging
 import os
 import resource
+import ssl
 import threading
 import time
 from collections.abc import Iterable
 from contextlib import suppress
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler
 from importlib.metadata import version
 from pathlib import Path
-from typing import Protocol
+from socketserver import ThreadingTCPServer
+from typing import Any, Protocol
 
-from prometheus_client import PROCESS_COLLECTOR, Metric
+from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, PROCESS_COLLECTOR, Metric, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
+from pydantic import TypeAdapter
 
 from graphquilt.cluster import metrics, processes, reports
-from graphquilt.cluster.membership.witnesses import Witness
-from graphquilt.cluster.reports import NodeReport
-from graphquilt.cluster.supervisor.endpoint import Endpoint
-from graphquilt.cluster.supervisor.roles import PythonRole
-from graphquilt.errors import UsageError
-from graphquilt.home import Home, Node, Role
+from graphquilt.cluster.membership.witnesses import HEARTBEAT_PATH, Heartbeat, Witness
+from graphquilt.cluster.reports import PERMIT_PATH, REPORT_PATH, NodeReport, Permission
+from graphquilt.cluster.roles import PythonRole
+from graphquilt.errors import GraphquiltError, UsageError
+from graphquilt.home import Credentials, Home, Node, Port, Role
+from graphquilt.home.credentials import NODE
 from graphquilt.storage.ownership import Stamp
+from graphquilt.storage.wire import common_name
 
 log = logging.getLogger(__name__)
 
 _TOKEN_POLL_SECONDS = 10
+_IDLE_SECONDS = 30
+_MAX_REQUEST_BYTES = 1 << 14
 
 
 class Service(Protocol):
@@ -66,7 +74,9 @@ def supervise(home: Home, name: str, data_dir: Path) -> None:
 
 class Supervisor:
     def __init__(self, home: Home, node: Node, data_dir: Path) -> None:
-        self._home, self._node, self._data_dir = home, node, data_dir
+        self._home = home
+        self._node = node
+        self._data_dir = data_dir
         self._credentials_expire = home.credentials.expiry()  # The roles are about to load these credentials.
         self.witness = Witness(home.require_cluster(), data_dir)
         self._version = version("graphquilt")
@@ -74,11 +84,12 @@ class Supervisor:
         self._services: dict[Role, Service] = {
             role: PythonRole(home, node, role, data_dir) for role in node.services if role != "catalog"
         }
-        self.member, self.gateway = None, None
+        self.member = None
+        self.gateway = None
         if "catalog" in node.roles:
             # Imported here, so that the many nodes without this role need not load an HTTP client.
+            from graphquilt.cluster.gateway import Gateway
             from graphquilt.cluster.membership.member import Member
-            from graphquilt.cluster.supervisor.gateway import Gateway
 
             self._services["catalog"] = self.member = Member(home, node, data_dir / "catalog")
             self.gateway = Gateway(node, home.credentials)
@@ -90,12 +101,11 @@ class Supervisor:
 
     def report(self) -> NodeReport:
         reasons = {role: service.waiting_for() for role, service in self._services.items()}
-        heartbeats, owner = {}, None
+        heartbeats = {}
+        owner = None
         with suppress(OSError):  # A node whose disk has failed still reports.
-            heartbeats, owner = (
-                self.witness.counts(),
-                Stamp(self._data_dir / "store", self._node.name).owner(),
-            )
+            heartbeats = self.witness.counts()
+            owner = Stamp(self._data_dir / "store", self._node.name).owner()
         roles = [service for service in self._services.values() if isinstance(service, PythonRole)]
         return NodeReport(
             name=self._node.name,
@@ -129,7 +139,8 @@ class Supervisor:
 
     def _spend_founding_token(self) -> None:
         """Delete this machine's copy of the founding token once a catalog exists."""
-        members, tls = self._home.require_cluster().having("catalog"), self._home.credentials.client_context()
+        members = self._home.require_cluster().having("catalog")
+        tls = self._home.credentials.client_context()
         while self._home.founding_token.exists():
             time.sleep(_TOKEN_POLL_SECONDS)
             if any(report.catalog_disk != "empty" for report in reports.ask(members, tls).values()):
@@ -145,3 +156,84 @@ class Supervisor:
             except Exception:
                 # The disk may be full or missing. If we keep trying, nobody has to restart us afterwards.
                 log.exception("could not run a role", extra={"role": role})
+
+
+class Endpoint(ThreadingTCPServer):
+    """The HTTPS server for metrics, the node's report, catalog heartbeats and the readers' gateway."""
+
+    allow_reuse_address = True
+    daemon_threads = True
+    request_queue_size = 1024
+
+    def __init__(self, node: Node, credentials: Credentials, supervisor: Supervisor) -> None:
+        self.supervisor = supervisor
+        self.name = node.name
+        self._tls = credentials.server_context(admit_readers=True)
+        address = node.listen, node.port_of(Port.SUPERVISOR)
+        try:
+            super().__init__(address, _Handler)
+        except OSError as error:
+            raise GraphquiltError(f"{node.name} cannot listen on {address}: {error}") from error
+
+    def finish_request(self, request: Any, client_address: Any) -> None:
+        # The handshake happens here, in the request's thread, so that a silent caller holds up nobody.
+        request.settimeout(_IDLE_SECONDS)
+        with suppress(OSError), self._tls.wrap_socket(request, server_side=True) as secured:
+            _Handler(secured, client_address, self)
+
+
+class _Handler(BaseHTTPRequestHandler):
+    server: Endpoint
+    connection: ssl.SSLSocket
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def do_GET(self) -> None:
+        supervisor = self.server.supervisor
+        if self.path == REPORT_PATH:
+            self._send(HTTPStatus.OK, supervisor.report().model_dump_json().encode())
+        elif self.path == "/metrics":
+            self._send(HTTPStatus.OK, generate_latest(supervisor), CONTENT_TYPE_PLAIN_0_0_4)
+        else:
+            self.send_error(HTTPStatus.NOT_FOUND)
+
+    def do_POST(self) -> None:
+        gateway = self.server.supervisor.gateway
+        length = self.headers.get("Content-Length", "")
+        route, _, addressee = self.path.rpartition("/")
+        if not length.isdecimal() or len(length) > 9 or int(length) > _MAX_REQUEST_BYTES:
+            self.send_error(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, "request is too large")
+        elif route in (HEARTBEAT_PATH, PERMIT_PATH):
+            self._send(*self._handle_node_request(route, addressee, self.rfile.read(int(length))))
+        elif gateway:
+            self._send(*gateway.forward(self.path, self.rfile.read(int(length))))
+        else:
+            self.send_error(HTTPStatus.NOT_FOUND)
+
+    def _handle_node_request(self, route: str, addressee: str, body: bytes) -> tuple[int, bytes]:
+        """Handle a heartbeat or an operator's permission, which only nodes may send."""
+        supervisor = self.server.supervisor
+        if common_name(self.connection) != NODE:
+            return HTTPStatus.FORBIDDEN, b"this needs a node's certificate"
+        if addressee != self.server.name:
+            return HTTPStatus.MISDIRECTED_REQUEST, b"this address leads to another node"
+        try:
+            if route == HEARTBEAT_PATH:
+                heard = supervisor.witness.hear(Heartbeat.model_validate_json(body))
+                return HTTPStatus.OK, heard.model_dump_json().encode()
+            if supervisor.member is None:
+                return HTTPStatus.NOT_FOUND, b"this node is no catalog member"
+            supervisor.member.permit(TypeAdapter(Permission).validate_python(body.decode()))
+        except ValueError as error:
+            return HTTPStatus.BAD_REQUEST, str(error).encode()
+        return HTTPStatus.OK, b""
+
+    def log_message(self, format: str, *args: object) -> None:
+        """Requests are not logged, since nearly all of them are scrapes."""
+
+    def _send(self, status: int, body: bytes, content_type: str = "application/json") -> None:
+        self.send_response(status)
+        self.send_header("Content-Type", content_type)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
