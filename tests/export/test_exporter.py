@@ -162,11 +162,8 @@ def test_the_client_notices_workers_whose_folder_is_not_its_own(fleet, tmp_path,
         (tmp_path / "theirs").mkdir()
     fleet.before = lambda task: task.model_copy(update={"place": f"{tmp_path}/theirs"})
     export = fleet.request("run", tmp_path / "place")
-    if has_fleet:
-        fleet.end_due()
-    waiting = ExportClient(
-        fleet.ledger, fleet.blobs, print, has_fleet=has_fleet, perform_all=fleet.perform_all
-    )
+    fleet.end_due()
+    waiting = ExportClient(fleet.ledger, fleet.blobs, print, has_fleet=has_fleet)
     assert waiting.wait(export).state == "complete"
     assert exported_run(tmp_path / "place") == "run"
     assert (tmp_path / "theirs").exists() == exists
@@ -180,14 +177,6 @@ def test_a_worker_writes_no_file_where_it_does_not_see_the_claim(fleet, tmp_path
     fleet.end_due()
     assert fleet.exports.latest(export).state == "left to the client"
     assert not contents(tmp_path / "theirs")
-
-
-def test_a_client_with_an_engine_of_its_own_gives_it_the_tasks(fleet, place):
-    given = []
-    fleet.before = lambda task: given.append(task) or task
-    own = ExportClient(fleet.ledger, fleet.blobs, print, has_fleet=False, perform_all=fleet.perform_all)
-    assert own.export(fleet.publish("run"), ExportOptions(place=place)) == 302
-    assert len(given) == TASKS
 
 
 def test_a_client_writes_its_export_if_nobody_takes_it_up(fleet, place, monkeypatch):

@@ -18,6 +18,7 @@ from graphquilt.home import Home
 from graphquilt.home.config import ScratchSettings
 from graphquilt.home.guest import WorkerStore, guest_blobs, invite
 from graphquilt.storage.blobs import CACHED
+from graphquilt.storage.disk import OwnDisk
 from support.services import eventually, flip_byte
 
 STEP = "run-1-step"
@@ -67,7 +68,8 @@ class Fleet:
         self.driver.note_stores({store.name: store.url for store in self.stores.values()})
 
     def _blobs(self, here):
-        blobs = guest_blobs(self.invitation, here=here, catalog_identity=lambda: self.invitation.catalog)
+        disk = OwnDisk(*here) if here else None
+        blobs = guest_blobs(self.invitation, here=disk, catalog_identity=lambda: self.invitation.catalog)
         return self._clients.enter_context(closing(blobs))
 
 

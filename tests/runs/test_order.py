@@ -10,7 +10,6 @@ from graphquilt.driver.watchdog import Watchdog
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.pipeline.facts import Census, Holdout, Recall
-from graphquilt.runs.ledger import SUCCESSION
 from graphquilt.runs.status import status
 from graphquilt.storage.holds import space_key
 from tests.runs import toy
@@ -84,13 +83,6 @@ def test_a_plain_rollback_goes_to_the_run_that_was_current_before(nights):
         nights.roll_back()
     nights.ledger.roll_back("after")
     assert nights.roll_back() == "first"
-
-
-def test_a_catalog_of_the_first_version_can_be_rolled_back(nights):
-    nights.publish("a", "b")
-    nights.ledger.catalog.commit(expect={}, delete=[SUCCESSION])
-    nights.publish("c")
-    assert [nights.roll_back(), nights.roll_back()] == ["b", "a"]
 
 
 def test_retention_keeps_the_run_that_a_rollback_would_go_to(nights):

@@ -10,7 +10,7 @@ import pytest
 from graphquilt.errors import BlobLostError
 from graphquilt.storage.connections import Call, RequestGroup, StoreConnections, Timing
 from graphquilt.storage.disk import OwnDisk
-from graphquilt.storage.links import Address, Exchange, Links, Request
+from graphquilt.storage.links import Address, Links, Request, Transfer
 from graphquilt.storage.replicated import ReplicatedBlobs
 from graphquilt.storage.wire import READER, WRITER, request_body
 from support.services import Stores, eventually
@@ -31,7 +31,7 @@ def worker_cut_off_from_two(
 ) -> ReplicatedBlobs:
     begin = Links.begin
 
-    def begin_unless_dead(links: Links, node: Address, request: Request, relay: Address | None) -> Exchange:
+    def begin_unless_dead(links: Links, node: Address, request: Request, relay: Address | None) -> Transfer:
         if (relay or node).name == "store2":
             return begin(links, node, request, relay)
         return begin(

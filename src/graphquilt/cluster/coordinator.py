@@ -32,6 +32,7 @@ from graphquilt.runs.ledger import FAILING, LEADER, REASONS, SCRUB, Ledger
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.catalog import value_of
 
 log = logging.getLogger(__name__)
 
@@ -63,7 +64,7 @@ def serve(home: Home, name: str) -> NoReturn:
     dask_setup.configure()
     from graphquilt.engines.dask import DaskEngine
 
-    metrics.announce(str(load_pipeline().CODE_VERSION))
+    metrics.CODE_VERSION.labels(load_pipeline().CODE_VERSION).set(1)
     # Each object is searched for cycles once. A pass over all those of a run would take seconds.
     gc.freeze()
     gc.set_threshold(5_000, 2**30, 2**30)
@@ -99,7 +100,9 @@ def _keep_scheduler_running(home: Home, name: str) -> None:
 def _ping_stores(blobs: Blobs, stores: Unreachable) -> None:
     """`cluster status` warns of a coordinator that cannot reach stores which are up."""
     stores.update(blobs.unreachable(PING_SECONDS))
-    metrics.announce_unreachable(stores.seconds())
+    metrics.UNREACHABLE.clear()
+    for store, seconds in stores.seconds().items():
+        metrics.UNREACHABLE.labels(store).set(seconds)
 
 
 def _win_election(ledger: Ledger, name: str, address: str) -> Term:
@@ -177,7 +180,8 @@ class Leader:
         except Exception:
             log.exception("setting a run aside", extra={"run": run.id})
             self._set_aside[run.space] = time.monotonic() + SET_ASIDE_SECONDS
-        self._quiet_at = 2 * time.monotonic() - began
+        ended = time.monotonic()
+        self._quiet_at = ended + (ended - began)
         self._driver = None
         self._runs_ended += 1
         self._jobs.hasten(self._clean_up)
@@ -192,10 +196,12 @@ class Leader:
 
     def _follow_the_workers(self) -> None:
         """While machines are upgraded in turn, step down for a standby that has most workers' version."""
-        versions = Tally(m.code_version for m in self._fleet.engine.machines().values() if m.code_version)
-        commonest = max(versions, key=lambda v: (versions[v], v == self._fleet.code_version), default=None)
+        ours = self._fleet.code_version
+        machines = self._fleet.engine.machines().values()
+        versions = Tally(machine.code_version for machine in machines if machine.code_version)
+        commonest = max(versions, key=lambda version: (versions[version], version == ours), default=None)
         self._versions_seen = [*self._versions_seen[1:], commonest]
-        if commonest in (None, self._fleet.code_version) or set(self._versions_seen) != {commonest}:
+        if commonest in (None, ours) or set(self._versions_seen) != {commonest}:
             return
         coordinators = self._home.require_cluster().having("coordinator")
         answers = reports.ask(coordinators, self._home.credentials.client_context()).values()
@@ -227,8 +233,8 @@ class Leader:
 
         This waits for a gap between runs, which need the disks, unless it has already waited for hours.
         """
-        entry = self._ledger.catalog.get(SCRUB)
-        unscrubbed = (float(entry.value) if entry else 0) + time.monotonic() - self._scrub_counted_until
+        counted = float(value_of(self._ledger.catalog, SCRUB, b"0"))
+        unscrubbed = counted + time.monotonic() - self._scrub_counted_until
         self._note_unscrubbed(unscrubbed)
         if self._is_busy() and unscrubbed < SCRUB_OVERDUE_SECONDS:
             return

@@ -9,15 +9,18 @@ from datetime import UTC, datetime, timedelta
 from typing import Final
 
 from graphquilt.cluster import processes, reports
-from graphquilt.cluster.reports import NodeReport, cut_off_from
+from graphquilt.cluster.reports import NodeReport
 from graphquilt.driver import election
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port, Role
 from graphquilt.runs.ledger import Ledger
 from graphquilt.settings import Frozen
+from graphquilt.storage.catalog import value_of
 from graphquilt.storage.ownership import IDENTITY_KEY
 
 _LEADER_SECONDS = 2.0
+_CUT_OFF_SECONDS: Final = 30.0
+"""A link counts as broken after this long. A shorter silence may be a restart or a burst of load."""
 RENEWAL_NOTICE: Final = timedelta(days=90)
 _NAMES_LISTED: Final = 5
 
@@ -77,13 +80,11 @@ class _CatalogView:
 def cluster_status(home: Home) -> ClusterStatus:
     nodes = home.require_cluster().nodes
     paused = {node.name for node in nodes if processes.is_paused(home, node.name)}
-    heard = reports.ask_addresses(
-        [n for n in nodes if n.name not in paused], home.credentials.client_context()
-    )
-    answers = reports.genuine(heard)
-    members = [
-        n for n in nodes if n.name in answers and "catalog" in set(n.roles) - answers[n.name].waiting.keys()
-    ]
+    awake = [node for node in nodes if node.name not in paused]
+    heard = reports.ask_addresses(awake, home.credentials.client_context())
+    answers = {name: report for name, report in heard.items() if report.name == name}
+    serving = {name for name, report in answers.items() if "catalog" not in report.waiting}
+    members = [node for node in nodes if "catalog" in node.roles and node.name in serving]
     known = _ask_catalog(home, members) if members else _CatalogView()
 
     def status(node: Node) -> NodeStatus:
@@ -120,10 +121,11 @@ def _ask_catalog(home: Home, members: Sequence[Node]) -> _CatalogView:
         with closing(home.catalog_through(members)) as catalog, suppress(UnavailableError):
             leader = election.leader(catalog)
             view.leader = leader.name if leader else None
-            identity = catalog.get(IDENTITY_KEY)
-            view.identity = identity.value.decode() if identity else ""
-            view.failing = Ledger(catalog).failing_workers()
-            view.unreadable_runs = list(Ledger(catalog).records()[1])
+            view.identity = value_of(catalog, IDENTITY_KEY).decode()
+            ledger = Ledger(catalog)
+            view.failing = ledger.failing_workers()
+            _, unreadable = ledger.records()
+            view.unreadable_runs = list(unreadable)
 
     reader = threading.Thread(target=read, daemon=True)
     reader.start()
@@ -137,7 +139,7 @@ def concerns(home: Home, answers: Mapping[str, NodeReport], catalog: str | None)
     `answers` has whatever answered at each node's address, even if that was another node. `catalog` is the
     catalog's identity, if it is known.
     """
-    wrong = {name: report.name for name, report in answers.items() if not report.is_from(name)}
+    wrong = {name: report.name for name, report in answers.items() if report.name != name}
     own = {name: report for name, report in answers.items() if name not in wrong}
     return [
         *(f"{name}'s address leads to {other}: check cluster.toml and DNS" for name, other in wrong.items()),
@@ -169,7 +171,8 @@ def _broken_links(answers: Mapping[str, NodeReport]) -> Iterator[str]:
     """Nodes that are ready and yet cannot reach each other. A node that is down needs no warning."""
 
     def cut_off(name: str, role: Role, their_role: Role) -> list[str]:
-        others = cut_off_from(answers[name].unreachable.get(role, {}))
+        silences = answers[name].unreachable.get(role, {})
+        others = [other for other, seconds in silences.items() if seconds >= _CUT_OFF_SECONDS]
         return [other for other in others if other in answers and their_role not in answers[other].waiting]
 
     for name in answers:

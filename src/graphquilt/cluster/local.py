@@ -42,9 +42,10 @@ def create(home: Home, workers: int | None = None, stores: int | None = None) ->
     cluster = home.require_cluster()
     if any(node.listen != LOOPBACK for node in cluster.nodes):
         raise UsageError(f"{home.path} describes real machines: run `graphquilt node` on each of them")
-    found = len(cluster.having("worker")), len(cluster.having("store"))
-    if (workers or found[0], stores or found[1]) != found:
-        raise UsageError(f"{home.path} already has {found[0]} workers and {found[1]} stores")
+    has_workers = len(cluster.having("worker"))
+    has_stores = len(cluster.having("store"))
+    if (workers and workers != has_workers) or (stores and stores != has_stores):
+        raise UsageError(f"{home.path} already has {has_workers} workers and {has_stores} stores")
 
 
 def up(home: Home) -> list[str]:

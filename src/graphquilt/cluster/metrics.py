@@ -11,33 +11,15 @@ READY_NAME: Final = "graphquilt_ready"
 READY_HELP: Final = "1 while the role is ready. A worker is ready once it has joined the leader."
 READY: Final = Gauge(READY_NAME, READY_HELP)
 CODE_VERSION_NAME: Final = "graphquilt_code_version"
-_CODE_VERSION: Final = Gauge(CODE_VERSION_NAME, "1, with the version of the role's pipeline.", ["version"])
+CODE_VERSION: Final = Gauge(CODE_VERSION_NAME, "1, with the version of the role's pipeline.", ["version"])
 UNREACHABLE_NAME: Final = "graphquilt_store_unreachable_seconds"
-_UNREACHABLE: Final = Gauge(UNREACHABLE_NAME, "How long a coordinator has failed to reach it.", ["store"])
+UNREACHABLE: Final = Gauge(UNREACHABLE_NAME, "How long a coordinator has failed to reach it.", ["store"])
 
 
-def announce(code_version: str) -> None:
-    """In a role's process: publish the version of the pipeline that it has loaded."""
-    _CODE_VERSION.labels(code_version).set(1)
-
-
-def code_version(families: Iterable[Metric]) -> str | None:
-    """The version that a role has announced in these metrics, if it has."""
-    samples = (sample for family in families if family.name == CODE_VERSION_NAME for sample in family.samples)
-    return next((sample.labels["version"] for sample in samples), None)
-
-
-def announce_unreachable(seconds: Mapping[str, float]) -> None:
-    """In a coordinator's process: publish the stores that it cannot reach, and for how long."""
-    _UNREACHABLE.clear()
-    for store, silence in seconds.items():
-        _UNREACHABLE.labels(store).set(silence)
-
-
-def unreachable(families: Iterable[Metric]) -> dict[str, float]:
-    """What a coordinator has announced in these metrics with `announce_unreachable`."""
-    samples = (sample for family in families if family.name == UNREACHABLE_NAME for sample in family.samples)
-    return {sample.labels["store"]: sample.value for sample in samples}
+def values(families: Iterable[Metric], name: str, label: str) -> dict[str, float]:
+    """In the supervisor: the values that a role's gauge has, by one of its labels."""
+    found = (family for family in families if family.name == name)
+    return {sample.labels[label]: sample.value for family in found for sample in family.samples}
 
 
 def answer_scrapes(supervisor: Connection) -> None:

@@ -22,6 +22,7 @@ from graphquilt.engines.task_processes import WORKPLACE_VARIABLE, Workplace
 from graphquilt.home import DATA_DIR_VARIABLE, Home
 from graphquilt.home.guest import guest_blobs
 from graphquilt.runs.pipeline_loader import Pipeline, load_pipeline
+from graphquilt.storage.disk import OwnDisk
 
 KEEP_HEAP_SECONDS: Final = 10.0
 
@@ -69,7 +70,7 @@ def _serve(line: Connection, home: Home, workplace: Workplace, pipeline: Pipelin
 
     if workplace.invitation and workplace.store_folder:
         log_folder = Path(os.environ.get(DATA_DIR_VARIABLE) or workplace.store_folder)
-        here = (workplace.name, workplace.store_folder)
+        here = OwnDisk(workplace.name, workplace.store_folder)
         blobs = guest_blobs(workplace.invitation, here=here, catalog_identity=catalog_identity)
     else:
         log_folder = home.data_dir(workplace.name)

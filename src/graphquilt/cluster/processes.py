@@ -16,6 +16,9 @@ import psutil
 from graphquilt.errors import UsageError
 from graphquilt.home import Home
 
+_SHORTEST_PAUSE = 0.1
+_LONGEST_PAUSE = 2.0
+_STEADY_SECONDS = 5.0
 _PR_SET_PDEATHSIG = 1
 _prctl = ctypes.CDLL(None).prctl
 _FLOCK = struct.Struct("hhqqi4x")  # Linux's struct flock: type, whence, start, length, pid.
@@ -44,14 +47,12 @@ def child(
 
 def attempts() -> Iterator[None]:
     """Yield for ever, with a pause between attempts that grows while they keep ending quickly."""
-    shortest = 0.1
-    longest = 2.0
-    steady = 5.0
-    pause = shortest
+    pause = _SHORTEST_PAUSE
     while True:
         began = time.monotonic()
         yield
-        pause = shortest if time.monotonic() - began > steady else min(2 * pause, longest)
+        was_steady = time.monotonic() - began > _STEADY_SECONDS
+        pause = _SHORTEST_PAUSE if was_steady else min(2 * pause, _LONGEST_PAUSE)
         time.sleep(pause)
 
 

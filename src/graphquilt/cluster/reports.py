@@ -2,7 +2,7 @@
 
 import ssl
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from datetime import datetime
@@ -26,14 +26,12 @@ _TIMEOUT_SECONDS = 1.5
 DiskState = Literal["empty", "sound", "suspect"]
 Permission = Literal["found", "resume"]
 """What an operator may allow a catalog member that has no quorum to do."""
-CUT_OFF_SECONDS: Final = 30.0
-"""A link counts as broken after this long. A shorter silence may be a restart or a burst of load."""
 
 
 class NodeReport(Frozen):
     """During an upgrade a report may come from an older version, so new fields must have defaults."""
 
-    name: str | None = None
+    name: str
     pgid: int
     data_dir: str
     version: str | None = None
@@ -51,17 +49,10 @@ class NodeReport(Frozen):
     unreachable: dict[Role, dict[str, float]] = Field(default_factory=dict)
     """For how many seconds its catalog member has not reached each peer, and its coordinator each store."""
 
-    def is_from(self, name: str) -> bool:
-        return self.name in (name, None)
-
 
 def ask(nodes: Sequence[Node], tls: ssl.SSLContext) -> dict[str, NodeReport]:
     """The reports of the nodes that answer promptly, by name. An answer from the wrong node is ignored."""
-    return genuine(ask_addresses(nodes, tls))
-
-
-def genuine(answers: Mapping[str, NodeReport]) -> dict[str, NodeReport]:
-    return {name: report for name, report in answers.items() if report.is_from(name)}
+    return {name: report for name, report in ask_addresses(nodes, tls).items() if report.name == name}
 
 
 def ask_addresses(nodes: Sequence[Node], tls: ssl.SSLContext) -> dict[str, NodeReport]:
@@ -84,7 +75,7 @@ def _ask_one(node: Node, tls: ssl.SSLContext) -> NodeReport | None:
 
 
 class Unreachable:
-    """Safe to share between threads, because its state is only ever replaced as a whole."""
+    """Times how long each of some nodes has been out of reach. Threads may share it."""
 
     def __init__(self) -> None:
         self._since: dict[str, float] = {}
@@ -97,8 +88,3 @@ class Unreachable:
     def seconds(self) -> dict[str, float]:
         now = time.monotonic()
         return {name: now - since for name, since in self._since.items()}
-
-
-def cut_off_from(seconds: Mapping[str, float]) -> list[str]:
-    """The nodes that have been out of reach for so long that the link to them counts as broken."""
-    return [name for name, silence in seconds.items() if silence >= CUT_OFF_SECONDS]

@@ -9,7 +9,8 @@ from graphquilt.cluster import metrics
 from graphquilt.home import Home, Port
 
 
-def main(role: str, home_path: str, name: str, pipe: str) -> None:
+def main() -> None:
+    _, role, home_path, name, pipe = sys.argv
     home = Home(home_path)
     logs.configure(node=name, role=role)
     threading.Thread(target=metrics.answer_scrapes, args=(Connection(int(pipe)),), daemon=True).start()
@@ -21,7 +22,7 @@ def main(role: str, home_path: str, name: str, pipe: str) -> None:
         tls = home.credentials.server_context(admit_readers=True)
         cores = None if "store" in node.roles else node.slots
         listener = listen(node.listen, node.port_of(Port.STORE))
-        serve(name, home.data_dir(name) / "store", listener, tls, cores)
+        serve(name, home.data_dir(name) / "store", listener, tls, cores=cores)
     elif role == "coordinator":
         from graphquilt.cluster import coordinator
 
@@ -33,4 +34,4 @@ def main(role: str, home_path: str, name: str, pipe: str) -> None:
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    main()

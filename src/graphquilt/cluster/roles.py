@@ -52,8 +52,9 @@ class PythonRole:
     def metrics(self) -> list[Metric]:
         with self._pipe_lock:
             families = metrics.scrape(self._pipe, _TIMEOUT_SECONDS) if self._pipe else []
-        self.code_version = metrics.code_version(families) or self.code_version
-        self._unreachable = metrics.unreachable(families)
+        for version in metrics.values(families, metrics.CODE_VERSION_NAME, "version"):
+            self.code_version = version
+        self._unreachable = metrics.values(families, metrics.UNREACHABLE_NAME, "store")
         return families
 
     def unreachable(self) -> dict[str, float]:

@@ -5,7 +5,6 @@ There is no orderly shutdown. Every role must survive a power cut anyway, so it 
 
 import logging
 import os
-import resource
 import ssl
 import threading
 import time
@@ -23,14 +22,15 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from pydantic import TypeAdapter
 
 from graphquilt.cluster import metrics, processes, reports
+from graphquilt.cluster.gateway import Gateway
+from graphquilt.cluster.membership.member import Member
 from graphquilt.cluster.membership.witnesses import HEARTBEAT_PATH, Heartbeat, Witness
 from graphquilt.cluster.reports import PERMIT_PATH, REPORT_PATH, NodeReport, Permission
 from graphquilt.cluster.roles import PythonRole
-from graphquilt.errors import GraphquiltError, UsageError
+from graphquilt.errors import GraphquiltError
 from graphquilt.home import Credentials, Home, Node, Port, Role
-from graphquilt.home.credentials import NODE
+from graphquilt.storage import wire
 from graphquilt.storage.ownership import Stamp
-from graphquilt.storage.wire import common_name
 
 log = logging.getLogger(__name__)
 
@@ -56,15 +56,13 @@ class Service(Protocol):
 
 def supervise(home: Home, name: str, data_dir: Path) -> None:
     node = home.require_cluster().node(name)
-    if not home.credentials.is_node:
-        raise UsageError(f"{home.credentials.folder} does not hold a node's credentials")
+    home.credentials.require_node()
     if "coordinator" in node.roles or "catalog" in node.roles:
         _ = home.config  # Report a mistake in the settings now, and not when this node is elected.
     processes.claim(home, name)
     if os.getpgrp() != os.getpid():
         os.setpgrp()
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    wire.allow_many_sockets()
 
     supervisor = Supervisor(home, node, data_dir)
     endpoint = Endpoint(node, home.credentials, supervisor)
@@ -84,14 +82,11 @@ class Supervisor:
         self._services: dict[Role, Service] = {
             role: PythonRole(home, node, role, data_dir) for role in node.services if role != "catalog"
         }
-        self.member = None
-        self.gateway = None
+        self.member: Member | None = None
+        self.gateway: Gateway | None = None
         if "catalog" in node.roles:
-            # Imported here, so that the many nodes without this role need not load an HTTP client.
-            from graphquilt.cluster.gateway import Gateway
-            from graphquilt.cluster.membership.member import Member
-
-            self._services["catalog"] = self.member = Member(home, node, data_dir / "catalog")
+            self.member = Member(home, node, data_dir / "catalog")
+            self._services["catalog"] = self.member
             self.gateway = Gateway(node, home.credentials)
 
     def start(self) -> None:
@@ -204,16 +199,18 @@ class _Handler(BaseHTTPRequestHandler):
         if not length.isdecimal() or len(length) > 9 or int(length) > _MAX_REQUEST_BYTES:
             self.send_error(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, "request is too large")
         elif route in (HEARTBEAT_PATH, PERMIT_PATH):
-            self._send(*self._handle_node_request(route, addressee, self.rfile.read(int(length))))
+            status, reply = self._handle_node_request(route, addressee, self.rfile.read(int(length)))
+            self._send(status, reply)
         elif gateway:
-            self._send(*gateway.forward(self.path, self.rfile.read(int(length))))
+            status, reply = gateway.forward(self.path, self.rfile.read(int(length)))
+            self._send(status, reply)
         else:
             self.send_error(HTTPStatus.NOT_FOUND)
 
     def _handle_node_request(self, route: str, addressee: str, body: bytes) -> tuple[int, bytes]:
         """Handle a heartbeat or an operator's permission, which only nodes may send."""
         supervisor = self.server.supervisor
-        if common_name(self.connection) != NODE:
+        if wire.common_name(self.connection) != wire.WRITER:
             return HTTPStatus.FORBIDDEN, b"this needs a node's certificate"
         if addressee != self.server.name:
             return HTTPStatus.MISDIRECTED_REQUEST, b"this address leads to another node"

@@ -80,5 +80,5 @@ async def _work(home: Home, name: str, scheduler: str) -> None:
         machine = getattr(worker.plugins.get(dask_setup.ENGINE_NAME), "machine", None)
         metrics.READY.set(machine is not None)
         if machine:
-            metrics.announce(machine.code_version)
+            metrics.CODE_VERSION.labels(machine.code_version).set(1)
         await asyncio.sleep(POLL_SECONDS)

@@ -31,6 +31,7 @@ from graphquilt.storage import ownership
 from graphquilt.storage.catalog import Catalog
 from graphquilt.storage.durable import sync_folder
 from graphquilt.storage.object_stores import is_object_url
+from graphquilt.storage.sqlite import SqliteCatalog
 
 if TYPE_CHECKING:
     from graphquilt.storage.blobs import Blobs  # It would bring NumPy into every supervisor.
@@ -93,9 +94,7 @@ class Home:
         return self.cluster
 
     def spend_founding_token(self) -> None:
-        """Delete the token. If the home is read-only it stays, but the witnesses then stop it from being
-        used.
-        """
+        """Delete the token. In a read-only home it stays, but the witnesses stop it from being used."""
         with suppress(OSError):
             self.founding_token.unlink()
             sync_folder(self.path)
@@ -127,8 +126,6 @@ class Home:
             if start_over:
                 ownership.catalog_identity(self._bucket_catalog)  # Its first commit creates it.
             return self._bucket_catalog
-        from graphquilt.storage.sqlite import SqliteCatalog
-
         return SqliteCatalog(self.embedded_catalog_file)
 
     def exists(self) -> bool:

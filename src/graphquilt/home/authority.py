@@ -11,9 +11,9 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from graphquilt.errors import UsageError
-from graphquilt.home.credentials import NODE, READER, Credentials
+from graphquilt.home.credentials import Credentials
 from graphquilt.storage.durable import replace_file
+from graphquilt.storage.wire import READER, WRITER
 
 _LIFETIME = timedelta(days=3650)
 _CLOCK_SKEW = timedelta(days=1)
@@ -55,16 +55,19 @@ def create_credentials(credentials: Credentials) -> None:
 
 def renew_credentials(credentials: Credentials) -> None:
     """Issue new certificates for the same keys, so that old and new credentials trust each other."""
-    if not credentials.is_node:
-        raise UsageError(f"{credentials.folder} does not hold a node's credentials")
+    credentials.require_node()
     _, *reader_cas = x509.load_pem_x509_certificates(credentials.ca_with_readers.read_bytes())
-    keys = _Keys(*map(_read_key, (credentials.ca_key, credentials.key, credentials.reader.key)))
+    keys = _Keys(
+        ca=_read_key(credentials.ca_key),
+        node=_read_key(credentials.key),
+        reader=_read_key(credentials.reader.key),
+    )
     _certify(credentials, keys, [ca for ca in reader_cas if ca.not_valid_after_utc > datetime.now(UTC)])
 
 
 def _certify(credentials: Credentials, keys: _Keys, earlier_reader_cas: list[x509.Certificate]) -> None:
     authority = x509.BasicConstraints(ca=True, path_length=0)
-    node_ca = _issue(f"{NODE}-ca", keys.ca, None, authority)
+    node_ca = _issue(f"{WRITER}-ca", keys.ca, None, authority)
     # The readers' CA key is thrown away, so nobody can use it to certify a node. Its name is random because
     # TLS finds a CA by name, and earlier readers' CAs stay trusted.
     reader_ca = _issue(f"{READER}-ca-{secrets.token_hex(4)}", _new_key(), None, authority)
@@ -75,8 +78,8 @@ def _certify(credentials: Credentials, keys: _Keys, earlier_reader_cas: list[x50
     _issue(READER, keys.reader, reader_ca, _CLIENT).write(reader.cert, reader.key)
     replace_file(reader.ca, node_ca.pem)
 
-    name = x509.SubjectAlternativeName([x509.DNSName(NODE)])  # For clients that insist on checking one.
-    _issue(NODE, keys.node, node_ca, _CLIENT_AND_SERVER, name).write(credentials.cert, credentials.key)
+    name = x509.SubjectAlternativeName([x509.DNSName(WRITER)])  # For clients that insist on checking one.
+    _issue(WRITER, keys.node, node_ca, _CLIENT_AND_SERVER, name).write(credentials.cert, credentials.key)
     # This is written last, because its date is the one that is reported as the expiry.
     node_ca.write(credentials.ca, credentials.ca_key)
 
@@ -91,12 +94,12 @@ def issue_for_host(credentials: Credentials, host: str, certificate: Path, key: 
     except ValueError:
         name = x509.DNSName(host)
     names = x509.SubjectAlternativeName([name])
-    _issue(NODE, _new_key(), node_ca, _CLIENT_AND_SERVER, names).write(certificate, key)
+    _issue(WRITER, _new_key(), node_ca, _CLIENT_AND_SERVER, names).write(certificate, key)
 
 
 def self_signed() -> tuple[str, str]:
     """A new node's certificate and its key, for peers that trust this one certificate and no CA."""
-    identity = _issue(NODE, _new_key(), None, _CLIENT_AND_SERVER)
+    identity = _issue(WRITER, _new_key(), None, _CLIENT_AND_SERVER)
     return identity.pem.decode(), identity.key_pem.decode()
 
 

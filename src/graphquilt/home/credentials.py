@@ -1,43 +1,23 @@
 """The files by which a machine or a reader proves who it is. docs/security.md gives the reasoning."""
 
 import ssl
-from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Final
 
 from graphquilt.errors import UsageError
 from graphquilt.storage.wire import Keys
 
-NODE: Final = "graphquilt-node"
-READER: Final = "graphquilt-reader"
 
-
-@dataclass(frozen=True)
 class Credentials:
-    folder: Path
-
-    @property
-    def ca(self) -> Path:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.ca = folder / "ca.pem"
         """The CA that signs only for nodes. Dask and etcd trust nothing else."""
-        return self.folder / "ca.pem"
-
-    @property
-    def ca_with_readers(self) -> Path:
+        self.ca_with_readers = folder / "ca-with-readers.pem"
         """The CAs of both nodes and readers, for the ports that serve both."""
-        return self.folder / "ca-with-readers.pem"
-
-    @property
-    def ca_key(self) -> Path:
-        return self.folder / "ca.key"
-
-    @property
-    def cert(self) -> Path:
-        return self.folder / "cert.pem"
-
-    @property
-    def key(self) -> Path:
-        return self.folder / "key.pem"
+        self.ca_key = folder / "ca.key"
+        self.cert = folder / "cert.pem"
+        self.key = folder / "key.pem"
 
     @property
     def is_node(self) -> bool:
@@ -47,10 +27,12 @@ class Credentials:
     def reader(self) -> "Credentials":
         return Credentials(self.folder / "reader")
 
+    def require_node(self) -> None:
+        if not self.is_node:
+            raise UsageError(f"{self.folder} does not hold a node's credentials")
+
     def expiry(self) -> datetime:
-        """When the credentials expire. A CA and its certificates are issued together, so they share one
-        date.
-        """
+        """When they expire. A CA and its certificates are issued together, so they share one date."""
         dates = (ssl.cert_time_to_seconds(str(ca["notAfter"])) for ca in self.client_context().get_ca_certs())
         return datetime.fromtimestamp(min(dates), UTC)
 

@@ -16,19 +16,23 @@ import threading
 import zlib
 from collections.abc import Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Final
+from typing import Final
 
 from pydantic import Field
 
 from graphquilt import logs
 from graphquilt.errors import UsageError
 from graphquilt.home import Home
+from graphquilt.home.authority import self_signed
 from graphquilt.home.config import ScratchSettings
 from graphquilt.settings import Frozen
 from graphquilt.storage import wire
-
-if TYPE_CHECKING:
-    from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.disk import Disk, OwnDisk
+from graphquilt.storage.guest_blobs import GuestBlobs
+from graphquilt.storage.node import serve
+from graphquilt.storage.replicated import ReplicatedBlobs
+from graphquilt.storage.split import fill_from
 
 _LONGEST_NAME: Final = 100
 _RESTART_SECONDS: Final = 1.0
@@ -62,7 +66,6 @@ class Invitation(Frozen):
 
 
 def invite(home: Home) -> Invitation:
-    from graphquilt.home.authority import self_signed
 
     certificate, key = self_signed()
     return Invitation(
@@ -129,18 +132,14 @@ class WorkerStore:
 
 
 def guest_blobs(
-    invitation: Invitation, *, here: tuple[str, Path] | None, catalog_identity: Callable[[], str]
-) -> "Blobs":
-    """`here` is the name and folder of the store on this task's worker, or None on the driver."""
-    from graphquilt.storage.disk import OwnDisk
-    from graphquilt.storage.guest_blobs import GuestBlobs
-    from graphquilt.storage.replicated import ReplicatedBlobs
+    invitation: Invitation, *, here: OwnDisk | None, catalog_identity: Callable[[], str]
+) -> Blobs:
+    """`here` is the disk of this task's worker, or None on the driver."""
 
     home = Home(invitation.home)
-    disk = OwnDisk(*here) if here else None
-    stores = ReplicatedBlobs({}, invitation.keys(), lambda: invitation.catalog, here=disk)
+    stores = ReplicatedBlobs({}, invitation.keys(), lambda: invitation.catalog, here=here)
     return GuestBlobs(
-        home=home.precious_blobs(catalog_identity), stores=stores, here=disk, catalog=home.catalog
+        home=home.precious_blobs(catalog_identity), stores=stores, here=here, catalog=home.catalog
     )
 
 
@@ -162,10 +161,8 @@ def _listen(name: str, host: str, ports: range) -> socket.socket:
     )
 
 
-def _serve(name: str, folder: str, listener: str) -> None:
-    from graphquilt.storage.disk import Disk
-    from graphquilt.storage.node import serve
-    from graphquilt.storage.split import fill_from
+def _serve() -> None:
+    _, name, folder, listener = sys.argv
 
     def end_with_parent() -> None:
         os.read(sys.stdin.fileno(), 1)
@@ -185,4 +182,4 @@ def _serve(name: str, folder: str, listener: str) -> None:
 
 
 if __name__ == "__main__":
-    _serve(*sys.argv[1:])
+    _serve()

@@ -34,7 +34,7 @@ def verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str]
     for ref, (sound, corrupt) in zip(refs, blobs.examine(refs, without=absent), strict=True):
         if sound < blobs.copies:
             problems.append(
-                f"{ref.space}/{ref.digest} has {sound:d} sound copies, and should have {blobs.copies}"
+                f"{ref.space}/{ref.digest} has {sound} sound copies, and should have {blobs.copies}"
             )
         if corrupt:
             problems.append(f"{ref.space}/{ref.digest} has a corrupt copy")
@@ -73,11 +73,11 @@ class Inventory:
     def refs(self) -> list[BlobRef]:
         """All such blobs, except the new ones of the run that is being driven, which its driver knows."""
         known = {}
-        held = self._ledger.holds.spaces()
+        needed = self._ledger.holds.spaces()
         refs: list[BlobRef] = []
         for run, _ in self._ledger.all_stored():
             key = (run.work_space, run.state, run.ended, run.made_room)
-            if not run.retired or run.space in held:
+            if not run.retired or run.space in needed:
                 try:
                     known[key] = self._known.get(key) or self._of_run(run)
                 except BlobLostError:  # Its snapshot cannot be listed, but its partitions still need repair.

@@ -26,6 +26,7 @@ holds/SPACE/LEASE              someone needs the run's blobs; the only keys that
 import time
 from collections.abc import Mapping
 from contextlib import suppress
+from itertools import chain
 from typing import Any, Final, NamedTuple
 
 from pydantic import TypeAdapter, ValidationError
@@ -44,7 +45,7 @@ from graphquilt.runs.records import (
     RunRecord,
 )
 from graphquilt.storage.blobs import BlobRef
-from graphquilt.storage.catalog import ABSENT, Catalog, Lease
+from graphquilt.storage.catalog import ABSENT, Catalog, Lease, readable_values, value_of
 from graphquilt.storage.holds import FREED, Holds, space_key
 
 CURRENT: Final = "current"
@@ -112,6 +113,13 @@ class Stored(NamedTuple):
     revision: int
 
 
+class Pointer(NamedTuple):
+    """The current run, with the revision of the key that names it."""
+
+    run: Stored | None
+    revision: int
+
+
 class Ledger:
     """Reads and changes runs. Each change is a compare-and-swap, so any number of processes may do so."""
 
@@ -139,7 +147,8 @@ class Ledger:
 
     def all_stored(self) -> list[Stored]:
         """Every record that this version can read, oldest first, including the retired ones."""
-        return self.records()[0]
+        readable, _ = self.records()
+        return readable
 
     def find(self, run_id: str) -> Stored:
         stored = self.stored(run_id)
@@ -154,28 +163,22 @@ class Ledger:
         """The runs that users can see, oldest first."""
         return [record for record, _ in self.all_stored() if not record.retired]
 
-    def pointer(self) -> tuple[Stored | None, int]:
-        """The current run, and the revision of the pointer to it."""
+    def pointer(self) -> Pointer:
         while entry := self.catalog.get(CURRENT):
             stored = self.stored(entry.value.decode())
             if stored and not stored.record.retired:  # Otherwise the pointer moved between the two reads.
-                return stored, entry.revision
-        return None, ABSENT
+                return Pointer(stored, entry.revision)
+        return Pointer(None, ABSENT)
 
     def current(self) -> RunRecord | None:
-        stored, _ = self.pointer()
+        stored = self.pointer().run
         return stored.record if stored else None
 
     def succession(self) -> list[str]:
         """The runs that readers were given in turn, ending with the current one. Some may be gone."""
-        entry = self.catalog.get(SUCCESSION)
+        recorded = value_of(self.catalog, SUCCESSION).decode().split()
         current = self.current()
-        if current is None:
-            return []
-        if entry:
-            return _ending_with(entry.value.decode().split(), current.id)
-        # The catalog was written by a version that kept no succession.
-        return _ending_with([run.id for run in self.runs() if run.state == "published"], current.id)
+        return _ending_with(recorded, current.id) if current else []
 
     def before_current(self) -> RunRecord:
         for run_id in reversed(self.succession()[:-1]):
@@ -196,7 +199,7 @@ class Ledger:
 
     def last_rollback(self) -> int:
         """How many runs had been begun at the last rollback."""
-        return self._count(ROLLBACK)[0]
+        return int(value_of(self.catalog, ROLLBACK, b"0"))
 
     def is_rejected(self, run: RunRecord) -> bool:
         """Whether a rollback rejected a run that had the same input as this one."""
@@ -209,7 +212,7 @@ class Ledger:
         """
         key = past_key(run_id)
         while True:
-            count, revision = self._count(ORDER)
+            count, revision = self._begun()
             expect = {ORDER: revision}
             put = {ORDER: b"%d" % (count + 1)}
             if self.catalog.get(key) is None:
@@ -218,17 +221,14 @@ class Ledger:
             if self.catalog.commit(expect=expect, put=put):
                 return count + 1
 
-    def _count(self, key: str) -> tuple[int, int]:
-        entry = self.catalog.get(key)
+    def _begun(self) -> tuple[int, int]:
+        """How many runs were ever begun, and the revision of that count."""
+        entry = self.catalog.get(ORDER)
         return (int(entry.value), entry.revision) if entry else (0, ABSENT)
 
     def past(self) -> dict[str, PastRun]:
         """What is remembered of each ID that was ever submitted, apart from its record."""
-        found = {}
-        for key, entry in self.catalog.scan(past_key("")).items():
-            with suppress(ValidationError):
-                found[key.removeprefix(past_key(""))] = PastRun.model_validate_json(entry.value)
-        return found
+        return readable_values(self.catalog, past_key(""), PastRun.model_validate_json)
 
     def unfinished(self) -> list[Stored]:
         """The runs that have not ended, oldest first. A record that this version cannot read is skipped."""
@@ -243,22 +243,18 @@ class Ledger:
         return [stored.record for stored in self.unfinished()]
 
     def failing_workers(self) -> dict[str, str]:
-        entry = self.catalog.get(FAILING)
-        return REASONS.validate_json(entry.value) if entry else {}
+        return REASONS.validate_json(value_of(self.catalog, FAILING, b"{}"))
 
     def latest_in_history(self, run: RunRecord) -> float:
         """The time of the run's latest history entry, without reading a history that may be very long."""
-        entry = self.catalog.get(timeline_key(run))
-        return float(entry.value) if entry else 0
+        return float(value_of(self.catalog, timeline_key(run), b"0"))
 
     def seconds_used(self, run: RunRecord) -> float:
         """How much of its deadline the run has used."""
-        entry = self.catalog.get(clock_key(run))
-        return float(entry.value) if entry else 0
+        return float(value_of(self.catalog, clock_key(run), b"0"))
 
     def progress(self, run: RunRecord) -> Progress:
-        entry = self.catalog.get(progress_key(run))
-        return Progress.model_validate_json(entry.value) if entry else Progress()
+        return Progress.model_validate_json(value_of(self.catalog, progress_key(run), b"{}"))
 
     def receipts(self, run: RunRecord, step: str | None = None) -> list[Receipt]:
         """The receipts in order of task. Once a run is over, only those of steps that keep blobs remain."""
@@ -267,10 +263,10 @@ class Ledger:
 
     def kept(self, run: RunRecord, *, saved_partitions: bool = True) -> list[BlobRef]:
         """The blobs that must last. Until the run has ended for good, that is all of a saved partition's."""
+        if run.state == "cancelled":
+            return []
         refs: list[BlobRef] = []
-        for receipt in (
-            [] if run.state == "cancelled" else receipt_batches.read(self.catalog, lasting_prefix(run))
-        ):
+        for receipt in receipt_batches.read(self.catalog, lasting_prefix(run)):
             if receipt.task.step != PARTITION_STEP:
                 refs += receipt.kept()
             elif saved_partitions and not receipt.result.unfinished:
@@ -279,11 +275,8 @@ class Ledger:
 
     def history(self, run: RunRecord) -> list[HistoryEntry]:
         """Every start of a task, failure, lost worker and change of coordinator, in order of time."""
-        history = []
-        for batch in self.catalog.scan(history_prefix(run)).values():
-            with suppress(ValidationError):  # A newer version may have written a new kind of entry.
-                history += HISTORY_ENTRIES.validate_json(batch.value)
-        return sorted(history, key=lambda entry: entry.time)
+        batches = readable_values(self.catalog, history_prefix(run), HISTORY_ENTRIES.validate_json)
+        return sorted(chain.from_iterable(batches.values()), key=lambda entry: entry.time)
 
     def change(
         self,
@@ -303,7 +296,7 @@ class Ledger:
         delete = []
         expect = {run_key(record.id): stored.revision, **expect}
         if make_current:
-            expect.setdefault(CURRENT, self.pointer()[1])
+            expect.setdefault(CURRENT, self.pointer().revision)
             succession = _ending_with(self.succession(), record.id)[-SUCCESSION_LENGTH:]
             put |= {CURRENT: record.id.encode(), SUCCESSION: " ".join(succession).encode()}
             delete.append(_rejected_key(record))
@@ -315,7 +308,8 @@ class Ledger:
             put[queue_key(record.id)] = b"1"
         else:
             delete += [queue_key(record.id), clock_key(record)]
-        return self.catalog.commit(expect=expect, put={**put, **(also_put or {})}, delete=delete) is not None
+        put.update(also_put or {})
+        return self.catalog.commit(expect=expect, put=put, delete=delete) is not None
 
     def failed_on_bad_input(self, run: RunRecord) -> bool:
         """Whether bad input stopped the run before it had any work that is worth resuming."""
@@ -388,8 +382,8 @@ class Ledger:
     def roll_back(self, run_id: str) -> None:
         """Make a published run the current one. Runs that have already begun will be held when they end."""
         while (stored := self.find(run_id)).record.state == "published":
-            begun, revision = self._count(ORDER)
-            expect = {ORDER: revision, CURRENT: self.pointer()[1]}
+            begun, revision = self._begun()
+            expect = {ORDER: revision, CURRENT: self.pointer().revision}
             put = {ROLLBACK: b"%d" % begun, **self._rejections(stored.record)}
             if self.change(stored, expect=expect, make_current=True, also_put=put):
                 return
@@ -405,7 +399,8 @@ class Ledger:
             kept = succession[: succession.index(target.id)]
         else:
             kept = [run_id for run_id in succession if run_id in runs and runs[run_id].order < target.order]
-        rejected = {_rejected_key(runs[run_id]) for run_id in runs.keys() & set(succession) - set(kept)}
+        left_behind = set(succession) - set(kept)
+        rejected = {_rejected_key(run) for run in runs.values() if run.id in left_behind}
         put = dict.fromkeys(rejected - {_rejected_key(target)}, b"1")
         return put | {SUCCESSION: " ".join([*kept, target.id][-SUCCESSION_LENGTH:]).encode()}
 

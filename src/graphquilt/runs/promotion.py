@@ -36,7 +36,8 @@ def reason_to_hold(run: RunRecord, current: RunRecord | None, concerns: Sequence
 
 def comparison(ledger: Ledger, run: RunRecord, other: RunRecord) -> tuple[checks.Figures, checks.Figures]:
     """The figures of `run` and of `other`, in that order."""
-    return replace(_figures(ledger, run), unrelated=_why_unrelated(run, other)), _figures(ledger, other)
+    figures = replace(_figures(ledger, run), unrelated=_why_unrelated(run, other))
+    return figures, _figures(ledger, other)
 
 
 def census(ledger: Ledger, run: RunRecord) -> Census | None:

@@ -39,14 +39,15 @@ def commits(run: RunRecord, receipts: Iterable[Receipt]) -> Iterator[dict[str, b
     for receipt in receipts:
         step = receipt.task.step
         encoded = receipt.model_dump_json(exclude_defaults=True).encode()
-        batches[(lasting if receipt.keeps or step == PARTITION_STEP else scratch) + step].append(encoded)
+        prefix = lasting if receipt.keeps or step == PARTITION_STEP else scratch
+        batches[prefix + step].append(encoded)
         size += len(encoded)
         if size >= BYTES_PER_COMMIT:
-            yield dict(map(_entry, batches.items()))
+            yield _packed(batches)
             batches = defaultdict(list)
             size = 0
     if batches:
-        yield dict(map(_entry, batches.items()))
+        yield _packed(batches)
 
 
 def read(catalog: Catalog, *prefixes: str) -> list[Receipt]:
@@ -65,8 +66,10 @@ def _unpack(value: bytes) -> list[Receipt]:
     return _RECEIPTS.validate_json(zlib.decompress(value))
 
 
-def _entry(batch: tuple[str, list[bytes]]) -> tuple[str, bytes]:
+def _packed(batches: dict[str, list[bytes]]) -> dict[str, bytes]:
     """A batch is named by its content, so a commit that arrives late can never overwrite another."""
-    prefix, receipts = batch
-    value = zlib.compress(b"[%b]" % b",".join(receipts), 1)
-    return f"{prefix}/{xxh3_128_hexdigest(value)}", value
+    put = {}
+    for prefix, receipts in batches.items():
+        value = zlib.compress(b"[%b]" % b",".join(receipts), level=1)
+        put[f"{prefix}/{xxh3_128_hexdigest(value)}"] = value
+    return put

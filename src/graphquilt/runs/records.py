@@ -1,5 +1,4 @@
-"""The records that the catalog keeps about runs. Older versions wrote some of them, so fields keep their
-names.
+"""The records that the catalog keeps about runs. Older versions wrote some, so fields keep their names.
 
 Times are seconds since the epoch. Those of receipts and history entries are on the run's own timeline, which
 begins at its snapshot and is advanced by each leader's monotonic clock. So a machine whose wall clock is

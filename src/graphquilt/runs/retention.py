@@ -22,6 +22,7 @@ from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored
 from graphquilt.runs.receipt_batches import scratch_prefix
 from graphquilt.runs.records import SPACE_PREFIX, RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
+from graphquilt.storage.catalog import value_of
 from graphquilt.storage.holds import FREED, space_key
 from graphquilt.storage.ownership import IDENTITY_KEY
 
@@ -37,8 +38,7 @@ Sweep: TypeAlias = Callable[[str, Sequence[BlobRef]], None]
 
 def sweeper(ledger: Ledger, blobs: Blobs) -> Sweep:
     """Call this before deciding what to delete. If the catalog is then swapped, nothing is deleted."""
-    identity = ledger.catalog.get(IDENTITY_KEY)
-    return partial(blobs.sweep, decided_by=identity.value.decode() if identity else "")
+    return partial(blobs.sweep, decided_by=value_of(ledger.catalog, IDENTITY_KEY).decode())
 
 
 def clean_up(ledger: Ledger, blobs: Blobs, fence: int, keep_runs: int, *, busy: bool = False) -> None:
@@ -51,33 +51,43 @@ def clean_up(ledger: Ledger, blobs: Blobs, fence: int, keep_runs: int, *, busy: 
     _retire(ledger, fence, keep_runs)
     if ledger.queue():
         make_room(ledger, blobs)
-    # A client holds a space before it writes there, and records the run before it releases the hold. So if we
-    # read in this order, any space that is in use shows up among the holds or among the runs.
-    spaces = {space for space in blobs.spaces() if space.startswith((SPACE_PREFIX, GRAPH_SPACE_PREFIX))}
-    runs, held = _runs_and_holds(ledger)
-    spaces -= StoredGraphs(ledger.catalog, blobs).spaces()
+    spaces, runs, needed = _take_stock(ledger, blobs)
     for stored in runs:
         record = stored.record
         own = {space for space in spaces if record.owns(space)}
         spaces -= own
         if record.retired:
-            if not _is_wanted(record, held | ledger.holds.spaces(), runs):
-                _purge(ledger, sweep, stored, own, fence)
+            if not _is_wanted(record, needed | ledger.holds.spaces(), runs):
+                for space in own:
+                    sweep(space, ())
+                Exports(ledger).erase(record)
+                ledger.erase(stored, fence)
         elif record.made_room and record.state == "failed":
             if record.space not in ledger.holds.spaces():  # A store that was down may have come back.
                 _drop_remakeable(sweep, record, own)
         elif not record.is_resumable and (not busy or any(map(is_scratch, own))):
             _drop_scratch(ledger, sweep, record, own)
-    _sweep_orphans(ledger, sweep, spaces - held)
+    _sweep_orphans(ledger, sweep, spaces - needed)
+
+
+def _take_stock(ledger: Ledger, blobs: Blobs) -> tuple[set[str], list[Stored], set[str]]:
+    """Our spaces on the stores, less those of stored graphs, and then what `_runs_and_holds` gives.
+
+    A client holds a space before it writes there, and records the run before it releases the hold. So if we
+    read in this order, any space that is in use shows up among the holds or among the runs.
+    """
+    spaces = {space for space in blobs.spaces() if space.startswith((SPACE_PREFIX, GRAPH_SPACE_PREFIX))}
+    runs, needed = _runs_and_holds(ledger)
+    return spaces - StoredGraphs(ledger.catalog, blobs).spaces(), runs, needed
 
 
 def _runs_and_holds(ledger: Ledger) -> tuple[list[Stored], set[str]]:
-    """The records, and the spaces that are held. An unreadable one holds its own run and the one before."""
-    held = ledger.holds.spaces() | Exports(ledger).spaces_in_use()
+    """The records, and the spaces that are needed. An unreadable one holds its own run and the one before."""
+    needed = ledger.holds.spaces() | Exports(ledger).spaces_in_use()
     runs, unreadable = ledger.records()
     continued = {outline.continues for outline in unreadable.values()}
-    held |= {outline.space for outline in unreadable.values()}
-    return runs, held | {run.space for run, _ in runs if run.id in continued}
+    needed |= {outline.space for outline in unreadable.values()}
+    return runs, needed | {run.space for run, _ in runs if run.id in continued}
 
 
 def free_cancelled(ledger: Ledger, blobs: Blobs, record: RunRecord) -> None:
@@ -97,11 +107,8 @@ def make_room(ledger: Ledger, blobs: Blobs) -> None:
     sweep = sweeper(ledger, blobs)
     for stored in ledger.all_stored():
         record = stored.record
-        if (
-            record.state == "failed"
-            and not record.made_room
-            and ledger.change(stored, expect={}, made_room=True)
-        ):
+        is_in_the_way = record.state == "failed" and not record.made_room
+        if is_in_the_way and ledger.change(stored, expect={}, made_room=True):
             _drop_remakeable(sweep, record, {space for space in blobs.spaces() if record.owns(space)})
 
 
@@ -115,21 +122,21 @@ def _drop_remakeable(sweep: Sweep, record: RunRecord, spaces: set[str]) -> None:
 def fail_abandoned(ledger: Ledger, own_id: str) -> None:
     """Fail the other embedded runs whose client has gone, since nobody else will drive them."""
     running = [stored for stored in ledger.all_stored() if stored.record.state == "running"]
-    held = ledger.holds.spaces()
+    needed = ledger.holds.spaces()
     for stored in running:
-        if stored.record.space not in held and stored.record.id != own_id:
+        if stored.record.space not in needed and stored.record.id != own_id:
             reason = "interrupted: repeat the command with this run ID to resume it"
             ledger.change(stored, expect={}, state="failed", reason=reason, exit_code=1, ended=time.time())
 
 
 def _retire(ledger: Ledger, fence: int, keep_runs: int) -> None:
     current, pointer = ledger.pointer()
-    runs, held = _runs_and_holds(ledger)
+    runs, needed = _runs_and_holds(ledger)
     runs = [stored for stored in runs if not stored.record.retired]
     spared = _spared([record for record, _ in runs], current, ledger.succession(), keep_runs)
     for stored in reversed(runs):
         record = stored.record
-        if record.id not in spared and record.state != "running" and not _is_wanted(record, held, runs):
+        if record.id not in spared and record.state != "running" and not _is_wanted(record, needed, runs):
             ledger.change(stored, expect={LEADER: fence, CURRENT: pointer}, retired=True)
             crash_point("after-retiring")
 
@@ -146,9 +153,9 @@ def _spared(runs: Sequence[RunRecord], current: Stored | None, succession: list[
     return {run_id for group in groups for run_id in group[-keep:]}
 
 
-def _is_wanted(record: RunRecord, held: set[str], runs: Sequence[Stored]) -> bool:
+def _is_wanted(record: RunRecord, needed: set[str], runs: Sequence[Stored]) -> bool:
     """Whether a reader holds the run, or an unfinished run continues it."""
-    return record.space in held or any(
+    return record.space in needed or any(
         other.continues == record.id and other.is_resumable and not other.retired for other, _ in runs
     )
 
@@ -160,13 +167,6 @@ def _drop_scratch(ledger: Ledger, sweep: Sweep, record: RunRecord, spaces: set[s
         sweep(space, [ref for ref in kept if ref.space == space])
         crash_point("while-sweeping")
     ledger.catalog.delete_prefix(scratch_prefix(record))
-
-
-def _purge(ledger: Ledger, sweep: Sweep, stored: Stored, spaces: set[str], fence: int) -> None:
-    for space in spaces:
-        sweep(space, ())
-    Exports(ledger).erase(stored.record)
-    ledger.erase(stored, fence)
 
 
 def _sweep_orphans(ledger: Ledger, sweep: Sweep, orphans: Collection[str]) -> None:
@@ -187,12 +187,9 @@ def _sweep_orphans(ledger: Ledger, sweep: Sweep, orphans: Collection[str]) -> No
 
 def unknown_spaces(ledger: Ledger, blobs: Blobs) -> list[str]:
     """The spaces of runs and stored graphs that the catalog has no record of."""
-    spaces = blobs.spaces()  # These are read first, for the reason that `clean_up` gives.
-    runs, known = _runs_and_holds(ledger)
-    known |= {run.space for run, _ in runs}
-    spaces -= StoredGraphs(ledger.catalog, blobs).spaces()
-    ours = (space for space in spaces if space.startswith((SPACE_PREFIX, GRAPH_SPACE_PREFIX)))
-    return sorted(space for space in ours if not any(_is_within(space, other) for other in known))
+    spaces, runs, needed = _take_stock(ledger, blobs)
+    known = needed | {run.space for run, _ in runs}
+    return sorted(space for space in spaces if not any(_is_within(space, other) for other in known))
 
 
 def _is_accounted_for(space: str, notes: dict[str, bytes]) -> bool:

@@ -90,12 +90,13 @@ def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
     progress = ledger.progress(run)
     facts = run.facts
     current = ledger.current()
+    reason = run.reason
+    if run.state == "running":
+        reason = why_queued(ledger, run) or progress.waiting_for or run.restarted
     return RunStatus(
         run_id=run.id,
         state=run.state,
-        reason=(why_queued(ledger, run) or progress.waiting_for or run.restarted)
-        if run.state == "running"
-        else run.reason,
+        reason=reason,
         current=current is not None and current.id == run.id,
         concerns=concerns(ledger, run),
         census=promotion.census(ledger, run),
@@ -134,10 +135,11 @@ def stages(run: RunRecord, progress: Progress) -> list[StageStatus]:
         tasks=1,
         done=1,
         started=cost.started,
-        ended=cost.started + cost.seconds,
+        ended=cost.ended,
         cpu_seconds=cost.cpu_seconds,
     )
-    return [_stage(name, [s for s in (snapshot, *progress.steps) if s.stage == name]) for name in STAGES]
+    steps = [snapshot, *progress.steps]
+    return [_stage(name, [step for step in steps if step.stage == name]) for name in STAGES]
 
 
 def seconds_left(progress: Progress, earlier: Progress) -> float | None:
@@ -148,7 +150,8 @@ def seconds_left(progress: Progress, earlier: Progress) -> float | None:
     costs = {step.name: step.seconds for step in earlier.steps}
     known = all(costs.get(step.name) for step in progress.steps)
     weights = [costs[step.name] if known else step.tasks for step in progress.steps]
-    done = sum(w * s.done / s.tasks for w, s in zip(weights, progress.steps, strict=True) if s.tasks)
+    weighted = zip(weights, progress.steps, strict=True)
+    done = sum(weight * step.done / step.tasks for weight, step in weighted if step.tasks)
     if not done:
         return None
     return _busy_seconds(progress.steps) * (sum(weights) - done) / done
@@ -163,12 +166,13 @@ def why_queued(ledger: Ledger, run: RunRecord) -> str | None:
     if ledger.catalog.get(LEADER) is None:
         return "waiting for a coordinator; with no cluster, repeat `graphquilt run` with this run ID"
     # One run is driven at a time, so it must be the one whose progress was written last.
-    written = [
-        (entry.revision, r.id) for r in ledger.queue() if (entry := ledger.catalog.get(progress_key(r)))
-    ]
+    written = {}
+    for queued in ledger.queue():
+        if entry := ledger.catalog.get(progress_key(queued)):
+            written[entry.revision] = queued.id
     if not written:
         return "waiting for a coordinator to take it up"
-    if (driven := max(written)[1]) != run.id:
+    if (driven := written[max(written)]) != run.id:
         return f"waiting for run {driven} to end; `graphquilt cancel {driven}` would end it now"
     return None
 
@@ -186,8 +190,9 @@ def _stage(name: Stage, steps: Sequence[StepProgress]) -> StageStatus:
 
 def _busy_seconds(steps: Sequence[StepProgress]) -> float:
     """The length of the union of the steps' intervals."""
-    total = covered = 0.0
-    for started, ended in sorted((s.started, s.ended) for s in steps if s.started and s.ended):
+    total = 0.0
+    covered = 0.0
+    for started, ended in sorted((step.started, step.ended) for step in steps if step.started and step.ended):
         total += max(0.0, ended - max(started, covered))
         covered = max(covered, ended)
     return total

@@ -169,10 +169,15 @@ class Submitter:
         crash_point("before-submission")
         continuation: Continuation = "incremental" if request.incremental else "full"
         spec = RunSpec(snapshot=snapshot, settings=settings, continuation=continuation)
-        while not (stored := self._with_retries(lambda: self._ledger.stored(request.run_id))):
-            self._with_retries(lambda: self._try_to_queue(request, order, space, hold, spec, cost))
+
+        def queue() -> RunRecord:
+            while not (stored := self._ledger.stored(request.run_id)):
+                self._try_to_queue(request, spec, order=order, space=space, hold=hold, cost=cost)
+            return stored.record
+
+        record = self._with_retries(queue)
         crash_point("after-submission")
-        return stored.record if stored.record.space == space else None
+        return record if record.space == space else None
 
     def _snapshot_unless_cancelled(self, request: Request, space: str) -> Snapshot:
         self._refuse_spent_id(request.run_id)
@@ -183,15 +188,15 @@ class Submitter:
         return take_snapshot(source, self._blobs, space, self._config.input, self._ledger.catalog)
 
     def _try_to_queue(
-        self, request: Request, order: int, space: str, hold: Lease, spec: RunSpec, cost: Cost
+        self, request: Request, spec: RunSpec, *, order: int, space: str, hold: Lease, cost: Cost
     ) -> None:
         pipeline = load_pipeline()
         catalog = self._ledger.catalog
-        if (held := catalog.get(hold_key(space, hold))) is None:
+        if (hold_entry := catalog.get(hold_key(space, hold))) is None:
             raise _SnapshotLostError
-        expect = {run_key(request.run_id): ABSENT, hold_key(space, hold): held.revision}
+        expect = {run_key(request.run_id): ABSENT, hold_key(space, hold): hold_entry.revision}
         expect[past_key(request.run_id)] = self._refuse_spent_id(request.run_id)
-        previous = None if request.fresh else self._ledger.pointer()[0]
+        previous = None if request.fresh else self._ledger.pointer().run
         if previous:
             expect[run_key(previous.record.id)] = previous.revision
             spec = spec.model_copy(update={"previous": previous.record.manifest})

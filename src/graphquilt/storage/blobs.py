@@ -94,13 +94,22 @@ class Blobs(Protocol):
         return
 
     def audit(self, refs: Sequence[BlobRef], *, deep: bool, quick: bool = False) -> list[int]:
-        """Count each blob's sound copies. Only a `deep` audit reads the bytes.
+        """How many sound copies each blob has."""
+        return [copies.sound for copies in self.examine(refs, deep=deep, quick=quick)]
 
-        A `quick` one asks only the few nodes that are likely to hold a blob, so it may count too few.
+    def examine(
+        self,
+        refs: Sequence[BlobRef],
+        *,
+        deep: bool = True,
+        quick: bool = False,
+        without: Collection[str] = (),
+    ) -> list[Copies]:
+        """Count each blob's copies, on all nodes except those in `without`.
+
+        Only a `deep` examination reads the bytes. A `quick` one asks only the few nodes that are likely to
+        hold a blob, so it may count too few.
         """
-
-    def examine(self, refs: Sequence[BlobRef], *, without: Collection[str] = ()) -> list[Copies]:
-        """Read every copy of each blob once, on all the nodes at the same time, except those in `without`."""
 
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
         """Bring each blob back to `copies` sound copies if possible, and return those that have none."""

@@ -62,14 +62,14 @@ class BucketBlobs(SingleCopyBlobs):
         def inspect(ref: BlobRef) -> Copy:
             if (listed := listings[ref.space].get(ref.digest)) is None:
                 return Copy.MISSING
-            return Copy.SOUND if listed.size == ref.size else Copy.ROTTEN
+            return Copy.SOUND if listed.size == ref.size else Copy.CORRUPT
 
         return [inspect(ref) for ref in refs]
 
     def _scrub(self, ref: BlobRef) -> Copy:
         if (data := self._bucket.get(_name(ref), ref.size)) is None:
             return Copy.MISSING
-        return Copy.SOUND if hashlib.sha256(data).hexdigest() == ref.digest else Copy.ROTTEN
+        return Copy.SOUND if hashlib.sha256(data).hexdigest() == ref.digest else Copy.CORRUPT
 
     def _stored_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
         indices = defaultdict(list)
@@ -99,16 +99,16 @@ class BucketBlobs(SingleCopyBlobs):
         return sections
 
     def _stored_rows(self, gather: Gather) -> Iterable[memoryview]:
-        runs = defaultdict(list)
-        for run, ref in enumerate(gather.refs):
-            runs[ref].append(gather.indices(run))
-        found = in_parallel(lambda ref: iter(self._rows_of(ref, runs[ref])), runs)
-        parts = dict(zip(runs, found, strict=True))
+        blocks = defaultdict(list)
+        for block, ref in enumerate(gather.refs):
+            blocks[ref].append(gather.indices(block))
+        found = in_parallel(lambda ref: iter(self._rows_of(ref, blocks[ref])), blocks)
+        parts = dict(zip(blocks, found, strict=True))
         return [next(parts[ref]) for ref in gather.refs]
 
-    def _rows_of(self, ref: BlobRef, runs: list[NDArray[np.uint32]]) -> list[memoryview]:
+    def _rows_of(self, ref: BlobRef, blocks: list[NDArray[np.uint32]]) -> list[memoryview]:
         stride = ref.width + ROW_CHECKSUM_BYTES
-        wanted = np.unique(np.concatenate(runs)).astype(np.int64)
+        wanted = np.unique(np.concatenate(blocks)).astype(np.int64)
 
         def fetch(group: NDArray[np.int64]) -> NDArray[np.uint8]:
             start = HEADER.size + stride * int(group[0])
@@ -122,8 +122,8 @@ class BucketBlobs(SingleCopyBlobs):
         groups = _neighbours(wanted, starts=wanted * stride, ends=(wanted + 1) * stride)
         rows = np.concatenate(in_parallel(fetch, groups))
         if len(rows) < len(wanted):
-            return [NOTHING] * len(runs)
-        return [rows.take(np.searchsorted(wanted, run), axis=0).reshape(-1).data for run in runs]
+            return [NOTHING] * len(blocks)
+        return [rows.take(np.searchsorted(wanted, block), axis=0).reshape(-1).data for block in blocks]
 
 
 def _name(ref: BlobRef) -> str:

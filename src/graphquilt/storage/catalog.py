@@ -2,11 +2,15 @@
 
 import threading
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, TypeVar
+
+from pydantic import ValidationError
 
 from graphquilt.errors import UnavailableError
+
+T = TypeVar("T")
 
 ABSENT = 0
 """The revision of a key that does not exist."""
@@ -53,6 +57,20 @@ class Catalog(Protocol):
     def revoke(self, lease: int) -> None: ...
 
     def close(self) -> None: ...
+
+
+def value_of(catalog: Catalog, key: str, default: bytes = b"") -> bytes:
+    entry = catalog.get(key)
+    return entry.value if entry else default
+
+
+def readable_values(catalog: Catalog, prefix: str, parse: Callable[[bytes], T]) -> dict[str, T]:
+    """The values under a prefix, by the rest of their keys, less any that only a newer version can read."""
+    found = {}
+    for key, entry in catalog.scan(prefix).items():
+        with suppress(ValidationError):
+            found[key.removeprefix(prefix)] = parse(entry.value)
+    return found
 
 
 class Lease:

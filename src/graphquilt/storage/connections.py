@@ -20,7 +20,7 @@ from typing import NamedTuple, Self
 
 from graphquilt.errors import UsageError
 from graphquilt.storage import wire
-from graphquilt.storage.links import Address, Exchange, Links, Request, StatusError
+from graphquilt.storage.links import Address, Links, Request, StatusError, Transfer
 from graphquilt.storage.wire import Keys
 
 _IN_FLIGHT = 64
@@ -28,7 +28,7 @@ _DEEP_IN_FLIGHT = 2048
 """Such a request keeps a node busy for long and has a tiny answer, so all the nodes are asked at once."""
 _IDLE_LINKS = 4
 _TICK_SECONDS = 0.1
-_STRIDE_BYTES = 2 << 20
+_LEAST_PROGRESS_BYTES = 2 << 20
 _PROBE_SECONDS = 0.5
 _UNUSED_SECONDS = 30.0
 """Probing rests once nobody has asked for its findings for this long. Or a hung task would look busy."""
@@ -127,7 +127,7 @@ class StoreConnections:
         Late nodes are waited for only if `patient`. `deep` allows time for a node to hash whole blobs.
         """
         with RequestGroup(self, self.timing.disk_patience if deep else self.timing.patience) as group:
-            group.stride = 0
+            group.least_progress = 0
             group.in_flight = _DEEP_IN_FLIGHT if deep else _IN_FLIGHT
             group.late_after = self.timing.patience if deep else self.timing.late
             calls = [group.start(node, request) for node, request in requests]
@@ -191,15 +191,15 @@ class StoreConnections:
             relays = list(self._relays.difference(self._silent, self.avoided))
         chosen = random.sample(relays, min(_RELAYS_TRIED, len(relays)))
         for call in self._answered((node, relay) for node in nodes for relay in chosen):
-            if call.via and call.node in nodes:
+            if call.relay and call.node in nodes:
                 nodes.remove(call.node)
-                self.routes[call.node] = call.via
+                self.routes[call.node] = call.relay
 
     def _answered(self, routes: Iterable[tuple[str, str | None]]) -> Iterator["Call"]:
         """Ping each node by the given relay, or directly, and yield the calls that are answered in time."""
         with RequestGroup(self, self.timing.patience) as group:
-            for node, via in routes:
-                group.start(node, _PING).via = via
+            for node, relay in routes:
+                group.start(node, _PING).relay = relay
             yield from (call for call in group.until_late() if call.succeeded)
 
 
@@ -207,7 +207,7 @@ class StoreConnections:
 class Call:
     node: str
     request: Request
-    via: str | None = None
+    relay: str | None = None
     """The node that relays it, if any."""
     late: bool = False
     ended: bool = False
@@ -220,7 +220,7 @@ class Call:
 
 @dataclass
 class _ActiveCall:
-    exchange: Exchange
+    transfer: Transfer
     heard_at: float = field(default_factory=time.monotonic)
     heard_to: int = 0
     progressed_at: float = field(default_factory=time.monotonic)
@@ -237,10 +237,8 @@ class RequestGroup:
     def __init__(self, stores: StoreConnections, patience: float) -> None:
         self.late_after = stores.timing.late
         self.in_flight = _IN_FLIGHT
-        self.stride = _STRIDE_BYTES
-        """How many bytes the requests must move in all to count as progress, so that a trickle is late
-        too.
-        """
+        self.least_progress = _LEAST_PROGRESS_BYTES
+        """The requests must move this many bytes in all to count as progress, so a trickle is late too."""
         self._stores = stores
         self._patience = patience
         self._links = stores.borrow()
@@ -253,7 +251,7 @@ class RequestGroup:
 
     def __exit__(self, *_: object) -> None:
         for active in self._active.values():
-            self._links.drop(active.exchange)
+            self._links.drop(active.transfer)
         self._stores.give_back(self._links)
 
     def start(self, node: str, request: Request) -> Call:
@@ -282,17 +280,17 @@ class RequestGroup:
 
     def _begin(self, call: Call) -> None:
         node = Address(call.node, self._stores.urls[call.node])
-        relay = Address(call.via, self._stores.urls[call.via]) if call.via else None
+        relay = Address(call.relay, self._stores.urls[call.relay]) if call.relay else None
         self._active[call] = _ActiveCall(self._links.begin(node, call.request, relay))
 
     def _check(self, call: Call, active: _ActiveCall, now: float) -> None:
-        if active.exchange.ended:
-            self._finish(call, active.exchange.error)
+        if active.transfer.ended:
+            self._finish(call, active.transfer.error)
             return
-        if (moved := active.exchange.moved) != active.heard_to:
+        if (moved := active.transfer.moved) != active.heard_to:
             active.heard_at = time.monotonic()
             active.heard_to = moved
-            if moved - active.progressed_to > self.stride / len(self._active):
+            if moved - active.progressed_to > self.least_progress / len(self._active):
                 active.progressed_at = active.heard_at
                 active.progressed_to = moved
         if now - active.heard_at > self._patience:
@@ -302,18 +300,18 @@ class RequestGroup:
             self._stores.penalise(call.node)
             self._stores.mark_silent(call.node, by_probe=call.request is _PING)
             self._to_yield.append(call)
-        elif call.late and not active.exchange.status and call.request is not _PING:
+        elif call.late and not active.transfer.status and call.request is not _PING:
             self._follow_route(call)
 
     def _follow_route(self, call: Call) -> None:
         """Send an unanswered request again if a new relay for its node has been found."""
-        if (via := self._stores.routes.get(call.node)) and via != call.via:
-            call.via = via
-            self._links.drop(self._active.pop(call).exchange)
+        if (relay := self._stores.routes.get(call.node)) and relay != call.relay:
+            call.relay = relay
+            self._links.drop(self._active.pop(call).transfer)
             self._begin(call)
 
     def _finish(self, call: Call, error: OSError | None) -> None:
-        self._links.drop(self._active.pop(call).exchange)
+        self._links.drop(self._active.pop(call).transfer)
         call.ended = True
         call.error = error
         self._to_yield.append(call)

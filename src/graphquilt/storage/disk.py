@@ -52,7 +52,7 @@ NOTHING = memoryview(b"")
 class Copy(enum.IntEnum):
     MISSING = 0
     SOUND = 1
-    ROTTEN = 2
+    CORRUPT = 2
 
 
 class Fill(Protocol):
@@ -156,15 +156,15 @@ class Disk:
         path = Path(self._path(space, digest))
         try:
             if path.stat().st_size != size:
-                return Copy.ROTTEN
+                return Copy.CORRUPT
             if deep:
                 with path.open("rb") as file:
                     if hashlib.file_digest(file, "sha256").hexdigest() != digest:
-                        return Copy.ROTTEN
+                        return Copy.CORRUPT
         except FileNotFoundError:
             return Copy.MISSING
         except OSError:
-            return Copy.ROTTEN
+            return Copy.CORRUPT
         return Copy.SOUND
 
     def delete(self, space: str, digest: str) -> None:
@@ -239,9 +239,7 @@ def _read(fd: int, start: int, end: int) -> memoryview:
 
 
 def _move(draft: Path, target: Path) -> bool:
-    """Rename the draft, or make its folder and return False. A sweep may remove an empty folder at any
-    time.
-    """
+    """Rename the draft, or make its folder and return False. Sweeps remove empty folders at any time."""
     try:
         draft.replace(target)
     except FileNotFoundError:

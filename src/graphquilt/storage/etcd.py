@@ -5,6 +5,7 @@ import ssl
 import time
 from base64 import b64decode, b64encode
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from typing import Any, TypeAlias
 
 import httpx
@@ -104,10 +105,8 @@ class EtcdCatalog:
             return False
 
     def revoke(self, lease: int) -> None:
-        try:
+        with suppress(_LeaseEndedError):
             self._call("lease/revoke", {"ID": lease})
-        except _LeaseEndedError:
-            return
 
     def close(self) -> None:
         self._http.close()

@@ -37,17 +37,23 @@ class SingleCopyBlobs(Blobs):
 
     def gather_rows(self, wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]]) -> NDArray[np.uint8]:
         gather = Gather(wanted)
-        runs = enumerate(self._stored_rows(gather))
-        if lost := {gather.refs[run].digest for run, stored in runs if not gather.accept(run, stored)}:
+        blocks = enumerate(self._stored_rows(gather))
+        if lost := {
+            gather.refs[block].digest for block, stored in blocks if not gather.accept(block, stored)
+        }:
             raise BlobLostError(sorted(lost))
         return gather.rows
 
-    def audit(self, refs: Sequence[BlobRef], *, deep: bool, quick: bool = False) -> list[int]:
-        return [int(copy is Copy.SOUND) for copy in self._inspect(refs, deep=deep)]
-
-    def examine(self, refs: Sequence[BlobRef], *, without: Collection[str] = ()) -> list[Copies]:
-        found = self._inspect(refs, deep=True)
-        return [Copies(sound=copy is Copy.SOUND, corrupt=copy is Copy.ROTTEN) for copy in found]
+    def examine(
+        self,
+        refs: Sequence[BlobRef],
+        *,
+        deep: bool = True,
+        quick: bool = False,
+        without: Collection[str] = (),
+    ) -> list[Copies]:
+        found = self._inspect(refs, deep=deep)
+        return [Copies(sound=int(copy is Copy.SOUND), corrupt=int(copy is Copy.CORRUPT)) for copy in found]
 
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
         return [ref for ref, sound in zip(refs, self.audit(refs, deep=deep), strict=True) if not sound]
@@ -61,7 +67,7 @@ class SingleCopyBlobs(Blobs):
 
     @abstractmethod
     def _stored_rows(self, gather: Gather) -> Iterable[memoryview]:
-        """The stored bytes of each of the gather's runs."""
+        """The stored bytes of each of the gather's blocks."""
 
     @abstractmethod
     def _inspect(self, refs: Sequence[BlobRef], *, deep: bool) -> list[Copy]: ...
@@ -117,7 +123,7 @@ class FolderBlobs(SingleCopyBlobs):
         return [self._disk.section(ref.space, ref.digest, index) for ref, index in wanted]
 
     def _stored_rows(self, gather: Gather) -> Iterable[memoryview]:
-        return (gather.read(self._disk, run) for run in range(len(gather.refs)))
+        return (gather.read(self._disk, block) for block in range(len(gather.refs)))
 
     def _inspect(self, refs: Sequence[BlobRef], *, deep: bool) -> list[Copy]:
         return [self._disk.inspect(ref.space, ref.digest, ref.size, deep=deep) for ref in refs]

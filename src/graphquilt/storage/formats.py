@@ -69,9 +69,8 @@ def seal_table(space: str, rows: NDArray[np.uint8], place: int | None = None) ->
     salt = _salt(_flat(words), place)
     data = np.empty(HEADER.size + count * (width + ROW_CHECKSUM_BYTES), np.uint8)
     HEADER.pack_into(data.data, 0, MAGIC, width, count, salt)
-    row_checksums.seal(
-        words, np.uint64(salt), data[HEADER.size :].view(np.uint32).reshape(count, width // 4 + 1)
-    )
+    records = data[HEADER.size :].view(np.uint32).reshape(count, width // 4 + 1)
+    row_checksums.seal(words, np.uint64(salt), records)
     return _name(space, data.data, place)
 
 
@@ -111,6 +110,6 @@ def _bind(content_hash: int, salt: int, index: int) -> int:
 
 def _name(space: str, data: memoryview, place: int | None) -> Sealed:
     _, width, count, salt = HEADER.unpack_from(data)
-    return Sealed(
-        BlobRef(space, hashlib.sha256(data).hexdigest(), len(data), salt, count, width, place), data
-    )
+    digest = hashlib.sha256(data).hexdigest()
+    ref = BlobRef(space, digest, size=len(data), salt=salt, count=count, width=width, place=place)
+    return Sealed(ref, data)

@@ -41,7 +41,7 @@ class StatusError(OSError):
         self.status = status
 
 
-class Exchange:
+class Transfer:
     """One request that is under way, and what has arrived of its reply."""
 
     def __init__(self, curl: pycurl.Curl, request: Request) -> None:
@@ -104,11 +104,12 @@ class Links:
         self._multi.setopt(pycurl.M_SOCKETFUNCTION, self._watch)
         self._multi.setopt(pycurl.M_TIMERFUNCTION, lambda _: None)
         self._spare: list[pycurl.Curl] = []
-        self._running: dict[pycurl.Curl, Exchange] = {}
+        self._running: dict[pycurl.Curl, Transfer] = {}
 
-    def begin(self, node: Address, request: Request, relay: Address | None) -> Exchange:
+    def begin(self, node: Address, request: Request, relay: Address | None) -> Transfer:
         curl = self._spare.pop() if self._spare else self._new_handle()
-        exchange = self._running[curl] = Exchange(curl, request)
+        transfer = Transfer(curl, request)
+        self._running[curl] = transfer
         headers = [
             f"{wire.STORE_HEADER}: {node.name}",
             f"{wire.CATALOG_HEADER}: {request.catalog}",
@@ -119,11 +120,11 @@ class Links:
         curl.setopt(pycurl.CUSTOMREQUEST, request.method)
         curl.setopt(pycurl.HTTPHEADER, headers)
         curl.setopt(pycurl.INFILESIZE_LARGE, len(request.body))
-        curl.setopt(pycurl.READFUNCTION, exchange.read_body)
-        curl.setopt(pycurl.SEEKFUNCTION, exchange.rewind_body)
-        curl.setopt(pycurl.WRITEFUNCTION, exchange.pieces.append)
+        curl.setopt(pycurl.READFUNCTION, transfer.read_body)
+        curl.setopt(pycurl.SEEKFUNCTION, transfer.rewind_body)
+        curl.setopt(pycurl.WRITEFUNCTION, transfer.pieces.append)
         self._multi.add_handle(curl)
-        return exchange
+        return transfer
 
     def advance(self, seconds: float) -> None:
         """Wait this long at most for something to do, and do it."""
@@ -131,27 +132,27 @@ class Links:
         for key, _ in self._selector.select(seconds if due < 0 else min(seconds, due / 1000)):
             self._multi.socket_action(key.fd, 0)
         self._multi.socket_action(pycurl.SOCKET_TIMEOUT, 0)
-        for exchange in self._running.values():
-            if exchange.pieces:
-                exchange.deliver()
+        for transfer in self._running.values():
+            if transfer.pieces:
+                transfer.deliver()
         _, answered, failed = self._multi.info_read()
         for curl in answered:
-            exchange = self._running[curl]
-            exchange.ended = True
-            if exchange.status != HTTPStatus.OK:
-                reason = b"".join(exchange.pieces).decode(errors="replace")
-                exchange.error = StatusError(exchange.status, reason)
+            transfer = self._running[curl]
+            transfer.ended = True
+            if transfer.status != HTTPStatus.OK:
+                reason = b"".join(transfer.pieces).decode(errors="replace")
+                transfer.error = StatusError(transfer.status, reason)
         for curl, _, reason in failed:
             self._running[curl].ended = True
             self._running[curl].error = ConnectionError(reason)
 
-    def drop(self, exchange: Exchange) -> None:
-        """If the exchange has not ended, this closes its connection."""
-        self._multi.remove_handle(exchange.curl)
+    def drop(self, transfer: Transfer) -> None:
+        """If the transfer has not ended, this closes its connection."""
+        self._multi.remove_handle(transfer.curl)
         for callback in (pycurl.READFUNCTION, pycurl.SEEKFUNCTION, pycurl.WRITEFUNCTION):
-            exchange.curl.setopt(callback, None)  # Or the spare handle would keep a blob in memory.
-        del self._running[exchange.curl]
-        self._spare.append(exchange.curl)
+            transfer.curl.setopt(callback, None)  # Or the spare handle would keep a blob in memory.
+        del self._running[transfer.curl]
+        self._spare.append(transfer.curl)
 
     def close(self) -> None:
         self._multi.close()

@@ -22,7 +22,7 @@ from contextlib import suppress
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
-from typing import Annotated, Any, ClassVar, NoReturn
+from typing import Annotated, NoReturn
 from urllib.parse import urlsplit
 
 import numpy as np
@@ -50,6 +50,19 @@ _CHUNK_SECONDS = 0.25
 """A chunk is sent at least this often, so that the client can tell a slow disk from a dead node."""
 _MAX_PART_OF_ROWS = 2 * wire.MAX_WIDTH
 _DISK_FULL = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+_POST_ROUTES = (
+    "sections",
+    "rows",
+    "blobs",
+    "audit",
+    "scrub",
+    "spaces",
+    "delete",
+    "sweep",
+    "adopt",
+    "fill",
+    "refill",
+)
 _CHANGING_ROUTES = ("put", "delete", "sweep", "adopt", "fill", "refill")
 _COUNTERS = {
     "requests": "Requests received.",
@@ -65,7 +78,7 @@ _NAMES = TypeAdapter(list[str])
 _REFS = TypeAdapter(list[BlobRef])
 _BLOBS = TypeAdapter(list[tuple[str, str]])
 _NUMBERED = TypeAdapter(list[tuple[str, str, _Number]])
-_ROW_RUNS = TypeAdapter(list[tuple[str, str, _Number, _Number]])
+_ROW_BLOCKS = TypeAdapter(list[tuple[str, str, _Number, _Number]])
 
 _Parts = Iterator[memoryview]
 
@@ -104,6 +117,7 @@ def serve(
     data_dir: Path | str,
     listener: socket.socket,
     tls: ssl.SSLContext,
+    *,
     cores: int | None = None,
     fill: Fill | None = None,
 ) -> NoReturn:
@@ -130,7 +144,7 @@ def serve(
             plain.settimeout(_HANDSHAKE_SECONDS)
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             with tls.wrap_socket(plain, server_side=True) as connection:
-                _Handler(connection, disk, stamp, metrics, fill)
+                _Handler(connection, disk=disk, stamp=stamp, metrics=metrics, fill=fill)
 
     while True:
         try:
@@ -169,7 +183,7 @@ class _Handler(BaseHTTPRequestHandler):
     connection: ssl.SSLSocket
 
     def __init__(
-        self, connection: ssl.SSLSocket, disk: Disk, stamp: Stamp, metrics: _Metrics, fill: Fill | None
+        self, connection: ssl.SSLSocket, *, disk: Disk, stamp: Stamp, metrics: _Metrics, fill: Fill | None
     ) -> None:
         self._disk = disk
         self._stamp = stamp
@@ -184,8 +198,8 @@ class _Handler(BaseHTTPRequestHandler):
         self.connection.settimeout(wire.IDLE_SECONDS)
         super().handle_one_request()
 
-    def log_message(self, format: str, *args: Any) -> None:
-        log.debug(format, *args)
+    def log_message(self, format: str, *args: object) -> None:
+        """Requests are counted, and not logged."""
 
     def do_GET(self) -> None:
         self._answer("metrics" if self.path == "/metrics" else "unknown", self._show_metrics)
@@ -195,7 +209,7 @@ class _Handler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         route = self.path.removeprefix("/")
-        self._answer(route if route in self._ROUTES else "unknown", lambda: self._batch(route))
+        self._answer(route if route in _POST_ROUTES else "unknown", lambda: self._post(route))
 
     def do_CONNECT(self) -> None:
         """Be a relay, for a task whose own link to another node is dead. Its TLS passes through unread."""
@@ -271,9 +285,8 @@ class _Handler(BaseHTTPRequestHandler):
         size = self._unread
         try:
             # Scratch is not hashed again. TLS has guarded it so far, and its readers check each part.
-            self._disk.write(
-                space, digest, self._body() if is_scratch(space) else _checked(self._body(), digest)
-            )
+            body = self._body() if is_scratch(space) else _checked(self._body(), digest)
+            self._disk.write(space, digest, body)
         except (ConnectionError, TimeoutError, ssl.SSLError):
             raise
         except OSError as error:
@@ -285,49 +298,57 @@ class _Handler(BaseHTTPRequestHandler):
         crash_point("store-before-ack")
         self._send_parts(iter(()))
 
-    def _batch(self, route: str) -> None:
-        body = self.rfile.read(self._unread)
+    def _post(self, route: str) -> None:
+        listing, tail = wire.split_request(self.rfile.read(self._unread))
         self._unread = 0
-        self._send_parts(self._ROUTES[route](self, *wire.split_request(body)))
+        self._send_parts(self._reply(route, listing, tail))
 
-    def _sections(self, listing: bytes, _: memoryview) -> _Parts:
-        for space, digest, index in _NUMBERED.validate_json(listing):
-            yield self._disk.section(space, digest, index)
+    def _reply(self, route: str, listing: bytes, tail: memoryview) -> _Parts:
+        match route:
+            case "sections":
+                for space, digest, index in _NUMBERED.validate_json(listing):
+                    yield self._disk.section(space, digest, index)
+            case "rows":
+                yield from self._rows(listing, tail)
+            case "blobs":
+                for space, digest in _BLOBS.validate_json(listing):
+                    yield self._disk.whole(space, digest)
+            case "audit" | "scrub":
+                yield from self._inspect(listing, deep=route == "scrub")
+            case "spaces":
+                for space in self._disk.spaces():
+                    yield memoryview(space.encode())
+            case "delete":
+                yield from self._delete(listing)
+            case "sweep":
+                space, *keep = _NAMES.validate_json(listing) or [""]
+                self._disk.sweep(space, set(keep))
+                yield NOTHING
+            case "adopt":
+                yield NOTHING  # `_check_identities` has already recorded the new owner.
+            case "fill" | "refill":
+                yield from self._fill_from_home(listing, deep=route == "refill")
 
     def _rows(self, listing: bytes, tail: memoryview) -> _Parts:
-        runs = _ROW_RUNS.validate_json(listing)
-        if 4 * sum(count for *_, count in runs) != len(tail):
+        blocks = _ROW_BLOCKS.validate_json(listing)
+        if 4 * sum(count for *_, count in blocks) != len(tail):
             raise UsageError("the row indices do not match their counts")
-        if any(count * (width + 4) > _MAX_PART_OF_ROWS for *_, width, count in runs):
+        if any(count * (width + 4) > _MAX_PART_OF_ROWS for *_, width, count in blocks):
             raise UsageError("too many rows in one item")
         indices = np.frombuffer(tail, "<u4")
-        for space, digest, width, count in runs:
+        for space, digest, width, count in blocks:
             yield self._disk.rows(space, digest, width, indices[:count])
             indices = indices[count:]
-
-    def _blobs(self, listing: bytes, _: memoryview) -> _Parts:
-        for space, digest in _BLOBS.validate_json(listing):
-            yield self._disk.whole(space, digest)
-
-    def _audit(self, listing: bytes, _: memoryview) -> _Parts:
-        return self._inspect(listing, deep=False)
-
-    def _scrub(self, listing: bytes, _: memoryview) -> _Parts:
-        return self._inspect(listing, deep=True)
 
     def _inspect(self, listing: bytes, *, deep: bool) -> _Parts:
         for space, digest, size in _NUMBERED.validate_json(listing):
             copy = self._disk.inspect(space, digest, size, deep=deep)
-            if copy is Copy.ROTTEN:
+            if copy is Copy.CORRUPT:
                 log.warning("the copy of %s/%s is corrupt", space, digest)
                 self._metrics.add("rotten_copies")
             yield memoryview(bytes([copy]))
 
-    def _spaces(self, _listing: bytes, _: memoryview) -> _Parts:
-        for space in self._disk.spaces():
-            yield memoryview(space.encode())
-
-    def _delete(self, listing: bytes, _: memoryview) -> _Parts:
+    def _delete(self, listing: bytes) -> _Parts:
         blobs = iter(_BLOBS.validate_json(listing))
         try:
             for space, digest in blobs:
@@ -337,17 +358,6 @@ class _Handler(BaseHTTPRequestHandler):
             # The client has stopped waiting, but it still wants the blobs deleted.
             for space, digest in blobs:
                 self._disk.delete(space, digest)
-
-    def _sweep(self, listing: bytes, _: memoryview) -> _Parts:
-        space, *keep = _NAMES.validate_json(listing) or [""]
-        self._disk.sweep(space, set(keep))
-        yield NOTHING
-
-    def _fill_missing(self, listing: bytes, _: memoryview) -> _Parts:
-        return self._fill_from_home(listing, deep=False)
-
-    def _fill_corrupt(self, listing: bytes, _: memoryview) -> _Parts:
-        return self._fill_from_home(listing, deep=True)
 
     def _fill_from_home(self, listing: bytes, *, deep: bool) -> _Parts:
         if self._fill is None:
@@ -360,24 +370,6 @@ class _Handler(BaseHTTPRequestHandler):
             filling.result()
         except (GraphquiltError, OSError) as error:
             raise _RefusalError(HTTPStatus.BAD_GATEWAY, str(error)) from error
-
-    def _adopt(self, _listing: bytes, _: memoryview) -> _Parts:
-        """Nothing is left to do, because `_check_identities` has already recorded the new owner."""
-        yield NOTHING
-
-    _ROUTES: ClassVar[dict[str, Callable[["_Handler", bytes, memoryview], _Parts]]] = {
-        "sections": _sections,
-        "rows": _rows,
-        "blobs": _blobs,
-        "audit": _audit,
-        "scrub": _scrub,
-        "spaces": _spaces,
-        "delete": _delete,
-        "sweep": _sweep,
-        "adopt": _adopt,
-        "fill": _fill_missing,
-        "refill": _fill_corrupt,
-    }
 
     def _body(self) -> _Parts:
         """The request's body, in pieces that share one buffer."""

@@ -54,8 +54,10 @@ class Stamp:
         self._file = folder / ".owner"
 
     def owner(self) -> Owner | None:
-        text = read_checked(self._file)
-        return Owner(*text.split(" ")) if text else None
+        if not (text := read_checked(self._file)):
+            return None
+        store, catalog = text.split(" ")
+        return Owner(store, catalog)
 
     def check(self, catalog: str = "") -> None:
         """Raise `WrongOwnerError` if the folder belongs to another store or to another catalog."""

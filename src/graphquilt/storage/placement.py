@@ -29,15 +29,15 @@ class Ring:
     A blob that has a *place* first prefers two nodes that are assigned round-robin. With hashing alone, some
     node would get three times its share of a step's few hundred blobs, and every reader would wait for it.
 
-    The first of those two is the place's *home*: the worker that the task with this number is sent to, so
-    that it writes one copy, and reads its own inputs, without the network. A worker that is no storage node
-    is the home of scratch only. Every other copy is on a storage node.
+    The first of those two is the worker that the task with this number is sent to, so that it writes one
+    copy, and reads its own inputs, without the network. A worker that is no storage node keeps only scratch.
+    Every other copy is on a storage node.
     """
 
     def __init__(self, stores: Iterable[str], workers: Iterable[str] = ()) -> None:
         self.names = sorted(stores)
-        self.homes = sorted(workers)
-        self.everyone = sorted({*self.names, *self.homes})
+        self.workers = sorted(workers)
+        self.everyone = sorted({*self.names, *self.workers})
         self._numbers = {name: number for number, name in enumerate(self.names)}
         stream = b"".join(
             hashlib.shake_128(name.encode()).digest(8 * _POINTS_PER_NODE) for name in self.names
@@ -49,14 +49,13 @@ class Ring:
         self._known: dict[BlobRef, tuple[str, ...]] = {}
 
     def likely_holders(self, ref: BlobRef) -> tuple[str, ...]:
-        """The first few nodes of `order`. They are cached, since every task of a shuffle reads the same
-        blobs.
-        """
+        """The first few nodes of `order`. They are cached, since a shuffle's tasks read the same blobs."""
         holders = self._known.get(ref)
         if holders is None:
             if len(self._known) >= _REMEMBERED:
                 self._known.clear()
-            holders = self._known[ref] = tuple(itertools.islice(self.order(ref), LIKELY_HOLDERS))
+            holders = tuple(itertools.islice(self.order(ref), LIKELY_HOLDERS))
+            self._known[ref] = holders
         return holders
 
     def order(self, ref: BlobRef) -> Iterator[str]:
@@ -77,13 +76,13 @@ class Ring:
         if ref.place is None or count < COPIES:
             return ()
         lap, first = divmod(ref.place, count)
-        if self.homes:
-            home_lap, turn = divmod(ref.place, len(self.homes))
-            if (home := self.homes[turn]) in self._numbers:
-                lap = home_lap
-                first = self._numbers[home]
+        if self.workers:
+            worker_lap, turn = divmod(ref.place, len(self.workers))
+            if (worker := self.workers[turn]) in self._numbers:
+                lap = worker_lap
+                first = self._numbers[worker]
             elif is_scratch(ref.space):
-                return home, self.names[first]
+                return worker, self.names[first]
         # Each lap pairs the nodes differently, so that a lost node's load falls on many others.
         second = (first + 1 + zlib.crc32(f"{ref.space}/{lap}".encode()) % (count - 1)) % count
         return self.names[first], self.names[second]

@@ -19,7 +19,7 @@ from graphquilt.storage import formats, wire
 from graphquilt.storage.blobs import BlobRef, Blobs, Copies, Sealed, is_scratch
 from graphquilt.storage.connections import Call, RequestGroup, StoreConnections, Timing
 from graphquilt.storage.disk import Disk, OwnDisk, check_space
-from graphquilt.storage.fetch import Fetch
+from graphquilt.storage.fetch import Fetch, Wanted
 from graphquilt.storage.gather import Gather
 from graphquilt.storage.links import Request
 from graphquilt.storage.ownership import check_same_catalog
@@ -75,10 +75,12 @@ class ReplicatedBlobs(Blobs):
             chosen = list(itertools.islice(nodes, copies))
             if here.name in chosen:
                 chosen.remove(here.name)
-                copies -= here.put(blob, self._catalog_identity())
+                if here.put(blob, self._catalog_identity()):
+                    copies -= 1
             nodes = itertools.chain(chosen, nodes)
         if copies:
-            self._store(blob, nodes, copies, time.monotonic() - began if copies < self.copies else None)
+            first_took = time.monotonic() - began if copies < self.copies else None
+            self._store(blob, nodes, copies, first_took)
         crash_point("put-before-return")
         return blob.ref
 
@@ -100,7 +102,7 @@ class ReplicatedBlobs(Blobs):
                 sections[item] = section
             return section is not None
 
-        Fetch("/sections", refs, encode, read, accept).run(self._stores, self._ring, self._here)
+        self._fetch(Wanted("/sections", refs, encode=encode, read=read, accept=accept))
         return sections
 
     def gather_rows(self, wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]]) -> NDArray[np.uint8]:
@@ -108,12 +110,15 @@ class ReplicatedBlobs(Blobs):
         refs = gather.refs
         lengths = gather.lengths
 
-        def encode(runs: list[int]) -> memoryview:
-            listing = [(refs[run].space, refs[run].digest, refs[run].width, lengths[run]) for run in runs]
-            return wire.request_body(listing, [gather.indices(run).data for run in runs])
+        def encode(blocks: list[int]) -> memoryview:
+            listing = [
+                (refs[block].space, refs[block].digest, refs[block].width, lengths[block]) for block in blocks
+            ]
+            return wire.request_body(listing, [gather.indices(block).data for block in blocks])
 
-        fetch = Fetch("/rows", refs, encode, gather.read, gather.accept, lengths)
-        fetch.run(self._stores, self._ring, self._here)
+        self._fetch(
+            Wanted("/rows", refs, encode=encode, read=gather.read, accept=gather.accept, rows=lengths)
+        )
         return gather.rows
 
     def fill(self, refs: Sequence[BlobRef], *, deep: bool) -> None:
@@ -177,25 +182,31 @@ class ReplicatedBlobs(Blobs):
         self._stores.avoided = nodes
 
     def homes_of(self, space: str) -> Sequence[str]:
-        return self._ring.homes
+        return self._ring.workers
 
-    def audit(self, refs: Sequence[BlobRef], *, deep: bool, quick: bool = False) -> list[int]:
-        surveyed = survey(self._stores, self._ring, refs, deep=deep, quick=quick)
-        return [len(findings.sound) for findings in surveyed]
-
-    def examine(self, refs: Sequence[BlobRef], *, without: Collection[str] = ()) -> list[Copies]:
-        surveyed = survey(self._stores, self._ring, refs, deep=True, without=without)
-        return [Copies(len(findings.sound), len(findings.rotten)) for findings in surveyed]
+    def examine(
+        self,
+        refs: Sequence[BlobRef],
+        *,
+        deep: bool = True,
+        quick: bool = False,
+        without: Collection[str] = (),
+    ) -> list[Copies]:
+        surveyed = survey(self._stores, self._ring, refs, deep=deep, quick=quick, without=without)
+        return [Copies(sound=len(findings.sound), corrupt=len(findings.corrupt)) for findings in surveyed]
 
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
         surveyed = survey(self._stores, self._ring, list(dict.fromkeys(refs)), deep=deep)
-        damaged = [findings for findings in surveyed if len(findings.sound) < self.copies or findings.rotten]
+        damaged = [findings for findings in surveyed if len(findings.sound) < self.copies or findings.corrupt]
         with ThreadPoolExecutor(_PARALLEL_REPAIRS) as pool:
             alive = list(pool.map(self._repair_one, damaged))
         return [findings.ref for findings, is_alive in zip(damaged, alive, strict=True) if not is_alive]
 
     def close(self) -> None:
         self._stores.close()
+
+    def _fetch(self, wanted: Wanted) -> None:
+        Fetch(wanted, self._stores, self._ring).complete(self._here)
 
     def _change(self, route: str, items: Sequence[object]) -> Request:
         return Request("POST", route, wire.request_body(items), catalog=self._catalog_identity())
@@ -253,20 +264,18 @@ class ReplicatedBlobs(Blobs):
         return silent | self._stores.broadcast(wanted)
 
     def _repair_one(self, findings: Findings) -> bool:
-        """Replace a blob's missing and corrupt copies. Returns False if it has no sound copy to start
-        from.
-        """
-        ref, sound, rotten = findings
+        """Replace a blob's missing and corrupt copies. Returns False if it has no sound one."""
+        ref, sound, corrupt = findings
         if not sound:
             return False
-        unfit = self._stores.silent() | sound | rotten
+        unfit = self._stores.silent() | sound | corrupt
         spare = (node for node in self._writable(ref) if node not in unfit)
-        targets = itertools.chain(rotten, spare)
+        targets = itertools.chain(corrupt, spare)
         if (first := next(targets, None)) is None:
             return True
         try:
             blob = self._read_whole(ref)
-            self._store(blob, itertools.chain([first], targets), max(len(rotten), self.copies - len(sound)))
+            self._store(blob, itertools.chain([first], targets), max(len(corrupt), self.copies - len(sound)))
         except BlobLostError:
             return False
         except UnavailableError as error:
@@ -285,5 +294,5 @@ class ReplicatedBlobs(Blobs):
             return disk.whole(ref.space, ref.digest)
 
         body = wire.request_body([(ref.space, ref.digest)])
-        Fetch("/blobs", [ref], lambda _: body, read, accept).run(self._stores, self._ring, self._here)
+        self._fetch(Wanted("/blobs", [ref], encode=lambda _: body, read=read, accept=accept))
         return Sealed(ref, found[0])

@@ -89,19 +89,19 @@ class SplitBlobs(Blobs):
     def avoid(self, nodes: Collection[str]) -> None:
         self._scratch.avoid(nodes)
 
-    def audit(self, refs: Sequence[BlobRef], *, deep: bool, quick: bool = False) -> list[int]:
+    def examine(
+        self,
+        refs: Sequence[BlobRef],
+        *,
+        deep: bool = True,
+        quick: bool = False,
+        without: Collection[str] = (),
+    ) -> list[Copies]:
         found = {}
         for store, share in self._shares(refs).items():
             worth = self.copies if store is self._home else 1
-            for ref, copies in zip(share, store.audit(share, deep=deep, quick=quick), strict=True):
-                found[ref] = copies * worth
-        return [found[ref] for ref in refs]
-
-    def examine(self, refs: Sequence[BlobRef], *, without: Collection[str] = ()) -> list[Copies]:
-        found = {}
-        for store, share in self._shares(refs).items():
-            worth = self.copies if store is self._home else 1
-            for ref, copies in zip(share, store.examine(share, without=without), strict=True):
+            examined = store.examine(share, deep=deep, quick=quick, without=without)
+            for ref, copies in zip(share, examined, strict=True):
                 found[ref] = copies._replace(sound=copies.sound * worth)
         return [found[ref] for ref in refs]
 

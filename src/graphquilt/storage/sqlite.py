@@ -40,9 +40,8 @@ def _adjust_ballast(ballast: Path) -> None:
         if free < _BALLAST_BYTES:
             ballast.unlink()
         elif free > 4 * _BALLAST_BYTES and not ballast.exists():
-            ballast.write_bytes(
-                random.randbytes(_BALLAST_BYTES)
-            )  # A disk that compresses would not store zeros.
+            # A disk that compresses would not store zeros.
+            ballast.write_bytes(random.randbytes(_BALLAST_BYTES))
 
 
 class SqliteCatalog:
@@ -111,9 +110,7 @@ class SqliteCatalog:
             self._db.close()
 
     def _between(self, first: str, last: str) -> dict[str, Entry]:
-        """Read without a write lock. Entries whose lease has ended are hidden, and the next write removes
-        them.
-        """
+        """Read without a write lock. Expired entries are hidden, and the next write removes them."""
         query = f"""SELECT key, value, revision FROM entries LEFT JOIN leases ON lease = leases.id
                    WHERE key BETWEEN ? AND ? AND (lease IS NULL OR {_IS_LIVE}) ORDER BY key"""
         with self._lock, self._errors():

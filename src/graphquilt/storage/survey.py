@@ -1,5 +1,6 @@
 """Finds out which storage nodes hold each of many blobs."""
 
+import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from itertools import pairwise
@@ -20,7 +21,7 @@ _DEEP_REQUESTS_PER_NODE = 2
 class Findings(NamedTuple):
     ref: BlobRef
     sound: set[str]
-    rotten: set[str]
+    corrupt: set[str]
 
 
 def survey(
@@ -42,7 +43,7 @@ def survey(
     everyone = set(ring.names)
     silent = set(without) if deep else stores.silent().union(without)
 
-    # Only a deep survey cares about spare copies, which may be rotten.
+    # Only a deep survey cares about spare copies, which may be corrupt.
     reaches = [LIKELY_HOLDERS] if deep else [COPIES, LIKELY_HOLDERS]
     short = blobs
     for asked, reach in pairwise([0, *reaches]):
@@ -72,7 +73,8 @@ def _requests(plan: Iterable[tuple[Findings, set[str]]], deep: bool) -> Iterator
         for node in nodes:
             shares[node].append(blob)
     for node, share in shares.items():
-        names = min(-(-len(share) // (_DEEP_REQUESTS_PER_NODE if deep else 1)), wire.NAMES_PER_REQUEST)
+        requests = _DEEP_REQUESTS_PER_NODE if deep else 1
+        names = min(math.ceil(len(share) / requests), wire.NAMES_PER_REQUEST)
         for at in range(0, len(share), names):
             yield node, _request(node, share[at : at + names], deep)
 
@@ -83,7 +85,7 @@ def _request(node: str, blobs: list[Findings], deep: bool) -> Request:
     def note(part: memoryview) -> None:
         blob = next(unanswered)
         if part[0] != Copy.MISSING:
-            (blob.sound if part[0] == Copy.SOUND else blob.rotten).add(node)
+            (blob.sound if part[0] == Copy.SOUND else blob.corrupt).add(node)
 
     body = wire.request_body([(ref.space, ref.digest, ref.size) for ref, _, _ in blobs])
     return Request("POST", "/scrub" if deep else "/audit", body, note)

@@ -45,7 +45,7 @@ def find_etcd() -> str:
 
 
 def etcd_command(
-    home: Home, node: Node, folder: Path, slot: str, peers: Mapping[str, str], *, found: bool
+    home: Home, node: Node, folder: Path, *, slot: str, peers: Mapping[str, str], found: bool
 ) -> list[str]:
     """`peers` has the other members' URLs. Both it and `found` matter only if the slot is empty."""
     credentials = home.credentials
@@ -88,17 +88,11 @@ class Identity(NamedTuple):
     is_learner: bool
 
 
-class Progress(NamedTuple):
+class Status(NamedTuple):
     is_leader: bool
     is_learner: bool
     committed: int
     applied: int
-
-
-class Usage(NamedTuple):
-    file_bytes: int
-    """The size of the database's file, which is what the quota limits."""
-    live_bytes: int
 
 
 class Admin:
@@ -108,9 +102,9 @@ class Admin:
         self._http = http
         self.node = node
 
-    def progress(self) -> Progress:
+    def status(self) -> Status:
         status = self._call("maintenance/status")
-        return Progress(
+        return Status(
             is_leader=status.get("leader") == status["header"]["member_id"],
             is_learner=status.get("isLearner", False),
             committed=int(status.get("raftIndex", 0)),
@@ -124,13 +118,15 @@ class Admin:
     def identities(self) -> list[Identity]:
         return _identities(self._call("cluster/member/list"))
 
-    def unreachable_peers(self) -> list[str]:
-        """The other members to which this one has no working connection. Only etcd's metrics tell."""
+    def metrics(self) -> str:
         try:
-            text = self._http.get(f"{self.node.url(Port.CATALOG)}/metrics").raise_for_status().text
+            return self._http.get(f"{self.node.url(Port.CATALOG)}/metrics").raise_for_status().text
         except httpx.HTTPError as error:
             raise UnavailableError(f"{self.node.name} did not give its metrics: {error!r}") from error
-        active = {int(peer, 16) for peer in _ACTIVE_PEER.findall(text)}
+
+    def unreachable_peers(self) -> list[str]:
+        """The other members to which this one has no working connection. Only etcd's metrics tell."""
+        active = {int(peer, 16) for peer in _ACTIVE_PEER.findall(self.metrics())}
         peers = (peer for peer in self.identities() if peer.node not in ("", self.node.name))
         return [peer.node for peer in peers if int(peer.id) not in active]
 
@@ -143,25 +139,27 @@ class Admin:
     def remove(self, identity: Identity) -> None:
         self._call("cluster/member/remove", ID=identity.id)
 
-    def space_alarms(self) -> list[dict[str, Any]]:
+    def make_room(self, quota_bytes: int) -> bool:
+        """If etcd has filled its quota, drop its old revisions and clear the alarm that blocks all writes.
+
+        Returns False if the catalog is still too full to be written.
+        """
         alarms = self._call("maintenance/alarm", action="GET").get("alarms", [])
-        return [alarm for alarm in alarms if alarm.get("alarm") == "NOSPACE"]
-
-    def clear_alarm(self, alarm: dict[str, Any]) -> None:
-        self._call("maintenance/alarm", action="DEACTIVATE", **alarm)
-
-    def usage(self) -> Usage:
+        if not (alarms := [alarm for alarm in alarms if alarm.get("alarm") == "NOSPACE"]):
+            return True
+        with suppress(UnavailableError):  # Another member may have compacted this far already.
+            revision = self._call("maintenance/status")["header"]["revision"]
+            self._call("kv/compaction", _MAINTENANCE_SECONDS, revision=revision, physical=True)
         status = self._call("maintenance/status")
-        return Usage(int(status["dbSize"]), int(status["dbSizeInUse"]))
-
-    def compact(self) -> None:
-        """Drop every revision but the latest."""
-        revision = self._call("maintenance/status")["header"]["revision"]
-        self._call("kv/compaction", _MAINTENANCE_SECONDS, revision=revision, physical=True)
-
-    def defragment(self) -> None:
-        """Shrink this member's file to what is in use."""
-        self._call("maintenance/defragment", _MAINTENANCE_SECONDS)
+        if int(status["dbSizeInUse"]) > _FULL_SHARE * quota_bytes:
+            return False
+        if int(status["dbSize"]) > _FULL_SHARE * quota_bytes:  # The quota limits the size of the file.
+            self._call("maintenance/defragment", _MAINTENANCE_SECONDS)
+        # Clear other members' alarms too, since they may have left. One that is still full raises it again.
+        for alarm in alarms:
+            self._call("maintenance/alarm", action="DEACTIVATE", **alarm)
+        log.warning("the catalog was full, and dropping its old revisions has made room")
+        return True
 
     def _call(self, method: str, seconds: float | None = None, /, **request: object) -> dict[str, Any]:
         url = f"{self.node.url(Port.CATALOG)}/v3/{method}"
@@ -172,27 +170,6 @@ class Admin:
         if response.is_success:
             return dict(response.json())
         raise UnavailableError(f"{self.node.name} declined {method}: {response.text}")
-
-
-def make_room(member: Admin, quota_bytes: int) -> bool:
-    """If etcd has filled its quota, drop its old revisions and clear the alarm that blocks all writes.
-
-    Returns False if the catalog is still too full to be written.
-    """
-    if not (alarms := member.space_alarms()):
-        return True
-    with suppress(UnavailableError):  # Another member may have compacted this far already.
-        member.compact()
-    usage = member.usage()
-    if usage.live_bytes > _FULL_SHARE * quota_bytes:
-        return False
-    if usage.file_bytes > _FULL_SHARE * quota_bytes:
-        member.defragment()
-    # Clear other members' alarms too, since they may have left. One that is still full raises it again.
-    for alarm in alarms:
-        member.clear_alarm(alarm)
-    log.warning("the catalog was full, and dropping its old revisions has made room")
-    return True
 
 
 def _identities(answer: dict[str, Any]) -> list[Identity]:

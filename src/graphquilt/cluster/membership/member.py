@@ -12,14 +12,14 @@ from prometheus_client import Metric
 from prometheus_client.parser import text_string_to_metric_families
 
 from graphquilt.cluster import processes, reports
-from graphquilt.cluster.membership.etcd import Admin, Identity, etcd_command, find_etcd, make_room
+from graphquilt.cluster.membership.etcd import Admin, Identity, etcd_command, find_etcd
 from graphquilt.cluster.membership.member_disk import SLOTS, Count, MemberDisk
 from graphquilt.cluster.membership.starting import OTHERS, Start, Starter
 from graphquilt.cluster.membership.witnesses import HeartbeatSender
 from graphquilt.cluster.reports import Unreachable
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UnavailableError
-from graphquilt.home import Home, Node, Port
+from graphquilt.home import Home, Node
 
 log = logging.getLogger(__name__)
 
@@ -47,6 +47,7 @@ class Member:
         self._others = [member for member in home.require_cluster().having("catalog") if member != node]
         self._tls = home.credentials.client_context()
         self._http = httpx.Client(verify=self._tls, timeout=_TIMEOUT_SECONDS, trust_env=False)
+        self._me = Admin(self._http, node)
         self._starter = Starter(home, node, self.disk, self._tls)
         self._heartbeats = HeartbeatSender(node.name, self.disk, self._starter.witnesses, self._http)
         self._waiting_for: str | None = OTHERS
@@ -75,8 +76,8 @@ class Member:
 
     def metrics(self) -> list[Metric]:
         try:
-            text = self._http.get(f"{self._node.url(Port.CATALOG)}/metrics").text
-        except httpx.HTTPError:
+            text = self._me.metrics()
+        except UnavailableError:
             return []
         return [family for family in text_string_to_metric_families(text) if "grpc" not in family.name]
 
@@ -102,7 +103,7 @@ class Member:
         with self._etcd("a", {}, found=True) as etcd:
             for _ in _while_running(etcd):
                 with suppress(UnavailableError):
-                    if self._admin(self._node).progress().is_leader:
+                    if self._me.status().is_leader:
                         break
             crash_point("member-founded")
             self._seal("a", self._starter.highest_count())
@@ -147,12 +148,12 @@ class Member:
             self._watch(etcd, slot)
 
     def _catch_up(self, etcd: Process, leader: Admin) -> None:
-        target = leader.progress().committed
+        target = leader.status().committed
         for _ in _while_running(etcd):
-            if not leader.progress().is_leader:
+            if not leader.status().is_leader:
                 raise UnavailableError("the catalog's leader changed")
             with suppress(UnavailableError):
-                if self._admin(self._node).progress().applied >= target:
+                if self._me.status().applied >= target:
                     return
 
     def _promote(self, etcd: Process, leader: Admin, learner: Identity) -> None:
@@ -165,9 +166,7 @@ class Member:
                     raise
 
     def _seal(self, slot: str, heartbeats: int) -> None:
-        """The count continues from the last disk's, or the witnesses would take this disk for an older
-        one.
-        """
+        """The count goes on from the last disk's, or the witnesses would take this disk for an older one."""
         self.disk.record(slot, Count(heartbeats))
         self.disk.seal(slot)
 
@@ -180,26 +179,24 @@ class Member:
     def _await_quorum(self, etcd: Process) -> bool:
         self._waiting_for = "a quorum"
         for _ in self._while_sound(etcd, _POLL_SECONDS):
-            me = self._admin(self._node)
             with suppress(UnavailableError):
-                if me.progress().is_learner and self._is_listed_as_learner():
+                if self._me.status().is_learner and self._is_listed_as_learner():
                     return False  # It crashed just short of its promotion, and was resumed.
-                me.confirm()
+                self._me.confirm()
                 break
         return True
 
     def _serve(self, etcd: Process) -> None:
         self._waiting_for = None
         log.info("the catalog member is ready")
-        me = self._admin(self._node)
         quota = self._home.config.catalog_quota_mib << 20
         due = 0.0
         for _ in self._while_sound(etcd, _WATCH_SECONDS):
             if time.monotonic() > due:
                 with suppress(UnavailableError):
-                    self._waiting_for = None if make_room(me, quota) else _ROOM
+                    self._waiting_for = None if self._me.make_room(quota) else _ROOM
                 with suppress(UnavailableError):
-                    self._peers.update(me.unreachable_peers())
+                    self._peers.update(self._me.unreachable_peers())
                 due = time.monotonic() + _ALARM_SECONDS
 
     def _while_sound(self, etcd: Process, pause: float) -> Iterator[None]:
@@ -210,29 +207,29 @@ class Member:
 
     def _is_listed_as_learner(self) -> bool:
         leader = self._leader()
-        return leader is not None and any(i.is_learner and self._is_mine(i) for i in leader.identities())
+        identities = leader.identities() if leader else []
+        return any(identity.is_learner and self._is_mine(identity) for identity in identities)
 
     def _leader(self) -> Admin | None:
         """The other member that leads a quorum, if there is one."""
         for node in self._others:
-            admin = self._admin(node)
+            admin = Admin(self._http, node)
             with suppress(UnavailableError):
-                if admin.progress().is_leader:
+                if admin.status().is_leader:
                     admin.confirm()
                     return admin
         return None
 
     def _is_sealed(self, node: Node) -> bool:
-        """We join only a leader with a sealed disk. Any other would return empty after a crash, costing
-        the quorum.
-        """
+        """Only such a leader is joined. Any other would return empty after a crash, costing the quorum."""
         return any(report.catalog_disk == "sound" for report in reports.ask([node], self._tls).values())
 
     def _learner_place_is_free(self, leader: Admin) -> bool:
         """etcd allows one learner at a time. This removes any learner that nobody is going to promote."""
         for learner in (identity for identity in leader.identities() if identity.is_learner):
             owners = [node for node in self._others if learner.peer_url in _peer_urls(node)]
-            if any(r.waiting.get("catalog") == _CATCHING_UP for r in reports.ask(owners, self._tls).values()):
+            answers = reports.ask(owners, self._tls).values()
+            if any(report.waiting.get("catalog") == _CATCHING_UP for report in answers):
                 return False
             leader.remove(learner)
         return True
@@ -240,13 +237,10 @@ class Member:
     def _is_mine(self, identity: Identity) -> bool:
         return identity.node == self._node.name or identity.peer_url in _peer_urls(self._node)
 
-    def _admin(self, node: Node) -> Admin:
-        return Admin(self._http, node)
-
     def _etcd(
         self, slot: str, peers: Mapping[str, str], *, found: bool = False
     ) -> AbstractContextManager[Process]:
-        command = etcd_command(self._home, self._node, self.disk.folder, slot, peers, found=found)
+        command = etcd_command(self._home, self._node, self.disk.folder, slot=slot, peers=peers, found=found)
         # etcd also takes settings, and a proxy, from the environment. Ours must be the only ones.
         return processes.child(command, env={})
 

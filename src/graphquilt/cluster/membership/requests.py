@@ -33,15 +33,15 @@ def resume(home: Home) -> None:
     """Give up on the members that do not answer, and wait until the others have a quorum."""
     members = home.require_cluster().having("catalog")
     answers = reports.ask(members, home.credentials.client_context())
-    with_data = [m for m in members if m.name in answers and answers[m.name].catalog_disk != "empty"]
+    names = {name for name, report in answers.items() if report.catalog_disk != "empty"}
+    with_data = [member for member in members if member.name in names]
     if len(with_data) < (needed := majority_of(len(members))):
         raise UsageError(f"a quorum needs {needed} members with data, and {len(with_data)} of those answer")
     _permit(home, with_data, "resume")
 
 
 def _permit(home: Home, members: Sequence[Node], permission: Permission) -> None:
-    if not home.credentials.is_node:
-        raise UsageError(f"{home.credentials.folder} does not hold a node's credentials")
+    home.credentials.require_node()
     tls = home.credentials.client_context()
     everyone = home.require_cluster().having("catalog")
     deadline = time.monotonic() + _PATIENCE_SECONDS

@@ -37,9 +37,7 @@ class Age(Enum):
 
 
 def age_of_disk(own: Count, remembered: Collection[int], witnesses: int) -> Age:
-    """Compare the disk's count with those `remembered` by the witnesses that answered and know this
-    member.
-    """
+    """Compare the disk's count with the counts that are `remembered` by the witnesses that answered."""
     if any(count > own.heartbeats for count in remembered):
         return Age.OLD
     # With so many answers, one of them comes from the majority that would have heard a later heartbeat.
@@ -48,9 +46,7 @@ def age_of_disk(own: Count, remembered: Collection[int], witnesses: int) -> Age:
 
 
 def start_without_quorum(me: str, disks: Mapping[str, DiskState | None], age: Age = Age.CURRENT) -> Start:
-    """`disks` has every member's disk, in the order of cluster.toml, with None for a member that is
-    silent.
-    """
+    """`disks` has every member's disk, in the order of cluster.toml. A silent member's is None."""
     majority = majority_of(len(disks))
     sound = [name for name, state in disks.items() if state == "sound"]
     suspect = [name for name, state in disks.items() if state == "suspect"]
@@ -101,17 +97,13 @@ class Starter:
         return Decision(start, self._why_it_waits(silent, age) if start is Start.WAIT else OTHERS)
 
     def highest_count(self) -> int:
-        """The highest count of this member's heartbeats that its disk, or any witness that answers,
-        remembers.
-        """
+        """The highest count of heartbeats that this member's disk, or any witness that answers, has."""
         slot = self._disk.slot()
         own = self._disk.count(slot).heartbeats if slot else 0
         return max([own, *self._remembered(reports.ask(self.witnesses, self._tls))])
 
     def _check_age(self, answers: Mapping[str, NodeReport]) -> Age:
-        """Judge the disk's age. An old disk loses its seal, so it stays suspect even if the witness goes
-        away.
-        """
+        """An old disk loses its seal, so that it stays suspect even if the witness goes away."""
         if (slot := self._disk.slot()) is None:
             return Age.UNKNOWN
         age = age_of_disk(self._disk.count(slot), self._remembered(answers), len(self.witnesses))
@@ -133,8 +125,7 @@ class Starter:
         start = start_without_quorum(self._node.name, disks)
         if asked == "found":
             return Decision(start)
-        # A copy of the token may turn up after it was used, so we trust it only if no node knows of a
-        # catalog.
+        # A copy of a spent token may turn up, so we trust one only if no node knows of a catalog.
         used = any(report.heartbeats or report.store_catalog for report in answers.values())
         if used or not self._home.founding_token.exists():
             return Decision(Start.WAIT, reports.NO_CATALOG)

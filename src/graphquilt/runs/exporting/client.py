@@ -3,7 +3,7 @@
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from typing import TYPE_CHECKING, Any, Final, get_args
+from typing import Any, Final, get_args
 
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.export import places
@@ -15,9 +15,6 @@ from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import Blobs
 
-if TYPE_CHECKING:
-    from graphquilt.export.tasks import PerformAll
-
 POLL_SECONDS: Final = 0.1
 UNATTENDED_SECONDS: Final = 30.0
 """How long an export may be without a leader or a worker before its client starts to write it."""
@@ -26,24 +23,14 @@ UNATTENDED_SECONDS: Final = 30.0
 class ExportClient:
     """The caller must hold the run, so that retention spares it.
 
-    With `has_fleet`, a cluster's leader sees to the export. Otherwise this process does, by `perform_all` if
-    that is given and reaches the place, and else in its own threads.
+    With `has_fleet`, a cluster's leader sees to the export. Otherwise this process does, in its own threads.
     """
 
-    def __init__(
-        self,
-        ledger: Ledger,
-        blobs: Blobs,
-        say: Callable[[str], None],
-        *,
-        has_fleet: bool,
-        perform_all: "PerformAll | None" = None,
-    ) -> None:
+    def __init__(self, ledger: Ledger, blobs: Blobs, say: Callable[[str], None], *, has_fleet: bool) -> None:
         self._ledger = ledger
         self._blobs = blobs
         self._say = say
         self._has_fleet = has_fleet
-        self._perform_all = perform_all
         self._exports = Exports(ledger)
 
     def export(self, run: RunRecord, options: ExportOptions) -> int:
@@ -91,7 +78,8 @@ class ExportClient:
 
     def _follow(self, export: ExportRecord, run: RunRecord) -> ExportRecord:
         """Wait while a leader is responsible for the export. Helping it is safe, since writes repeat."""
-        attended = helped = time.monotonic()
+        attended = time.monotonic()
+        helped = attended
         while True:
             latest = patiently(lambda: self._exports.latest(export))
             if latest is None:
@@ -114,13 +102,6 @@ class ExportClient:
         from graphquilt.export.tasks import in_threads  # It loads the compiler, which is slow.
 
         places.prepare(export.options, run.id)
-        if self._perform_all:
-            try:
-                ending = exporter.write(self._blobs, export, run, self._perform_all)
-                if _sees_mark(export):
-                    return ending
-            except places.OutOfReachError as error:
-                self._say_alone(export, f"the workers cannot write there: {error}")
         return exporter.write(self._blobs, export, run, in_threads(self._blobs))
 
     def _record(self, export: ExportRecord, ending: dict[str, Any]) -> ExportRecord:

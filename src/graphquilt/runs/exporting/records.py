@@ -9,13 +9,12 @@ from collections.abc import Collection, Mapping
 from contextlib import suppress
 from typing import Any, Final, Literal, TypeAlias
 
-from pydantic import ValidationError
-
 from graphquilt.errors import UnreadableRecordError
 from graphquilt.export.options import ExportOptions
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
 from graphquilt.settings import Frozen
+from graphquilt.storage.catalog import readable_values
 
 ExportState: TypeAlias = Literal[
     "waiting", "writing", "left to the client", "complete", "refused", "failed", "dropped"
@@ -70,11 +69,9 @@ class Exports:
 
     def all(self, run: RunRecord | None = None) -> list[ExportRecord]:
         """The exports of this run or of every run, oldest first, less any that this version cannot read."""
-        found = []
-        for entry in self._catalog.scan(f"{_PREFIX}{run.space}/" if run else _PREFIX).values():
-            with suppress(ValidationError):
-                found.append(ExportRecord.model_validate_json(entry.value))
-        return sorted(found, key=lambda export: export.requested)
+        prefix = f"{_PREFIX}{run.space}/" if run else _PREFIX
+        found = readable_values(self._catalog, prefix, ExportRecord.model_validate_json)
+        return sorted(found.values(), key=lambda export: export.requested)
 
     def own(self, run: RunRecord) -> ExportRecord | None:
         return next((export for export in self.all(run) if export.with_run), None)
