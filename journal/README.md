@@ -104,6 +104,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [The run as a typed dataflow](the-typed-dataflow.md) | How steps are declared |
 | [The tests after the new engine](tests-after-the-new-engine.md) | Which tests went, what took their place, and what the restored ones found |
 | [A reference, and tests that notice](tests-that-notice.md) | The method in plain NumPy beside the pipeline; mutations; the quick tests |
+| [Plainer storage, runs and nodes](plainer-storage-and-runs.md) | What could be deleted there, and why the rest stays |
 | [Deploying](deploying.md) | The image, the examples and the alerts; the oldest Dask and Ray |
 | [Docs that run](docs-that-run.md) | The guides and what they found; the site; a report without matplotlib |
 | [One entry point for the benchmarks](one-entry-for-benchmarks.md) | Which were kept, and where the others are |

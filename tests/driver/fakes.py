@@ -108,7 +108,7 @@ class FakeStorage:
     def directions(self):
         return ""
 
-    def homes_of(self, space):
+    def roster_of(self, space):
         return self._homes
 
     def write_step_index(self, step, results, outputs):

@@ -95,7 +95,7 @@ def reads_back(blobs, refs):
 
 def test_scratch_has_two_copies_of_which_one_is_on_its_tasks_worker(fleet):
     fleet.join("tcp://10.0.0.1:4000", "tcp://10.0.0.1/4000", "c")
-    homes = fleet.driver.homes_of(SCRATCH)
+    homes = fleet.driver.roster_of(SCRATCH)
     refs = put_some(fleet.task_on("c"), SCRATCH)
     for ref in refs:
         disks = [path.parent.parent.name for path in fleet.files(ref)]
@@ -106,7 +106,7 @@ def test_scratch_has_two_copies_of_which_one_is_on_its_tasks_worker(fleet):
 
 def test_repairs_carry_scratch_to_later_workers_until_none_of_its_roster_is_left(fleet):
     fleet.join("a", "b")
-    assert fleet.driver.homes_of(SCRATCH) == ["a", "b"]
+    assert fleet.driver.roster_of(SCRATCH) == ["a", "b"]
     refs = put_some(fleet.task_on("a"), SCRATCH)
     fleet.join("c", "d", "e")
     for name in "ab":
@@ -114,13 +114,13 @@ def test_repairs_carry_scratch_to_later_workers_until_none_of_its_roster_is_left
         assert fleet.driver.repair(refs, deep=False) == []
     assert fleet.driver.audit(refs, deep=False, quick=True) == [2] * len(refs)
     assert reads_back(fleet.task_on("e"), refs)
-    assert fleet.driver.homes_of(SCRATCH) == ["a", "b"]
-    assert fleet.driver.homes_of("run-1-later") == ["c", "d", "e"]
+    assert fleet.driver.roster_of(SCRATCH) == ["a", "b"]
+    assert fleet.driver.roster_of("run-1-later") == ["c", "d", "e"]
 
 
 def test_one_worker_keeps_one_copy_and_its_loss_is_reported(fleet):
     fleet.join("a")
-    fleet.driver.homes_of(SCRATCH)
+    fleet.driver.roster_of(SCRATCH)
     refs = put_some(fleet.task_on("a"), SCRATCH)
     assert fleet.driver.audit(refs, deep=True) == [fleet.driver.copies] * len(refs) == [1] * len(refs)
     fleet.join("b")
@@ -132,13 +132,13 @@ def test_one_worker_keeps_one_copy_and_its_loss_is_reported(fleet):
 
 def test_a_resumed_run_has_new_keys_and_finds_its_scratch_and_rosters(fleet):
     fleet.join("a", "b")
-    fleet.driver.homes_of(SCRATCH)
+    fleet.driver.roster_of(SCRATCH)
     refs = put_some(fleet.task_on("a"), SCRATCH)
     fleet.close()
     with closing(Fleet(fleet.home, fleet.folder)) as resumed:
         resumed.join("a", "b", "c")
-        assert resumed.driver.homes_of(SCRATCH) == ["a", "b"]
-        assert resumed.driver.homes_of("run-1-later") == ["a", "b", "c"]
+        assert resumed.driver.roster_of(SCRATCH) == ["a", "b"]
+        assert resumed.driver.roster_of("run-1-later") == ["a", "b", "c"]
         assert reads_back(resumed.task_on("c"), refs)
         fleet.driver.note_stores({"a": resumed.stores["a"].url})
         assert fleet.driver.unreachable(60) == ["a"]
@@ -157,7 +157,7 @@ def test_many_tasks_fetch_each_of_last_nights_blobs_once(bucket_fleet, bucket_pr
 
 def test_precious_blobs_are_read_from_the_workers_and_outlast_them(bucket_fleet, bucket_proxy):
     bucket_fleet.join("a", "b")
-    bucket_fleet.driver.homes_of(STEP)
+    bucket_fleet.driver.roster_of(STEP)
     rows = np.arange(64, dtype=np.uint8).reshape(8, 8)
     ref = bucket_fleet.task_on("a").put_table(STEP, rows, 0)
 
@@ -196,7 +196,7 @@ def test_a_precious_blob_that_the_home_lacks_is_lost(fleet):
 
 def test_sweeping_and_closing_leave_only_what_is_kept(fleet):
     fleet.join("a", "b")
-    fleet.driver.homes_of(STEP)
+    fleet.driver.roster_of(STEP)
     kept, *_ = put_some(fleet.task_on("a"), STEP)
     put_some(fleet.task_on("a"), SCRATCH)
     fleet.driver.sweep(STEP, [kept])
@@ -210,10 +210,10 @@ def test_sweeping_and_closing_leave_only_what_is_kept(fleet):
 
 def test_a_new_step_costs_no_request_while_the_workers_stay_the_same(bucket_fleet, bucket_proxy):
     bucket_fleet.join("a", "b")
-    bucket_fleet.driver.homes_of(SCRATCH)
+    bucket_fleet.driver.roster_of(SCRATCH)
     directions = bucket_fleet.driver.directions()
     bucket_proxy.requests.clear()
-    assert bucket_fleet.driver.homes_of("run-1-later") == ["a", "b"]
+    assert bucket_fleet.driver.roster_of("run-1-later") == ["a", "b"]
     assert bucket_fleet.driver.directions() == directions
     assert not bucket_proxy.requests
 

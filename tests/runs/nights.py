@@ -59,7 +59,7 @@ class Nights:
         return self.current
 
     def clean_up(self, keep):
-        clean_up(self.ledger, self.blobs, self.fence, keep)
+        clean_up(self.ledger, self.blobs, self.fence, keep_runs=keep)
         return [run.id for run in self.ledger.runs()]
 
     @property

@@ -256,5 +256,7 @@ class Leader:
         if (ended := self._runs_ended) != self._cleaned_up_after or not self._driver:
             fence = self._fleet.term.fence
             keep_runs = self._home.config.keep_runs
-            retention.clean_up(self._ledger, self._fleet.blobs, fence, keep_runs, busy=self._is_busy())
+            retention.clean_up(
+                self._ledger, self._fleet.blobs, fence, keep_runs=keep_runs, busy=self._is_busy()
+            )
             self._cleaned_up_after = ended

@@ -294,15 +294,15 @@ class _Storage:
         self.patience = PATIENCE_SECONDS if fleet.blobs.nodes else 0
         self.catalog = fleet.catalog
 
-    def homes_of(self, space: str) -> Sequence[str]:
-        return self._fleet.homes_of(space)
+    def roster_of(self, space: str) -> Sequence[str]:
+        return self._fleet.roster_of(space)
 
     def directions(self) -> str:
         return self._fleet.directions
 
     def write_step_index(self, step: str, results: list[Result], outputs: list[str | None]) -> BlobRef:
         space = self._run.space_of(f"index_of_{step}") + SCRATCH
-        self._fleet.homes_of(space)
+        self._fleet.roster_of(space)
         return write_step_index(self._blobs, space, results, outputs)
 
     def find_lost(self, suspects: list[BlobRef], stored: Callable[[], list[BlobRef]]) -> list[BlobRef]:

@@ -49,9 +49,9 @@ class Fleet:
             )
             self.directions = self.blobs.directions()
 
-    def homes_of(self, space: str) -> Sequence[str]:
+    def roster_of(self, space: str) -> Sequence[str]:
         """The machines that hold this space's blobs, in order. This may wait for the home."""
         self.note_stores()
-        homes = self.blobs.homes_of(space)
+        homes = self.blobs.roster_of(space)
         self.note_stores()  # The directions now include the space.
         return homes

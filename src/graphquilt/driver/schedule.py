@@ -38,7 +38,7 @@ class Storage(Protocol):
 
     def directions(self) -> str: ...
 
-    def homes_of(self, space: str) -> Sequence[str]: ...
+    def roster_of(self, space: str) -> Sequence[str]: ...
 
     def write_step_index(self, step: str, results: list[Result], outputs: list[str | None]) -> BlobRef: ...
 
@@ -158,7 +158,7 @@ class Schedule:
             return False
         if name not in self._homes and any(map(state.is_ready, state.queue)):
             self._homes[name] = None
-            choose = partial(self._storage.homes_of, self._space(state))
+            choose = partial(self._storage.roster_of, self._space(state))
             self._loop.later(choose, partial(self._homes.__setitem__, name))
         has_indexes = all(self._step_indexes.get(source.step.name) for source in large)
         return has_indexes and self._homes.get(name) is not None

@@ -84,7 +84,7 @@ def _certify(credentials: Credentials, keys: _Keys, earlier_reader_cas: list[x50
     node_ca.write(credentials.ca, credentials.ca_key)
 
 
-def issue_for_host(credentials: Credentials, host: str, certificate: Path, key: Path) -> None:
+def issue_for_host(credentials: Credentials, host: str, *, certificate: Path, key: Path) -> None:
     """Issue a node's certificate that also names its host, which etcd's peers require of each other."""
     node_ca = _Identity(
         x509.load_pem_x509_certificate(credentials.ca.read_bytes()), _read_key(credentials.ca_key)

@@ -66,7 +66,7 @@ def _changes(tonight: Figures, before: Figures, limits: CheckSettings) -> list[s
             *_repeats(tonight.census, before.census, limits),
         ]
     else:  # The rows are known from the snapshot, so they give the first warning.
-        found = [*_shrinkage("rows of edges", before.edge_rows, tonight.edge_rows, limits)]
+        found = list(_shrinkage("rows of edges", limits, before=before.edge_rows, after=tonight.edge_rows))
     if tonight.holdout and before.holdout:
         found += _lower_recall(tonight.holdout, before.holdout, limits)
     return found
@@ -74,14 +74,15 @@ def _changes(tonight: Figures, before: Figures, limits: CheckSettings) -> list[s
 
 def _fewer(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[str]:
     for kind, count in before.nodes.items():
-        yield from _shrinkage(f"nodes of type {_quoted(kind)}", count, tonight.nodes.get(kind, 0), limits)
+        what = f"nodes of type {_quoted(kind)}"
+        yield from _shrinkage(what, limits, before=count, after=tonight.nodes.get(kind, 0))
     for relation, count in before.edges.items():
         what = f"edges of relation {_quoted(relation)}"
-        yield from _shrinkage(what, count, tonight.edges.get(relation, 0), limits)
+        yield from _shrinkage(what, limits, before=count, after=tonight.edges.get(relation, 0))
     for relation, by_type in tonight.connected.items():
         for kind, count in before.connected.get(relation, {}).items():
             what = f"nodes of type {_quoted(kind)} with edges of relation {_quoted(relation)}"
-            yield from _shrinkage(what, count, by_type.get(kind, 0), limits)
+            yield from _shrinkage(what, limits, before=count, after=by_type.get(kind, 0))
 
 
 def _larger_hubs(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[str]:
@@ -107,16 +108,15 @@ def _repeats(tonight: Census, before: Census, limits: CheckSettings) -> Iterator
         found = tonight.distinct.by_relation[relation]
         expected = growth * before.distinct.by_relation[relation]
         noise = math.hypot(tonight.distinct.error(relation), growth * before.distinct.error(relation))
-        if expected - found > max(
-            limits.max_shrink * expected, limits.ignored_loss, _STANDARD_ERRORS * noise
-        ):
+        allowed = max(limits.max_shrink * expected, limits.ignored_loss, _STANDARD_ERRORS * noise)
+        if expected - found > allowed:
             yield (
                 f"the rows of relation {_quoted(relation)} repeat each other: "
                 f"the distinct ones fell from {expected / rows:.0%} to {found / rows:.0%}"
             )
 
 
-def _shrinkage(what: str, before: int, after: int, limits: CheckSettings) -> Iterator[str]:
+def _shrinkage(what: str, limits: CheckSettings, *, before: int, after: int) -> Iterator[str]:
     lost = before - after
     if lost <= 0 or lost / before <= limits.max_shrink:
         return

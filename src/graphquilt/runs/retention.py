@@ -41,14 +41,14 @@ def sweeper(ledger: Ledger, blobs: Blobs) -> Sweep:
     return partial(blobs.sweep, decided_by=value_of(ledger.catalog, IDENTITY_KEY).decode())
 
 
-def clean_up(ledger: Ledger, blobs: Blobs, fence: int, keep_runs: int, *, busy: bool = False) -> None:
+def clean_up(ledger: Ledger, blobs: Blobs, fence: int, *, keep_runs: int, busy: bool = False) -> None:
     """Make one pass over all runs and spaces, and delete whatever is no longer needed.
 
     Sweeping a run sends the list of its kept blobs to every store, which comes to a gigabyte on a large
     cluster. So while the cluster is `busy`, the runs that have no scratch left are not swept again.
     """
     sweep = sweeper(ledger, blobs)
-    _retire(ledger, fence, keep_runs)
+    _retire(ledger, fence, keep_runs=keep_runs)
     if ledger.queue():
         make_room(ledger, blobs)
     spaces, runs, needed = _take_stock(ledger, blobs)
@@ -129,7 +129,7 @@ def fail_abandoned(ledger: Ledger, own_id: str) -> None:
             ledger.change(stored, expect={}, state="failed", reason=reason, exit_code=1, ended=time.time())
 
 
-def _retire(ledger: Ledger, fence: int, keep_runs: int) -> None:
+def _retire(ledger: Ledger, fence: int, *, keep_runs: int) -> None:
     current, pointer = ledger.pointer()
     runs, needed = _runs_and_holds(ledger)
     runs = [stored for stored in runs if not stored.record.retired]

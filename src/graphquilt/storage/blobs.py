@@ -118,7 +118,7 @@ class Blobs(Protocol):
         """On the driver: these are now the workers' stores, by name. A fixed cluster already knows."""
         return
 
-    def homes_of(self, space: str) -> Sequence[str]:
+    def roster_of(self, space: str) -> Sequence[str]:
         """On the driver, before a space's first task: fix its *roster* of workers for good, and return it.
 
         A blob with place p prefers worker number p, modulo their number. So that is the best machine for task

@@ -80,7 +80,7 @@ class Bucket:
         found = self._request(lambda store: store.list(prefix, offset=offset).collect())
         return {
             PurePosixPath(each["path"]).name: Listed(
-                each["size"], each["e_tag"], each["last_modified"].timestamp()
+                size=each["size"], etag=each["e_tag"], written=each["last_modified"].timestamp()
             )
             for each in found
         }
@@ -104,9 +104,9 @@ class Bucket:
 
     def _request(self, send: Callable[["ObjectStore"], T], size: int = 0) -> T:
         # Each timeout needs a client of its own, so timeouts are few: powers of two.
-        seconds = FIRST_TIMEOUT_SECONDS << (size // _SLOW_BYTES_PER_SECOND).bit_length()
+        seconds = FIRST_TIMEOUT_SECONDS * 2 ** (size // _SLOW_BYTES_PER_SECOND).bit_length()
         for attempt in range(_TRIES):
-            store, _ = locate(self.url, timeout=seconds << attempt)
+            store, _ = locate(self.url, timeout=seconds * 2**attempt)
             try:
                 return send(store)
             except (exceptions.BaseError, NotImplementedError) as error:

@@ -129,7 +129,7 @@ class Disk:
         finally:
             os.close(fd)
 
-    def all_sections(self, space: str, digest: str, count: int, size: int) -> list[memoryview]:
+    def all_sections(self, space: str, digest: str, *, count: int, size: int) -> list[memoryview]:
         """Every section, in a single read. Threads that make thousands of small reads contend for the GIL."""
         try:
             with Path(self._path(space, digest)).open("rb", buffering=0) as file:

@@ -118,7 +118,7 @@ class FolderBlobs(SingleCopyBlobs):
         if len(wanted) >= _MANY_SECTIONS:
             ref, _ = wanted[0]
             if len(wanted) == ref.count and all(other == ref for other, _ in wanted):
-                every = self._disk.all_sections(ref.space, ref.digest, ref.count, ref.size)
+                every = self._disk.all_sections(ref.space, ref.digest, count=ref.count, size=ref.size)
                 return [every[index] for _, index in wanted]
         return [self._disk.section(ref.space, ref.digest, index) for ref, index in wanted]
 

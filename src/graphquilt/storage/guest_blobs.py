@@ -82,7 +82,7 @@ class GuestBlobs(SplitBlobs):
         with self._lock:
             self._use(_Directory(urls=dict(urls), rosters=self._directory.rosters))
 
-    def homes_of(self, space: str) -> Sequence[str]:
+    def roster_of(self, space: str) -> Sequence[str]:
         space = step_space(space)
         with self._opening:
             present = tuple(sorted(self._directory.urls))

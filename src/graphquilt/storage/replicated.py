@@ -181,7 +181,7 @@ class ReplicatedBlobs(Blobs):
     def avoid(self, nodes: Collection[str]) -> None:
         self._stores.avoided = nodes
 
-    def homes_of(self, space: str) -> Sequence[str]:
+    def roster_of(self, space: str) -> Sequence[str]:
         return self._ring.workers
 
     def examine(

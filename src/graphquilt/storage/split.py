@@ -60,10 +60,10 @@ class SplitBlobs(Blobs):
         return blob.ref
 
     def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
-        return self._read(lambda blobs: blobs.read_sections, wanted)
+        return self._read(wanted, lambda blobs, parts: blobs.read_sections(parts))
 
     def gather_rows(self, wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]]) -> NDArray[np.uint8]:
-        return self._read(lambda blobs: blobs.gather_rows, wanted)
+        return self._read(wanted, lambda blobs, parts: blobs.gather_rows(parts))
 
     def delete(self, refs: Sequence[BlobRef]) -> set[BlobRef]:
         self._home.delete([ref for ref in refs if not is_scratch(ref.space)])
@@ -123,21 +123,21 @@ class SplitBlobs(Blobs):
 
     def _read(
         self,
-        reader: Callable[[Blobs], Callable[[Sequence[tuple[BlobRef, Part]]], T]],
         wanted: Sequence[tuple[BlobRef, Part]],
+        read: Callable[[Blobs, Sequence[tuple[BlobRef, Part]]], T],
     ) -> T:
         precious = {ref: _cached(ref) for ref, _ in wanted if not is_scratch(ref.space)}
         if not precious:
-            return reader(self._scratch)(wanted)
+            return read(self._scratch, wanted)
         if self._fill is None:
-            return reader(self._home)(wanted)
+            return read(self._home, wanted)
         cached = [(precious.get(ref, ref), part) for ref, part in wanted]
         missing = [ref for ref in precious.values() if ref not in self._filled]
         for deep in (False, True):
             try:
                 self._fill(missing, deep=deep)
                 self._filled.update(missing)
-                return reader(self._scratch)(cached)
+                return read(self._scratch, cached)
             except BlobLostError as error:
                 lost = set(error.digests)
                 missing = [ref for ref in precious.values() if ref.digest in lost]
@@ -147,7 +147,7 @@ class SplitBlobs(Blobs):
                 break
         if any(is_scratch(ref.space) for ref, _ in wanted):
             raise UnavailableError("waiting for a disk that can take a copy of a blob in the home")
-        return reader(self._home)(wanted)
+        return read(self._home, wanted)
 
 
 def _cached(ref: BlobRef) -> BlobRef:

@@ -52,7 +52,7 @@ def etcd_command(
     folder.mkdir(parents=True, exist_ok=True)
     certificate = folder / "host.pem"
     key = folder / "host.key"
-    issue_for_host(credentials, node.host, certificate, key)
+    issue_for_host(credentials, node.host, certificate=certificate, key=key)
     members = {**peers, node.name: node.url(SLOTS[slot])}
     flags = {
         "name": node.name,
@@ -174,6 +174,11 @@ class Admin:
 
 def _identities(answer: dict[str, Any]) -> list[Identity]:
     return [
-        Identity(member["ID"], member.get("name", ""), member["peerURLs"][0], member.get("isLearner", False))
+        Identity(
+            id=member["ID"],
+            node=member.get("name", ""),
+            peer_url=member["peerURLs"][0],
+            is_learner=member.get("isLearner", False),
+        )
         for member in answer["members"]
     ]

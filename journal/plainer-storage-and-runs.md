@@ -1,0 +1,32 @@
+# Plainer storage, runs and nodes
+
+A review found `runs/`, `storage/`, `home/` and `cluster/` packed, and split over too many files. We read all four for code to delete, and expected to
+find much, because the private engine, replacing exports and the formats of 0.1 had just gone. That guess was wrong: those changes had cleaned up after
+themselves. The four packages went from 72,015 syntax nodes to 71,255, which is one per cent. No stored byte and no digest changed.
+
+## What went
+
+| What | Why |
+|---|---|
+| Three implementations of `audit` | It counted sound copies, and `examine` counted sound and corrupt ones. A store now implements only `examine` |
+| An engine of the export client's own | Only tests used it. A driver writes its run's export before the client looks |
+| Catalogs with no succession, and reports that name no node | Only 0.1 wrote them |
+| Eight ways to read a key that may be missing, and three to skip records of a newer version | They are `value_of` and `readable_values` |
+| Nine methods of the storage node that forwarded a route, and five of etcd's administration that wrapped one call | One `match`, and one procedure |
+| Seven modules | Each held half an idea. The supervisor and its endpoint also imported each other |
+| 62 parallel or chained assignments, and every starred argument | One thing happens on a line |
+| Imports inside the functions of the supervisor and of a guest's store | They saved a supervisor 10 MB and 0.1 CPU s, and a run 0.08 s, in single measurements |
+
+Some words had two meanings. In storage, a gather's *runs* are now blocks, an HTTP *exchange* is a transfer, a *rotten* copy is corrupt, and a space's *homes* are its roster.
+In retention, the spaces that readers hold are *needed*, since a *held* run is something else. A blob's `place` still shares its name with an export's.
+
+## What stayed
+
+| What | Why |
+|---|---|
+| Tables that stay mapped | [A row costs the store less than half as much](scratch-on-the-workers.md) |
+| Reading all of a blob's sections in one call | [An export read its keys in 0.08 s instead of 1.0](export.md) |
+| Relays | [Without them, dead links fail a run](slow-machines-and-dead-links.md) |
+| Readers of a few blobs choose between both copies | Its gain was never measured alone. But without it, one store would send the frame to every task, and only a large fleet can show what that costs |
+| `Home` imports a backend when it is first used | Importing them all doubles the time to import `Home`, from 0.2 to 0.4 CPU s, and adds 34 MB |
+| Two retry loops | A submission obeys the run's deadline, tells the user what it waits for, and fails at once on a lost blob. An export does none of these, so a shared loop, or `tenacity`, would need an option for each |
