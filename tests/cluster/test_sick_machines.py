@@ -26,6 +26,7 @@ from graphquilt.home import Home
 from graphquilt.runs.records import TaskId
 from graphquilt.storage import connections
 from graphquilt.storage.formats import seal_sections
+from graphquilt.storage.wire import Keys
 from tests.driver.fakes import MemoryBlobs, toy_run
 from tests.local_cluster import eventually
 from tests.runs import toy
@@ -92,8 +93,9 @@ def test_a_task_that_has_seen_a_store_down_falls_idle_when_it_hangs(monkeypatch)
 
     monkeypatch.setattr(connections, "_UNUSED_SECONDS", 2)
     earlier = set(threading.enumerate())
+    keys = Keys(trusted=b"unused", certificate=b"unused", key=b"unused")
     with closing(
-        connections.StoreConnections({"a": "https://127.0.0.1:1"}, Mock(), connections.Timing())
+        connections.StoreConnections({"a": "https://127.0.0.1:1"}, keys, connections.Timing())
     ) as stores:
         stores.mark_silent("a")
         eventually(lambda: not is_probing())
