@@ -65,8 +65,9 @@ moved by +.003, −.002 and 0. These graphs are small. If the same holds on larg
 
 ## The quick tests
 
-`scripts/check -m quick` runs about 800 tests. `tests/conftest.py` marks them by folder, less the slow files and any test that
-needs a cluster or a bucket. A new file in such a folder is quick until someone lists it.
+`scripts/check -m quick` runs 829 tests, which took 63 s in five processes on a busy machine. `tests/conftest.py` marks them by folder, less the slow files and any test that
+needs a cluster or a bucket. A new file in such a folder is quick until someone lists it. They took 270 s until `scripts/check`
+gave BLAS one thread in each process.
 
 ## One support package
 

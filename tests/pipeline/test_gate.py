@@ -112,9 +112,9 @@ def test_a_partition_that_has_turned_as_a_whole_is_saved_the_right_way_round(sou
 
 
 def test_the_targets_of_held_out_anchors_decide_the_error_and_not_one_bit_of_the_vectors(sound):
-    def with_wrong_targets(rows, frame, held_out, *others):
+    def with_wrong_targets(rows, frame, held_out, **others):
         frame[held_out] = SPOILS["noise"](frame[held_out])
-        return Anchors(rows, frame, held_out, *others)
+        return Anchors(rows, frame, held_out, **others)
 
     with mock.patch.object(train, "Anchors", with_wrong_targets):
         [misled, _] = sound.again("train", until="train", max_alignment_error=100).results["train"]

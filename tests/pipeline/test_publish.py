@@ -30,7 +30,7 @@ def test_one_node_without_a_vector_or_a_bias_stops_the_run(sound, column, value)
 
 
 def test_a_partition_that_has_lost_a_node_stops_the_run(sound):
-    short = sound.again("write_manifest", until="list_contents")
+    short = sound.again("publish", until="publish")
     first, second = short.results["train"]
     lessened = first.model_copy(update={"facts": first.facts | {"nodes": first.facts["nodes"] - 1}})
     short.results["train"] = [lessened, second]
