@@ -11,9 +11,9 @@ from collections.abc import Sequence
 
 import graphquilt
 from benchmarks.common import make_parser, print_table
-from graphquilt.export import places, tasks
-from graphquilt.export.options import ExportOptions, Precision, place_named
-from graphquilt.reading.run import Run
+from graphquilt.published.export import places, tasks
+from graphquilt.published.export.options import ExportOptions, Precision, place_named
+from graphquilt.reader import Run
 
 
 def measure(run: Run, to: str, precision: Precision, shards: int) -> dict[str, object]:

@@ -20,8 +20,8 @@ import numpy as np
 
 import graphquilt
 from benchmarks.common import GRAPHQUILT, make_parser, print_table
-from graphquilt.pipeline.scan import vectors_of
-from graphquilt.reading.run import Run
+from graphquilt.published.scan import vectors_of
+from graphquilt.reader import Run
 
 SAMPLE = 200_000
 

@@ -27,8 +27,8 @@ import pyarrow.parquet as pq
 from benchmarks.common import make_parser, print_table
 from benchmarks.marking import Exam
 from graphquilt.kernels.randomness import hashes
-from graphquilt.synth.recipe import Recipe
-from graphquilt.synth.writing import write_graph
+from graphquilt.tools.synth.recipe import Recipe
+from graphquilt.tools.synth.writing import write_graph
 from support.inprocess import Run, prepare, run
 from support.nights import Recalls, Row, health, own_recall, recalls
 from support.recommending import ring_recall

@@ -29,7 +29,7 @@ from graphquilt.method import handles
 from graphquilt.method.arcs import Arcs
 from graphquilt.pipeline.common import Vectors, locate
 from graphquilt.pipeline.plan import layout, plan
-from graphquilt.pipeline.published import Manifest, published_vectors, read_shard
+from graphquilt.published.format import Manifest, published_vectors, read_shard
 from graphquilt.settings import InputSettings, RunSettings
 from graphquilt.storage.blobs import SCRATCH, BlobRef, Blobs
 from graphquilt.storage.folder import FolderBlobs

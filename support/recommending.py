@@ -17,7 +17,7 @@ import pyarrow.parquet as pq
 from graphquilt.kernels.columns import F32, F64, I32, I64, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.randomness import hashes
-from graphquilt.pipeline.scan import BiasFormula
+from graphquilt.published.scan import BiasFormula
 from graphquilt.storage.blobs import Blobs
 from support.inprocess import Published
 

@@ -16,9 +16,9 @@ from graphquilt.kernels.quantization import decode, encode, normalise
 from graphquilt.method.bias import TEMPERATURE, Ranking
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import POPULARITY_STEPS
-from graphquilt.pipeline.cells import CellNodes, Directory, write_cells, write_directory
 from graphquilt.pipeline.facts import RunFacts
-from graphquilt.pipeline.published import (
+from graphquilt.published.cells import CellNodes, Directory, write_cells, write_directory
+from graphquilt.published.format import (
     Manifest,
     NodeRows,
     NodeType,

@@ -24,7 +24,7 @@ from graphquilt.inputs.tables import Graph, Table
 if TYPE_CHECKING:
     from distributed import Client
 
-    from graphquilt.reading.run import Run
+    from graphquilt.reader import Run
 
 __all__ = [
     "BadInputError",
@@ -117,6 +117,6 @@ def open(home: str | os.PathLike[str] | None = None, run: str | None = None) -> 
         home: Where runs are kept. The default is that of `embed`.
         run: The run's ID. By default, the current one.
     """
-    from graphquilt.reading.run import Run
+    from graphquilt.reader import Run
 
     return Run(home or os.environ.get(_HOME_VARIABLE) or _DEFAULT_HOME, run)

@@ -7,9 +7,9 @@ from typing import Final, NamedTuple
 from graphquilt import logs
 from graphquilt.cluster.embedded import Embedded, Scheduler
 from graphquilt.errors import BadInputError, GraphquiltError, HeldError, RefusedError, UsageError
-from graphquilt.export.options import ExportOptions
 from graphquilt.home import Home
 from graphquilt.progress import say, showing_progress
+from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.records import ExportStatus
 from graphquilt.runs.ledger import Ledger

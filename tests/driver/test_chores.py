@@ -8,8 +8,8 @@ from graphquilt.driver import chores
 from graphquilt.driver.executor import Executor
 from graphquilt.driver.requests import Share, TaskFailure
 from graphquilt.engines import Machine, Report
-from graphquilt.export import tasks
-from graphquilt.export.places import OutOfReachError
+from graphquilt.published.export import tasks
+from graphquilt.published.export.places import OutOfReachError
 from tests.driver.bench import ref
 from tests.runs import toy
 

@@ -13,8 +13,8 @@ from typer.testing import CliRunner
 import graphquilt
 from graphquilt.cli import app
 from graphquilt.errors import BadInputError
-from graphquilt.evaluation.scores import MEANINGS, evaluate
-from graphquilt.synth import Recipe, write_graph
+from graphquilt.tools.evaluation.scores import MEANINGS, evaluate
+from graphquilt.tools.synth import Recipe, write_graph
 from tests.published_runs import publish, random_nodes, unit
 
 REFEREE = Path(__file__).parents[2] / "benchmarks/referee/score.py"

@@ -12,9 +12,9 @@ from typer.testing import CliRunner
 import graphquilt
 from graphquilt import UnavailableError, UsageError
 from graphquilt.cli import app
-from graphquilt.export import places
-from graphquilt.export.places import open_place
-from graphquilt.pipeline import scan
+from graphquilt.published import scan
+from graphquilt.published.export import places
+from graphquilt.published.export.places import open_place
 from tests.export.looking import contents, download, exported_run
 from tests.published_runs import bias_of, degree_of, publish, random_nodes
 

@@ -12,9 +12,9 @@ import pytest
 
 import graphquilt
 from graphquilt.errors import UsageError
-from graphquilt.export import tasks
-from graphquilt.export.places import Bucket, Folder
-from graphquilt.pipeline import scan
+from graphquilt.published import scan
+from graphquilt.published.export import tasks
+from graphquilt.published.export.places import Bucket, Folder
 from tests.export.looking import contents, exported_run
 from tests.published_runs import publish, random_nodes
 

@@ -7,10 +7,10 @@ import pytest
 
 import graphquilt
 from graphquilt.errors import UnavailableError, UsageError
-from graphquilt.export import places, tasks
-from graphquilt.export.options import ExportOptions
-from graphquilt.export.places import OutOfReachError
 from graphquilt.home import Home
+from graphquilt.published.export import places, tasks
+from graphquilt.published.export.options import ExportOptions
+from graphquilt.published.export.places import OutOfReachError
 from graphquilt.runs import retention
 from graphquilt.runs.exporting import client
 from graphquilt.runs.exporting.client import ExportClient

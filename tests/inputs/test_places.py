@@ -12,8 +12,8 @@ from graphquilt.inputs.stored import Part, StoredGraphs
 from graphquilt.settings import InputSettings
 from graphquilt.storage.object_stores import locate
 from graphquilt.storage.sqlite import SqliteCatalog
-from graphquilt.synth import Recipe, store_part, write_graph
-from graphquilt.synth import edges as synth_edges
+from graphquilt.tools.synth import Recipe, store_part, write_graph
+from graphquilt.tools.synth import edges as synth_edges
 from tests.inputs.reading import all_rows, edges, rows_by_split, write
 
 PLAIN = InputSettings()

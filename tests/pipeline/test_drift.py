@@ -12,8 +12,8 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
-from graphquilt.synth.recipe import Recipe
-from graphquilt.synth.writing import write_graph
+from graphquilt.tools.synth.recipe import Recipe
+from graphquilt.tools.synth.writing import write_graph
 from support.inprocess import prepare, run
 from support.nights import health, recalls
 from support.recommending import biases, questions, ring_recall

@@ -8,9 +8,9 @@ import pytest
 from typer.testing import CliRunner
 
 from graphquilt.cli import app
-from graphquilt.pipeline.estimate import Fleet, estimate
 from graphquilt.settings import RunSettings
-from graphquilt.synth import Recipe, write_graph
+from graphquilt.tools.estimate import Fleet, estimate
+from graphquilt.tools.synth import Recipe, write_graph
 
 MEASURED = list(csv.DictReader((Path(__file__).parents[2] / "benchmarks/runs.csv").read_text().splitlines()))
 NODES, EDGES = 2_100_000_000, 40_000_000_000

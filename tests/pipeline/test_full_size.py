@@ -9,7 +9,8 @@ from graphquilt.method import handles
 from graphquilt.method.bias import Ranking
 from graphquilt.pipeline.common import ShardSize, is_landmark, locate
 from graphquilt.pipeline.layout import layout_for
-from graphquilt.pipeline.published import (
+from graphquilt.pipeline.wanted import number_rows
+from graphquilt.published.format import (
     Manifest,
     NodeType,
     Shard,
@@ -18,7 +19,6 @@ from graphquilt.pipeline.published import (
     read_outline,
     read_shards,
 )
-from graphquilt.pipeline.wanted import number_rows
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.folder import FolderBlobs

@@ -11,7 +11,7 @@ from graphquilt.method.bias import TEMPERATURE, bias
 from graphquilt.method.recency import POPULARITY_STEPS
 from graphquilt.pipeline.facts import Holdout
 from graphquilt.pipeline.holdout import Unseen, fits
-from graphquilt.pipeline.published import Manifest, read_degrees
+from graphquilt.published.format import Manifest, read_degrees
 from support.inprocess import Run, prepare, run
 from support.shapes import communities, edge_table, pairs, star, write_graph
 from tests.pipeline.embedding import embed, keys_of

@@ -7,8 +7,8 @@ import pytest
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
 from graphquilt.pipeline.layout import layout
-from graphquilt.synth.recipe import Recipe
-from graphquilt.synth.writing import write_graph
+from graphquilt.tools.synth.recipe import Recipe
+from graphquilt.tools.synth.writing import write_graph
 from support import shapes
 from support.inprocess import prepare, run
 from tests.pipeline.embedding import by_id

@@ -6,8 +6,8 @@ import pytest
 from graphquilt.dataflow import Table
 from graphquilt.kernels.linalg import unit
 from graphquilt.pipeline.common import Vectors
-from graphquilt.pipeline.published import published_vectors, read_degrees
-from graphquilt.pipeline.scan import BiasFormula
+from graphquilt.published.format import published_vectors, read_degrees
+from graphquilt.published.scan import BiasFormula
 from support.shapes import edge_table
 from tests.pipeline.embedding import embed, keys_of
 from tests.pipeline.test_holdout import Nights, holdout, named, names, pairs_of, table, trained_pairs

@@ -7,7 +7,7 @@ import pytest
 
 from graphquilt.runs.checks import concerns
 from graphquilt.settings import CheckSettings
-from graphquilt.synth import Recipe, write_graph
+from graphquilt.tools.synth import Recipe, write_graph
 from support.inprocess import prepare, run
 from support.nights import WRECKS, figures
 from support.shapes import node_table

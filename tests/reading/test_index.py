@@ -5,8 +5,8 @@ import pandas as pd
 import pytest
 
 import graphquilt
-from graphquilt.pipeline.scan import vectors_of
-from graphquilt.reading import index
+from graphquilt.published import index
+from graphquilt.published.scan import vectors_of
 from graphquilt.storage.folder import FolderBlobs
 
 SHOPPERS, AISLES, PRODUCTS_IN_AN_AISLE, EDGES = 6000, 40, 500, 200_000

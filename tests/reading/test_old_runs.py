@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import graphquilt
-from graphquilt.pipeline.scan import vectors_of
+from graphquilt.published.scan import vectors_of
 
 SHOPPERS = [f"s{number}" for number in range(12)]
 

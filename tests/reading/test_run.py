@@ -6,10 +6,10 @@ import pyarrow as pa
 import pytest
 
 import graphquilt
-from graphquilt import UnknownNodeError, UsageError
+from graphquilt import UnknownNodeError, UsageError, reader
 from graphquilt.home import Home
-from graphquilt.pipeline.scan import vectors_of
-from graphquilt.reading import pin, shards
+from graphquilt.published import lookup
+from graphquilt.published.scan import vectors_of
 from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.folder import FolderBlobs
 from tests.published_runs import bias_of, degree_of, publish, random_nodes
@@ -36,7 +36,7 @@ def ledger(tmp_path):
 
 @pytest.mark.parametrize("buckets_at_once", [3, 4096])
 def test_every_node_has_its_own_vector(run, monkeypatch, buckets_at_once):
-    monkeypatch.setattr(shards, "_BUCKETS_AT_ONCE", buckets_at_once)
+    monkeypatch.setattr(lookup, "_BUCKETS_AT_ONCE", buckets_at_once)
     for name, (ids, vectors) in NODES.items():
         found = run.vectors(name, ids)
         assert found.dtype == np.float32
@@ -105,7 +105,7 @@ def test_find_tells_known_ids_from_unknown(run):
 
 @pytest.mark.parametrize("relation", [None, "bought", "viewed"])
 def test_lookups_and_scans_carry_the_bias_and_the_degree(run, monkeypatch, relation):
-    monkeypatch.setattr(shards, "_BUCKETS_AT_ONCE", 3)
+    monkeypatch.setattr(lookup, "_BUCKETS_AT_ONCE", 3)
     ids = np.arange(4999, -1, -7)
     found = run.find("product", [9000, *ids], relation)
     assert np.array_equal(found.degrees, degree_of(ids, relation))
@@ -170,9 +170,9 @@ def test_a_reader_holds_its_run_until_closed_or_forgotten(run, tmp_path, ledger)
 
 
 def test_a_lapsed_hold_is_taken_again(tmp_path, ledger, monkeypatch):
-    monkeypatch.setattr(pin, "_CHECK_SECONDS", 0.01)
+    monkeypatch.setattr(reader, "_CHECK_SECONDS", 0.01)
     publish(tmp_path, NODES)
-    with closing(pin.Pin(tmp_path, None)) as pinned:
+    with closing(reader.Pin(tmp_path, None)) as pinned:
         pinned._hold.release()
         while not ledger.holds.spaces():
             pinned.closed.wait(0.01)

@@ -8,7 +8,7 @@ from typer.testing import CliRunner
 import graphquilt
 from graphquilt import UnknownNodeError, UsageError
 from graphquilt.cli import app
-from graphquilt.reading import index
+from graphquilt.published import index
 from tests.published_runs import bias_of, degree_of, publish, random_nodes, unit
 
 NODES = random_nodes(product=[*range(3000)], term=[f"{n}" for n in range(400)], seller=[17, -5])

@@ -6,10 +6,10 @@ import pytest
 from graphquilt.dataflow.tasks import Result
 from graphquilt.home import Home
 from graphquilt.pipeline.facts import Census, Holdout, PartitionFacts, Recall, RunFacts
-from graphquilt.report.page import report
 from graphquilt.runs.ledger import HISTORY_ENTRIES, history_prefix, progress_key
 from graphquilt.runs.receipt_batches import commits
 from graphquilt.runs.records import Cost, HistoryEntry, Progress, Receipt, StepProgress, TaskId
+from graphquilt.tools.report.page import report
 from tests.published_runs import publish, random_nodes
 
 HOSTILE = '<script>alert("$^")</script>'

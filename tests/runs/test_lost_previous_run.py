@@ -8,11 +8,11 @@ from typer.testing import CliRunner
 
 from graphquilt.cli import app
 from graphquilt.home import Home
-from graphquilt.pipeline.published import Manifest
+from graphquilt.published.format import Manifest
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
-from graphquilt.synth.recipe import Recipe
-from graphquilt.synth.writing import write_graph
+from graphquilt.tools.synth.recipe import Recipe
+from graphquilt.tools.synth.writing import write_graph
 from tests.local_cluster import LocalCluster
 from tests.runs.commands import Commands
 

@@ -9,9 +9,9 @@ import psutil
 import pytest
 
 import graphquilt
-from graphquilt.report.page import report
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
+from graphquilt.tools.report.page import report
 from tests.local_cluster import eventually
 from tests.runs.commands import Commands, toy_environment
 from tests.runs.test_embedded import KILLED, stop_before_stitching

@@ -6,10 +6,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from graphquilt.errors import UsageError
-from graphquilt.synth import Recipe, write_graph, write_truth
-from graphquilt.synth import edges as synth_edges
-from graphquilt.synth.drift import original_ranks
-from graphquilt.synth.keyed_random import KeyedRandom
+from graphquilt.tools.synth import Recipe, write_graph, write_truth
+from graphquilt.tools.synth import edges as synth_edges
+from graphquilt.tools.synth.drift import original_ranks
+from graphquilt.tools.synth.keyed_random import KeyedRandom
 
 
 class Graph:

@@ -27,7 +27,7 @@ def plan(
     as_json: JsonOption = False,
 ) -> None:
     """Estimate a night's time, memory and disk."""
-    from graphquilt.pipeline.estimate import EDGES_PER_NODE, Fleet, estimate
+    from graphquilt.tools.estimate import EDGES_PER_NODE, Fleet, estimate
 
     if (graph is None) == (edges is None):
         raise UsageError("give either a graph or --edges")

@@ -11,7 +11,7 @@ import graphquilt
 from graphquilt.cli import evaluate, graphs, report, run_commands
 
 if TYPE_CHECKING:
-    from graphquilt.reading.run import Run
+    from graphquilt.reader import Run
 
 PARTITIONS = 8
 

@@ -9,7 +9,7 @@ import graphquilt
 from graphquilt.cli.options import HomeOption, JsonOption, RunOption
 
 if TYPE_CHECKING:
-    from graphquilt.evaluation.scores import Evaluation
+    from graphquilt.tools.evaluation.scores import Evaluation
 
 
 def evaluate(
@@ -19,7 +19,7 @@ def evaluate(
     as_json: JsonOption = False,
 ) -> None:
     """Score a run against its graph's labels, held-out edges and fraud rings."""
-    from graphquilt.evaluation.scores import evaluate
+    from graphquilt.tools.evaluation.scores import evaluate
 
     with graphquilt.open(home, run_id) as run:
         evaluation = evaluate(run, graph)
@@ -27,7 +27,7 @@ def evaluate(
 
 
 def describe(evaluation: "Evaluation") -> str:
-    from graphquilt.evaluation.scores import MEANINGS, RING_MEANING
+    from graphquilt.tools.evaluation.scores import MEANINGS, RING_MEANING
 
     lines = [f"{name:<16}{value:.3f}  {MEANINGS[name]}" for name, value in evaluation.scores.items()]
     lines += [f"{ring.type + ' rings':<16}{ring.recall:.3f}  {RING_MEANING}" for ring in evaluation.rings]

@@ -7,7 +7,7 @@ import typer
 import graphquilt
 from graphquilt.cli.options import HomeOption, PrecisionOption, RelationOption, RunOption
 from graphquilt.errors import UnavailableError, UsageError
-from graphquilt.export.options import ExportOptions, Format, Precision, place_named
+from graphquilt.published.export.options import ExportOptions, Format, Precision, place_named
 
 if TYPE_CHECKING:
     from graphquilt.runs.exporting.records import ExportStatus
@@ -45,7 +45,7 @@ def checked_options(
         if precision != "float32" or relation is not None:
             raise UsageError("--precision and --relation are those of an export, so they need --export")
         return None
-    from graphquilt.export import places
+    from graphquilt.published.export import places
 
     options = ExportOptions(place=place_named(out, run_id), precision=precision, relation=relation)
     try:

@@ -41,7 +41,7 @@ def synth(
 ) -> None:
     """Generate a retail graph with planted communities, a hub and fraud rings."""
     from graphquilt.inputs.stored import is_stored
-    from graphquilt.synth import Recipe, store_part, write_graph, write_truth
+    from graphquilt.tools.synth import Recipe, store_part, write_graph, write_truth
 
     try:
         recipe = Recipe.model_validate(

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from graphquilt.export.options import Precision
+from graphquilt.published.export.options import Precision
 
 HomeOption = Annotated[
     str, typer.Option("--home", envvar="GRAPHQUILT_HOME", help="A folder, or an s3:// URL.")

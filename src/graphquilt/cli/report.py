@@ -21,7 +21,7 @@ def report(
     ] = None,
 ) -> None:
     """Write one self-contained HTML page about a run, in whatever state it is."""
-    from graphquilt.report.page import report
+    from graphquilt.tools.report.page import report
 
     out = local_path(out, "a report is written to a local file")
     page = report(home, run_id, truth)

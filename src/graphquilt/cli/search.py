@@ -15,8 +15,8 @@ from graphquilt.errors import UsageError
 from graphquilt.settings import InputSettings
 
 if TYPE_CHECKING:
-    from graphquilt.pipeline.published import NodeType
-    from graphquilt.reading.search import Rankings
+    from graphquilt.published.format import NodeType
+    from graphquilt.published.search import Rankings
 
 TypeArgument = Annotated[str, typer.Argument(help="The type of the nodes that are asked about.")]
 IdsArgument = Annotated[

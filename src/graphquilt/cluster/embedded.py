@@ -107,7 +107,9 @@ class Embedded:
                 self._drive(run, fleet)
             patiently(partial(retention.fail_abandoned, ledger, own_id=run.id))
             if patiently(Exports(ledger).due):
-                from graphquilt.export.tasks import in_threads  # It loads the compiler, which is slow.
+                from graphquilt.published.export.tasks import (
+                    in_threads,  # It loads the compiler, which is slow.
+                )
 
                 perform_all = partial(chores.export, fleet) if self._scheduler else in_threads(fleet.blobs)
                 patiently(partial(end_due, ledger, fleet.blobs, perform_all, fence))

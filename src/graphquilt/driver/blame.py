@@ -12,7 +12,7 @@ from typing import Final
 
 from graphquilt.driver.requests import TaskFailure
 from graphquilt.errors import BrokenPromiseError, GraphquiltError, UsageError, brief
-from graphquilt.export.places import OutOfReachError
+from graphquilt.published.export.places import OutOfReachError
 from graphquilt.runs.records import TaskId
 
 MACHINES_TO_TRY: Final = 4

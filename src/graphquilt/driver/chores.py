@@ -18,7 +18,7 @@ from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
 
 if TYPE_CHECKING:
-    from graphquilt.export.tasks import ExportTask, Written
+    from graphquilt.published.export.tasks import ExportTask, Written
 
 BYTES_PER_REPAIR: Final = 64 << 20
 """A smaller share of a repair is not worth a task."""
@@ -28,7 +28,7 @@ REPAIR_SECONDS: Final = 60.0
 
 
 def export(fleet: Fleet, tasks: "Sequence[ExportTask]") -> "list[Written]":
-    from graphquilt.export.tasks import Written  # It loads the compiler, which is slow.
+    from graphquilt.published.export.tasks import Written  # It loads the compiler, which is slow.
 
     successes = _Chores(fleet, "export", tasks).perform(seconds=math.inf)
     return [Written.model_validate(success.result.facts) for success in successes]

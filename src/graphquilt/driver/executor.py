@@ -25,7 +25,7 @@ from graphquilt.driver.requests import (
 )
 from graphquilt.driver.step_indexes import read_step_index
 from graphquilt.errors import BlobLostError, BrokenPromiseError, UnavailableError, UsageError, describe
-from graphquilt.export.places import OutOfReachError
+from graphquilt.published.export.places import OutOfReachError
 from graphquilt.runs.pipeline_loader import Pipeline
 from graphquilt.runs.records import PARTITION_STEP, Cost
 from graphquilt.storage.blobs import Blobs, is_scratch
@@ -111,7 +111,7 @@ class Executor:
         if request.chore == "repair":
             self._blobs.repair(Share.model_validate_json(request.task).refs, deep=False)
             return Result()
-        from graphquilt.export import tasks  # Most processes never need it.
+        from graphquilt.published.export import tasks  # Most processes never need it.
 
         written = tasks.perform(self._blobs, tasks.ExportTask.model_validate_json(request.task))
         return Result(facts=written.model_dump())

@@ -13,7 +13,7 @@ from graphquilt.method import signatures
 from graphquilt.pipeline.common import Vectors
 from graphquilt.pipeline.graph_sample import quota_of_shard
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.published import (
+from graphquilt.published.format import (
     Outline,
     Shard,
     read_degrees,

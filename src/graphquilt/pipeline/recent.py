@@ -17,8 +17,8 @@ from graphquilt.pipeline.holdout import Edges, TestEdges
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.parse import Labels, SplitEdges, SplitLabels, with_relation
 from graphquilt.pipeline.publish import Listing
-from graphquilt.pipeline.published import published_rows, published_vectors, write_degrees
 from graphquilt.pipeline.route import Replies, split_graph
+from graphquilt.published.format import published_rows, published_vectors, write_degrees
 from graphquilt.storage.blobs import BlobRef
 
 _QUERIES_AT_ONCE = 1 << 16

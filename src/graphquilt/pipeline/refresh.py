@@ -31,8 +31,8 @@ from graphquilt.pipeline.history import History, last_codes
 from graphquilt.pipeline.parse import Labels
 from graphquilt.pipeline.proposals import agreed_temperature
 from graphquilt.pipeline.publish import Published, publish_shard
-from graphquilt.pipeline.published import NodeRows
 from graphquilt.pipeline.stale_cut import Load
+from graphquilt.published.format import NodeRows
 
 
 class Refreshed(Outputs):

@@ -9,11 +9,11 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.method.bias import Ranking
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import POPULARITY_STEPS
-from graphquilt.pipeline.cells import CellNodes, Directory, write_cells, write_directory
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.parse import Labels
 from graphquilt.pipeline.publish import Listing
-from graphquilt.pipeline.published import published_rows, read_degrees
+from graphquilt.published.cells import CellNodes, Directory, write_cells, write_directory
+from graphquilt.published.format import published_rows, read_degrees
 from graphquilt.storage.blobs import BlobRef
 
 

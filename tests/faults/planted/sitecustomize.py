@@ -242,8 +242,11 @@ BUGS = {
     "wall-clock": {"driver.schedule": trusts_workers_clocks},
     "exports-held": {"runs.exporting.records": exports_held_runs},
     "short-export": {"runs.exporting.exporter": drops_a_shard},
-    "export-unawaited": {"runs.exporting.client": never_waits_for_the_export, "export.tasks": marks_slowly},
-    "export-replaces": {"export.places": replaces_exports},
+    "export-unawaited": {
+        "runs.exporting.client": never_waits_for_the_export,
+        "published.export.tasks": marks_slowly,
+    },
+    "export-replaces": {"published.export.places": replaces_exports},
     "no-relay": {"storage.connections": never_relays},
     "no-checksums": {"storage.formats": checks_no_section},
 }

@@ -1,4 +1,4 @@
-"""When an export is written, and by whom. `graphquilt.export` does the writing.
+"""When an export is written, and by whom. `graphquilt.published.export` does the writing.
 
 records    what the catalog holds about exports
 exporter   the leader's duty to end every export that is due

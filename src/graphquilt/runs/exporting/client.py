@@ -6,8 +6,8 @@ from contextlib import suppress
 from typing import Any, Final, get_args
 
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
-from graphquilt.export import places
-from graphquilt.export.options import ExportOptions
+from graphquilt.published.export import places
+from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs.exporting import exporter
 from graphquilt.runs.exporting.exporter import patiently
 from graphquilt.runs.exporting.records import OPEN, ExportRecord, Exports, ExportState, ExportStatus
@@ -99,7 +99,7 @@ class ExportClient:
             time.sleep(POLL_SECONDS)
 
     def _write(self, export: ExportRecord, run: RunRecord) -> dict[str, Any]:
-        from graphquilt.export.tasks import in_threads  # It loads the compiler, which is slow.
+        from graphquilt.published.export.tasks import in_threads  # It loads the compiler, which is slow.
 
         places.prepare(export.options, run.id)
         return exporter.write(self._blobs, export, run, in_threads(self._blobs))

@@ -10,14 +10,14 @@ from functools import partial
 from typing import TYPE_CHECKING, Any, Final, TypeVar
 
 from graphquilt.errors import BlobLostError, GraphquiltError, UnavailableError, UsageError, describe
-from graphquilt.export.places import OutOfReachError
+from graphquilt.published.export.places import OutOfReachError
 from graphquilt.runs.exporting.records import OPEN, ExportRecord, Exports
 from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import Blobs
 
 if TYPE_CHECKING:
-    from graphquilt.export.tasks import ExportTask, PerformAll, Written
+    from graphquilt.published.export.tasks import ExportTask, PerformAll, Written
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -55,8 +55,8 @@ def end_due(ledger: Ledger, blobs: Blobs, perform_all: "PerformAll", fence: int)
 
 def write(blobs: Blobs, export: ExportRecord, run: RunRecord, perform_all: "PerformAll") -> dict[str, Any]:
     """Write an export, and return the fields that record it as complete."""
-    from graphquilt.export.tasks import write_export  # These load the compiler, which is slow.
-    from graphquilt.pipeline.published import Manifest
+    from graphquilt.published.export.tasks import write_export  # These load the compiler, which is slow.
+    from graphquilt.published.format import Manifest
 
     assert run.manifest and run.facts, "only a run that has vectors is exported"
     began = time.monotonic()

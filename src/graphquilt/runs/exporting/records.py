@@ -10,7 +10,7 @@ from contextlib import suppress
 from typing import Any, Final, Literal, TypeAlias
 
 from graphquilt.errors import UnreadableRecordError
-from graphquilt.export.options import ExportOptions
+from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
 from graphquilt.settings import Frozen

@@ -8,10 +8,10 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from graphquilt.synth.drift import RESAMPLE_RATE
-from graphquilt.synth.keyed_random import Ints, KeyedRandom
-from graphquilt.synth.population import RING_SLOTS, Market, Population
-from graphquilt.synth.recipe import NodeType
+from graphquilt.tools.synth.drift import RESAMPLE_RATE
+from graphquilt.tools.synth.keyed_random import Ints, KeyedRandom
+from graphquilt.tools.synth.population import RING_SLOTS, Market, Population
+from graphquilt.tools.synth.recipe import NodeType
 
 EDGES_PER_SHARD = 1_000_000
 HELD_OUT = 200_000

@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 
 from graphquilt.errors import UnknownNodeError, UsageError
-from graphquilt.pipeline.published import NodeType
+from graphquilt.published.format import NodeType
 
 Id: TypeAlias = int | str
 Ids: TypeAlias = Iterable[Any]

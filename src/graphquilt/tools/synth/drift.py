@@ -8,8 +8,8 @@ from typing import Final
 
 import numpy as np
 
-from graphquilt.synth.keyed_random import Ints, KeyedRandom
-from graphquilt.synth.recipe import NodeType
+from graphquilt.tools.synth.keyed_random import Ints, KeyedRandom
+from graphquilt.tools.synth.recipe import NodeType
 
 TURNOVER: Final[dict[NodeType, float]] = {"shopper": 0.01, "product": 0.003, "term": 0.003, "seller": 0.003}
 """A node leaves the market, and a new one takes its slot."""

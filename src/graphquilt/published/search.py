@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from graphquilt.kernels.columns import F32, I64, U8
 from graphquilt.kernels.quantization import decode
-from graphquilt.reading.ids import Id
+from graphquilt.published.ids import Id
 
 _QUERIES_AT_ONCE: Final = 128
 _CODES_AT_ONCE: Final = 1024

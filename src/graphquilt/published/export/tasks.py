@@ -11,11 +11,11 @@ from typing import Literal, NamedTuple, TypeAlias
 
 from graphquilt.cores import usable_cores
 from graphquilt.crashpoints import crash_point
-from graphquilt.export import formats, places
-from graphquilt.export.formats import File
-from graphquilt.export.options import ExportOptions
-from graphquilt.export.places import CLAIM, SUCCESS, Claim, OutOfReachError, Place
-from graphquilt.pipeline.published import Manifest
+from graphquilt.published.export import formats, places
+from graphquilt.published.export.formats import File
+from graphquilt.published.export.options import ExportOptions
+from graphquilt.published.export.places import CLAIM, SUCCESS, Claim, OutOfReachError, Place
+from graphquilt.published.format import Manifest
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import Blobs
 

@@ -16,10 +16,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphquilt.errors import UsageError
-from graphquilt.export.options import Precision
-from graphquilt.export.places import Claim
-from graphquilt.pipeline import scan
-from graphquilt.pipeline.published import Manifest, NodeType, Shard
+from graphquilt.published import scan
+from graphquilt.published.export.options import Precision
+from graphquilt.published.export.places import Claim
+from graphquilt.published.format import Manifest, NodeType, Shard
 from graphquilt.settings import DIMENSION, Frozen
 from graphquilt.storage.blobs import Blobs
 

@@ -1,4 +1,4 @@
-"""Choosing and reading the cells of the search index. Its format is in `pipeline.cells`."""
+"""Choosing and reading the cells of the search index. Its format is in `published.cells`."""
 
 from collections.abc import Iterator
 from functools import cached_property
@@ -9,10 +9,10 @@ import numpy as np
 from graphquilt.dataflow.transport import unpack_sections
 from graphquilt.kernels.columns import F32, I64
 from graphquilt.kernels.grouping import bounds_of
-from graphquilt.pipeline.cells import CellNodes, Directory
-from graphquilt.pipeline.published import Manifest, NodeType
-from graphquilt.pipeline.scan import BiasFormula
-from graphquilt.reading.search import Candidates, dot_products
+from graphquilt.published.cells import CellNodes, Directory
+from graphquilt.published.format import Manifest, NodeType
+from graphquilt.published.scan import BiasFormula
+from graphquilt.published.search import Candidates, dot_products
 from graphquilt.storage.blobs import Blobs
 
 SMALL_TYPE: Final = 250_000

@@ -17,7 +17,7 @@ from obstore import exceptions, open_writer
 from pydantic import ValidationError
 
 from graphquilt.errors import UnavailableError, UsageError
-from graphquilt.export.options import ExportOptions, Format, Precision
+from graphquilt.published.export.options import ExportOptions, Format, Precision
 from graphquilt.settings import Frozen
 from graphquilt.storage.durable import make_folder, sync_folder
 from graphquilt.storage.object_stores import is_object_url, locate

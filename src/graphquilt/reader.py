@@ -1,30 +1,43 @@
-"""A published run, as `graphquilt.open` returns it."""
+"""A published run, as `graphquilt.open` returns it.
+
+`graphquilt.published` does the reading. This adds what needs a home: choosing the run, keeping it from
+retention, and asking the fleet for an export.
+"""
 
 import logging
 import os
+import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, closing, contextmanager, suppress
 from typing import Any, NamedTuple, Self, overload
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import ArrayLike
 
-from graphquilt.errors import UnknownNodeError, UsageError
-from graphquilt.export.options import ExportOptions, Format, Precision, place_named
+from graphquilt.errors import AccessDeniedError, UnavailableError, UnknownNodeError, UsageError
+from graphquilt.home import Home
 from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
-from graphquilt.pipeline.published import Manifest, NodeType
-from graphquilt.pipeline.scan import BiasFormula, batches
-from graphquilt.reading import index, shards
-from graphquilt.reading.ids import Id, Ids, id_array, listed, lists_for, plain_ids, unknown
-from graphquilt.reading.pin import Pin
-from graphquilt.reading.search import Candidates, Neighbour, Rankings, Search
+from graphquilt.published import index, lookup
+from graphquilt.published.export.options import ExportOptions, Format, Precision, place_named
+from graphquilt.published.format import Manifest, NodeType
+from graphquilt.published.ids import Id, Ids, id_array, listed, lists_for, plain_ids, unknown
+from graphquilt.published.scan import BiasFormula, batches
+from graphquilt.published.search import Candidates, Neighbour, Rankings, Search
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.records import RunRecord
 from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.catalog import Lease
 
 log = logging.getLogger(__name__)
+
+_CHECK_SECONDS = 10
+_LATE_LOOKUP_SECONDS = 0.1
+"""A lookup asks the other copy after this long, because its caller is waiting and the request is small."""
 
 
 class Found(NamedTuple):
@@ -36,6 +49,58 @@ class Found(NamedTuple):
     partitions: I32
     biases: F32
     degrees: I64
+
+
+@contextmanager
+def connected(home: Home) -> Iterator[tuple[Ledger, Blobs]]:
+    with closing(home.existing_catalog()) as catalog, closing(home.blobs()) as blobs:
+        yield Ledger(catalog), blobs
+
+
+class Pin:
+    """Stops retention from deleting a run until it is closed. The reads themselves never use the catalog."""
+
+    def __init__(self, home: str | os.PathLike[str], run_id: str | None) -> None:
+        self.home = Home(home)
+        self.closed = threading.Event()
+        with ExitStack() as stack:
+            self.ledger, self.blobs = stack.enter_context(connected(self.home))
+            self.lookup_blobs = stack.enter_context(closing(self.home.blobs(late=_LATE_LOOKUP_SECONDS)))
+            self.record, self._hold = _hold_published(self.ledger, run_id)
+            self._connections = stack.pop_all()
+        self._changing = threading.Lock()
+        threading.Thread(target=self._keep_holding, name="pin", daemon=True).start()
+
+    def close(self) -> None:
+        with self._changing:
+            self.closed.set()
+            if self._hold:
+                self._hold.release()
+            self._connections.close()
+
+    def _keep_holding(self) -> None:
+        """Take a lease if there is none, or if it ran out while this reader was paused or cut off."""
+        while not self.closed.wait(_CHECK_SECONDS):
+            with self._changing, suppress(UnavailableError, UsageError):
+                if not self.closed.is_set() and not (self._hold and self._hold.alive):
+                    if self._hold:
+                        self._hold.release()
+                    self._hold = self.ledger.hold(self.record.id)
+
+
+def _hold_published(ledger: Ledger, run_id: str | None) -> tuple[RunRecord, Lease | None]:
+    while True:
+        record = ledger.current() if run_id is None else ledger.run(run_id)
+        if record is None:
+            raise UsageError("no run has been published yet; `graphquilt runs` lists those that were started")
+        if not record.has_vectors:
+            raise UsageError(f"run {record.id} is {record.state}: only a published or held run has vectors")
+        try:
+            return record, ledger.hold(record.id)
+        except (AccessDeniedError, UnavailableError):  # We may only read, or the catalog is full.
+            return record, None
+        except UsageError:  # Retention deleted it between the two calls, so look again.
+            continue
 
 
 class Run:
@@ -87,18 +152,18 @@ class Run:
             degrees=located.degrees,
         )
 
-    def _locate(self, type: str, ids: Ids, formula: BiasFormula | None) -> tuple[Mask, shards.Located]:
+    def _locate(self, type: str, ids: Ids, formula: BiasFormula | None) -> tuple[Mask, lookup.Located]:
         """Whether each id is known, and where those that are lie."""
         asked = id_array(self.kind(type), ids)
         known = asked.is_valid().to_numpy(zero_copy_only=False, writable=True)
         asked = asked.drop_null()
         types = np.full(len(asked), self.manifest.type_names.index(type), np.int32)
-        located = shards.find(self._lookup_blobs, self.manifest, Keys.of(types, asked), formula)
+        located = lookup.find(self._lookup_blobs, self.manifest, Keys.of(types, asked), formula)
         there = located.rows >= 0
         known[known.copy()] = there
-        return known, shards.Located._make(column[there] for column in located)
+        return known, lookup.Located._make(column[there] for column in located)
 
-    def _locate_all(self, type: str, ids: Ids, formula: BiasFormula | None = None) -> shards.Located:
+    def _locate_all(self, type: str, ids: Ids, formula: BiasFormula | None = None) -> lookup.Located:
         ids = listed(ids)
         known, located = self._locate(type, ids, formula)
         if len(missing := np.flatnonzero(~known)):
@@ -127,7 +192,7 @@ class Run:
 
         On a cluster the fleet writes Parquet, unless `here` is set. `say` is given messages about progress.
         """
-        from graphquilt.export import places, tasks
+        from graphquilt.published.export import places, tasks
         from graphquilt.runs.exporting.client import ExportClient
 
         self._formula(relation)  # An unknown relation or type is refused before the place is touched.

@@ -1,4 +1,4 @@
-"""Reading a few nodes of a published run by key. `pipeline.scan` reads whole shards."""
+"""Reading a few nodes of a published run by key. `published.scan` reads whole shards."""
 
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -9,8 +9,8 @@ from graphquilt.kernels.columns import F32, I32, I64, U8
 from graphquilt.kernels.grouping import paired
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.quantization import WIDTH_8
-from graphquilt.pipeline.published import Manifest, published_vectors, read_buckets
-from graphquilt.pipeline.scan import BiasFormula
+from graphquilt.published.format import Manifest, published_vectors, read_buckets
+from graphquilt.published.scan import BiasFormula
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 _BUCKETS_AT_ONCE = 4096

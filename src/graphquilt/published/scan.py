@@ -10,7 +10,7 @@ from graphquilt.errors import UsageError
 from graphquilt.kernels.columns import F32, I64
 from graphquilt.method.bias import bias
 from graphquilt.method.recency import POPULARITY_STEPS
-from graphquilt.pipeline.published import (
+from graphquilt.published.format import (
     Manifest,
     NodeType,
     Shard,

@@ -12,9 +12,9 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from graphquilt.synth import drift
-from graphquilt.synth.keyed_random import Floats, Ints, KeyedRandom
-from graphquilt.synth.recipe import NodeType, Recipe
+from graphquilt.tools.synth import drift
+from graphquilt.tools.synth.keyed_random import Floats, Ints, KeyedRandom
+from graphquilt.tools.synth.recipe import NodeType, Recipe
 
 EDGES_PER_NODE = 19
 NODES_PER_COMMUNITY = 2000

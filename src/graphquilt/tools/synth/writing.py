@@ -16,9 +16,9 @@ from graphquilt.inputs.files import FileKind, SourceFile
 from graphquilt.inputs.stored import Copy, Part, StoredFile, StoredGraphs
 from graphquilt.inputs.values import repeated
 from graphquilt.paths import local_path
-from graphquilt.synth.edges import Edges, Shard, draw, shards
-from graphquilt.synth.population import RING_SLOTS, Market
-from graphquilt.synth.recipe import Recipe
+from graphquilt.tools.synth.edges import Edges, Shard, draw, shards
+from graphquilt.tools.synth.population import RING_SLOTS, Market
+from graphquilt.tools.synth.recipe import Recipe
 
 ROWS_PER_GROUP = 250_000
 MOST_THREADS = 16

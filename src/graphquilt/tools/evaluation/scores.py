@@ -12,14 +12,14 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from graphquilt.errors import BadInputError
-from graphquilt.evaluation import measures
-from graphquilt.evaluation.truth import Truth, encoded, integers
 from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.grouping import paired
 from graphquilt.kernels.keys import Keys
-from graphquilt.reading import shards
-from graphquilt.reading.run import Run
+from graphquilt.published import lookup
+from graphquilt.reader import Run
 from graphquilt.settings import Frozen
+from graphquilt.tools.evaluation import measures
+from graphquilt.tools.evaluation.truth import Truth, encoded, integers
 
 NODE_SAMPLE: Final = 400_000
 EDGE_SAMPLE: Final = 100_000
@@ -117,7 +117,7 @@ def _draw_sample(run: Run, truth: Truth) -> Sample:
     mentions = Keys.joined([truth.keys(labelled), truth.ends(held_out)])
     firsts, nodes = mentions.distinct()
     keys = mentions.take(firsts)
-    located = shards.find(run.blobs, run.manifest, keys)
+    located = lookup.find(run.blobs, run.manifest, keys)
     if missing := np.count_nonzero(located.rows < 0):
         raise BadInputError(
             f"run {run.id} lacks {missing:,} of {len(keys):,} nodes in the truth: is it of this graph?"

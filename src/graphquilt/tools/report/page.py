@@ -7,15 +7,14 @@ from typing import NamedTuple
 
 import jinja2
 
-from graphquilt.evaluation.scores import MEANINGS, RING_MEANING, evaluate
 from graphquilt.home import Home
 from graphquilt.pipeline.facts import Holdout, Recall
-from graphquilt.reading.pin import connected
-from graphquilt.reading.run import Run
+from graphquilt.reader import Run, connected
 from graphquilt.runs import promotion
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import HistoryEntry, RunRecord
 from graphquilt.runs.status import status
+from graphquilt.tools.evaluation.scores import MEANINGS, RING_MEANING, evaluate
 
 _MOST_INCIDENTS = 200
 

@@ -79,7 +79,7 @@ class Manifest(Frozen):
     """That of the last round of training, and so of the next night's first."""
     cells: tuple[BlobRef, ...] = ()
     directory: BlobRef | None = None
-    """These two are the search index: see `pipeline.cells`. A run of version 0.2 has none."""
+    """These two are the search index: see `published.cells`. A run of version 0.2 has none."""
     unseen: BlobRef
     """Which edges the next night may be scored on: see `holdout.Unseen`."""
     latest: int = UNDATED

@@ -1,1 +1,0 @@
-"""Reading a published run: looking nodes up by id, scanning them, and searching among them."""
