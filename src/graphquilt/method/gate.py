@@ -184,7 +184,9 @@ def count_misses(
     of_tails = unit(quantization.decode(tail_codes), in_place=True)
     of_heads = unit(quantization.decode(head_codes), in_place=True)
     cosines = row_dots(of_tails, of_heads)
-    to_beat = row_dots(of_tails[fellows], of_heads) + _margins(tails, tuning.MARGIN_WHEN_PUBLISHED)
+    fellows_cosines = row_dots(of_tails[fellows], of_heads)
+    room = ((1 - fellows_cosines) / tuning.ROOM_FOR_FULL_MARGIN).clip(max=1)
+    to_beat = fellows_cosines + room * _margins(tails, tuning.MARGIN_WHEN_PUBLISHED)
     misses = cosines <= to_beat.clip(max=tuning.NEAR_ENOUGH)
     fair = tails != tails[fellows]
     probes = np.bincount(groups[fair], minlength=2 * partitions)

@@ -31,7 +31,7 @@ COLDEST = 0.0625
 """In a graph of small cliques neighbours stay close at any temperature, so there must be a limit."""
 ROOM = 0.33
 """The mean cosine of neighbours is kept at least this far below 1."""
-USUAL_SHARE_OF_TEMPERATURE = 0.9
+USUAL_SHARE_OF_TEMPERATURE = 0.92
 """On most graphs the bias does best at about this share of the temperature of training."""
 
 # The negatives.
@@ -153,6 +153,8 @@ MARGIN_AFTER_TRAINING = 0.25
 """Two standard deviations of the difference between two random cosines, so chance nearly always misses it."""
 MARGIN_WHEN_PUBLISHED = 0.05
 """Without a margin, a damaged partition with few probes would too often pass by luck."""
+ROOM_FOR_FULL_MARGIN = 1 / 3
+"""That margin shrinks once a fellow's cosine is this near to 1, as all are in a tiny, dense graph."""
 DEGREE_OF_FULL_MARGIN = 12
 """A node with more arcs cannot be so near to each, and so is given a smaller margin."""
 CROWD_OF_A_PARTITION = 1 / 8
