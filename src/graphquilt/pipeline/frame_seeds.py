@@ -121,8 +121,9 @@ def vote_on_seeds(
     """See where the last round's bids have put the piece's landmarks and their neighbours, and bid anew."""
     prices = _prices(task, sample, last_prices)
     arcs = piece.arcs_for_the_cut()
-    rows = bids.part(task.index).read(), bids.gather_grouped(piece.bounds, piece.rows_there)
-    labels = np.concatenate([partitioning.choose(some.bids, prices) for some in rows])
+    own = bids.part(task.index).read()
+    others = bids.gather_grouped(piece.bounds, piece.rows_there)
+    labels = partitioning.choose(np.concatenate([own.bids, others.bids]), prices)
     nobody = np.zeros(arcs.nodes, np.bool_)
     seed = derive(_seed(task), turn, task.index)
     return _ballot(

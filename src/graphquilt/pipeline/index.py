@@ -161,7 +161,8 @@ def census(task: Task, labels: Labels, counts: NodeCounts) -> Census | Replan:
     """
     nodes = dict(zip(labels.types, counts.by_type_code, strict=True))
     counted = task.spec.model_copy(update={"nodes": sum(nodes.values())})
-    if (needed := layout(counted)) != layout(task.spec):
+    needed = layout(counted)
+    if needed != layout(task.spec):
         tasks = f"{needed.shards:,} shard(s) and {needed.partitions:,} partition(s)"
         tasks += f", and a frame in {needed.pieces:,} piece(s)," if needed.pieces > 1 else ""
         return Replan(counted, f"its {counted.nodes:,} nodes need {tasks} to keep to task_memory_gib")

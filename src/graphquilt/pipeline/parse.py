@@ -106,8 +106,8 @@ def parse(task: Task) -> Parsed:
     pairs = key_of_end[: 2 * len(weights)].reshape(2, -1)
     hashes = hashes[: 2 * len(weights)].reshape(2, -1)
     # A self-loop or an edge of weight zero shows that its nodes exist, and nothing more.
-    counts = np.array([task.spec.settings.relation_weights.get(name) != 0 for name in relation_names], bool)
-    useful = (pairs[0] != pairs[1]) & (weights > 0) & take(counts, relations)
+    matters = np.array([task.spec.settings.relation_weights.get(name) != 0 for name in relation_names], bool)
+    useful = (pairs[0] != pairs[1]) & (weights > 0) & take(matters, relations)
     has_times = task.spec.snapshot.has_times
     times = _times(edges)[useful] if has_times else np.empty(0, np.int64)
     if not useful.all():
