@@ -24,7 +24,7 @@ from graphquilt.method import handles
 from graphquilt.method.landmarks import LINKS, quota
 from graphquilt.pipeline import layout as layouts
 from graphquilt.pipeline.common import Links, Nodes, Owners, Vectors
-from graphquilt.pipeline.frame import Linked
+from graphquilt.pipeline.frame.vectors import Linked
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import RunSettings
 from graphquilt.storage.folder import FolderBlobs

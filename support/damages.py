@@ -16,8 +16,8 @@ from graphquilt.kernels.linalg import multiply, row_dots, svd, unit
 from graphquilt.method import gate, starts, training
 from graphquilt.method.model import Model
 from graphquilt.method.subgraph import Anchors, Subgraph
-from graphquilt.pipeline import attempts
 from graphquilt.pipeline.common import CoarseVectors, Embedding
+from graphquilt.pipeline.train import attempts
 from graphquilt.settings import DIMENSION
 from support.inprocess import Run
 

@@ -177,8 +177,8 @@ def test_an_input_that_is_not_used_is_not_read():
 
 def test_mypy_rejects_a_mismatch(tmp_path):
     (tmp_path / "wrong.py").write_text(
-        "from graphquilt.pipeline.cut import price\n"
-        "from graphquilt.pipeline.parse import parse\n"
+        "from graphquilt.pipeline.cut.votes import price\n"
+        "from graphquilt.pipeline.index.parse import parse\n"
         "price(parse().keys, None)\n"
         "parse().edges.sauces\n"
     )

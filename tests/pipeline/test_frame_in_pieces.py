@@ -7,9 +7,9 @@ from graphquilt.dataflow import Table
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.kernels import quantization
 from graphquilt.kernels.linalg import unit
-from graphquilt.pipeline import frame
 from graphquilt.pipeline import layout as layouts
 from graphquilt.pipeline.common import Vectors
+from graphquilt.pipeline.frame import vectors as frame
 from graphquilt.pipeline.layout import layout, layout_for
 from graphquilt.settings import InputSettings, RunSettings
 from support.inprocess import run

@@ -10,7 +10,8 @@ from graphquilt.dataflow.tasks import Result, RunSpec
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.method import gate, tuning
 from graphquilt.method.subgraph import Anchors
-from graphquilt.pipeline import attempts, train
+from graphquilt.pipeline.train import alone as train
+from graphquilt.pipeline.train import attempts
 from graphquilt.settings import InputSettings, RunSettings
 from support.damages import DAMAGES, MISHAPS, SPOILS, after_training, first_error, mean_cosine
 from support.inprocess import run

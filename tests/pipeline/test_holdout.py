@@ -10,7 +10,7 @@ from graphquilt.method import handles
 from graphquilt.method.bias import TEMPERATURE, bias
 from graphquilt.method.recency import POPULARITY_STEPS
 from graphquilt.pipeline.facts import Holdout
-from graphquilt.pipeline.holdout import Unseen, fits
+from graphquilt.pipeline.index.holdout import Unseen, fits
 from graphquilt.published.format import Manifest, read_degrees
 from support.inprocess import Run, prepare, run
 from support.shapes import communities, edge_table, pairs, star, write_graph
@@ -122,7 +122,7 @@ class Nights:
 @pytest.fixture
 def nights(tmp_path, monkeypatch):
     # Last night's vectors seldom suit a graph of noise, and a run that started afresh could leak nothing.
-    monkeypatch.setattr("graphquilt.pipeline.frame_seeds._LEAST_AGREEMENT", -1)
+    monkeypatch.setattr("graphquilt.pipeline.frame.seeds._LEAST_AGREEMENT", -1)
     return Nights(tmp_path)
 
 

@@ -51,7 +51,7 @@ def test_a_full_night_mends_a_spoiled_partition(sound, spoil):
 
 
 def test_in_a_large_graph_a_few_shards_probe_every_partition(sound, monkeypatch):
-    monkeypatch.setattr("graphquilt.pipeline.assignment._PROBES_PER_PARTITION", 400)
+    monkeypatch.setattr("graphquilt.pipeline.cut.assignment._PROBES_PER_PARTITION", 400)
     monkeypatch.setattr(graph_sample, "_MOST_FROM_A_SHARD", 1000)
     done = sound.again("assign")
     tallies = [done.output("inspect", shard).probes for shard in range(8)]

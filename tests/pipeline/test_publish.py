@@ -6,7 +6,7 @@ import pytest
 from graphquilt.dataflow import Table
 from graphquilt.errors import BrokenPromiseError
 from graphquilt.pipeline.common import Embedding
-from graphquilt.pipeline.stitch import last_stitch
+from graphquilt.pipeline.train.stitch import last_stitch
 from support.shapes import communities, edge_table
 from tests.pipeline.embedding import embed
 

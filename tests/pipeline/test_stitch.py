@@ -5,7 +5,7 @@ import pytest
 
 from graphquilt.dataflow import Table
 from graphquilt.pipeline.common import CoarseVectors
-from graphquilt.pipeline.stitch import Stitched, stitch
+from graphquilt.pipeline.train.stitch import Stitched, stitch
 from support.shapes import communities, edge_table, node_table
 from tests.pipeline.embedding import by_id, embed
 

@@ -1,1 +1,5 @@
-"""The nightly run as a dataflow. `plan` shows all of it, and each stage has a module of steps."""
+"""The nightly run as a dataflow. Start with `plan`, which shows all of it.
+
+Each stage has a folder of steps: `index`, `frame`, `cut`, `pack`, `train` and `publish`, in that order.
+A stage imports only from earlier ones, and from the modules here, which they all share.
+"""

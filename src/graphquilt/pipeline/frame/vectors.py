@@ -1,4 +1,4 @@
-"""The frame stage: embed the small graph of landmarks. Its vectors are the common space.
+"""The vectors of the landmarks.
 
 The landmarks are linked, and then diffused in *pieces*, of which a small graph has only one. A piece is the
 landmarks of a run of shards, so it is a random sample of them all, and most of its links lead to other
@@ -18,7 +18,7 @@ from graphquilt.method.landmarks import LinkList
 from graphquilt.pipeline.common import Adjacency, CoarseVectors, Links, Nodes, ShardSize, T, Vectors, locate
 from graphquilt.pipeline.graph_sample import offer
 from graphquilt.pipeline.history import NEW, History, last_codes
-from graphquilt.pipeline.index import Cooccurrences
+from graphquilt.pipeline.index.numbering import Cooccurrences
 from graphquilt.pipeline.layout import layout
 
 _MOST_LINKS_TO_A_HUB = 32_768

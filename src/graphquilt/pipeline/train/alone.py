@@ -17,11 +17,11 @@ from graphquilt.method.model import in_blocks
 from graphquilt.method.schedules import Schedule
 from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Anchors, Subgraph
-from graphquilt.pipeline.attempts import Attempt, Passed, train_until_passed
 from graphquilt.pipeline.common import CoarseVectors, Embedding, Graph, Vectors
 from graphquilt.pipeline.facts import PartitionFacts
-from graphquilt.pipeline.pack import NodeSample, PackedAnchors, PartitionSize
-from graphquilt.pipeline.proposals import agreed_temperature
+from graphquilt.pipeline.pack.subgraphs import NodeSample, PackedAnchors, PartitionSize
+from graphquilt.pipeline.train.attempts import Attempt, Passed, train_until_passed
+from graphquilt.pipeline.train.proposals import agreed_temperature
 from graphquilt.settings import DIMENSION
 
 

@@ -13,11 +13,11 @@ from graphquilt.method import handles, recency
 from graphquilt.method.bias import Ranking
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import CoarseVectors, locate
-from graphquilt.pipeline.holdout import Edges, TestEdges
+from graphquilt.pipeline.index.holdout import Edges, TestEdges
+from graphquilt.pipeline.index.parse import Labels, SplitEdges, SplitLabels, with_relation
+from graphquilt.pipeline.index.route import Replies, split_graph
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.parse import Labels, SplitEdges, SplitLabels, with_relation
-from graphquilt.pipeline.publish import Listing
-from graphquilt.pipeline.route import Replies, split_graph
+from graphquilt.pipeline.publish.shards import Listing
 from graphquilt.published.format import published_rows, published_vectors, write_degrees
 from graphquilt.storage.blobs import BlobRef
 

@@ -12,9 +12,9 @@ from graphquilt.method import stitching, temperature, training, tuning
 from graphquilt.method.bias import base_bias
 from graphquilt.method.model import Model, Objective
 from graphquilt.pipeline.common import CoarseVectors, Embedding, Graph
-from graphquilt.pipeline.neighbours import Neighbours, gather_table
-from graphquilt.pipeline.pack import NodeSample
-from graphquilt.pipeline.proposals import Proposals, agreed_temperature
+from graphquilt.pipeline.pack.neighbours import Neighbours, gather_table
+from graphquilt.pipeline.pack.subgraphs import NodeSample
+from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
 
 
 class Stitched(Outputs):

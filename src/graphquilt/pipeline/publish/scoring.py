@@ -28,12 +28,12 @@ from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import CoarseVectors, locate
 from graphquilt.pipeline.facts import Forecast, Holdout, Recall
 from graphquilt.pipeline.history import last_run
-from graphquilt.pipeline.holdout import Edges, SampledEdges, TestEdges, Unseen, fits
+from graphquilt.pipeline.index.holdout import Edges, SampledEdges, TestEdges, Unseen, fits
+from graphquilt.pipeline.index.parse import Labels, with_relation
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.parse import Labels, with_relation
-from graphquilt.pipeline.proposals import Proposals, agreed_temperature
-from graphquilt.pipeline.publish import Listing
-from graphquilt.pipeline.recent import EdgeCounts, LatestEdges, make_queries
+from graphquilt.pipeline.publish.recent import EdgeCounts, LatestEdges, make_queries
+from graphquilt.pipeline.publish.shards import Listing
+from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
 from graphquilt.published.format import published_vectors
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef

@@ -1,4 +1,4 @@
-"""The publish stage: write every node's vector under its key, and prove that each node has exactly one."""
+"""Write every node's vector under its key, and prove that each node has exactly one."""
 
 import hashlib
 import math
@@ -18,10 +18,10 @@ from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Addresses, Embedding, Signed, Vectors
 from graphquilt.pipeline.facts import Census, Holdout, PartitionFacts, RunFacts
 from graphquilt.pipeline.history import NEW, History, last_codes, night_number
-from graphquilt.pipeline.inspection import ProbeCounts
+from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.parse import Labels
-from graphquilt.pipeline.proposals import Proposals, agreed_temperature
+from graphquilt.pipeline.publish.inspection import ProbeCounts
+from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
 from graphquilt.published.format import (
     Manifest,
     NodeRows,

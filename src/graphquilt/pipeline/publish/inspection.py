@@ -10,8 +10,8 @@ import numpy as np
 from graphquilt.dataflow import Table, Task, step
 from graphquilt.kernels.columns import F64
 from graphquilt.method import gate, handles
-from graphquilt.pipeline.assignment import Probes
 from graphquilt.pipeline.common import Addresses, Vectors, locate, look_up
+from graphquilt.pipeline.cut.assignment import Probes
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import USUAL_ALIGNMENT_LIMIT, Frozen
 from graphquilt.storage.blobs import BlobRef

@@ -12,7 +12,7 @@ from graphquilt.kernels.columns import I8, I32, I64, Columns
 from graphquilt.kernels.grouping import bounds_of, group, inverse
 from graphquilt.pipeline.common import Addresses, CoarseVectors, Graph, Owners, Rows
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.pack import Enquiries
+from graphquilt.pipeline.pack.subgraphs import Enquiries
 from graphquilt.pipeline.wanted import Wanted, answer
 
 

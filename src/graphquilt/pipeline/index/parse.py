@@ -1,4 +1,4 @@
-"""The first half of the index stage: read the input, and agree on its types and relations."""
+"""Read the input, and agree on its types and relations."""
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
@@ -19,9 +19,9 @@ from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import UNDATED
 from graphquilt.method.signatures import Signatures, sign
 from graphquilt.method.weights import Moments, moments
-from graphquilt.pipeline.distinct import Fingerprints, count_distinct, sample_fingerprints
 from graphquilt.pipeline.facts import DistinctEdges
-from graphquilt.pipeline.holdout import EdgeSample, Period, sample_edges
+from graphquilt.pipeline.index.distinct import Fingerprints, count_distinct, sample_fingerprints
+from graphquilt.pipeline.index.holdout import EdgeSample, Period, sample_edges
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import Frozen, RunSettings
 

@@ -22,16 +22,16 @@ from graphquilt.method.landmarks import LINKS
 from graphquilt.method.negatives import Population
 from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Anchors, Subgraph
-from graphquilt.pipeline.assignment import Members, in_order_of_owner
-from graphquilt.pipeline.attempts import Attempt, Passed, train_until_passed
 from graphquilt.pipeline.common import CoarseVectors, Embedding, Nodes, Owners, ShardSize, Signed, look_up
+from graphquilt.pipeline.cut.assignment import Members, in_order_of_owner
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.graph_sample import GraphSample
 from graphquilt.pipeline.history import History, last_codes
-from graphquilt.pipeline.parse import Labels
-from graphquilt.pipeline.proposals import agreed_temperature
-from graphquilt.pipeline.publish import Published, publish_shard
-from graphquilt.pipeline.stale_cut import Load
+from graphquilt.pipeline.incremental.stale_cut import Load
+from graphquilt.pipeline.index.parse import Labels
+from graphquilt.pipeline.publish.shards import Published, publish_shard
+from graphquilt.pipeline.train.attempts import Attempt, Passed, train_until_passed
+from graphquilt.pipeline.train.proposals import agreed_temperature
 from graphquilt.published.format import NodeRows
 
 

@@ -9,9 +9,9 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.method.bias import Ranking
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import POPULARITY_STEPS
+from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.parse import Labels
-from graphquilt.pipeline.publish import Listing
+from graphquilt.pipeline.publish.shards import Listing
 from graphquilt.published.cells import CellNodes, Directory, write_cells, write_directory
 from graphquilt.published.format import published_rows, read_degrees
 from graphquilt.storage.blobs import BlobRef

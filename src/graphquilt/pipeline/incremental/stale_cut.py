@@ -16,7 +16,6 @@ from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import handles, partitioning
 from graphquilt.method.arcs import MOST_ARCS, Arcs, neighbourhoods
 from graphquilt.method.degrees import Degrees
-from graphquilt.pipeline.assignment import Members, Probes, send_members
 from graphquilt.pipeline.common import (
     Adjacency,
     Bids,
@@ -27,11 +26,12 @@ from graphquilt.pipeline.common import (
     ShardSize,
     look_up,
 )
-from graphquilt.pipeline.cut import is_hub, sample_bids
+from graphquilt.pipeline.cut.assignment import Members, Probes, send_members
+from graphquilt.pipeline.cut.votes import is_hub, sample_bids
 from graphquilt.pipeline.graph_sample import offer
 from graphquilt.pipeline.history import NEW, History, last_codes
+from graphquilt.pipeline.index.route import RoutedArcs
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.route import RoutedArcs
 from graphquilt.pipeline.wanted import number_rows
 
 _MOST_EDGES_AMONG_NEW_NODES = 0.02

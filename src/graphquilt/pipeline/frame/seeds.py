@@ -16,8 +16,8 @@ from graphquilt.kernels.randomness import derive, random_vectors
 from graphquilt.method import handles, partitioning
 from graphquilt.method.partitioning import Regions
 from graphquilt.pipeline.common import Bids, Nodes, Owners, Prices, Rows, Vectors
-from graphquilt.pipeline.frame import Agreement, Piece, rows_in_parts
-from graphquilt.pipeline.index import NodeCounts
+from graphquilt.pipeline.frame.vectors import Agreement, Piece, rows_in_parts
+from graphquilt.pipeline.index.numbering import NodeCounts
 from graphquilt.pipeline.layout import layout
 
 _LEAST_AGREEMENT = 0.2

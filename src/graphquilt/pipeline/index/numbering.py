@@ -1,4 +1,4 @@
-"""The second half of the index stage: give each (type, id) a number, and bring its arcs to its shard.
+"""Give each (type, id) a number, and bring its arcs to its shard.
 
 Only a split's distinct keys travel with their ids. Edges follow once their ends have numbers, and by then
 every split knows which ends are hubs and sends those only a sample. So no hub can swamp its shard.
@@ -21,10 +21,10 @@ from graphquilt.method.recency import ages_of
 from graphquilt.pipeline.common import Adjacency, Nodes, ShardSize, Signed, is_landmark, locate
 from graphquilt.pipeline.facts import Census
 from graphquilt.pipeline.history import Changes, History, compare_with_last_run, last_run
-from graphquilt.pipeline.holdout import spared_edges
+from graphquilt.pipeline.index.holdout import spared_edges
+from graphquilt.pipeline.index.parse import LabelCodes, Labels, SplitKeys
+from graphquilt.pipeline.index.route import Replies, RoutedArcs
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.parse import LabelCodes, Labels, SplitKeys
-from graphquilt.pipeline.route import Replies, RoutedArcs
 from graphquilt.pipeline.wanted import ShardNodes, Wanted, number_rows
 from graphquilt.settings import Frozen
 

@@ -11,9 +11,9 @@ from graphquilt.method import handles
 from graphquilt.method.arcs import sample_hubs
 from graphquilt.method.recency import ages_of
 from graphquilt.method.weights import Tempering
-from graphquilt.pipeline.holdout import Edges, EdgeSample, SampledEdges, SplitGraph, hold_out
+from graphquilt.pipeline.index.holdout import Edges, EdgeSample, SampledEdges, SplitGraph, hold_out
+from graphquilt.pipeline.index.parse import Labels, SplitEdges, SplitLabels
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.parse import Labels, SplitEdges, SplitLabels
 
 
 class Replies(Columns):

@@ -1,4 +1,4 @@
-"""The cut stage: give each node to one partition, so that few arcs are cut and the work is even.
+"""The votes by which each node chooses a partition.
 
 This is label propagation, balanced by an auction. In each round a node bids for the partitions that its
 neighbours are in, and each partition's price rises or falls until it wins about an even share.

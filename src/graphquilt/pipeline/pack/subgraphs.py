@@ -1,4 +1,4 @@
-"""The pack stage: write each partition whole, so that it can be trained without talking to anyone."""
+"""Putting together each partition's subgraph: its own nodes, a halo around them, and its anchors."""
 
 from collections.abc import Sequence
 from typing import Annotated, NamedTuple
@@ -13,7 +13,6 @@ from graphquilt.method import gate, handles, tuning
 from graphquilt.method.arcs import count_arcs_in
 from graphquilt.method.landmarks import LINKS, others_of
 from graphquilt.method.negatives import Population
-from graphquilt.pipeline.assignment import Members
 from graphquilt.pipeline.common import (
     Graph,
     Links,
@@ -25,6 +24,7 @@ from graphquilt.pipeline.common import (
     look_up,
     look_up_landmarks,
 )
+from graphquilt.pipeline.cut.assignment import Members
 from graphquilt.pipeline.graph_sample import GraphSample
 from graphquilt.pipeline.history import last_codes
 from graphquilt.pipeline.wanted import ask, number_rows

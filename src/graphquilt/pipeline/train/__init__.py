@@ -1,0 +1,7 @@
+"""Training: each partition alone until it aligns with the frame, and then all of them across the seams.
+
+alone      trains one partition, rotates it onto the frame, and saves it
+attempts   retrains or re-cuts a partition that fails the gate
+stitch     trains against the neighbours in other partitions too
+proposals  agrees on the temperature of the next round
+"""
