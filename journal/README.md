@@ -64,6 +64,7 @@ written, so the older ones describe code that has since changed, in words that h
 
 | Entry | What it decides |
 |---|---|
+| [One driver on a stock engine](a-stock-engine.md) | Dask, Ray or a local pool in place of our own engine. It replaces the engine of the two entries below |
 | [Coordination](coordination.md) | Leases, fences and receipts |
 | [The coordinator at full size](the-coordinator-at-full-size.md) | Adopting tasks, and the cost of each task. It replaces the Dask tasks and the takeover of the entry above |
 | [The supervisor and the local cluster](supervisor.md) | A node's processes |

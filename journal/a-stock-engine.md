@@ -1,0 +1,59 @@
+# One driver on a stock engine
+
+At commit 2985486 we used only Dask's connections, under a scheduler, a worker protocol and a second scheduler for exports that were
+all our own. No company would deploy that. A thin driver on stock Dask had been measured at 1.04 times its time, so we deleted it.
+Commit a3c3ed3 is the change, and 083ece3 the last commit with the old engine.
+
+## What is ours
+
+An engine has four methods: `machines`, `submit`, `cancel` and `close`. It is given every ready task at once, with a hint of the machine that
+holds the task's blobs. The driver keeps what the promises need: receipts, fencing, retries, races, repair and remaking. Exports and repairs go through
+the same dispatcher as a run's tasks. Three choices were not obvious.
+
+**Results travel as events, and are not gathered.** Dask's client merges concurrent gathers into a few batches, and a batch waits for its slowest
+worker. So a worker that is paused just after finishing a task would hold up the others' results, for five minutes with Dask's defaults. We saw this by reading
+the client, and did not measure it. Events also say when and where a call started, which racing needs. The price is that the scheduler's bounded log of
+events keeps our last thousand reports. Ray has no such channel that works through Ray Client, so there each look asks the nodes what they are running.
+
+**A task asks before it trains.** The old engine kept a saved partition from being started again by letting requests expire. That cannot work when an
+engine queues them. Now the driver posts the unsaved partitions, and takes each off the list before writing its receipt.
+
+| Where the list could be | Why not |
+|---|---|
+| In the catalog, for every home | A task process would replay the bucket's log: tens of requests for each of 4,800 processes. SQLite cannot be shared over a network |
+| A marker blob for each saved partition | Retention deletes it, and a worker that wakes later finds none. The list must say what is allowed, and not what is forbidden |
+| On Dask's scheduler | A replaced leader's scheduler would still say yes |
+| One object, overwritten | A delayed put by a replaced driver would bring an old list back |
+| **etcd on our cluster; elsewhere files named by fence and number, of which the last counts** | Two requests a partition |
+
+**Calls are pinned while any machine is unfit.** Dask moves queued calls to idle workers, and a worker that is sick, paused or of another version always looks idle.
+
+## What went, and what had to stay
+
+Adoption, queueing ahead, reading ahead by standbys, giving way, the choice among code versions, reports of waiting for stores, and background puts are gone.
+A new leader now starts again the tasks that were running. A leader that cannot reach the stores is named, but stays. A slow machine is found only by losing races.
+
+- **Stepping down for a version stays, in 15 lines.** The checker upgrades the standby and then kills the leader. The new leader has no worker of its version, so
+  without this no run gets through until someone upgrades the workers. It steps down if most workers have a standby's version.
+- **Relays stay**, for the dead-links rule. [A bucket as the home](a-bucket-as-the-home.md) has the evidence.
+- **The clock.** Dask times its heartbeats and batches by `time.time`, and the checker steps that by 30 days. We used to patch Dask's modules, which tied us to
+  one month's release. Now the processes that `graphquilt node` starts replace `time.time` before importing Dask. Someone else's Dask gets no such help.
+
+## On real machines
+
+FIGURES
+
+## What went wrong
+
+- **On real machines the first run never started.** A worker described by a host name gives its address as `tls://m19:7406`, and the scheduler lists it
+  by number. No greeting matched a worker, and every test had used 127.0.0.1. Our first guess, the contact address, was wrong too, and cost a second run. The scheduler
+  adds its own name for the worker to each event, and we now use that.
+- **Two drivers gave wrong receipts.** A replaced driver's queued calls ran under its successor's plugin and reported with the same call numbers. A
+  [review](tests-after-the-new-engine.md) found this, and no fault test had. Calls now carry their driver's token.
+- Idle slots were first given to races, while other tasks still stood in a busy machine's queue. Queued calls now go first.
+- A fleet of 600 was tried only against a stand-in for the engine. There the search for stragglers took 0.42 s a look, and now takes 0.011.
+
+## What is left behind
+
+A driver that is killed leaves its plugin and its scratch on Dask's workers, so that repeating the command finds them. The next run on that home removes
+them. A worker that is paused when a run ends keeps its scratch until it exits.
