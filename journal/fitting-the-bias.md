@@ -38,8 +38,56 @@ fit is now slow to move by design: it mends a bias that is far off, and leaves t
 
 Relations are fitted together first, and each then moves from there by the same rule. A small relation so gets the common value.
 
-**What is not known.** The fit was not run above 1.6 M nodes here. It serves overall recall, so it will still hide the best sellers if
+**What is not known.** The rule was chosen on graphs of at most 1.6 M nodes. It serves overall recall, so it will still hide the best sellers if
 that is what finds the most edges.
+
+## What caution costs in a large graph
+
+**Problem.** On real machines, `synth --edges 4e9 --seed 23 --hub-share 0.01` (211 M nodes, 1,024 partitions) scored itself at .239 with commit 6c5a4f1,
+and at **.200** with commit c205b6b. Both were asked the same 2,852 edges; the standard error is .008, and best sellers score .016.
+The trainer and the fit had both changed in between.
+
+| | Fitted *T* | bought | viewed | searched | matches | sold_by |
+|---|---|---|---|---|---|---|
+| 6c5a4f1: the old trainer, 3 exchanges | .02 | .206 | .196 | .367 | .183 | .491 |
+| c205b6b: the new trainer, 4 exchanges | .09; `matches` .075 | .165 | .162 | .311 | .152 | .491 |
+
+**It is mostly the bias.** We ran both commits once on the same generator in 256 partitions, with `holdout_edges = 10000`, and kept every column of the exam.
+Both were scored on the same 9,000 or so edges, ± .005. The commits try different temperatures, so a cell gives the old one's, then the new one's. The fit's choice is bold.
+
+| *T* | .02, none | .035, .03 | .05, .045 | .065, .06 | .08, .075 | none, .09 | .1, .105 | .125, .12 | .15, .14 |
+|---|---|---|---|---|---|---|---|---|---|
+| 100 M edges, old | .236 | **.236** | .232 | .226 | .222 | | .217 | .209 | .189 |
+| ... new | | .234 | .228 | .224 | .218 | .214 | **.213** | **.211** | .198 |
+| 300 M edges, old | .245 | **.247** | .241 | .238 | .232 | | .227 | .201 | .158 |
+| ... new | | .246 | .239 | .233 | .229 | .224 | **.219** | .210 | .179 |
+| ... new, targets with 4,096 edges or more | | .000 | .000 | .009 | .048 | .204 | .330 | .430 | .539 |
+
+| By `graphquilt evaluate`, old and new | community | link | fine_link | seam_link |
+|---|---|---|---|---|
+| 100 M edges | .9662, .9661 | .7838, .7826 | .6295, .6278 | .5625, .5565 |
+| 300 M edges | .9662, .9659 | .8189, .8175 | .6320, .6253 | .5882, .5699 |
+
+So at their best temperatures the two sets of vectors are within .002. The new ones are a little worse at middling temperatures and in `fine_link` and
+`seam_link`, and more so in the larger graph. We did not sweep *T* at 4 B edges, so we cannot say how much of the loss there is the vectors'.
+
+**Why the fit stays.** The grid is not at fault, but both safeguards are. The move from .12 to .03 is six steps, and so must gain 36%. At 300 M edges
+the regular sources gain 19%. The casual ones gain nothing (−5% ± 5%), and a choice must win in both groups. We drew 200 samples of the default size,
+and counted how often each rule chose .045 or less:
+
+| Rule | 100 M edges | 300 M edges | One catalogue |
+|---|---|---|---|
+| As it is | 0 | 0 | 0 |
+| Without the groups | 0 | 0 | 0 |
+| Without the cost of a long move | 17 | 24 | 142 |
+| Without either | 196 | 196 | 198 |
+
+**Not changed.** Each of these rules that follows the sample on `synth` also follows it on one catalogue, where it is wrong. There the sample promises 25% more to
+casual sources at .03 than at .12, and 41% more to regular ones. But the truth file scores .150 at .03, .172 at .06, .183 at .09 and .186 at .12.
+The misleading sample is thus the more convincing of the two. What `synth` would gain is also paid for with its best sellers, as the first table of temperatures shows.
+
+**Wrong guess.** We had thought that one catalogue's regular sources would speak for its truth file. They do not, perhaps because the added users copy
+their edges, the held-out ones too. If so, that graph overstates the danger, and the choice should be made again on a large real graph.
 
 ## Re-ranking by co-purchases: not built
 
