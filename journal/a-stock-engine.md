@@ -41,7 +41,31 @@ A new leader now starts again the tasks that were running. A leader that cannot 
 
 ## On real machines
 
-FIGURES
+The graph is `synth --edges 4e9 --seed 23 --hub-share 0.01`, on 60 workers of 4 cores and three machines for the catalog and the coordinators.
+Times are of the whole command. Every run that finished is shown.
+
+| Commit | Seconds | Ratio | At most |
+|---|---|---|---|
+| 083ece3, our own engine | 202.6, 195.7 | | |
+| 6c5a4f1 with the mend of 4db4267, on stock Dask, alternating with it | 217.3, 202.6 | 1.05 | 1.15 |
+| c205b6b, which adds the new trainer, the index and the last gate | 258.1 | | |
+| ... with two power losses, a worker paused for 40 s, and the scheduler killed | 306.1 | 1.19 | 1.35 |
+
+The first four runs have one digest, and the last two another. A third pair was lost when we restarted the nodes under it by mistake. Of the 56 s that
+c205b6b adds, 32 are the stitch's, which has a fourth round, and 14 are for publishing. **Rare targets are found less often there**: see [the bias](fitting-the-bias.md).
+
+A bucket was timed against our storage nodes on 300 M edges, alternately, at c205b6b. All eight runs have one digest.
+
+| SeaweedFS, with one copy | Workers | Bucket, s | Our storage nodes, s | Ratio, at most 1.3 |
+|---|---|---|---|---|
+| On one machine of 4 cores | 12 | 128.4, 137.8 | 83.0, 78.6 | **1.65** |
+| A gateway and a volume on each worker | 11 | 113.4, 116.5 | 89.5, 97.5 | 1.23 |
+
+With the store on one machine, publishing took 37 s instead of 10. Spread out, it took 17. The second row flatters the bucket a little: a worker
+had been lost, and our storage nodes had its copies to repair. A run on a bucket also spends 16 to 20 s outside its stages, against 6. We have not looked into that.
+
+On one quiet machine, `benchmarks nightly --edges 20e6 --seed 41 --partitions 32 --cores 8` took 17.6, 16.4 and 18.6 s at 2985486, and 25.2, 27.3 and 25.4 s at 3e593df,
+with 1.45 times the CPU. Five of the eight added seconds are the stitch's. Both commits miss the floor of .710 for `link` on that seed, with .709 and .705.
 
 ## What went wrong
 

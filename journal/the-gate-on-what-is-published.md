@@ -9,7 +9,8 @@ We looked at the same recipe at 100 M edges, in 256 partitions with one landmark
 branch of the bisection, with more nodes than the median and about two thirds of its edges. **They hold the best sellers**: 99 of the market's top 126.
 A best seller's buyers come from everywhere, so the blurred frame puts all the best sellers in one place, and they seed partitions that no community wants.
 The prices then fill those with shoppers who have few edges, a median of 9 to 11 against 15. In another run of that graph, 82% to 91% of their arcs were cut, where the median was 43%.
-We infer the same of the 4 B edges, and did not look there.
+At 4 B edges we looked only after the trainer had changed, at c205b6b, so the partitions had other numbers. In a sample of 16 shards, the two sparsest were
+95% shoppers, with a median degree of 6 against 15, and they held 12 of the 82 best sellers. That 432 to 439 were alike is an inference.
 
 The gate held out a partition's best-connected landmarks, and a hub is a poor witness. On words, the mean of a landmark's links has a cosine with its own frame vector of .86
 at a degree of 256 to 1,024, .51 at 4,096 to 16,384, and .28 beyond. That is in the frame itself, before any training.
@@ -27,7 +28,8 @@ diffusion had put it. Now it is placed as diffusion would, at the mean of its li
 | ... less the mean of the global anchors | .70 | .25 | .36 | .34 |
 | **The mean of its links, and hubs are held out last** | **.59** | **.29** | **.57** | **.55** |
 
-With the trainer of 2d69478, words has .46. The test still depends on the rotation: without it, the cosine on synth falls from about .8 to about .4.
+With the trainer of 2d69478, words has .46. On the 4 B edges, the worst error fell from .77 to .22 at c205b6b, and was .16 after the stitch.
+The test still depends on the rotation: without it, the cosine on synth falls from about .8 to about .4.
 Squaring the error would have given room too, but would have passed everything between .85 and .92.
 
 We ran `benchmarks gate` on both gates, with eight kinds of damage, on the three real graphs and on 15 shapes at two sizes. Where sound
