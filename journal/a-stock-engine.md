@@ -81,3 +81,9 @@ with 1.45 times the CPU. Five of the eight added seconds are the stitch's. Both 
 
 A driver that is killed leaves its plugin and its scratch on Dask's workers, so that repeating the command finds them. The next run on that home removes
 them. A worker that is paused when a run ends keeps its scratch until it exits.
+
+## One history is unexplained
+
+At 80e63ff, `record --mishaps --seed 2 --minutes 7 --edges 5e5 --partitions 8` broke `runs_finish_unaided`, with no wrong answer. While every node was down,
+something took a worker's port, and kept it for seven minutes. We did not find the holder. The test suite had just started on the same machine, and its servers drew
+their ports from the range of local clusters. They no longer do. Ray's workers use that range too. The history had passed at 3e593df, and has not been recorded since.

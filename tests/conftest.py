@@ -69,11 +69,11 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
 
 
 def free_ports(count: int) -> list[int]:
-    """Below the range that the kernel hands to clients, which could take one before the server does."""
+    """Below the ports of clients, and of local clusters, whose nodes need theirs back after a fault."""
     ports: set[int] = set()
     while len(ports) < count:
         with socket.socket() as probe:
-            port = random.SystemRandom().randrange(10_000, 20_000)
+            port = random.SystemRandom().randrange(4_000, 10_000)
             if probe.connect_ex(("127.0.0.1", port)):
                 ports.add(port)
     return list(ports)
