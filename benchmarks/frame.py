@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.common import make_parser, print_table
-from graphquilt.dataflow import Table, Task, outputs
+from graphquilt.dataflow import Lookup, Task, outputs
 from graphquilt.dataflow.tasks import Result, RunSpec
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.kernels.columns import I64
@@ -56,13 +56,13 @@ def made_up_links(task: Task) -> Linked:
         Nodes(handles_of(own)),
         Vectors(np.empty((0, WIDTH_8), np.uint8)),
     )
-    return Linked(*(Table.write(task, rows) for rows in columns))
+    return Linked(*(Lookup.write(task, rows) for rows in columns))
 
 
 def strays(done: Run, last: str) -> float:
     parts = [result.blobs["result"] for result in done.results[last]]
     labels = (
-        Table(done.blobs, parts, Owners).read().partitions.reshape(layout(done.spec).shards, -1).T.ravel()
+        Lookup(done.blobs, parts, Owners).read().partitions.reshape(layout(done.spec).shards, -1).T.ravel()
     )
     by_community = labels[: len(labels) // COMMUNITY * COMMUNITY].reshape(-1, COMMUNITY)
     return float((by_community != np.roll(by_community, 1, axis=1)).mean())

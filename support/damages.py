@@ -7,7 +7,7 @@ from unittest import mock
 
 import numpy as np
 
-from graphquilt.dataflow import Table
+from graphquilt.dataflow import Lookup
 from graphquilt.dataflow.tasks import Result, Task
 from graphquilt.dataflow.transport import read_shuffle
 from graphquilt.kernels import fixed_point, quantization
@@ -116,13 +116,13 @@ SPOILS: dict[str, Callable[[F32], F32]] = {
 def spoiled_at_the_end(sound: Run, partition: int, spoil: Callable[[F32], F32], **settings: Any) -> Run:
     """The same run, with one partition's vectors spoiled as they leave the last stitch."""
 
-    def last_stitch(task: Task, *_: Any) -> Table[Embedding]:
-        finished = Table(task.blobs, [sound.results["last_stitch"][task.index].blobs["result"]], Embedding)
+    def last_stitch(task: Task, *_: Any) -> Lookup[Embedding]:
+        finished = Lookup(task.blobs, [sound.results["last_stitch"][task.index].blobs["result"]], Embedding)
         if task.index != partition:
             return finished
         rows = finished.read()
         codes = quantization.encode(spoil(quantization.decode(rows.codes)))
-        return Table.write(task, Embedding(codes, rows.base_bias))
+        return Lookup.write(task, Embedding(codes, rows.base_bias))
 
     return sound.again("last_stitch", {"last_stitch": last_stitch}, **settings)
 
@@ -144,7 +144,7 @@ def _saved_vectors(done: Run, result: Result) -> F32:
         parts = (read_shuffle(done.blobs, Embedding, [saved], shard) for shard in range(saved.count))
         return quantization.decode(np.concatenate([part.rows.codes for part in parts]))
     table, rows = fixed_point.empty_table(saved.count), np.arange(saved.count, dtype=np.int32)
-    fixed_point.set_from_coarse(table, rows, Table(done.blobs, [saved], CoarseVectors).read().codes)
+    fixed_point.set_from_coarse(table, rows, Lookup(done.blobs, [saved], CoarseVectors).read().codes)
     return fixed_point.as_floats(table)
 
 

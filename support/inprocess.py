@@ -18,7 +18,7 @@ from typing import Any, NamedTuple, cast
 
 import numpy as np
 
-from graphquilt.dataflow import Table, outputs
+from graphquilt.dataflow import Lookup, outputs
 from graphquilt.dataflow.planning import Call
 from graphquilt.dataflow.tasks import Continuation, Output, Result, RunSpec, Step, Task
 from graphquilt.inputs.snapshot import take_snapshot
@@ -154,7 +154,7 @@ class Run:
             Keys.joined([each.keys for each in entries]),
             np.concatenate([each.partitions for each in entries]),
             published_vectors(
-                Table(self.blobs, [shard.vectors for shard in manifest.shards], Vectors).read().codes
+                Lookup(self.blobs, [shard.vectors for shard in manifest.shards], Vectors).read().codes
             ),
         )
 

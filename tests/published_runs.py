@@ -98,7 +98,7 @@ def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> R
         parts.append(Keys.of(np.full(len(ids), number, np.int32), array))
     keys, vectors = Keys.joined(parts), np.concatenate([vectors for _, vectors in nodes.values()])
     with closing(Home(home).blobs()) as blobs, closing(Home(home).catalog()) as catalog:
-        written, places = [], keys.places(names, shards)
+        written, places = [], keys.hash_ranges(names, shards)
         for shard in range(shards):
             rows = np.flatnonzero(places == shard).astype(np.int32)
             buckets = buckets_of(keys.take(rows), names, shards, bucket_count(len(rows)))

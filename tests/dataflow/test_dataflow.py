@@ -12,9 +12,9 @@ import pytest
 from graphquilt.dataflow import (
     Facts,
     Kept,
+    Lookup,
     Outputs,
     Shuffle,
-    Table,
     Task,
     build,
     every,
@@ -61,7 +61,7 @@ class Counts(Frozen):
 class Made(Outputs):
     numbers: Numbers
     sent: Shuffle[Mixed]
-    pairs: Kept[Table[Pairs]]
+    pairs: Kept[Lookup[Pairs]]
     counts: Counts
     size: Size
 
@@ -79,7 +79,7 @@ def make(task: Task) -> Made:
     return Made(
         numbers=Numbers(np.arange(i) + 10 * i),
         sent=Shuffle(mixed, np.array([0, 1, 3])),
-        pairs=Table.write(task, Pairs(np.int32([i, -i]), np.array([[i, 2**40], [0, 1]]))),
+        pairs=Lookup.write(task, Pairs(np.int32([i, -i]), np.array([[i, 2**40], [0, 1]]))),
         counts=Counts(by_position=[1] * i, by_name={f"only {i}": 1, "all": 2}),
         size=Size(rows=i),
     )
@@ -129,10 +129,10 @@ def test_a_shuffle_brings_each_row_to_its_task_and_says_who_sent_it(tmp_path):
 
 
 def test_any_row_of_a_table_can_be_gathered(tmp_path):
-    [table] = received(tmp_path, Table[Pairs], lambda made: made.pairs, "run")
+    [table] = received(tmp_path, Lookup[Pairs], lambda made: made.pairs, "run")
     pairs = table.gather(np.int32([2, 1, 2]), np.int32([1, 0, 0]))
     assert (pairs.left.tolist(), pairs.right.tolist()) == ([-2, 1, 2], [[0, 1], [1, 2**40], [2, 2**40]])
-    parts = received(tmp_path, Table[Pairs], lambda made: own(made.pairs))
+    parts = received(tmp_path, Lookup[Pairs], lambda made: own(made.pairs))
     assert [part.read().left.tolist() for part in parts] == [[0, 0], [1, -1], [2, -2]]
 
 
@@ -152,7 +152,7 @@ def test_dependencies_follow_from_the_parameters():
     ("kind", "connect", "per", "complaint"),
     [
         (Pairs, lambda made: made.numbers, "shard", "takes .*Pairs"),
-        (Table[Numbers], lambda made: made.pairs, "shard", "takes .*Numbers"),
+        (Lookup[Numbers], lambda made: made.pairs, "shard", "takes .*Numbers"),
         (Numbers, lambda made: made, "shard", "pass one of its fields"),
         (Numbers, lambda made: made.numbers, "partition", "no part of that output is its own"),
         (Size, lambda made: joined(made.size), "run", "joined.* cannot be applied"),
@@ -166,7 +166,7 @@ def test_a_plan_whose_steps_do_not_fit_is_rejected(tmp_path, kind, connect, per,
 def test_a_column_of_the_wrong_type_is_not_written(tmp_path):
     task = Task(SimpleNamespace(), 0, FolderBlobs(tmp_path), "space", {}, {})
     with pytest.raises(TypeError, match=r"Numbers\.values to be int64"):
-        Table.write(task, Numbers(np.int32([1])))
+        Lookup.write(task, Numbers(np.int32([1])))
 
 
 def test_an_input_that_is_not_used_is_not_read():

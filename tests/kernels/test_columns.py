@@ -154,10 +154,12 @@ def test_ids_beyond_two_gibibytes_of_text_are_taken_from_the_right_place():
 
 def test_places_are_even_and_nested_and_owe_nothing_to_the_order_of_types():
     keys = Keys.of(np.zeros(64_000, np.int32), pa.array(np.arange(64_000) << 20))
-    places = keys.places(["a"], 64)
+    places = keys.hash_ranges(["a"], 64)
     assert np.bincount(places).max() < 1150
-    assert (keys.places(["a"], 64 * 12_345) // 12_345 == places).all()
-    assert (Keys(keys.types + 1, keys.words, keys.lengths, keys.text).places(["0", "a"], 64) == places).all()
+    assert (keys.hash_ranges(["a"], 64 * 12_345) // 12_345 == places).all()
+    assert (
+        Keys(keys.types + 1, keys.words, keys.lengths, keys.text).hash_ranges(["0", "a"], 64) == places
+    ).all()
 
 
 def test_a_seed_does_not_depend_on_which_characters_this_python_can_print():

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from graphquilt.dataflow import Table
+from graphquilt.dataflow import Lookup
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.kernels import quantization
 from graphquilt.kernels.linalg import unit
@@ -22,7 +22,7 @@ IN_FOUR_PIECES = {"nodes_per_landmark": 1, "task_memory_gib": 0.02, "partitions"
 
 def frame_of(done, step):
     parts = [result.blobs["vectors"] for result in done.results[step]]
-    return unit(quantization.decode(Table(done.blobs, parts, Vectors).read().codes))
+    return unit(quantization.decode(Lookup(done.blobs, parts, Vectors).read().codes))
 
 
 def arcs_cut(done):

@@ -68,7 +68,7 @@ def manifest_of(nodes_per_shard):
 def test_readers_look_in_the_bucket_that_publishing_chose(nodes_per_shard):
     keys = Keys.of(np.zeros(100_000, np.int32), pa.array(np.arange(100_000) << 33))
     shards, buckets = manifest_of(nodes_per_shard).locate(keys)
-    assert np.array_equal(shards, keys.places(["a"], SHARDS))
+    assert np.array_equal(shards, keys.hash_ranges(["a"], SHARDS))
     assert np.array_equal(buckets, buckets_of(keys, ["a"], SHARDS, bucket_count(nodes_per_shard)))
     assert len(np.unique(buckets)) == bucket_count(nodes_per_shard)
 

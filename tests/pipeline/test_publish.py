@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from graphquilt.dataflow import Table
+from graphquilt.dataflow import Lookup
 from graphquilt.errors import BrokenPromiseError
 from graphquilt.pipeline.common import Embedding
 from graphquilt.pipeline.train.stitch import last_stitch
@@ -20,10 +20,10 @@ def sound(tmp_path_factory):
 def test_one_node_without_a_vector_or_a_bias_stops_the_run(sound, column, value):
     def spoiled(task, *inputs):
         [part] = last_stitch.function(task, *inputs).parts
-        rows = Table(task.blobs, [part], Embedding).read()
+        rows = Lookup(task.blobs, [part], Embedding).read()
         columns = {"codes": rows.codes.copy(), "base_bias": rows.base_bias.copy()}
         columns[column][7] = value
-        return Table.write(task, Embedding(**columns))
+        return Lookup.write(task, Embedding(**columns))
 
     with pytest.raises(BrokenPromiseError, match="sound vectors"):
         sound.again("last_stitch", {"last_stitch": spoiled})

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from graphquilt.dataflow import Table
+from graphquilt.dataflow import Lookup
 from graphquilt.pipeline.common import CoarseVectors
 from graphquilt.pipeline.train.stitch import Stitched, stitch
 from support.shapes import communities, edge_table, node_table
@@ -25,7 +25,7 @@ def test_the_published_vectors_carry_on_from_every_round(sound, step):
     def turned_round(task, *inputs):
         stitched = stitch.function(task, *inputs)
         opposite = CoarseVectors(~stitched.vectors.read().codes)
-        return Stitched(vectors=Table.write(task, opposite), proposals=stitched.proposals)
+        return Stitched(vectors=Lookup.write(task, opposite), proposals=stitched.proposals)
 
     turned, _ = by_id(sound.again(step, {step: turned_round}))
     assert np.mean(np.sum(turned * by_id(sound)[0], axis=1)) < -0.9

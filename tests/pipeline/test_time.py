@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from graphquilt.dataflow import Table
+from graphquilt.dataflow import Lookup
 from graphquilt.kernels.linalg import unit
 from graphquilt.pipeline.common import Vectors
 from graphquilt.published.format import published_vectors, read_degrees
@@ -47,7 +47,9 @@ class Read:
         ]
         buckets = [(shard, bucket) for shard in manifest.shards for bucket in range(shard.degrees.count)]
         self.vectors = published.vectors[rows]
-        self.queries = published_vectors(Table(done.blobs, manifest.query_tables, Vectors).read().codes)[rows]
+        self.queries = published_vectors(Lookup(done.blobs, manifest.query_tables, Vectors).read().codes)[
+            rows
+        ]
         biases, degrees = BiasFormula.of(manifest, relation).read(done.blobs, buckets)
         base_bias, _ = read_degrees(done.blobs, [(shard.degrees, bucket) for shard, bucket in buckets])
         self.degrees = degrees[rows]

@@ -17,14 +17,14 @@ What a step returns decides how it travels:
 
     Columns      named arrays, bit-packed in one blob
     Shuffle[T]   columns with a part for each task of the reading step
-    Table[T]     columns from which any task can gather single rows
+    Lookup[T]    columns from which any task can gather single rows
     Frozen       a small document, as JSON in one blob
     Facts        a few numbers, which travel with the task's result and need no blob
     BlobRef      a blob that the step wrote itself, in a format of its own
     Outputs      a record with several of the above
 
 A task gets the output of the task with its own index, or the only one if that step runs once. `every`,
-`joined` and `total` give it the outputs of all the tasks. A shuffle or a table always comes from all of them.
+`joined` and `total` give it the outputs of all the tasks. Shuffles and lookups always come from all of them.
 
 In place of its output, a step may return `Unfinished` to save its progress, `Refused` to stop the run, or
 `Replan` to start the run again under another plan.
@@ -37,16 +37,16 @@ if TYPE_CHECKING:
     from graphquilt.dataflow.outputs import Kept, Outputs, Refused, Unfinished, resumed
     from graphquilt.dataflow.planning import build, every, joined, own, step, total
     from graphquilt.dataflow.tasks import Facts, Replan, Task
-    from graphquilt.dataflow.transport import Shuffle, Table
+    from graphquilt.dataflow.transport import Lookup, Shuffle
 
 __all__ = [
     "Facts",
     "Kept",
+    "Lookup",
     "Outputs",
     "Refused",
     "Replan",
     "Shuffle",
-    "Table",
     "Task",
     "Unfinished",
     "build",

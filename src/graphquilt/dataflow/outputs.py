@@ -17,7 +17,7 @@ from typing import (
 
 from graphquilt.dataflow import transport
 from graphquilt.dataflow.tasks import Facts, Replan, Result, RunSpec, Task
-from graphquilt.dataflow.transport import Shuffle, Table
+from graphquilt.dataflow.transport import Lookup, Shuffle
 from graphquilt.kernels.columns import Columns
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
@@ -79,7 +79,7 @@ def fields_of(result: Any) -> list[Field]:
     fields = []
     for name, hint in hints.items():
         kind, *marks = get_args(hint) if get_origin(hint) is Annotated else (hint,)
-        if not is_a(kind, Columns, Shuffle, Table, Frozen, BlobRef):
+        if not is_a(kind, Columns, Shuffle, Lookup, Frozen, BlobRef):
             raise TypeError(f"a step cannot return {kind}: see `graphquilt.dataflow` for what it can")
         fields.append(Field(name, kind, kept="kept" in marks))
     if sum(field.blob is None for field in fields) > 1:
@@ -112,7 +112,7 @@ def _write(task: Task, value: object) -> BlobRef:
     match value:
         case BlobRef():
             return value
-        case Table(parts=[part]):
+        case Lookup(parts=[part]):
             return part
         case Shuffle():
             return transport.write_shuffle(task, value)
@@ -125,14 +125,14 @@ def _write(task: Task, value: object) -> BlobRef:
 
 def load(task: Task, field: Field, results: Sequence[Result]) -> Any:
     """One value, made of this output of all the results. Only columns can be made of more than one."""
-    if not is_a(field.kind, Columns, Shuffle, Table):
+    if not is_a(field.kind, Columns, Shuffle, Lookup):
         [value] = load_each(task, field, results)
         return value
     refs = [result.blobs[field.name] for result in results]
     if is_a(field.kind, Shuffle):
         return transport.read_shuffle(task.blobs, get_args(field.kind)[0], refs, task.index)
-    if is_a(field.kind, Table):
-        return Table(task.blobs, refs, get_args(field.kind)[0])
+    if is_a(field.kind, Lookup):
+        return Lookup(task.blobs, refs, get_args(field.kind)[0])
     return field.kind.deferred(lambda: transport.read_columns(task.blobs, field.kind, refs))
 
 

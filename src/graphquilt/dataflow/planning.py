@@ -30,7 +30,7 @@ from typing import (
 from graphquilt.dataflow import outputs
 from graphquilt.dataflow.outputs import Field, Outputs, Refused, Unfinished, is_a
 from graphquilt.dataflow.tasks import Output, Replan, Result, Stage, Step, Task
-from graphquilt.dataflow.transport import Shuffle, Table
+from graphquilt.dataflow.transport import Lookup, Shuffle
 from graphquilt.kernels.columns import Columns
 from graphquilt.settings import Frozen
 
@@ -123,7 +123,7 @@ class StepFunction(Generic[P, R]):
         return cast(R, self.result(*placeholders) if is_a(self.result, Outputs) else placeholders[0])
 
     def _usual_reading(self, output: Field) -> Reading:
-        return "joined" if self.per == "run" or is_a(output.kind, Shuffle, Table) else "own"
+        return "joined" if self.per == "run" or is_a(output.kind, Shuffle, Lookup) else "own"
 
     def _check(self, name: str, value: object) -> None:
         where = f"{self.function.__name__}({name})"
@@ -168,9 +168,9 @@ def total(output: Document) -> Document:
     return cast(Document, _read_as("total", output, Frozen))
 
 
-def own(output: Table[Rows]) -> Table[Rows]:
+def own(output: Lookup[Rows]) -> Lookup[Rows]:
     """Only the part of a table that was written by the task with the reader's index."""
-    return cast("Table[Rows]", _read_as("own", output, Table))
+    return cast("Lookup[Rows]", _read_as("own", output, Lookup))
 
 
 def build(last: object, tasks: Mapping[Per, int]) -> list[Step]:

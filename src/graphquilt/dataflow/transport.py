@@ -43,7 +43,7 @@ class Shuffle(Generic[T]):
 
 
 @dataclass(frozen=True)
-class Table(Generic[T]):
+class Lookup(Generic[T]):
     """Rows that stay where they were written, one *part* for each task, and that any task can gather.
 
     Prefer it to a shuffle when many readers want the same row, since the row is then written only once.
@@ -54,14 +54,14 @@ class Table(Generic[T]):
     kind: type[T]
 
     @staticmethod
-    def write(task: Task, rows: T) -> "Table[T]":
+    def write(task: Task, rows: T) -> "Lookup[T]":
         """Write this task's part."""
         cells = [
             np.ascontiguousarray(array).reshape(len(array), column.width).view(np.uint8)
             for column, array in _checked(rows)
         ]
         part = task.blobs.put_table(task.space, np.hstack(cells) if len(cells) > 1 else cells[0], task.index)
-        return Table(task.blobs, [part], type(rows))
+        return Lookup(task.blobs, [part], type(rows))
 
     @property
     def lengths(self) -> I64:
@@ -73,8 +73,8 @@ class Table(Generic[T]):
         wanted = [(part, np.arange(part.count, dtype=np.uint32)) for part in self.parts]
         return self._columns(self.blobs.gather_rows(wanted))
 
-    def part(self, index: int) -> "Table[T]":
-        return Table(self.blobs, [self.parts[index]], self.kind)
+    def part(self, index: int) -> "Lookup[T]":
+        return Lookup(self.blobs, [self.parts[index]], self.kind)
 
     def gather(self, parts: I32, rows: I32) -> T:
         """Row rows[i] of part parts[i], for each i."""

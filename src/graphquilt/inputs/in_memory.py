@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 from graphquilt.errors import UsageError
 from graphquilt.inputs.files import FileKind, SourceFile
 from graphquilt.inputs.schema import as_bad_input
-from graphquilt.settings import Column, InputSettings
+from graphquilt.settings import InputColumn, InputSettings
 
 _ROWS_PER_GROUP = 250_000
 
@@ -18,7 +18,7 @@ def as_file(given: Any, name: str, holds: FileKind, settings: InputSettings) -> 
     """Columns that are not read keep only their names, for messages. They may be large, private or odd."""
     if not hasattr(given, "__arrow_c_stream__"):
         raise UsageError(f"expected a path, or a pandas, Polars or Arrow table; found {type(given).__name__}")
-    wanted = {settings.columns.get(column, column) for column in get_args(Column)}
+    wanted = {settings.columns.get(column, column) for column in get_args(InputColumn)}
     is_pandas = hasattr(given, "convert_dtypes")
     with as_bad_input(name):
         table = given if is_pandas else pa.table(given)

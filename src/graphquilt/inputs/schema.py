@@ -13,13 +13,13 @@ import pyarrow as pa
 from graphquilt.errors import BadInputError
 from graphquilt.inputs.files import FileKind, Metadata, SourceFile
 from graphquilt.inputs.naming import partition_keys
-from graphquilt.settings import IGNORED, Column, InputSettings, Label
+from graphquilt.settings import IGNORED, InputColumn, InputSettings, Label
 
 LABELS: Final[dict[FileKind, tuple[Label, ...]]] = {
     "edges": ("src_type", "relation", "dst_type"),
     "nodes": ("type",),
 }
-ENDS: Final[dict[FileKind, dict[Column, Label]]] = {
+ENDS: Final[dict[FileKind, dict[InputColumn, Label]]] = {
     "edges": {"src": "src_type", "dst": "dst_type"},
     "nodes": {"id": "type"},
 }
@@ -46,7 +46,7 @@ class Field(NamedTuple):
     constant: str | None = None
 
 
-Binding: TypeAlias = dict[Column, Field]
+Binding: TypeAlias = dict[InputColumn, Field]
 """For one file, the field that supplies each value."""
 
 
@@ -141,7 +141,7 @@ def _bind(shape: Shape, implied: dict[Label, str]) -> Binding:
     return binding
 
 
-def _find(shape: Shape, column: Column, kinds: Sequence[str]) -> Field:
+def _find(shape: Shape, column: InputColumn, kinds: Sequence[str]) -> Field:
     advice = shape.settings.advice
     name = shape.settings.columns.get(column) or column
     if (field := shape.fields.get(name)) is None:
@@ -162,7 +162,7 @@ def _find(shape: Shape, column: Column, kinds: Sequence[str]) -> Field:
     raise BadInputError(message)
 
 
-def _is_given(shape: Shape, column: Column) -> bool:
+def _is_given(shape: Shape, column: InputColumn) -> bool:
     """A column such as `Weight` or `srcType` is refused, because a default would silently take its place."""
     names = shape.settings.columns
     if column in names:
@@ -181,7 +181,7 @@ def _is_given(shape: Shape, column: Column) -> bool:
     return False
 
 
-def _key(column: Column, name: str) -> str:
+def _key(column: InputColumn, name: str) -> str:
     """How a table's description names a column."""
     return f'{column}={{"column": "{name}"}}' if column in UNTYPED else f'{column}="{name}"'
 

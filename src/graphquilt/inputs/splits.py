@@ -12,7 +12,7 @@ from graphquilt.errors import BadInputError
 from graphquilt.inputs import parquet, schema, text, values
 from graphquilt.inputs.files import Block, InputFile
 from graphquilt.inputs.tallies import Tally
-from graphquilt.settings import Column, Frozen, InputSettings
+from graphquilt.settings import Frozen, InputColumn, InputSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 
@@ -105,7 +105,7 @@ def read_excerpt(blobs: Blobs, excerpt: Excerpt) -> Rows:
     )
 
 
-def _decode(blobs: Blobs, excerpt: Excerpt) -> dict[Column, pa.ChunkedArray]:
+def _decode(blobs: Blobs, excerpt: Excerpt) -> dict[InputColumn, pa.ChunkedArray]:
     read_column = _text_decoder(blobs, excerpt) if excerpt.delimiter else _parquet_decoder(blobs, excerpt)
     given = {}
     for column, field in excerpt.binding.items():
@@ -146,7 +146,7 @@ def _text_decoder(blobs: Blobs, excerpt: Excerpt) -> Callable[[str], pa.ChunkedA
 
 
 def _choose_rows(
-    excerpt: Excerpt, given: dict[Column, pa.ChunkedArray], usable: dict[Column, pa.ChunkedArray]
+    excerpt: Excerpt, given: dict[InputColumn, pa.ChunkedArray], usable: dict[InputColumn, pa.ChunkedArray]
 ) -> tuple[NDArray[np.bool_], Tally]:
     """Leave out the rows outside the window, and refuse or skip the bad ones within it."""
     wanted = np.ones(excerpt.rows, bool)

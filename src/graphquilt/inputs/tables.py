@@ -14,8 +14,8 @@ from graphquilt.errors import UsageError
 from graphquilt.paths import local_path
 from graphquilt.settings import (
     IGNORED,
-    Column,
     Frozen,
+    InputColumn,
     InputSettings,
     Label,
     TimeUnit,
@@ -156,7 +156,7 @@ def _amended(settings: InputSettings, table: Table) -> InputSettings:
     for key, value in vars(table).items():
         if value is None or key in ("source", "version"):
             continue
-        if key not in get_args(Column):
+        if key not in get_args(InputColumn):
             chosen[key] = value
         elif key not in get_args(Label):
             chosen["columns"][key] = value

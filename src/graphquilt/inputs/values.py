@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from graphquilt.settings import Column, InputSettings, Label, TimeUnit, checked_name
+from graphquilt.settings import InputColumn, InputSettings, Label, TimeUnit, checked_name
 
 _INTEGER: Final = r"^-?\d+$"
 _NUMBER: Final = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
@@ -21,14 +21,14 @@ _ZONE: Final = r"(Z|[+-]\d\d(:?\d\d)?)"
 _TICKS_PER_SECOND: Final[dict[TimeUnit, float]] = {"s": 1, "ms": 1e3, "us": 1e6, "ns": 1e9}
 _YEAR_1: Final = -62_135_596_800
 _YEAR_10000: Final = 253_402_300_800
-_RULES: Final[dict[Column, str]] = {
+_RULES: Final[dict[InputColumn, str]] = {
     "weight": "a weight must be from 0 to 3.4e38",
     "time": "a time must be like 2027-01-05 or 2027-01-05T09:30:00Z, or a number of the time_unit since 1970",
 }
 
 
 def usable(
-    column: Column, given: pa.ChunkedArray, integer_ids: bool, unit: TimeUnit | None
+    column: InputColumn, given: pa.ChunkedArray, integer_ids: bool, unit: TimeUnit | None
 ) -> pa.ChunkedArray:
     """Return labels with a dictionary, ids as int64 or large_string, and weights and times as float64."""
     is_encoded = pa.types.is_dictionary(given.type)
@@ -57,7 +57,7 @@ def outside_window(seconds: pa.ChunkedArray, settings: InputSettings) -> NDArray
     return (times < since) | (times >= until)
 
 
-def complaint(column: Column, given: pa.ChunkedArray, bad_rows: NDArray[np.intp], rows: int) -> str:
+def complaint(column: InputColumn, given: pa.ChunkedArray, bad_rows: NDArray[np.intp], rows: int) -> str:
     """Say what is wrong with the values at these positions, of which there is at least one."""
     found = given[bad_rows[0]].as_py()
     if found is None:

@@ -2,7 +2,7 @@
 
 With millions of rows, what counts is missing the processor's cache. `group` and `take` read rows at random,
 and miss it for each one. `spread` and `scatter` give the same order, but read in sequence and write to one
-place for each group, so they are several times faster for up to a few thousand groups.
+position for each group, so they are several times faster for up to a few thousand groups.
 """
 
 from typing import Any, TypeVar, cast
@@ -54,13 +54,13 @@ def group(labels: I32, groups: int) -> tuple[I32, I64]:
 
 @kernel("Tuple((i4[::1], i8[::1]))(i4[::1], i8)")
 def spread(labels: I32, groups: int) -> tuple[I32, I64]:
-    """Like `group`, but return (places, bounds), where places[row] is the position that the row goes to."""
+    """Like `group`, but return (positions, bounds), where positions[row] is where the row goes."""
     bounds = _cursors(labels, groups)
-    places = np.empty(len(labels), np.int32)
+    positions = np.empty(len(labels), np.int32)
     for row, label in enumerate(labels):
-        places[row] = bounds[label + 1]
+        positions[row] = bounds[label + 1]
         bounds[label + 1] += 1
-    return places, bounds[:-1]
+    return positions, bounds[:-1]
 
 
 @kernel(*(f"void({size}[::1], i4[::1], {size}[::1])" for size in _SIZES))
@@ -77,10 +77,10 @@ def _take(values: NDArray[Any], rows: I32, taken: NDArray[Any]) -> None:
 
 
 @kernel(*(f"void({size}[::1], i4[::1], {size}[::1])" for size in _SIZES))
-def _scatter(values: NDArray[Any], places: I32, scattered: NDArray[Any]) -> None:
-    for at in range(len(places)):
-        prefetch_item(scattered, np.uint32(places[min(at + _AHEAD, len(places) - 1)]))
-        scattered[np.uint32(places[at])] = values[at]
+def _scatter(values: NDArray[Any], positions: I32, scattered: NDArray[Any]) -> None:
+    for at in range(len(positions)):
+        prefetch_item(scattered, np.uint32(positions[min(at + _AHEAD, len(positions) - 1)]))
+        scattered[np.uint32(positions[at])] = values[at]
 
 
 def _bits(values: NDArray[Any]) -> NDArray[Any]:
@@ -94,14 +94,14 @@ def take(values: Values, rows: I32) -> Values:
     return cast(Values, taken)
 
 
-def scatter(values: Values, places: I32) -> Values:
-    """Move values[i] to the position places[i]. The places must be a permutation."""
-    if len(values) != len(places):
-        raise ValueError(f"expected {len(places)} values to scatter, found {len(values)}")
+def scatter(values: Values, positions: I32) -> Values:
+    """Move values[i] to positions[i]. The positions must be a permutation."""
+    if len(values) != len(positions):
+        raise ValueError(f"expected {len(positions)} values to scatter, found {len(values)}")
     if values.ndim > 1:
-        return cast(Values, values.take(inverse(places), axis=0))
+        return cast(Values, values.take(inverse(positions), axis=0))
     scattered = np.empty(len(values), values.dtype)
-    _scatter(_bits(values), places, _bits(scattered))
+    _scatter(_bits(values), positions, _bits(scattered))
     return cast(Values, scattered)
 
 

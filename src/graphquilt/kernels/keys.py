@@ -38,11 +38,11 @@ def _hash_keys(type_seeds: I64, types: I32, words: I64) -> I64:
 
 
 @kernel("i4[::1](i8[::1], i8)")
-def place(hashes: I64, places: int) -> I32:
+def hash_ranges(hashes: I64, count: int) -> I32:
     """Assign each hash to one of so many equal ranges."""
     result = np.empty(len(hashes), np.int32)
     for row in range(len(hashes)):
-        result[row] = below(hashes[row], places)
+        result[row] = below(hashes[row], count)
     return result
 
 
@@ -122,13 +122,15 @@ class Keys(Columns):
         Equal keys must have the same label. keys[bounds[g]:bounds[g + 1]] have the label g, and are in the
         order in which they first occur.
         """
-        places, bounds = spread(labels, groups)
+        positions, bounds = spread(labels, groups)
         if len(self.text):
-            grouped = self.take(inverse(places))
+            grouped = self.take(inverse(positions))
         else:
-            grouped = Keys(scatter(self.types, places), scatter(self.words, places), self.lengths, self.text)
+            grouped = Keys(
+                scatter(self.types, positions), scatter(self.words, positions), self.lengths, self.text
+            )
         firsts, codes = grouped._distinct(bounds)
-        return grouped.take(firsts), np.searchsorted(firsts, bounds.astype(np.int32)), take(codes, places)
+        return grouped.take(firsts), np.searchsorted(firsts, bounds.astype(np.int32)), take(codes, positions)
 
     def _distinct(self, groups: I64) -> tuple[I32, I32]:
         bounds = bounds_of(self.lengths if len(self.text) else [])
@@ -144,9 +146,9 @@ class Keys(Columns):
         """63 bits that depend only on the type's name and the id, and so are the same on every night."""
         return _hash_keys(np.array([derive(name) for name in type_names], np.int64), self.types, self.words)
 
-    def places(self, type_names: Sequence[str], count: int) -> I32:
+    def hash_ranges(self, type_names: Sequence[str], count: int) -> I32:
         """Assign each key to one of `count` equal ranges of its hash.
 
         If one count is a multiple of another, each of its ranges lies within one of the other's.
         """
-        return place(self.hashes(type_names), count)
+        return hash_ranges(self.hashes(type_names), count)

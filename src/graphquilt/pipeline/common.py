@@ -10,7 +10,7 @@ from typing import Annotated, TypeVar
 
 import numpy as np
 
-from graphquilt.dataflow import Facts, Table
+from graphquilt.dataflow import Facts, Lookup
 from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Weights, Width
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import bounds_of
@@ -126,7 +126,7 @@ def _is_landmark(nodes: I64, counts: I64) -> Mask:
     return found
 
 
-def look_up_landmarks(table: Table[T], nodes: I64, sizes: Sequence[ShardSize]) -> T:
+def look_up_landmarks(table: Lookup[T], nodes: I64, sizes: Sequence[ShardSize]) -> T:
     """The rows of the landmarks with these handles, from a table with a part for each piece."""
     shards, ranks = locate(handles.numbers(nodes), len(sizes))
     counts = landmark_counts(sizes).reshape(len(table.parts), -1)
@@ -134,7 +134,7 @@ def look_up_landmarks(table: Table[T], nodes: I64, sizes: Sequence[ShardSize]) -
     return table.gather(shards // counts.shape[1], first_rows.take(shards) + ranks)
 
 
-def look_up(table: Table[T], nodes: I64) -> T:
+def look_up(table: Lookup[T], nodes: I64) -> T:
     """The rows of the nodes with these handles, from a table with a part for each shard."""
     shards, ranks = locate(handles.numbers(nodes), len(table.parts))
     return table.gather(shards, ranks)

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphquilt.dataflow import Table, Task
+from graphquilt.dataflow import Lookup, Task
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask
 from graphquilt.kernels.keys import Keys
@@ -178,5 +178,5 @@ def last_codes(task: Task, shards: I32, rows: I32) -> U8:
         tables = [shard.vectors for shard in _last_shards(task, np.flatnonzero(used).tolist())]
         table_of_shard = np.cumsum(used, dtype=np.int32) - 1
         parts = table_of_shard.take(shards[known])
-        codes[known] = Table(task.blobs, tables, Vectors).gather(parts, rows[known]).codes
+        codes[known] = Lookup(task.blobs, tables, Vectors).gather(parts, rows[known]).codes
     return codes

@@ -134,8 +134,8 @@ class Manifest(Frozen):
         return np.array([shard.keys.count // 2 for shard in self.shards], np.int64)
 
     def locate(self, keys: Keys) -> tuple[I64, I64]:
-        """Each key's shard and bucket: `Keys.places` and `buckets_of`, for all shards at once."""
-        finest = keys.places(self.type_names, 1 << 31).astype(np.int64)
+        """Each key's shard and bucket: `Keys.hash_ranges` and `buckets_of`, for all shards at once."""
+        finest = keys.hash_ranges(self.type_names, 1 << 31).astype(np.int64)
         shards = finest * len(self.shards) >> 31
         counts = self._bucket_counts[shards]
         return shards, (finest * len(self.shards) * counts >> 31) % counts
@@ -243,7 +243,7 @@ def bucket_count(nodes: int) -> int:
 
 def buckets_of(keys: Keys, type_names: Sequence[str], shards: int, buckets: int) -> I32:
     """For keys that all lie in one shard, which has so many buckets."""
-    return keys.places(type_names, shards * buckets) % np.int32(buckets)
+    return keys.hash_ranges(type_names, shards * buckets) % np.int32(buckets)
 
 
 def read_buckets(blobs: Blobs, wanted: Sequence[tuple[Shard, int]]) -> Entries:

@@ -14,7 +14,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from graphquilt.dataflow import Outputs, Shuffle, Table, Task, step
+from graphquilt.dataflow import Lookup, Outputs, Shuffle, Task, step
 from graphquilt.kernels.columns import I32, I64, Columns, Mask
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import handles, partitioning, tuning
@@ -69,7 +69,7 @@ def first_vote(
     nodes: ShardNodes,
     adjacency: Adjacency,
     wanted: Shuffle[Wanted],
-    seeds: Table[Owners],
+    seeds: Lookup[Owners],
     sizes: Sequence[ShardSize],
 ) -> Voted:
     """Follow the landmarks, which stay where the frame stage put them. No other node has a partition yet."""

@@ -7,7 +7,7 @@ in the cut, then mend the borders.
 
 import numpy as np
 
-from graphquilt.dataflow import Outputs, Replan, Shuffle, Table, Task, step
+from graphquilt.dataflow import Lookup, Outputs, Replan, Shuffle, Task, step
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import F32, I32, I64, Columns
 from graphquilt.kernels.grouping import bounds_of, group, inverse
@@ -44,7 +44,11 @@ class Points(Columns):
 
 @step("frame", per="run")
 def fit_regions(
-    task: Task, nodes: Table[Nodes], blurred: Table[Vectors], agreement: Agreement | None, counts: NodeCounts
+    task: Task,
+    nodes: Lookup[Nodes],
+    blurred: Lookup[Vectors],
+    agreement: Agreement | None,
+    counts: NodeCounts,
 ) -> Regions | Replan:
     """Divide the space of the blurred vectors into regions of about equal work.
 
@@ -70,7 +74,7 @@ class Grouped(Outputs):
 
 
 @step("frame", per="piece")
-def send_to_regions(task: Task, nodes: Table[Nodes], blurred: Table[Vectors], regions: Regions) -> Grouped:
+def send_to_regions(task: Task, nodes: Lookup[Nodes], blurred: Lookup[Vectors], regions: Regions) -> Grouped:
     """Send each of the piece's landmarks to the task of the region that it lies in."""
     points = Points(nodes.read().handles, blurred.read().codes)
     order, bounds = group(regions.find(points.vectors()), layout(task.spec).pieces)
@@ -87,34 +91,34 @@ def bisect_region(task: Task, sent: Shuffle[Points], regions: Regions) -> Shuffl
 
 
 class Ballot(Outputs):
-    bids: Table[Bids]
+    bids: Lookup[Bids]
     sample: Bids
     """A sample of the bids, in which each stands for an equal amount of work."""
     last_prices: Prices
 
 
-def _ballot(task: Task, nodes: Table[Nodes], bids: I32, last_prices: I32) -> Ballot:
+def _ballot(task: Task, nodes: Lookup[Nodes], bids: I32, last_prices: I32) -> Ballot:
     work = partitioning.work_of_landmarks(handles.degrees(nodes.read().handles))
     shape = layout(task.spec)
     count = -(-partitioning.LANDMARK_BIDS_PER_PARTITION * shape.partitions // shape.pieces)
     sample = bids[partitioning.sample_by_work(work, min(len(work), count))]
-    return Ballot(Table.write(task, Bids(bids)), Bids(sample), Prices(last_prices))
+    return Ballot(Lookup.write(task, Bids(bids)), Bids(sample), Prices(last_prices))
 
 
 @step("frame", per="piece")
-def receive_seeds(task: Task, replies: Shuffle[Owners], order: Rows) -> Table[Bids]:
+def receive_seeds(task: Task, replies: Shuffle[Owners], order: Rows) -> Lookup[Bids]:
     """Put the partitions that the regions have sent back in the order of the piece's rows."""
     labels = replies.rows.partitions.take(inverse(order.rows))
-    return Table.write(task, Bids(partitioning.firm_bids(labels)))
+    return Lookup.write(task, Bids(partitioning.firm_bids(labels)))
 
 
 @step("frame", per="piece", threaded=True)
 def vote_on_seeds(
     task: Task,
     turn: int,
-    nodes: Table[Nodes],
+    nodes: Lookup[Nodes],
     piece: Piece,
-    bids: Table[Bids],
+    bids: Lookup[Bids],
     sample: Bids | None,
     last_prices: Prices | None,
 ) -> Ballot:
@@ -132,10 +136,10 @@ def vote_on_seeds(
 
 
 @step("frame", per="piece", threaded=True)
-def settle_seeds(task: Task, bids: Table[Bids], sample: Bids, last_prices: Prices) -> Table[Owners]:
+def settle_seeds(task: Task, bids: Lookup[Bids], sample: Bids, last_prices: Prices) -> Lookup[Owners]:
     """Give each of the piece's landmarks to its best bid at the final prices."""
     owners = partitioning.choose(bids.read().bids, _prices(task, sample, last_prices))
-    return Table.write(task, Owners(owners))
+    return Lookup.write(task, Owners(owners))
 
 
 def _prices(task: Task, sample: Bids | None, last: Prices | None) -> I32:

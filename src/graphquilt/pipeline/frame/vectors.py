@@ -7,7 +7,7 @@ pieces. In each round it gathers the vectors at their far ends, in four bits a n
 
 import numpy as np
 
-from graphquilt.dataflow import Facts, Outputs, Shuffle, Table, Task, step
+from graphquilt.dataflow import Facts, Lookup, Outputs, Shuffle, Task, step
 from graphquilt.kernels import fixed_point, quantization
 from graphquilt.kernels.columns import I8, I32, I64
 from graphquilt.kernels.grouping import bounds_of, distinct, inverse, ranges
@@ -26,10 +26,10 @@ _MOST_LINKS_TO_A_HUB = 32_768
 
 
 class Linked(Outputs):
-    links: Table[Links]
-    nodes: Table[Nodes]
+    links: Lookup[Links]
+    nodes: Lookup[Nodes]
     """Each shard's landmarks, and after them a random sample of its other nodes."""
-    last_night: Table[Vectors]
+    last_night: Lookup[Vectors]
     """Of the landmarks, with zeros for new ones. It is empty unless the run continues another."""
 
 
@@ -42,13 +42,13 @@ def link(task: Task, pairs: Shuffle[Cooccurrences], own: Nodes, history: History
     rows = np.where(history.shrunken, np.int32(NEW), history.rows)
     last_night = last_codes(task, history.shards[returning], rows[returning])
     return Linked(
-        links=Table.write(task, Links(links)),
+        links=Lookup.write(task, Links(links)),
         nodes=offer(task, own, size),
-        last_night=Table.write(task, Vectors(last_night)),
+        last_night=Lookup.write(task, Vectors(last_night)),
     )
 
 
-def _read_piece(task: Task, by_shard: Table[T], counts: I64) -> T:
+def _read_piece(task: Task, by_shard: Lookup[T], counts: I64) -> T:
     """The rows of the landmarks of the task's piece. `counts` says how many landmarks each shard has."""
     pieces = np.arange(len(counts)) * layout(task.spec).pieces // len(counts)
     counts = np.where(pieces == task.index, counts, 0)
@@ -56,7 +56,7 @@ def _read_piece(task: Task, by_shard: Table[T], counts: I64) -> T:
 
 
 def rows_in_parts(positions: I64, starts: I64) -> tuple[I64, I32]:
-    """What `Table.gather_grouped` takes, for ascending positions in parts that begin at these `starts`."""
+    """What `Lookup.gather_grouped` takes, for ascending positions in parts that begin at these `starts`."""
     bounds = np.searchsorted(positions, starts)
     rows = positions - starts[:-1].repeat(np.diff(bounds))
     return bounds, rows.astype(np.int32)
@@ -69,14 +69,14 @@ def _positions(nodes: I64, counts: I64) -> I64:
 
 
 class Sent(Outputs):
-    nodes: Table[Nodes]
+    nodes: Lookup[Nodes]
     own: LinkList
     incoming: Shuffle[LinkList]
     """For each piece, the links to its landmarks from those of other pieces."""
 
 
 @step("frame", per="piece")
-def send_links(task: Task, links: Table[Links], nodes: Table[Nodes]) -> Sent:
+def send_links(task: Task, links: Lookup[Links], nodes: Lookup[Nodes]) -> Sent:
     """Send each link to the piece at its far end, since a link pulls both ways."""
     shards = layout(task.spec).shards
     pieces = layout(task.spec).pieces
@@ -89,7 +89,7 @@ def send_links(task: Task, links: Table[Links], nodes: Table[Nodes]) -> Sent:
     own = LinkList.of(known.handles, _read_piece(task, links, links.lengths).links)
     leaving = own.take(np.flatnonzero(pieces_of(own.heads) != task.index))
     leaving = leaving.thinned(-(-_MOST_LINKS_TO_A_HUB // pieces))
-    return Sent(Table.write(task, known), own, Shuffle.by(leaving, pieces_of(leaving.heads), pieces))
+    return Sent(Lookup.write(task, known), own, Shuffle.by(leaving, pieces_of(leaving.heads), pieces))
 
 
 class Piece(Adjacency):
@@ -104,7 +104,7 @@ class Piece(Adjacency):
     def arcs_for_the_cut(self) -> Arcs:
         return partitioning.tie_types_together(self.arcs, self.types)
 
-    def table(self, own: Table[Vectors], others: Table[CoarseVectors]) -> I8:
+    def table(self, own: Lookup[Vectors], others: Lookup[CoarseVectors]) -> I8:
         """The vectors of all the rows."""
         table = fixed_point.empty_table(len(self.types))
         count = len(self.lengths)
@@ -117,15 +117,15 @@ class Piece(Adjacency):
 class Round(Outputs):
     """The vectors of a piece's landmarks after a round."""
 
-    vectors: Table[Vectors]
-    coarse: Table[CoarseVectors]
+    vectors: Lookup[Vectors]
+    coarse: Lookup[CoarseVectors]
 
 
 def _write_round(task: Task, table: I8) -> Round:
     coarse = quantization.coarsen(fixed_point.as_floats(table))
     return Round(
-        vectors=Table.write(task, Vectors(fixed_point.as_codes(table))),
-        coarse=Table.write(task, CoarseVectors(coarse)),
+        vectors=Lookup.write(task, Vectors(fixed_point.as_codes(table))),
+        coarse=Lookup.write(task, CoarseVectors(coarse)),
     )
 
 
@@ -136,11 +136,11 @@ class Started(Round):
 @step("frame", per="piece", threaded=True)
 def start_piece(
     task: Task,
-    nodes: Table[Nodes],
+    nodes: Lookup[Nodes],
     own: LinkList,
     incoming: Shuffle[LinkList],
-    links: Table[Links],
-    last_night: Table[Vectors],
+    links: Lookup[Links],
+    last_night: Lookup[Vectors],
 ) -> Started:
     """Turn the piece's links into arcs, and start from last night's vectors or with one round of diffusion.
 
@@ -185,14 +185,16 @@ def _arrange(task: Task, own: I64, links: LinkList, counts: I64) -> tuple[I64, P
 
 
 @step("frame", per="piece", threaded=True)
-def diffuse(task: Task, turn: int, piece: Piece, own: Table[Vectors], others: Table[CoarseVectors]) -> Round:
+def diffuse(
+    task: Task, turn: int, piece: Piece, own: Lookup[Vectors], others: Lookup[CoarseVectors]
+) -> Round:
     """Mix each landmark's vector with those that it is linked to."""
     table = diffusion.diffuse(turn, piece.arcs, piece.table(own, others), task.threads)
     return _write_round(task, table)
 
 
 @step("frame", per="piece", threaded=True)
-def blur(task: Task, piece: Piece, own: Table[Vectors], others: Table[CoarseVectors]) -> Round:
+def blur(task: Task, piece: Piece, own: Lookup[Vectors], others: Lookup[CoarseVectors]) -> Round:
     """Blur the frame, so that the bisection follows its coarse structure."""
     table = diffusion.blur(piece.arcs_for_the_cut(), piece.table(own, others), piece.types, task.threads)
     return _write_round(task, table)
@@ -210,7 +212,7 @@ class Placed(Round):
 
 @step("frame", per="piece")
 def place_newcomers(
-    task: Task, nodes: Table[Nodes], piece: Piece, own: Table[Vectors], others: Table[CoarseVectors]
+    task: Task, nodes: Lookup[Nodes], piece: Piece, own: Lookup[Vectors], others: Lookup[CoarseVectors]
 ) -> Placed:
     """Put each landmark that had no vector last night among its neighbours."""
     arcs = piece.arcs

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from graphquilt.dataflow import Kept, Outputs, Refused, Shuffle, Table, Task, Unfinished, step
+from graphquilt.dataflow import Kept, Lookup, Outputs, Refused, Shuffle, Task, Unfinished, step
 from graphquilt.errors import BrokenPromiseError
 from graphquilt.kernels import fixed_point, quantization
 from graphquilt.kernels.columns import I8, I32, I64
@@ -46,8 +46,8 @@ def train(
     task: Task,
     sent: Shuffle[Members],
     loads: Shuffle[Load],
-    last_night: Table[CoarseVectors],
-    offered: Table[Nodes],
+    last_night: Lookup[CoarseVectors],
+    offered: Lookup[Nodes],
     sizes: Sequence[ShardSize],
 ) -> Refreshed | Unfinished | Refused:
     """Train the partition's stale nodes, rotate them onto the frame, and save them if they pass the gate."""
@@ -77,8 +77,8 @@ def train(
 def _subgraph(
     task: Task,
     members: Members,
-    last_night: Table[CoarseVectors],
-    offered: Table[Nodes],
+    last_night: Lookup[CoarseVectors],
+    offered: Lookup[Nodes],
     sizes: Sequence[ShardSize],
 ) -> tuple[Subgraph, I8]:
     """The stale nodes, the global anchors and then the other neighbours, with a table of their vectors."""

@@ -8,7 +8,7 @@ from typing import Annotated
 
 import numpy as np
 
-from graphquilt.dataflow import Facts, Outputs, Replan, Shuffle, Table, Task, step
+from graphquilt.dataflow import Facts, Lookup, Outputs, Replan, Shuffle, Task, step
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import I32, I64, Columns, Mask, Width
 from graphquilt.kernels.grouping import renumber
@@ -42,9 +42,9 @@ _SHARE_OF_A_GROUP = 0.25
 class CarriedOver(Outputs):
     """Tables with a row for each of the shard's nodes. A new node's vector is zero, and its owner is NEW."""
 
-    vectors: Table[CoarseVectors]
-    owners: Table[Owners]
-    offered: Table[Nodes]
+    vectors: Lookup[CoarseVectors]
+    owners: Lookup[Owners]
+    offered: Lookup[Nodes]
     """The shard's landmarks, and after them a random sample of its other nodes."""
 
 
@@ -53,8 +53,8 @@ def carry_over(task: Task, own: Nodes, history: History, size: ShardSize) -> Car
     """Lay out last night's vectors, which are tonight's frame, by tonight's node numbers."""
     coarse = quantization.coarsen_codes(last_codes(task, history.shards, history.rows))
     return CarriedOver(
-        vectors=Table.write(task, CoarseVectors(coarse)),
-        owners=Table.write(task, Owners(history.partitions)),
+        vectors=Lookup.write(task, CoarseVectors(coarse)),
+        owners=Lookup.write(task, Owners(history.partitions)),
         offered=offer(task, own, size),
     )
 
@@ -83,7 +83,7 @@ class StaleBids(Outputs):
     adjacency: Adjacency
     """Only the stale nodes have arcs."""
     offers: Offers
-    draws: Table[Draws]
+    draws: Lookup[Draws]
     sample: Bids
     size: StaleArcs
 
@@ -95,7 +95,7 @@ def bid_for_stale(
     own: Nodes,
     degrees: Degrees,
     history: History,
-    owners: Table[Owners],
+    owners: Lookup[Owners],
 ) -> StaleBids:
     """Merge the arcs of the shard's stale nodes, and let those bid for their neighbours' partitions."""
     sent = routed.rows
@@ -127,7 +127,7 @@ def bid_for_stale(
         nodes=Nodes(nodes),
         adjacency=Adjacency(arcs.counts(), arcs.heads, arcs.weights),
         offers=Offers(bids, is_new),
-        draws=Table.write(task, Draws(_highest_nearby(among, draws))),
+        draws=Lookup.write(task, Draws(_highest_nearby(among, draws))),
         sample=sample_bids(task, bids, _arc_counts(degrees)),
         size=StaleArcs(arcs=len(arcs.heads), cut_arcs=cut_arcs, among_new_nodes=len(among.heads)),
     )
@@ -179,7 +179,7 @@ def assign_stale(
     nodes: Nodes,
     adjacency: Adjacency,
     offers: Offers,
-    draws: Table[Draws],
+    draws: Lookup[Draws],
     prices: Prices,
     degrees: Degrees,
     history: History,
@@ -208,7 +208,7 @@ def assign_stale(
 
 
 def _keep_new_groups_together(
-    owners: I32, nodes: I64, arcs: Arcs, is_new: Mask, draws: Table[Draws], partitions: int
+    owners: I32, nodes: I64, arcs: Arcs, is_new: Mask, draws: Lookup[Draws], partitions: int
 ) -> None:
     """Move the new nodes that have many new neighbours, such as a new fraud ring, to one partition.
 

@@ -12,7 +12,7 @@ from graphquilt.dataflow import Outputs, Replan, Shuffle, Task, step
 from graphquilt.kernels.columns import I32, I64, Columns
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import bounds_of, inverse, take
-from graphquilt.kernels.keys import Keys, place
+from graphquilt.kernels.keys import Keys, hash_ranges
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import handles, landmarks, signatures, tuning
 from graphquilt.method.arcs import neighbourhoods
@@ -64,7 +64,7 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
     keys = Keys(types, sent.rows.words, sent.rows.lengths, sent.rows.text).with_hashes()
     groups = len(keys) // _CACHED_KEYS + 1
     shards = layout(task.spec).shards
-    keys, _, node_of_key = keys.distinct_by(place(_rank_hashes(keys), groups), groups)
+    keys, _, node_of_key = keys.distinct_by(hash_ranges(_rank_hashes(keys), groups), groups)
     by_relation = _add_degrees(sent, codes, node_of_key, len(keys))
     degrees = by_relation.of()
     sampled = np.flatnonzero(sent.rows.sampled_degrees)

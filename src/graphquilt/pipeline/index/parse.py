@@ -13,7 +13,7 @@ from graphquilt.inputs.splits import Rows, read_split
 from graphquilt.inputs.tallies import Tally, by_table, check_tallies
 from graphquilt.kernels.columns import F32, I32, I64, Columns, RaggedBy, Weights
 from graphquilt.kernels.grouping import take
-from graphquilt.kernels.keys import Keys, place
+from graphquilt.kernels.keys import Keys, hash_ranges
 from graphquilt.kernels.randomness import derive
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import UNDATED
@@ -100,7 +100,7 @@ def parse(task: Task) -> Parsed:
     ends += [rows.ends[0] for rows in split if rows.relations is None]
     keys = Keys.joined([Keys.of(_positions(type_names, labels), ids) for _, labels, ids in ends])
     hashes = keys.hashes(type_names)
-    keys, bounds, key_of_end = keys.distinct_by(place(hashes, shards), shards)
+    keys, bounds, key_of_end = keys.distinct_by(hash_ranges(hashes, shards), shards)
 
     relation_names, relations, weights = _relations_and_weights(edges)
     pairs = key_of_end[: 2 * len(weights)].reshape(2, -1)

@@ -6,7 +6,7 @@ gathers are most of a run's traffic, so they fetch vectors in four bits a number
 
 import numpy as np
 
-from graphquilt.dataflow import Outputs, Shuffle, Table, Task, step
+from graphquilt.dataflow import Lookup, Outputs, Shuffle, Task, step
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import I8, I32, I64, Columns
 from graphquilt.kernels.grouping import bounds_of, group, inverse
@@ -17,7 +17,7 @@ from graphquilt.pipeline.wanted import Wanted, answer
 
 
 class Addressed(Outputs):
-    own: Table[Addresses]
+    own: Lookup[Addresses]
     answers: Shuffle[Addresses]
 
 
@@ -30,7 +30,7 @@ def address(task: Task, owners: Owners, sent: Shuffle[Enquiries]) -> Addressed:
     rows = inverse(order) - bounds[partitions] + first_rows[partitions]
     addresses = Addresses(partitions, rows.astype(np.int32))
     wanted = Shuffle(Wanted(sent.rows.gaps), bounds_of(sent.rows.lengths))
-    return Addressed(Table.write(task, addresses), answer(wanted, addresses))
+    return Addressed(Lookup.write(task, addresses), answer(wanted, addresses))
 
 
 class Neighbours(Columns):
@@ -53,7 +53,7 @@ def find_neighbours(task: Task, enquired: Rows, answers: Shuffle[Addresses]) -> 
     return Neighbours(bounds=bounds, rows_there=outside.rows[order], rows_here=enquired.rows[order])
 
 
-def gather_table(graph: Graph, neighbours: Neighbours, vectors: Table[CoarseVectors]) -> I8:
+def gather_table(graph: Graph, neighbours: Neighbours, vectors: Lookup[CoarseVectors]) -> I8:
     """A table with a row for each node of the graph. The rows of the partition's own nodes are left zero."""
     gathered = vectors.gather_grouped(neighbours.bounds, neighbours.rows_there)
     table = fixed_point.empty_table(len(graph.handles))

@@ -5,7 +5,7 @@ from typing import Annotated, NamedTuple
 
 import numpy as np
 
-from graphquilt.dataflow import Facts, Outputs, Shuffle, Table, Task, step
+from graphquilt.dataflow import Facts, Lookup, Outputs, Shuffle, Task, step
 from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Ragged, Width
 from graphquilt.kernels.grouping import distinct, inverse, renumber, take
 from graphquilt.kernels.quantization import Codes8
@@ -85,9 +85,9 @@ class Packed(Outputs):
 def pack(
     task: Task,
     sent: Shuffle[Members],
-    frame: Table[Vectors],
-    offered: Table[Nodes],
-    links: Table[Links],
+    frame: Lookup[Vectors],
+    offered: Lookup[Nodes],
+    links: Lookup[Links],
     sizes: Sequence[ShardSize],
 ) -> Packed:
     """Put together the partition's nodes and arcs, its halo, and its anchors with their frame vectors."""
@@ -151,8 +151,8 @@ def _pack_anchors(
     task: Task,
     subgraph: I64,
     overlap: _Overlap,
-    frame: Table[Vectors],
-    links: Table[Links],
+    frame: Lookup[Vectors],
+    links: Lookup[Links],
     sizes: Sequence[ShardSize],
 ) -> PackedAnchors:
     rows = np.flatnonzero(is_landmark(subgraph, sizes)).astype(np.int32)
@@ -174,7 +174,7 @@ def _choose_overlap(
     heads: I32,
     owned: int,
     global_anchors: I64,
-    links: Table[Links],
+    links: Lookup[Links],
     sizes: Sequence[ShardSize],
 ) -> _Overlap:
     room = int(owned * tuning.HALO_PER_NODE)

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from graphquilt.dataflow import Table, Task, step
+from graphquilt.dataflow import Lookup, Task, step
 from graphquilt.kernels.columns import F64
 from graphquilt.method import gate, handles
 from graphquilt.pipeline.common import Addresses, Vectors, locate, look_up
@@ -42,7 +42,7 @@ class ProbeCounts(Frozen):
 
 
 @step("publish", per="shard")
-def inspect(task: Task, probes: Probes, places: Table[Addresses], vectors: Sequence[BlobRef]) -> ProbeCounts:
+def inspect(task: Task, probes: Probes, places: Lookup[Addresses], vectors: Sequence[BlobRef]) -> ProbeCounts:
     """Test the shard's probes on the published vectors. In a large graph, only the first shards have any."""
     count = len(probes.tails)
     if not count:
@@ -50,7 +50,7 @@ def inspect(task: Task, probes: Probes, places: Table[Addresses], vectors: Seque
     ends = np.concatenate([probes.tails, probes.heads])
     found = look_up(places, ends)
     shards, _ = locate(handles.numbers(ends), len(vectors))
-    codes = Table(task.blobs, vectors, Vectors).gather(shards, found.rows).codes
+    codes = Lookup(task.blobs, vectors, Vectors).gather(shards, found.rows).codes
     tested, missed = gate.count_misses(
         tails=probes.tails,
         owners=found.partitions[:count],

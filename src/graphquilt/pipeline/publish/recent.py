@@ -5,7 +5,7 @@ Training knows nothing of time. `method.recency` has the formulas, and `scoring`
 
 import numpy as np
 
-from graphquilt.dataflow import Kept, Outputs, Shuffle, Table, Task, step
+from graphquilt.dataflow import Kept, Lookup, Outputs, Shuffle, Task, step
 from graphquilt.kernels import fixed_point, quantization
 from graphquilt.kernels.columns import I32, I64, U8, Columns
 from graphquilt.kernels.grouping import distinct, group, inverse
@@ -110,13 +110,15 @@ def collect_ages(
 
 
 @step("publish", per="shard")
-def share_vectors(task: Task, listing: Listing, vectors: BlobRef) -> Table[CoarseVectors]:
+def share_vectors(task: Task, listing: Listing, vectors: BlobRef) -> Lookup[CoarseVectors]:
     """Copy the shard's vectors to scratch, where other shards can gather single rows cheaply."""
     codes = listing.read_codes(task.blobs, vectors, np.arange(len(listing.types)))
-    return Table.write(task, CoarseVectors(quantization.coarsen_codes(codes)))
+    return Lookup.write(task, CoarseVectors(quantization.coarsen_codes(codes)))
 
 
-def make_queries(codes: U8, ranks: I32, latest: LatestEdges, shared: Table[CoarseVectors], cutoff: int) -> U8:
+def make_queries(
+    codes: U8, ranks: I32, latest: LatestEdges, shared: Lookup[CoarseVectors], cutoff: int
+) -> U8:
     """The queries of a shard's nodes with these ascending ranks and these vectors, as of the cutoff."""
     latest = latest.where(np.isin(latest.source_ranks, ranks) & (latest.ages >= cutoff))
     latest = latest.take(recency.latest(latest.source_ranks, latest.ages))
@@ -153,7 +155,7 @@ def publish_recent(
     degrees: Degrees,
     counts: EdgeCounts,
     latest: LatestEdges,
-    shared: Table[CoarseVectors],
+    shared: Lookup[CoarseVectors],
     ranking: Ranking,
 ) -> Recent:
     """Write the shard's queries, and its nodes' popularity by relation. Both count held-out edges too."""

@@ -15,7 +15,7 @@ from typing import Annotated, NamedTuple
 
 import numpy as np
 
-from graphquilt.dataflow import Facts, Kept, Outputs, Shuffle, Table, Task, step
+from graphquilt.dataflow import Facts, Kept, Lookup, Outputs, Shuffle, Task, step
 from graphquilt.kernels.columns import F32, F64, I32, I64, U8, Columns, Mask, Width
 from graphquilt.kernels.grouping import inverse
 from graphquilt.kernels.linalg import row_dots
@@ -207,7 +207,7 @@ def describe_ends(
     degrees: Degrees,
     counts: EdgeCounts,
     latest: LatestEdges | None = None,
-    shared: Table[CoarseVectors] | None = None,
+    shared: Lookup[CoarseVectors] | None = None,
 ) -> Ends:
     """Tell the other shards of the ends that lie in this one. Without `latest`, a query is the vector."""
     shard = _Shard(task, exam, labels, listing, degrees, counts)

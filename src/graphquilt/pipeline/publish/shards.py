@@ -6,7 +6,7 @@ from collections.abc import Collection, Sequence
 
 import numpy as np
 
-from graphquilt.dataflow import Facts, Kept, Outputs, Refused, Table, Task, step
+from graphquilt.dataflow import Facts, Kept, Lookup, Outputs, Refused, Task, step
 from graphquilt.errors import BrokenPromiseError
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import F32, I32, I64, U8, Columns
@@ -65,7 +65,7 @@ class Listing(Columns):
 
     def read_codes(self, blobs: Blobs, vectors: BlobRef, ranks: I32 | I64) -> U8:
         rows = published_rows(self.buckets)[ranks]
-        return Table(blobs, [vectors], Vectors).gather(np.zeros_like(rows), rows).codes
+        return Lookup(blobs, [vectors], Vectors).gather(np.zeros_like(rows), rows).codes
 
 
 class Published(Outputs):
@@ -75,7 +75,7 @@ class Published(Outputs):
     signatures: Kept[BlobRef]
     summary: Likeness
     listing: Listing
-    places: Table[Addresses]
+    places: Lookup[Addresses]
     """Each node's partition, and its row in its published shard."""
 
 
@@ -87,8 +87,8 @@ def publish(
     signed: Signed,
     history: History,
     labels: Labels,
-    addresses: Table[Addresses],
-    finished: Table[Embedding],
+    addresses: Lookup[Addresses],
+    finished: Lookup[Embedding],
 ) -> Published:
     """Gather the vectors of the shard's nodes, check them, and write them in the published format."""
     at = addresses.read()
@@ -116,7 +116,7 @@ def publish_shard(task: Task, nodes: NodeRows, signed: Signed, history: History,
         listing=Listing(
             types=keys.types, partitions=nodes.partitions, buckets=buckets, base_bias=nodes.base_bias
         ),
-        places=Table.write(task, Addresses(nodes.partitions, rows)),
+        places=Lookup.write(task, Addresses(nodes.partitions, rows)),
     )
 
 

@@ -8,7 +8,7 @@ from functools import partial
 
 import numpy as np
 
-from graphquilt.dataflow import Kept, Outputs, Refused, Table, Task, Unfinished, step
+from graphquilt.dataflow import Kept, Lookup, Outputs, Refused, Task, Unfinished, step
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.kernels import quantization
 from graphquilt.kernels.linalg import multiply
@@ -26,9 +26,9 @@ from graphquilt.settings import DIMENSION
 
 
 class Trained(Outputs):
-    vectors: Kept[Table[CoarseVectors]]
+    vectors: Kept[Lookup[CoarseVectors]]
     """The saved partition. Four bits a number are enough, since the stitch moves every vector again."""
-    finished: Table[Embedding]
+    finished: Lookup[Embedding]
     """It is empty unless there is no stitch."""
     facts: PartitionFacts
 
@@ -107,7 +107,7 @@ def _save(task: Task, passed: Passed) -> Trained:
             coarse[rows] = quantization.coarsen(multiply(model.vectors(rows), rotation))
     nothing = Embedding(np.empty((0, quantization.WIDTH_8), np.uint8), np.empty(0, np.float32))
     return Trained(
-        vectors=Table.write(task, CoarseVectors(coarse)),
-        finished=Table.write(task, nothing if task.spec.settings.stitches else passed.finished()),
+        vectors=Lookup.write(task, CoarseVectors(coarse)),
+        finished=Lookup.write(task, nothing if task.spec.settings.stitches else passed.finished()),
         facts=passed.facts,
     )

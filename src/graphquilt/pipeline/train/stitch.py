@@ -5,7 +5,7 @@ In each round a partition gathers its neighbours' vectors once, and takes a few 
 
 import numpy as np
 
-from graphquilt.dataflow import Outputs, Table, Task, step
+from graphquilt.dataflow import Lookup, Outputs, Task, step
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import stitching, temperature, training, tuning
@@ -18,7 +18,7 @@ from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
 
 
 class Stitched(Outputs):
-    vectors: Table[CoarseVectors]
+    vectors: Lookup[CoarseVectors]
     proposals: Proposals
 
 
@@ -29,7 +29,7 @@ def stitch(
     graph: Graph,
     sample: NodeSample,
     neighbours: Neighbours,
-    vectors: Table[CoarseVectors],
+    vectors: Lookup[CoarseVectors],
     proposals: Proposals | None,
 ) -> Stitched:
     """Do an early round, and hand the vectors on to the next."""
@@ -38,7 +38,7 @@ def stitch(
     _train(task, turn, model, objective)
     own = model.table[: graph.arcs.nodes]
     return Stitched(
-        vectors=Table.write(task, CoarseVectors(fixed_point.as_coarse(own))),
+        vectors=Lookup.write(task, CoarseVectors(fixed_point.as_coarse(own))),
         proposals=Proposals.of(temperature.proposed(model, objective)),
     )
 
@@ -49,17 +49,17 @@ def last_stitch(
     graph: Graph,
     sample: NodeSample,
     neighbours: Neighbours,
-    vectors: Table[CoarseVectors],
+    vectors: Lookup[CoarseVectors],
     proposals: Proposals | None,
-) -> Table[Embedding]:
+) -> Lookup[Embedding]:
     """Do the last round, and smooth the vectors for publishing."""
     model = _gather_model(task, graph, neighbours, vectors)
     _train(task, task.spec.settings.stitches, model, _objective(task, graph, sample, proposals))
     codes = stitching.smoothed(model, graph.handles, graph.arcs)
-    return Table.write(task, Embedding(codes, base_bias(model.log_z)))
+    return Lookup.write(task, Embedding(codes, base_bias(model.log_z)))
 
 
-def _gather_model(task: Task, graph: Graph, neighbours: Neighbours, vectors: Table[CoarseVectors]) -> Model:
+def _gather_model(task: Task, graph: Graph, neighbours: Neighbours, vectors: Lookup[CoarseVectors]) -> Model:
     table = gather_table(graph, neighbours, vectors)
     own = vectors.part(task.index).read()
     fixed_point.set_from_coarse(table, np.arange(graph.arcs.nodes, dtype=np.int32), own.codes)
