@@ -148,19 +148,9 @@ def test_dependencies_follow_from_the_parameters():
     assert second.reads_own == (Output("use-1", "result"),)
 
 
-@pytest.mark.parametrize(
-    ("kind", "connect", "per", "complaint"),
-    [
-        (Pairs, lambda made: made.numbers, "shard", "takes .*Pairs"),
-        (Lookup[Numbers], lambda made: made.pairs, "shard", "takes .*Numbers"),
-        (Numbers, lambda made: made, "shard", "pass one of its fields"),
-        (Numbers, lambda made: made.numbers, "partition", "no part of that output is its own"),
-        (Size, lambda made: joined(made.size), "run", "joined.* cannot be applied"),
-    ],
-)
-def test_a_plan_whose_steps_do_not_fit_is_rejected(tmp_path, kind, connect, per, complaint):
-    with pytest.raises(PlanError, match=complaint):
-        received(tmp_path, kind, connect, per)
+def test_a_task_cannot_ask_for_its_own_part_of_an_output_that_is_divided_otherwise(tmp_path):
+    with pytest.raises(PlanError, match="no part of that output is its own"):
+        received(tmp_path, Numbers, lambda made: made.numbers, "partition")
 
 
 def test_a_column_of_the_wrong_type_is_not_written(tmp_path):
@@ -181,9 +171,14 @@ def test_mypy_rejects_a_mismatch(tmp_path):
         "from graphquilt.pipeline.index.parse import parse\n"
         "price(parse().keys, None)\n"
         "parse().edges.sauces\n"
+        "price(parse(), None)\n"
+        "from graphquilt.dataflow import joined\n"
+        "joined(parse().labels)\n"
     )
     said = subprocess.run(
         [sys.executable, "-m", "mypy", tmp_path / "wrong.py"], capture_output=True, text=True
     )
     assert 'has incompatible type "Shuffle[SplitKeys]"; expected "Bids"' in said.stdout
+    assert 'has incompatible type "Parsed"; expected "Bids"' in said.stdout
+    assert '"joined" cannot be "SplitLabels"' in said.stdout
     assert '"SplitEdges" has no attribute "sauces"' in said.stdout

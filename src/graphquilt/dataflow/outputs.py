@@ -16,7 +16,7 @@ from typing import (
 )
 
 from graphquilt.dataflow import transport
-from graphquilt.dataflow.tasks import Facts, Replan, Result, RunSpec, Task
+from graphquilt.dataflow.tasks import Facts, Replan, Result, Task
 from graphquilt.dataflow.transport import Lookup, Shuffle
 from graphquilt.kernels.columns import Columns
 from graphquilt.settings import Frozen
@@ -79,8 +79,6 @@ def fields_of(result: Any) -> list[Field]:
     fields = []
     for name, hint in hints.items():
         kind, *marks = get_args(hint) if get_origin(hint) is Annotated else (hint,)
-        if not is_a(kind, Columns, Shuffle, Lookup, Frozen, BlobRef):
-            raise TypeError(f"a step cannot return {kind}: see `graphquilt.dataflow` for what it can")
         fields.append(Field(name, kind, kept="kept" in marks))
     if sum(field.blob is None for field in fields) > 1:
         raise TypeError(f"{result.__name__} has more than one field of facts")
@@ -90,7 +88,13 @@ def fields_of(result: Any) -> list[Field]:
 def store(task: Task, returned: object) -> Result:
     """Write the blobs of whatever a step returned."""
     if isinstance(returned, Replan):
-        _check_revision(task.spec, returned.spec)
+        revised = returned.spec
+        if (
+            revised == task.spec
+            or revised.snapshot != task.spec.snapshot
+            or revised.settings != task.spec.settings
+        ):
+            raise ValueError("a replan must change the spec, and must keep its snapshot and its settings")
         return Result(replan=returned)
     if isinstance(returned, Refused):
         return Result(facts=returned.facts.model_dump(mode="json"), refusal=returned.reason)
@@ -101,11 +105,6 @@ def store(task: Task, returned: object) -> Result:
     blobs = {name: _write(task, value) for name, value in values.items() if not isinstance(value, Facts)}
     facts = (value.model_dump(mode="json") for value in values.values() if isinstance(value, Facts))
     return Result(blobs=blobs, facts=next(facts, {}))
-
-
-def _check_revision(old: RunSpec, new: RunSpec) -> None:
-    if new == old or (new.snapshot, new.settings) != (old.snapshot, old.settings):
-        raise ValueError("a replan must change the spec, and must keep its snapshot and its settings")
 
 
 def _write(task: Task, value: object) -> BlobRef:
@@ -120,7 +119,7 @@ def _write(task: Task, value: object) -> BlobRef:
             return transport.write_columns(task, value)
         case Frozen():
             return task.blobs.put_sections(task.space, [value.model_dump_json().encode()], task.index)
-    raise TypeError(f"a step cannot return {type(value).__name__}")
+    raise TypeError(f"a step cannot return {type(value).__name__}: see `graphquilt.dataflow` for what it can")
 
 
 def load(task: Task, field: Field, results: Sequence[Result]) -> Any:
@@ -140,10 +139,11 @@ def load_each(task: Task, field: Field, results: Sequence[Result]) -> list[Any]:
     """This output of each result, apart."""
     if is_a(field.kind, Facts):
         return [field.kind.model_validate(result.facts) for result in results]
+    refs = [result.blobs[field.name] for result in results]
     if is_a(field.kind, BlobRef):
-        return [result.blobs[field.name] for result in results]
+        return refs
     if is_a(field.kind, Frozen):
-        documents = task.blobs.read_sections([(result.blobs[field.name], 0) for result in results])
+        documents = task.blobs.read_sections([(ref, 0) for ref in refs])
         return [field.kind.model_validate_json(bytes(document)) for document in documents]
     return [load(task, field, [result]) for result in results]
 

@@ -1,7 +1,7 @@
 """Declaring steps, and building a plan from calls of them.
 
 While a plan is written, the values that pass between steps are placeholders. Type checkers are told that
-they are the real thing, so they check every connection. `build` checks what they cannot see: that a task
+they are the real thing, so they check every connection. A call checks what they cannot see: that a task
 never asks for "its own" part of an output that is divided in another way.
 """
 
@@ -43,8 +43,6 @@ Per: TypeAlias = Literal["split", "shard", "piece", "partition", "run"]
 """What a step has one task for. A step per "run" has a single task."""
 Reading: TypeAlias = Literal["own", "every", "joined", "total"]
 
-_order_of_calls = itertools.count()
-
 
 class PlanError(TypeError):
     """Two steps do not fit together."""
@@ -59,15 +57,16 @@ class Placeholder:
     reading: Reading
 
     @property
-    def kind(self) -> Any:
-        return Sequence[self.field.kind] if self.reading == "every" else self.field.kind  # type: ignore[name-defined]
+    def output(self) -> Output:
+        return Output(self.call.name, self.field.blob)
 
     def load(self, task: Task) -> Any:
         if self.reading == "own":
             return outputs.load(task, self.field, [task.own[self.call.name]])
+        results = task.every[self.call.name]
         if self.reading == "joined":
-            return outputs.load(task, self.field, task.every[self.call.name])
-        values = outputs.load_each(task, self.field, task.every[self.call.name])
+            return outputs.load(task, self.field, results)
+        values = outputs.load_each(task, self.field, results)
         if self.reading == "every":
             return values
         return self.field.kind.model_validate(reduce(_add, (value.model_dump() for value in values)))
@@ -81,7 +80,7 @@ class Call:
     arguments: Mapping[str, object]
     """By name, in the order of the step's parameters."""
     name: str
-    order: int = field(default_factory=lambda: next(_order_of_calls))
+    order: int = field(default_factory=itertools.count().__next__)
 
     def inputs(self) -> Iterator[Placeholder]:
         return (value for value in self.arguments.values() if isinstance(value, Placeholder))
@@ -104,10 +103,9 @@ class StepFunction(Generic[P, R]):
         self.per = per
         self.threaded = threaded
         self.__doc__ = function.__doc__
-        self._hints = get_type_hints(function, include_extras=True)
         _task, *parameters = inspect.signature(function).parameters.values()
         self._signature = inspect.Signature(parameters)
-        returns = _choices(self._hints["return"])
+        returns = _choices(get_type_hints(function, include_extras=True)["return"])
         [self.result] = (kind for kind in returns if kind not in (Unfinished, Refused, Replan))
         self.may_replan = Replan in returns
         if self.may_replan and per != "run":
@@ -117,30 +115,17 @@ class StepFunction(Generic[P, R]):
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
         arguments = self._signature.bind(*args, **kwargs).arguments
         call = Call(step=self, arguments=arguments, name=self.function.__name__)
-        for name, given in call.arguments.items():
-            self._check(name, given)
+        for given in call.inputs():
+            if given.reading == "own" and given.call.step.per != self.per:
+                raise PlanError(
+                    f"{call.name} runs once per {self.per}, and {given.call.name} does not, so no part of "
+                    "that output is its own: pass every(...), joined(...) or total(...) of it"
+                )
         placeholders = [Placeholder(call, each, self._usual_reading(each)) for each in self.fields]
         return cast(R, self.result(*placeholders) if is_a(self.result, Outputs) else placeholders[0])
 
     def _usual_reading(self, output: Field) -> Reading:
         return "joined" if self.per == "run" or is_a(output.kind, Shuffle, Lookup) else "own"
-
-    def _check(self, name: str, value: object) -> None:
-        where = f"{self.function.__name__}({name})"
-        wanted = self._hints[name]
-        if isinstance(value, Outputs):
-            raise PlanError(f"{where} was given all of {type(value).__name__}: pass one of its fields")
-        if not isinstance(value, Placeholder):
-            return  # It is a constant, such as the number of a round.
-        source = value.call.step
-        if not any(value.kind == kind or _extends(value.kind, kind) for kind in _choices(wanted)):
-            raise PlanError(f"{where} takes {wanted}, and was given {value.kind} from {value.call.name}")
-        if value.reading == "own" and source.per != self.per:
-            raise PlanError(
-                f"{where} runs once per {self.per}, and {value.call.name} once per {source.per}, so no part "
-                f"of that output is its own: declare it per={source.per!r}, or pass every(...), joined(...) "
-                "or total(...) of that output"
-            )
 
 
 def step(
@@ -155,22 +140,22 @@ def step(
 
 def every(output: R) -> Sequence[R]:
     """The output of every task of a step, as a list in order of task."""
-    return cast("Sequence[R]", _read_as("every", output, Columns, Frozen, tuple))
+    return cast("Sequence[R]", _read_as("every", output))
 
 
 def joined(output: Rows) -> Rows:
     """The columns of every task of a step, end to end."""
-    return cast(Rows, _read_as("joined", output, Columns))
+    return _read_as("joined", output)
 
 
 def total(output: Document) -> Document:
     """The sum over every task of a step, field by field. Lists are added by position, and dicts by key."""
-    return cast(Document, _read_as("total", output, Frozen))
+    return _read_as("total", output)
 
 
 def own(output: Lookup[Rows]) -> Lookup[Rows]:
-    """Only the part of a table that was written by the task with the reader's index."""
-    return cast("Lookup[Rows]", _read_as("own", output, Lookup))
+    """Only the part of a lookup that was written by the task with the reader's index."""
+    return _read_as("own", output)
 
 
 def build(last: object, tasks: Mapping[Per, int]) -> list[Step]:
@@ -181,13 +166,10 @@ def build(last: object, tasks: Mapping[Per, int]) -> list[Step]:
     """
     if isinstance(last, Outputs):
         last = next(iter(vars(last).values()))  # All of its fields come from one call.
-    found: set[Call] = set()
-    pending = [cast(Placeholder, last).call]
-    while pending:
-        if (call := pending.pop()) not in found:
-            found.add(call)
-            pending += [placeholder.call for placeholder in call.inputs()]
-    calls = sorted(found, key=lambda call: call.order)
+    calls = [cast(Placeholder, last).call]
+    for call in calls:  # The list grows while it is read.
+        calls += {each.call for each in call.inputs()}.difference(calls)
+    calls.sort(key=lambda call: call.order)
     uses = Counter(call.name for call in calls)
     seen = Counter[str]()
     for call in calls:
@@ -214,31 +196,24 @@ def _waiting_for(first: str, later: Sequence[Step]) -> Iterator[Step]:
 
 
 def _as_step(call: Call, tasks: int) -> Step:
-    reads = [(each.reading == "own", Output(each.call.name, each.field.blob)) for each in call.inputs()]
     return Step(
         name=call.name,
         stage=call.step.stage,
         tasks=tasks,
         work=call,
-        reads_all=tuple(output for is_own, output in reads if not is_own),
-        reads_own=tuple(output for is_own, output in reads if is_own),
+        reads_all=tuple(each.output for each in call.inputs() if each.reading != "own"),
+        reads_own=tuple(each.output for each in call.inputs() if each.reading == "own"),
         keeps=tuple(output.name for output in call.step.fields if output.kept),
         threaded=call.step.threaded,
     )
 
 
-def _read_as(reading: Reading, output: object, *allowed: type) -> object:
-    if not isinstance(output, Placeholder) or not is_a(output.kind, *allowed):
-        raise PlanError(f"{reading}() cannot be applied to {getattr(output, 'kind', output)}")
-    return replace(output, reading=reading)
+def _read_as(reading: Reading, output: R) -> R:
+    return cast(R, replace(cast(Placeholder, output), reading=reading))
 
 
 def _choices(hint: Any) -> tuple[Any, ...]:
     return get_args(hint) if get_origin(hint) in (Union, UnionType) else (hint,)
-
-
-def _extends(kind: Any, base: Any) -> bool:
-    return isinstance(base, type) and is_a(kind, base)
 
 
 def _add(a: Any, b: Any) -> Any:

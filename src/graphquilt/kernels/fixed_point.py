@@ -8,7 +8,7 @@ import numpy as np
 
 from graphquilt.kernels.columns import F32, I8, I32, I64, U8, Mask
 from graphquilt.kernels.compiling import inline, kernel
-from graphquilt.kernels.linalg import CACHE_LINE, empty_rows, from_cache_line
+from graphquilt.kernels.linalg import CACHE_LINE, empty_vectors, from_cache_line
 from graphquilt.kernels.quantization import LEVELS_PER_UNIT, WIDTH_8, parts
 from graphquilt.kernels.simd import (
     WIDTH,
@@ -16,7 +16,6 @@ from graphquilt.kernels.simd import (
     fma,
     larger,
     load,
-    load_integers,
     prefetch,
     smaller,
     splat,
@@ -54,7 +53,7 @@ def empty_table(rows: int) -> I8:
 
 def table_of(vectors: F32) -> I8:
     """The vectors must be no longer than 1."""
-    table = empty_rows(len(vectors), np.int8)
+    table = empty_table(len(vectors))
     set_rows(table, np.arange(len(vectors), dtype=np.int32), vectors)
     return table
 
@@ -65,7 +64,7 @@ def lengths(table: I8) -> F32:
     for row in range(len(table)):
         squares = splat(0)
         for k in range(0, DIMENSION, WIDTH):
-            squares = fma(load_integers(table, row, k), load_integers(table, row, k), squares)
+            squares = fma(load(table, row, k), load(table, row, k), squares)
         result[row] = np.sqrt(total(squares)) * np.float32(1 / SCALE)
     return result
 
@@ -78,7 +77,7 @@ def has_vector(table: I8) -> Mask:
 def load_row(vectors: F32, i: int, table: I8, row: int) -> None:
     """vectors[i] = the vector that table[row] stands for."""
     for k in range(0, DIMENSION, WIDTH):
-        store(vectors, i, k, splat(1 / SCALE) * load_integers(table, row, k))
+        store(vectors, i, k, splat(1 / SCALE) * load(table, row, k))
 
 
 @kernel("void(i1[:, ::1], f4[:, ::1])")
@@ -88,7 +87,7 @@ def _load_rows(table: I8, vectors: F32) -> None:
 
 
 def as_floats(table: I8) -> F32:
-    vectors = empty_rows(len(table), np.float32)
+    vectors = empty_vectors(len(table))
     _load_rows(np.ascontiguousarray(table), vectors)
     return vectors
 
@@ -160,7 +159,7 @@ def projections(table: I8, rows: I32, axis: F32) -> F32:
         prefetch_ahead(table, rows, i)
         sums = splat(0)
         for k in range(0, DIMENSION, WIDTH):
-            sums = fma(load_integers(table, row, k), load(line, 0, k), sums)
+            sums = fma(load(table, row, k), load(line, 0, k), sums)
         result[i] = total(sums) * np.float32(1 / SCALE)
     return result
 
@@ -173,20 +172,20 @@ def sum_into(table: I8, bounds: I64, heads: I32, weights: F32, sums: F32) -> Non
             prefetch_ahead(table, heads, arc)
             head = heads[arc]
             weight = splat(weights[arc] * np.float32(1 / SCALE))
-            s0 = fma(weight, load_integers(table, head, 0 * WIDTH), s0)
-            s1 = fma(weight, load_integers(table, head, 1 * WIDTH), s1)
-            s2 = fma(weight, load_integers(table, head, 2 * WIDTH), s2)
-            s3 = fma(weight, load_integers(table, head, 3 * WIDTH), s3)
-            s4 = fma(weight, load_integers(table, head, 4 * WIDTH), s4)
-            s5 = fma(weight, load_integers(table, head, 5 * WIDTH), s5)
-            s6 = fma(weight, load_integers(table, head, 6 * WIDTH), s6)
-            s7 = fma(weight, load_integers(table, head, 7 * WIDTH), s7)
+            s0 = fma(weight, load(table, head, 0 * WIDTH), s0)
+            s1 = fma(weight, load(table, head, 1 * WIDTH), s1)
+            s2 = fma(weight, load(table, head, 2 * WIDTH), s2)
+            s3 = fma(weight, load(table, head, 3 * WIDTH), s3)
+            s4 = fma(weight, load(table, head, 4 * WIDTH), s4)
+            s5 = fma(weight, load(table, head, 5 * WIDTH), s5)
+            s6 = fma(weight, load(table, head, 6 * WIDTH), s6)
+            s7 = fma(weight, load(table, head, 7 * WIDTH), s7)
         for k, part in enumerate((s0, s1, s2, s3, s4, s5, s6, s7)):
             store(sums, i, k * WIDTH, part)
 
 
 def weighted_sums(table: I8, bounds: I64, heads: I32, weights: F32) -> F32:
     """For each i, the sum over the arcs bounds[i]:bounds[i + 1] of the weight times the head's vector."""
-    sums = empty_rows(len(bounds) - 1, np.float32)
+    sums = empty_vectors(len(bounds) - 1)
     sum_into(table, bounds, heads, weights, sums)
     return sums

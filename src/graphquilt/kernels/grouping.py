@@ -209,7 +209,7 @@ def ranges(starts: I64, counts: I64) -> I32:
     rows = np.empty(counts.sum(), np.int32)
     at = 0
     for i in range(len(starts)):
-        for step in range(counts[i]):
-            rows[at + step] = starts[i] + step
+        for offset in range(counts[i]):
+            rows[at + offset] = starts[i] + offset
         at += counts[i]
     return rows

@@ -12,7 +12,7 @@ from graphquilt.kernels.grouping import bounds_of, distinct_keys, inverse, scatt
 from graphquilt.kernels.randomness import below, derive, mix
 
 _TOGETHER = 8
-"""Each step of a hash must wait for the one before, so this many strings take their steps in turn."""
+"""A hash must wait for each byte before the next, so this many strings are hashed in turn."""
 
 
 @kernel("i8[::1](u1[::1], i8[::1])")

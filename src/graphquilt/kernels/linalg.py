@@ -1,16 +1,11 @@
 """Linear algebra on vectors of 128 floats. Sums have a fixed order, so all processors give the same bits."""
 
-from typing import TypeVar
-
 import numpy as np
-from numpy.typing import NDArray
 
 from graphquilt.kernels.columns import F32, U8
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.simd import TILE, WIDTH, fma, load, multiply_tile, splat, store, total
 from graphquilt.settings import DIMENSION
-
-Scalar = TypeVar("Scalar", bound=np.generic)
 
 CACHE_LINE = 64
 
@@ -73,14 +68,10 @@ def scratch(rows: int, columns: int) -> F32:
     return from_cache_line(room).view(np.float32).reshape(rows, columns)
 
 
-def empty_rows(count: int, dtype: type[Scalar]) -> NDArray[Scalar]:
-    """(count, 128), aligned to cache lines."""
-    room = np.empty(count * DIMENSION * np.dtype(dtype).itemsize + CACHE_LINE, np.uint8)
-    return from_cache_line(room).view(dtype).reshape(count, DIMENSION)
-
-
 def empty_vectors(count: int) -> F32:
-    return empty_rows(count, np.float32)
+    """(count, 128), aligned to cache lines."""
+    room = np.empty(4 * count * DIMENSION + CACHE_LINE, np.uint8)
+    return from_cache_line(room).view(np.float32).reshape(count, DIMENSION)
 
 
 def aligned(vectors: F32) -> F32:

@@ -11,7 +11,7 @@ import numpy as np
 from graphquilt.kernels.columns import F32, I8, U8, Mask, Width
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.linalg import empty_vectors, inverse_length
-from graphquilt.kernels.simd import WIDTH, larger, largest, load, load_integers, splat, store
+from graphquilt.kernels.simd import WIDTH, larger, largest, load, splat, store
 from graphquilt.settings import DIMENSION
 
 WIDTH_8 = DIMENSION + 4
@@ -42,7 +42,7 @@ def _encode(vectors: F32, integers: I8, scales: F32) -> None:
 def _decode(integers: I8, scales: F32, vectors: F32) -> None:
     for i in range(len(vectors)):
         for k in range(0, DIMENSION, WIDTH):
-            store(vectors, i, k, splat(scales[i]) * load_integers(integers, i, k))
+            store(vectors, i, k, splat(scales[i]) * load(integers, i, k))
 
 
 def parts(codes: U8) -> tuple[I8, F32]:

@@ -57,12 +57,10 @@ def _lay_out(table: I8, negatives: I32, columns: int) -> tuple[F32, F32]:
     rows = words.view(np.uint8)
     interleaved = by_negative.view(np.uint32)
     for j in range(columns // 4):
-        a, b, c, d = (
-            rows[4 * j],
-            rows[4 * j + 1],
-            rows[4 * j + 2],
-            rows[4 * j + 3],
-        )  # These are four negatives.
+        a = rows[4 * j]
+        b = rows[4 * j + 1]
+        c = rows[4 * j + 2]
+        d = rows[4 * j + 3]
         out = interleaved[j]
         for k in range(DIMENSION):
             out[k] = np.uint32(a[k]) | np.uint32(b[k]) << 8 | np.uint32(c[k]) << 16 | np.uint32(d[k]) << 24
