@@ -82,8 +82,23 @@ with 1.45 times the CPU. Five of the eight added seconds are the stitch's. Both 
 A driver that is killed leaves its plugin and its scratch on Dask's workers, so that repeating the command finds them. The next run on that home removes
 them. A worker that is paused when a run ends keeps its scratch until it exits.
 
-## One history is unexplained
+## A history that lost a port
 
 At 80e63ff, `record --mishaps --seed 2 --minutes 7 --edges 5e5 --partitions 8` broke `runs_finish_unaided`, with no wrong answer. While every node was down,
-something took a worker's port, and kept it for seven minutes. We did not find the holder. The test suite had just started on the same machine, and its servers drew
-their ports from the range of local clusters. They no longer do. Ray's workers use that range too. The history had passed at 3e593df, and has not been recorded since.
+something took port 14227 from a worker, and kept it for seven minutes. `cluster up` said only that the worker waited for "a coordinator to join".
+
+**The holder was a SeaweedFS of the test suite**, which had just been started beside the history. SeaweedFS leaves a socket file named for each of its ports.
+The outage began at 08:37:03, `seaweedfs-filer-14227.sock` was made at 08:37:08.8, and the worker first failed at 08:37:28.8. The histories' own servers had
+started two minutes earlier. We had also suspected Ray, whose workers take ports from the same range, and it was innocent.
+
+Any program could have done the same, so we changed the system:
+
+| | Now | Why not more |
+|---|---|---|
+| Dask's worker | Takes its usual port if that is free, and otherwise any | The scheduler calls workers to install our plugin, and a firewall may admit only the usual port. If the spare one is blocked, the worker says which port was taken |
+| A store, a scheduler, etcd | Is not started, `cluster status` names the port, and it starts once that is free | Stores and etcd are found by `cluster.toml`, by readers and relays too. A coordinator without a scheduler must not be elected |
+| A local cluster | Takes ports from 20000 to 29999 and from 61000 | A loopback address for each cluster would need no counter, but outside scripts expect 127.0.0.1 |
+| The tests' servers | Take their ports from the same counter | |
+
+The search found two worse faults by reading. A store counted as ready if *anything* listened on its port. And a coordinator whose scheduler could not listen
+could win the election, and would then have driven nothing. `tests/cluster/test_ports.py` occupies each kind of port.

@@ -34,7 +34,7 @@ because every node holds the CA's key.
 could be lost. That was the wrong way round: losing a flag costs one command, and founding by mistake cost every run.
 
 A command alone would be the safest, but it adds a step to every first start. A token alone would come back with each
-redeployment of the home. So `cluster init` writes a token, every node removes it once a catalog exists, and it is
+redeployment of the home. So `cluster init` writes a token, each member removes it once it has joined a catalog, and it is
 believed only if most of the witnessing stores answer and no witness has seen a catalog. `cluster found` is for all other cases.
 
 ## A disk from a snapshot

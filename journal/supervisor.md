@@ -8,10 +8,10 @@ itself, so `cluster status` needs etcd only to name the leader, and gives that t
 process groups, and each `down` and `up` exercises the recovery.
 
 **Ports.** A port that is free now may belong to a cluster that is just starting, or to a node that a test has killed. So
-local clusters take ports in rotation from one cursor for the machine, below the ephemeral range.
+local clusters take ports in rotation from one cursor for the machine, outside [the ranges that others use](a-stock-engine.md#a-history-that-lost-a-port).
 
-**Starting.** With no compiled kernels, `up` with four workers took 18 s, and every worker compiled them for itself. Workers
-now start once the coordinators are ready, and find them compiled.
+**Starting.** With no compiled kernels, `up` with four workers took 18 s, and every worker compiled them for itself. So workers
+were started only once the coordinators were ready. That went when compiling got a lock, which has the same effect.
 
 Measured once each, on a 32-core machine with a load of about 20, kernels compiled:
 

@@ -1,10 +1,9 @@
 """Fixtures that more than one package's tests use."""
 
 import json
+import math
 import os
-import random
 import shutil
-import socket
 import subprocess
 import sysconfig
 import time
@@ -15,6 +14,8 @@ from pathlib import Path
 
 import pytest
 
+from graphquilt.cluster import local
+from graphquilt.home import Port
 from tests.bucket_proxy import BucketProxy
 from tests.local_cluster import LocalCluster
 
@@ -69,14 +70,9 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
 
 
 def free_ports(count: int) -> list[int]:
-    """Below the ports of clients, and of local clusters, whose nodes need theirs back after a fault."""
-    ports: set[int] = set()
-    while len(ports) < count:
-        with socket.socket() as probe:
-            port = random.SystemRandom().randrange(4_000, 10_000)
-            if probe.connect_ex(("127.0.0.1", port)):
-                ports.add(port)
-    return list(ports)
+    """Taken in turn with local clusters, whose nodes need theirs back after a fault."""
+    bases = local.take_base_ports(math.ceil(count / len(Port)))
+    return [base + offset for base in bases for offset in Port][:count]
 
 
 def s3_environment(endpoint: str) -> dict[str, str]:

@@ -52,7 +52,7 @@ class LocalCluster:
         self.wait_until_ready(*names)
 
     def report(self, name: str) -> reports.NodeReport | None:
-        return reports.ask([self.description.node(name)], self.home.credentials.client_context()).get(name)
+        return reports.ask(self.home, [self.description.node(name)]).get(name)
 
     def wait_until_ready(self, *names: str) -> None:
         eventually(lambda: all((report := self.report(name)) and not report.waiting for name in names))

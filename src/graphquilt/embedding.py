@@ -5,7 +5,7 @@ from contextlib import ExitStack, closing, contextmanager
 from typing import Final, NamedTuple
 
 from graphquilt import logs
-from graphquilt.cluster.embedded import Embedded, Scheduler
+from graphquilt.driver.embedded import Embedded, Scheduler
 from graphquilt.errors import BadInputError, GraphquiltError, HeldError, RefusedError, UsageError
 from graphquilt.home import Home
 from graphquilt.progress import say, showing_progress

@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 from graphquilt.cluster import processes
-from graphquilt.cluster.membership import requests
+from graphquilt.cluster.membership import starting
 from graphquilt.cluster.membership.etcd import Admin, Identity
 from graphquilt.cluster.membership.member_disk import Count, MemberDisk
 from graphquilt.cluster.membership.starting import Age, Start, age_of_disk, start_without_quorum
@@ -222,7 +222,7 @@ def test_a_power_cut_that_one_member_does_not_survive_needs_witnesses_or_an_oper
     members.start(A, C)
     for name in (A, C):
         await_reason(members, name, "may be an old copy; `graphquilt cluster resume`")
-    requests.resume(members.home)
+    starting.resume(members.home)
     assert keys(members, C) == {"kept"}
 
 
@@ -230,7 +230,7 @@ def test_a_new_catalog_is_founded_only_on_request(members: LocalCluster) -> None
     write(members, "lost with the disks", through=A)
     assert not members.home.founding_token.exists()
     with pytest.raises(UsageError, match="holds a catalog"):
-        requests.found(members.home)
+        starting.found(members.home)
 
     members.kill(*MEMBERS)
     for name in MEMBERS:
@@ -240,7 +240,7 @@ def test_a_new_catalog_is_founded_only_on_request(members: LocalCluster) -> None
     for name in MEMBERS:
         await_reason(members, name, "every member's disk is empty")
 
-    requests.found(members.home)
+    starting.found(members.home)
     assert_whole(members, set())
 
 

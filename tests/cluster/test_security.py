@@ -138,7 +138,7 @@ def holds(*keys: bytes, value: bytes = b"1") -> dict:
 def test_readers_can_take_only_so_many_holds(cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch) -> None:
     with closing(cluster.home.catalog()) as catalog:
         monkeypatch.setattr(gateway, "MAX_HOLDS", len(catalog.scan("holds/")) + 2)
-    door = gateway.Gateway(cluster.description.node("catalog-0"), cluster.home.credentials)
+    door = gateway.Gateway(cluster.home, cluster.description.node("catalog-0"))
     with closing(door._http):
         _, granted = door.forward("/v3/lease/grant", b'{"TTL": 3600, "ID": 7}')
         requests = (json.dumps(holds(b"holds/run-%d/7" % number)).encode() for number in range(3))

@@ -23,7 +23,7 @@ def report(name: str, **fields: object) -> NodeReport:
 
 def test_a_wrong_address_and_a_store_of_another_catalog_are_named(idle_cluster: LocalCluster) -> None:
     answers = {"store-0": report("store-0", store_catalog="ours"), "store-1": report("store-1")}
-    assert concerns(idle_cluster.home, answers, "ours") == []
+    assert list(concerns(idle_cluster.home, answers, "ours")) == []
 
     answers |= {"store-1": answers["store-0"], "store-2": report("store-2", store_catalog="theirs")}
     address, catalog = concerns(idle_cluster.home, answers, "ours")
@@ -37,14 +37,14 @@ def test_members_that_are_ready_and_cannot_reach_each_other_are_named(idle_clust
             "a": report("a", unreachable={"catalog": {"b": a_misses_b, "down": 600}}),
             "b": report("b", unreachable={"catalog": {"a": b_misses_a, "down": 600}}),
         }
-        return concerns(idle_cluster.home, answers, None)
+        return list(concerns(idle_cluster.home, answers, None))
 
     assert warnings(60, 60) == ["a and b cannot reach each other: one more fault may stop the catalog"]
     assert warnings(60, 1) == []
 
 
 def test_stores_that_share_a_host_are_named_unless_it_is_loopback(idle_cluster: LocalCluster) -> None:
-    assert concerns(idle_cluster.home, {}, None) == []
+    assert list(concerns(idle_cluster.home, {}, None)) == []
     file = idle_cluster.home.description_file
     file.write_text(re.sub("host = .*", 'host = "m7"', file.read_text()))
     (warning,) = concerns(Home(idle_cluster.home.path), {}, None)

@@ -4,12 +4,12 @@ from contextlib import suppress
 
 import pytest
 
-from graphquilt.cluster.run_metrics import RunMetrics
 from graphquilt.driver.recorder import End
 from graphquilt.driver.watchdog import Watchdog
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.pipeline.facts import Census, Holdout, Recall
+from graphquilt.runs.metrics import RunMetrics
 from graphquilt.runs.status import status
 from graphquilt.storage.holds import space_key
 from tests.runs import toy

@@ -25,7 +25,7 @@ def init(
     slots: Annotated[
         int | None, typer.Option(help="Tasks at once on a worker; by default one a core.")
     ] = None,
-    port: Annotated[int, typer.Option(help="The first of the six ports of each machine.")] = DEFAULT_PORT,
+    port: Annotated[int, typer.Option(help="The first of the seven ports of each machine.")] = DEFAULT_PORT,
 ) -> None:
     """Write the description and credentials of a cluster of real machines. A host may have several roles."""
     from graphquilt.home.setup import create_cluster
@@ -52,18 +52,18 @@ def init(
 @app.command()
 def found(home: ClusterHomeOption) -> None:
     """Start a new catalog, with no runs, on running members whose disks are all empty."""
-    from graphquilt.cluster.membership import requests
+    from graphquilt.cluster.membership import starting
 
-    requests.found(Home(home))
+    starting.found(Home(home))
     print("A new catalog is running. If the stores held an earlier one's data, run `graphquilt adopt`.")
 
 
 @app.command()
 def resume(home: ClusterHomeOption) -> None:
     """Restart the catalog without the members that do not answer. Whatever only they know is lost."""
-    from graphquilt.cluster.membership import requests
+    from graphquilt.cluster.membership import starting
 
-    requests.resume(Home(home))
+    starting.resume(Home(home))
     print("The catalog has a quorum.")
 
 

@@ -160,7 +160,7 @@ def metrics(home: HomeOption) -> None:
     """Print Prometheus metrics about the runs, for a textfile collector or a Pushgateway."""
     from prometheus_client import generate_latest
 
-    from graphquilt.cluster.run_metrics import RunMetrics
+    from graphquilt.runs.metrics import RunMetrics
 
     with _ledger(home) as ledger:
         run_metrics = RunMetrics(ledger)

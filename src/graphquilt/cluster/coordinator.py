@@ -2,19 +2,19 @@
 
 import gc
 import logging
+import os
 import sys
 import threading
 import time
 from collections import Counter as Tally
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from typing import Final, NoReturn
 
-from prometheus_client import Counter, Gauge
+from prometheus_client import REGISTRY, Counter, Gauge
 
-from graphquilt.cluster import dask_setup, metrics, processes, reports
-from graphquilt.cluster.reports import Unreachable
-from graphquilt.cluster.run_metrics import REFRESH_SECONDS, RunMetrics
+from graphquilt.cluster import dask_setup, processes, reports
+from graphquilt.cluster.reports import RoleState
 from graphquilt.driver import chores, election
 from graphquilt.driver.blame import Health
 from graphquilt.driver.driver import Driver
@@ -24,11 +24,12 @@ from graphquilt.driver.permits import Permits
 from graphquilt.driver.upkeep import REPAIR_SECONDS, Jobs, Repairer
 from graphquilt.engines.task_processes import TaskProcesses
 from graphquilt.errors import UnavailableError
-from graphquilt.home import Home, Port
+from graphquilt.home import Home, Node, Port
 from graphquilt.runs import retention
 from graphquilt.runs.copies import Inventory
 from graphquilt.runs.exporting.exporter import end_due
 from graphquilt.runs.ledger import FAILING, LEADER, REASONS, SCRUB, Ledger
+from graphquilt.runs.metrics import RunMetrics
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -43,6 +44,7 @@ SCRUB_SECONDS: Final = 30.0
 SCRUB_OVERDUE_SECONDS: Final = 4 * 3600.0
 CLEAN_UP_SECONDS: Final = 60.0
 MEASURE_SECONDS: Final = 0.5
+RUN_METRICS_SECONDS: Final = 5.0
 SET_ASIDE_SECONDS: Final = 60.0
 """If a run can be neither driven nor marked as failed, later runs go first for this long."""
 VERSION_SECONDS: Final = 2.0
@@ -57,24 +59,25 @@ TASKS_DONE = Gauge("graphquilt_run_tasks_done", "Those that have a receipt.")
 WAITING = Gauge("graphquilt_run_waiting", "1 while the run waits for machines.")
 RUNS_ENDED = Counter("graphquilt_runs_ended", "Runs that this coordinator ended.", ["state"])
 BLOBS_LOST = Gauge("graphquilt_blobs_lost", "Blobs of which the last repair found no copy.")
+UNREACHABLE = Gauge("graphquilt_store_unreachable_seconds", "How long it has been out of reach.", ["store"])
 
 
-def serve(home: Home, name: str) -> NoReturn:
-    threading.Thread(target=_keep_scheduler_running, args=[home, name], daemon=True).start()
+def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
+    threading.Thread(target=_keep_scheduler_running, args=[home, node], daemon=True).start()
     dask_setup.configure()
     from graphquilt.engines.dask import DaskEngine
 
-    metrics.CODE_VERSION.labels(load_pipeline().CODE_VERSION).set(1)
+    state.code_version = str(load_pipeline().CODE_VERSION)
     # Each object is searched for cycles once. A pass over all those of a run would take seconds.
     gc.freeze()
     gc.set_threshold(5_000, 2**30, 2**30)
     ledger = Ledger(home.catalog())
     blobs = home.blobs()
-    Jobs().repeat(partial(_ping_stores, blobs, Unreachable()), PING_SECONDS)
-    address = home.require_cluster().node(name).url(Port.SCHEDULER, "tls")
+    Jobs().repeat(partial(_ping_stores, blobs, state), PING_SECONDS)
+    address = node.url(Port.SCHEDULER, "tls")
     tls = dask_setup.mutual_tls(home.credentials)
     while True:
-        term = _win_election(ledger, name, address)
+        term = _win_election(ledger, node.name, address, state)
         log.info("elected", extra={"fence": term.fence})
         engine = DaskEngine(
             address, TaskProcesses.on_node, name=dask_setup.ENGINE_NAME, term=term, security=tls
@@ -90,22 +93,24 @@ def serve(home: Home, name: str) -> NoReturn:
         time.sleep(STAND_ASIDE_SECONDS if leader.stood_aside else 0)
 
 
-def _keep_scheduler_running(home: Home, name: str) -> None:
+def _keep_scheduler_running(home: Home, node: Node) -> None:
     """A standby's scheduler is running too, so that the workers can join it as soon as it is elected."""
     for _ in processes.attempts():
-        with processes.child([sys.executable, "-m", dask_setup.__name__, home.location, name]) as scheduler:
-            log.warning("the scheduler has stopped", extra={"exit_code": scheduler.wait()})
+        if processes.is_taken(node.listen, node.port_of(Port.SCHEDULER)):
+            os._exit(1)  # We must not lead without a scheduler. The supervisor will say what is wrong.
+        with processes.child([sys.executable, "-m", dask_setup.__name__, home.location, node.name]) as child:
+            log.warning("the scheduler has stopped", extra={"exit_code": child.wait()})
 
 
-def _ping_stores(blobs: Blobs, stores: Unreachable) -> None:
+def _ping_stores(blobs: Blobs, state: RoleState) -> None:
     """`cluster status` warns of a coordinator that cannot reach stores which are up."""
-    stores.update(blobs.unreachable(PING_SECONDS))
-    metrics.UNREACHABLE.clear()
-    for store, seconds in stores.seconds().items():
-        metrics.UNREACHABLE.labels(store).set(seconds)
+    state.note_unreachable(blobs.unreachable(PING_SECONDS))
+    UNREACHABLE.clear()
+    for store, seconds in state.seconds_unreachable().items():
+        UNREACHABLE.labels(store).set(seconds)
 
 
-def _win_election(ledger: Ledger, name: str, address: str) -> Term:
+def _win_election(ledger: Ledger, name: str, address: str, state: RoleState) -> Term:
     while True:
         try:
             # The supervisor runs one coordinator, so a leader with our name is an earlier process, now dead.
@@ -113,9 +118,9 @@ def _win_election(ledger: Ledger, name: str, address: str) -> Term:
                 ledger.catalog, name, address, seconds=LEASE_SECONDS, is_dead=lambda other: other.name == name
             )
         except UnavailableError:
-            metrics.READY.set(0)
+            state.waiting_for = "the election"
         else:
-            metrics.READY.set(1)
+            state.waiting_for = None
             if term:
                 return term
         time.sleep(2 * POLL_SECONDS)
@@ -150,14 +155,16 @@ class Leader:
     def lead(self) -> None:
         """Raises `DeposedError` when the term ends."""
         run_metrics = RunMetrics(self._ledger)
-        with closing(self._jobs) as jobs, run_metrics.registered():
+        REGISTRY.register(run_metrics)
+        with closing(self._jobs) as jobs, ExitStack() as stack:
+            stack.callback(REGISTRY.unregister, run_metrics)
             jobs.repeat(self._export, 2 * POLL_SECONDS)
             jobs.repeat(self._repairer.repair, REPAIR_SECONDS, share=0.5)
             jobs.repeat(self._scrub, SCRUB_SECONDS, share=0.02)
             jobs.repeat(self._clean_up, CLEAN_UP_SECONDS, share=0.02)
             jobs.repeat(self._follow_the_workers, VERSION_SECONDS)
             jobs.repeat(self._measure, MEASURE_SECONDS)
-            jobs.repeat(run_metrics.refresh, REFRESH_SECONDS, share=0.1)
+            jobs.repeat(run_metrics.refresh, RUN_METRICS_SECONDS, share=0.1)
             while True:
                 self._drive(self._next_run())
 
@@ -204,7 +211,7 @@ class Leader:
         if commonest in (None, ours) or set(self._versions_seen) != {commonest}:
             return
         coordinators = self._home.require_cluster().having("coordinator")
-        answers = reports.ask(coordinators, self._home.credentials.client_context()).values()
+        answers = reports.ask(self._home, coordinators).values()
         if any(each.code_version == commonest and "coordinator" not in each.waiting for each in answers):
             log.warning("standing aside for a standby", extra={"code_version": commonest})
             self.stood_aside = True

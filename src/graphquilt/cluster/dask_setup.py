@@ -66,12 +66,11 @@ def mutual_tls(credentials: Credentials) -> "Security":
     return Security(require_encryption=True, tls_ca_file=str(credentials.ca), **files)
 
 
-def server_options(home: Home, node: Node, port: Port) -> dict[str, Any]:
+def server_options(home: Home, node: Node) -> dict[str, Any]:
     """What a scheduler and a worker are both given."""
     return {
         "protocol": "tls",
         "host": node.listen,
-        "port": node.port_of(port),
         "security": mutual_tls(home.credentials),
         "dashboard": False,
         "dashboard_address": "127.0.0.1:0",
@@ -81,9 +80,8 @@ def server_options(home: Home, node: Node, port: Port) -> dict[str, Any]:
 async def _schedule(home: Home, name: str) -> None:
     from distributed import Scheduler
 
-    async with Scheduler(
-        **server_options(home, home.require_cluster().node(name), Port.SCHEDULER)
-    ) as scheduler:
+    node = home.require_cluster().node(name)
+    async with Scheduler(port=node.port_of(Port.SCHEDULER), **server_options(home, node)) as scheduler:
         scheduler.http_server.stop()
         await scheduler.finished()
 

@@ -16,7 +16,8 @@ from typing import Annotated, Final, Literal, Self
 import httpx
 from pydantic import AfterValidator, Base64Bytes, Field, ValidationError, model_validator
 
-from graphquilt.home import Credentials, Node, Port
+from graphquilt.cluster import reports
+from graphquilt.home import Home, Node, Port
 from graphquilt.settings import Frozen
 from graphquilt.storage.etcd import NEEDS_LEADER
 
@@ -96,14 +97,10 @@ _ALLOWED: Final[dict[str, type[Frozen]]] = {
 class Gateway:
     """Forwards to this node's etcd member. Its errors use etcd's phrases, which the client recognises."""
 
-    def __init__(self, node: Node, credentials: Credentials) -> None:
-        self._http = httpx.Client(
-            base_url=node.url(Port.CATALOG),
-            headers=NEEDS_LEADER,
-            verify=credentials.client_context(),
-            timeout=_TIMEOUT_SECONDS,
-            trust_env=False,
-        )
+    def __init__(self, home: Home, node: Node) -> None:
+        self._http = reports.client(home, _TIMEOUT_SECONDS)
+        self._http.base_url = node.url(Port.CATALOG)
+        self._http.headers.update(NEEDS_LEADER)
         self._turn = threading.Lock()
 
     def forward(self, path: str, body: bytes) -> tuple[int, bytes]:

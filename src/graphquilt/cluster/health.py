@@ -9,6 +9,7 @@ from datetime import UTC, datetime, timedelta
 from typing import Final
 
 from graphquilt.cluster import processes, reports
+from graphquilt.cluster.local import LOOPBACK
 from graphquilt.cluster.reports import NodeReport
 from graphquilt.driver import election
 from graphquilt.errors import UnavailableError
@@ -25,8 +26,7 @@ RENEWAL_NOTICE: Final = timedelta(days=90)
 _NAMES_LISTED: Final = 5
 
 
-class NodeStatus(Frozen):
-    name: str
+class NodeStatus(NodeReport):
     roles: tuple[Role, ...]
     host: str
     leader: bool
@@ -34,14 +34,8 @@ class NodeStatus(Frozen):
     up: bool
     paused: bool
     ready: bool
-    waiting: dict[Role, str]
     failing: str | None
     """The latest failure of a worker that the leader has rested, until it succeeds again."""
-    version: str | None
-    code_version: str | None
-    """The version of its pipeline. A run's coordinator and workers must all have the same one."""
-    pgid: int | None
-    data_dir: str
     metrics_url: str
 
     def summary(self) -> str:
@@ -81,36 +75,41 @@ def cluster_status(home: Home) -> ClusterStatus:
     nodes = home.require_cluster().nodes
     paused = {node.name for node in nodes if processes.is_paused(home, node.name)}
     awake = [node for node in nodes if node.name not in paused]
-    heard = reports.ask_addresses(awake, home.credentials.client_context())
+    heard = reports.ask_addresses(home, awake)
     answers = {name: report for name, report in heard.items() if report.name == name}
     serving = {name for name, report in answers.items() if "catalog" not in report.waiting}
     members = [node for node in nodes if "catalog" in node.roles and node.name in serving]
     known = _ask_catalog(home, members) if members else _CatalogView()
-
-    def status(node: Node) -> NodeStatus:
-        report = answers.get(node.name)
-        pgid = report.pgid if report else processes.supervisor_pid(home, node.name)
-        return NodeStatus(
-            name=node.name,
-            roles=node.roles,
-            host=node.host,
-            leader=node.name == known.leader and pgid is not None,
-            up=pgid is not None,
-            paused=node.name in paused,
-            ready=report is not None and not report.waiting,
-            waiting=report.waiting if report else {},
-            failing=known.failing.get(node.name),
-            version=report.version if report else None,
-            code_version=report.code_version if report else None,
-            pgid=pgid,
-            data_dir=report.data_dir if report else str(home.data_dir(node.name)),
-            metrics_url=f"{node.url(Port.SUPERVISOR)}/metrics",
+    warnings = list(concerns(home, heard, known.identity))
+    if known.unreadable_runs:
+        warnings.append(
+            f"this version cannot read the record of {_some(known.unreadable_runs)}. A coordinator of this "
+            "version keeps such a run, but neither drives nor repairs it: finish the upgrade"
         )
 
-    return ClusterStatus(
-        nodes=[status(node) for node in nodes],
-        warnings=[*concerns(home, heard, known.identity), *_unreadable(known.unreadable_runs)],
-    )
+    def status(node: Node) -> NodeStatus:
+        report = answers.get(node.name) or NodeReport(
+            name=node.name,
+            pgid=processes.supervisor_pid(home, node.name),
+            data_dir=str(home.data_dir(node.name)),
+        )
+        is_up = report.pgid is not None
+        if not is_up and node.listen == LOOPBACK and processes.is_taken(LOOPBACK, node.port):
+            warnings.append(f"{node.name} cannot start, because another program has taken port {node.port}")
+        return NodeStatus(
+            roles=node.roles,
+            host=node.host,
+            leader=is_up and node.name == known.leader,
+            up=is_up,
+            paused=node.name in paused,
+            ready=node.name in answers and not report.waiting,
+            failing=known.failing.get(node.name),
+            metrics_url=f"{node.url(Port.SUPERVISOR)}/metrics",
+            **dict(report),
+        )
+
+    statuses = [status(node) for node in nodes]
+    return ClusterStatus(nodes=statuses, warnings=warnings)
 
 
 def _ask_catalog(home: Home, members: Sequence[Node]) -> _CatalogView:
@@ -133,24 +132,19 @@ def _ask_catalog(home: Home, members: Sequence[Node]) -> _CatalogView:
     return view
 
 
-def concerns(home: Home, answers: Mapping[str, NodeReport], catalog: str | None) -> list[str]:
+def concerns(home: Home, heard: Mapping[str, NodeReport], catalog: str | None) -> Iterator[str]:
     """Warnings about mistakes that leave every node running and looking healthy.
 
-    `answers` has whatever answered at each node's address, even if that was another node. `catalog` is the
+    `heard` has whatever answered at each node's address, even if that was another node. `catalog` is the
     catalog's identity, if it is known.
     """
-    wrong = {name: report.name for name, report in answers.items() if report.name != name}
-    own = {name: report for name, report in answers.items() if name not in wrong}
-    return [
-        *(f"{name}'s address leads to {other}: check cluster.toml and DNS" for name, other in wrong.items()),
-        *_foreign_stores(own, catalog),
-        *_broken_links(own),
-        *_shared_hosts(home.require_cluster().having("store")),
-        *_expiring(home, own),
-    ]
+    answers = {}
+    for name, report in heard.items():
+        if report.name == name:
+            answers[name] = report
+        else:
+            yield f"{name}'s address leads to {report.name}: check cluster.toml and DNS"
 
-
-def _foreign_stores(answers: Mapping[str, NodeReport], catalog: str | None) -> Iterator[str]:
     foreign = [name for name, report in answers.items() if report.store_catalog not in ("", catalog)]
     if foreign and catalog is not None:
         yield (
@@ -158,13 +152,20 @@ def _foreign_stores(answers: Mapping[str, NodeReport], catalog: str | None) -> I
             "bring that catalog back, or start over with `graphquilt adopt`"
         )
 
+    yield from _broken_links(answers)
 
-def _unreadable(runs: list[str]) -> Iterator[str]:
-    if runs:
-        yield (
-            f"this version cannot read the record of {_some(runs)}. A coordinator of this version keeps "
-            "such a run, but neither drives nor repairs it: finish the upgrade"
-        )
+    stores_by_host = defaultdict(list)
+    for store in home.require_cluster().having("store"):
+        stores_by_host[store.host.lower()].append(store.name)
+    for host, names in stores_by_host.items():
+        if len(names) > 1 and not (host == "localhost" or host.startswith("127.")):
+            yield f"the stores {_some(names)} share the host {host}, so losing it may lose both copies"
+
+    dates = {"this home": home.credentials.expiry()}
+    dates |= {name: each.credentials_expire for name, each in answers.items() if each.credentials_expire}
+    if expiring := [name for name, date in dates.items() if date - datetime.now(UTC) < RENEWAL_NOTICE]:
+        when = f"last only until {min(dates.values()):%Y-%m-%d}"
+        yield f"the credentials of {_some(expiring)} {when}: see `graphquilt cluster renew`"
 
 
 def _broken_links(answers: Mapping[str, NodeReport]) -> Iterator[str]:
@@ -182,28 +183,6 @@ def _broken_links(answers: Mapping[str, NodeReport]) -> Iterator[str]:
                 yield f"{name} and {peer} cannot reach each other: one more fault may stop the catalog"
         if stores := cut_off(name, "coordinator", "store"):
             yield f"the coordinator on {name} cannot reach {_some(stores)}: check its DNS and firewall"
-
-
-def _shared_hosts(stores: Sequence[Node]) -> Iterator[str]:
-    by_host = defaultdict(list)
-    for store in stores:
-        by_host[store.host.lower()].append(store.name)
-    for host, names in by_host.items():
-        if len(names) > 1 and not (host == "localhost" or host.startswith("127.")):
-            yield f"the stores {_some(names)} share the host {host}, so losing it may lose both copies"
-
-
-def _expiring(home: Home, answers: Mapping[str, NodeReport]) -> Iterator[str]:
-    dates = {"this home": home.credentials.expiry()}
-    dates |= {
-        name: report.credentials_expire for name, report in answers.items() if report.credentials_expire
-    }
-    now = datetime.now(UTC)
-    if soon := {name: date for name, date in dates.items() if date - now < RENEWAL_NOTICE}:
-        first = min(soon.values())
-        verb = "expire" if first > now else "expired"
-        whose = _some(list(soon))
-        yield f"the credentials of {whose} {verb} on {first:%Y-%m-%d}: see `graphquilt cluster renew`"
 
 
 def _some(names: list[str]) -> str:

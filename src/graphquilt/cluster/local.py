@@ -4,11 +4,10 @@ import fcntl
 import os
 import random
 import signal
-import socket
 import sys
 import tempfile
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from itertools import islice
 from pathlib import Path
@@ -19,14 +18,15 @@ import psutil
 from graphquilt.cluster import processes, reports
 from graphquilt.cluster.membership.etcd import find_etcd
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
-from graphquilt.home import Home, Node, Port, Role
+from graphquilt.home import Home, Port
 from graphquilt.home.setup import create_cluster
 
 LOOPBACK: Final = "127.0.0.1"
 DEFAULT_WORKERS: Final = 4
 DEFAULT_STORES: Final = 3
 
-_BASE_PORTS = range(10_000, 32_000, len(Port))  # Linux gives outgoing connections the ports from 32768.
+_BASE_PORTS = [*range(20_000, 29_990, len(Port)), *range(61_000, 65_520, len(Port))]
+"""These avoid the ports that others hand out: Ray below 20000, and Kubernetes and Linux from 30000."""
 _PATIENCE_SECONDS = 180
 _PATIENCE_WITH_PAUSED_SECONDS = 20
 
@@ -36,9 +36,7 @@ def create(home: Home, workers: int | None = None, stores: int | None = None) ->
     find_etcd()
     with _locked(home.path / "locks" / ".create"):
         if not home.description_file.exists():
-            counts: dict[Role, int] = {"catalog": 3, "coordinator": 2}
-            counts |= {"store": stores or DEFAULT_STORES, "worker": workers or DEFAULT_WORKERS}
-            create_cluster(home, _describe(counts))
+            create_cluster(home, _describe(workers or DEFAULT_WORKERS, stores or DEFAULT_STORES))
     cluster = home.require_cluster()
     if any(node.listen != LOOPBACK for node in cluster.nodes):
         raise UsageError(f"{home.path} describes real machines: run `graphquilt node` on each of them")
@@ -55,42 +53,31 @@ def up(home: Home) -> list[str]:
     wait only briefly, and running out of time is not an error.
     """
     nodes = home.require_cluster().nodes
-    if not any(processes.supervisor_pid(home, node.name) for node in nodes):
-        # Workers start last, so that they find the kernels that the coordinators have just compiled.
-        _bring_up(home, [node for node in nodes if node.roles != ("worker",)])
-    return _bring_up(home, nodes)
-
-
-def _bring_up(home: Home, nodes: Sequence[Node]) -> list[str]:
-    tls = home.credentials.client_context()
     started: dict[str, int] = {}
     ready: set[str] = set()
     began = time.monotonic()
     while True:
-        for node in nodes:
-            if _ensure_started(home, node, started):
-                ready.discard(node.name)
+        down = [node.name for node in nodes if not processes.supervisor_pid(home, node.name)]
+        for name in down:
+            _ensure_started(home, name, started)
+            ready.discard(name)
         paused = [node.name for node in nodes if processes.is_paused(home, node.name)]
         pending = [node for node in nodes if node.name not in ready and node.name not in paused]
+        waited = time.monotonic() - began
+        if not pending or (paused and waited > _PATIENCE_WITH_PAUSED_SECONDS):
+            return paused
         # Nothing is ready before the catalog is, and asking every node would only slow its start.
         asked = [node for node in pending if "catalog" in node.roles] or pending
-        answers = reports.ask(asked, tls)
+        waiting = {name: report.waiting for name, report in reports.ask(home, asked).items()}
         # Wait until every supervisor holds its lock, or `cluster down` would miss those still starting.
-        if _has_no_catalog(answers) and all(processes.supervisor_pid(home, node.name) for node in nodes):
+        if not down and {reasons.get("catalog") for reasons in waiting.values()} == {reports.NO_CATALOG}:
             raise UnavailableError(f"the catalog waits for {reports.NO_CATALOG}")
-        ready |= {name for name, report in answers.items() if not report.waiting}
-        waited = time.monotonic() - began
-        if ready >= {node.name for node in pending} or (paused and waited > _PATIENCE_WITH_PAUSED_SECONDS):
-            return paused
         if waited > _PATIENCE_SECONDS:
-            late = next(node.name for node in pending if node.name not in ready)
-            why = answers[late].waiting if late in answers else "no answer"
+            late = asked[0].name
+            why = waiting.get(late, "no answer")
             raise UnavailableError(f"{late} is not ready ({why}): see {log_file(home, late)}")
+        ready |= {name for name, reasons in waiting.items() if not reasons}
         time.sleep(0.2)
-
-
-def _has_no_catalog(answers: Mapping[str, reports.NodeReport]) -> bool:
-    return {report.waiting.get("catalog") for report in answers.values()} == {reports.NO_CATALOG}
 
 
 def down(home: Home) -> None:
@@ -123,18 +110,15 @@ def log_file(home: Home, name: str) -> Path:
     return home.path / "logs" / f"{name}.log"
 
 
-def _ensure_started(home: Home, node: Node, started: dict[str, int]) -> bool:
-    """Start the node unless it is running or starting, and return whether we did."""
-    if processes.supervisor_pid(home, node.name):
-        return False
-    if node.name in started:
-        ended, status = os.waitpid(started[node.name], os.WNOHANG)
-        if not ended:
-            return False
+def _ensure_started(home: Home, name: str, started: dict[str, int]) -> None:
+    """Start a node that is down, unless we have done so and it is still starting."""
+    if name in started:
+        has_ended, status = os.waitpid(started[name], os.WNOHANG)
+        if not has_ended:
+            return
         if os.WIFEXITED(status):
-            raise GraphquiltError(f"{node.name} could not start: see {log_file(home, node.name)}")
-    started[node.name] = start(home, node.name)
-    return True
+            raise GraphquiltError(f"{name} could not start: see {log_file(home, name)}")
+    started[name] = start(home, name)
 
 
 def _is_alive_in(pid: int, groups: set[int]) -> bool:
@@ -146,20 +130,21 @@ def _is_alive_in(pid: int, groups: set[int]) -> bool:
     return False
 
 
-def _describe(counts: dict[Role, int]) -> list[dict[str, object]]:
+def _describe(workers: int, stores: int) -> list[dict[str, object]]:
+    counts = {"catalog": 3, "coordinator": 2, "store": stores, "worker": workers}
     nodes = [(f"{role}-{number}", role) for role, count in counts.items() for number in range(count)]
     return [
         {"name": name, "roles": [role], "host": LOOPBACK, "listen": LOOPBACK, "port": port, "slots": 1}
-        for (name, role), port in zip(nodes, _take_base_ports(len(nodes)), strict=True)
+        for (name, role), port in zip(nodes, take_base_ports(len(nodes)), strict=True)
     ]
 
 
-def _take_base_ports(count: int) -> list[int]:
+def take_base_ports(count: int) -> list[int]:
     """Hand out ports in rotation, using a counter that all clusters on this machine share.
 
     A port that is free now may belong to a cluster that is just starting, or to a node that is down.
     """
-    with _locked(Path(tempfile.gettempdir()) / f"graphquilt-ports-{os.getuid()}") as cursor:
+    with _locked(Path(tempfile.gettempdir()) / f"graphquilt-last-port-{os.getuid()}") as cursor:
         last = cursor.read()
         after = int(last) if last.isdigit() else random.choice(_BASE_PORTS)
         free = filter(_is_free, sorted(_BASE_PORTS, key=lambda port: port <= after))
@@ -172,13 +157,7 @@ def _take_base_ports(count: int) -> list[int]:
 
 
 def _is_free(base_port: int) -> bool:
-    for service in Port:
-        with socket.socket() as probe:
-            try:
-                probe.bind((LOOPBACK, base_port + service))
-            except OSError:
-                return False
-    return True
+    return not any(processes.is_taken(LOOPBACK, base_port + service) for service in Port)
 
 
 @contextmanager

@@ -1,9 +1,11 @@
-"""Helpers for a node's processes: children that die with their supervisor, and the supervisor's lock."""
+"""Helpers for a node's processes: children that die with their supervisor, its lock, and their ports."""
 
 import ctypes
+import errno
 import fcntl
 import os
 import signal
+import socket
 import struct
 import subprocess
 import time
@@ -26,7 +28,7 @@ _FLOCK = struct.Struct("hhqqi4x")  # Linux's struct flock: type, whence, start, 
 
 @contextmanager
 def child(
-    command: Sequence[str], *, env: Mapping[str, str] | None = None, pass_fds: Sequence[int] = ()
+    command: Sequence[str], *, env: Mapping[str, str] | None = None, stdin: int = subprocess.DEVNULL
 ) -> Iterator[subprocess.Popen[bytes]]:
     """Start a process in our own group. It is killed when the block ends, or when we die."""
     parent = os.getpid()
@@ -36,9 +38,7 @@ def child(
         if os.getppid() != parent:
             os._exit(1)
 
-    with subprocess.Popen(
-        command, stdin=subprocess.DEVNULL, env=env, pass_fds=pass_fds, preexec_fn=die_with_parent
-    ) as process:
+    with subprocess.Popen(command, stdin=stdin, env=env, preexec_fn=die_with_parent) as process:
         try:
             yield process
         finally:
@@ -54,6 +54,17 @@ def attempts() -> Iterator[None]:
         was_steady = time.monotonic() - began > _STEADY_SECONDS
         pause = _SHORTEST_PAUSE if was_steady else min(2 * pause, _LONGEST_PAUSE)
         time.sleep(pause)
+
+
+def is_taken(host: str, port: int) -> bool:
+    """Whether some program has this port. Asking never keeps a server from taking it."""
+    with socket.socket() as probe:
+        probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        try:
+            probe.bind((host, port))
+        except OSError as error:
+            return error.errno == errno.EADDRINUSE
+    return False
 
 
 def claim(home: Home, name: str) -> None:

@@ -1,46 +1,59 @@
-"""The report that a supervisor gives about its node, and the functions that ask for it."""
+"""What a supervisor reports about its node, and how to ask for it."""
 
-import ssl
 import time
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
 from datetime import datetime
-from http.client import HTTPException, HTTPSConnection
 from typing import Final, Literal
 
+import httpx
 from pydantic import Field, ValidationError
 
-from graphquilt.home import Node, Port, Role
+from graphquilt.home import Home, Node, Port, Role
 from graphquilt.settings import Frozen
 
 REPORT_PATH: Final = "/report"
-PERMIT_PATH: Final = "/permit"
 NO_CATALOG: Final = (
     "its data: every member's disk is empty. Mount their volumes, "
     "or start a new catalog with `graphquilt cluster found`"
 )
 """What a catalog member says that it waits for when only an operator can help."""
-_TIMEOUT_SECONDS = 1.5
+_TIMEOUT_SECONDS: Final = 1.5
 
 DiskState = Literal["empty", "sound", "suspect"]
-Permission = Literal["found", "resume"]
-"""What an operator may allow a catalog member that has no quorum to do."""
+
+
+class RoleState:
+    """What one role says about itself. Threads may share it."""
+
+    def __init__(self) -> None:
+        self.waiting_for: str | None = "its process to answer"
+        """None once the role is ready."""
+        self.code_version: str | None = None
+        self._unreachable_since: dict[str, float] = {}
+
+    def note_unreachable(self, names: Iterable[str]) -> None:
+        """Record that these nodes, and no others, are out of its reach now."""
+        now = time.monotonic()
+        self._unreachable_since = {name: self._unreachable_since.get(name, now) for name in names}
+
+    def seconds_unreachable(self) -> dict[str, float]:
+        return {name: time.monotonic() - since for name, since in self._unreachable_since.items()}
 
 
 class NodeReport(Frozen):
     """During an upgrade a report may come from an older version, so new fields must have defaults."""
 
     name: str
-    pgid: int
+    pgid: int | None
     data_dir: str
     version: str | None = None
     """The release of graphquilt that it runs."""
     code_version: str | None = None
     """The version of its pipeline, if it is a worker or a coordinator."""
-    waiting: dict[Role, str]
+    waiting: dict[Role, str] = Field(default_factory=dict)
     """What each role that is not ready is waiting for."""
-    catalog_disk: DiskState | None
+    catalog_disk: DiskState | None = None
     heartbeats: dict[str, int] = Field(default_factory=dict)
     """The highest count that this node has witnessed from each catalog member."""
     store_catalog: str = ""
@@ -50,41 +63,28 @@ class NodeReport(Frozen):
     """For how many seconds its catalog member has not reached each peer, and its coordinator each store."""
 
 
-def ask(nodes: Sequence[Node], tls: ssl.SSLContext) -> dict[str, NodeReport]:
+def ask(home: Home, nodes: Sequence[Node]) -> dict[str, NodeReport]:
     """The reports of the nodes that answer promptly, by name. An answer from the wrong node is ignored."""
-    return {name: report for name, report in ask_addresses(nodes, tls).items() if report.name == name}
+    return {name: report for name, report in ask_addresses(home, nodes).items() if report.name == name}
 
 
-def ask_addresses(nodes: Sequence[Node], tls: ssl.SSLContext) -> dict[str, NodeReport]:
+def ask_addresses(home: Home, nodes: Sequence[Node]) -> dict[str, NodeReport]:
     """The report of whichever node answers at each node's address."""
+    tls = home.credentials.client_context()
+
+    def ask_one(node: Node) -> NodeReport | None:
+        url = node.url(Port.SUPERVISOR) + REPORT_PATH
+        try:
+            answer = httpx.get(url, verify=tls, timeout=_TIMEOUT_SECONDS, trust_env=False)
+            return NodeReport.model_validate_json(answer.content)
+        except (httpx.HTTPError, ValidationError):
+            return None
+
     with ThreadPoolExecutor(max_workers=128) as pool:
-        reports = pool.map(lambda node: _ask_one(node, tls), nodes)
+        reports = pool.map(ask_one, nodes)
     return {node.name: report for node, report in zip(nodes, reports, strict=True) if report}
 
 
-def _ask_one(node: Node, tls: ssl.SSLContext) -> NodeReport | None:
-    connection = HTTPSConnection(
-        node.host, node.port_of(Port.SUPERVISOR), timeout=_TIMEOUT_SECONDS, context=tls
-    )
-    try:
-        with closing(connection):
-            connection.request("GET", REPORT_PATH)
-            return NodeReport.model_validate_json(connection.getresponse().read())
-    except (OSError, HTTPException, ValidationError):
-        return None
-
-
-class Unreachable:
-    """Times how long each of some nodes has been out of reach. Threads may share it."""
-
-    def __init__(self) -> None:
-        self._since: dict[str, float] = {}
-
-    def update(self, names: Iterable[str]) -> None:
-        """Record that these nodes, and no others, are out of reach now."""
-        now = time.monotonic()
-        self._since = {name: self._since.get(name, now) for name in names}
-
-    def seconds(self) -> dict[str, float]:
-        now = time.monotonic()
-        return {name: now - since for name, since in self._since.items()}
+def client(home: Home, timeout: float) -> httpx.Client:
+    """For requests to the cluster's own machines, which never go through a proxy."""
+    return httpx.Client(verify=home.credentials.client_context(), timeout=timeout, trust_env=False)

@@ -13,12 +13,14 @@ from collections.abc import Iterator
 from contextlib import suppress
 from typing import Final, NoReturn
 
-from graphquilt.cluster import dask_setup, metrics
+from graphquilt.cluster import dask_setup, processes
+from graphquilt.cluster.reports import RoleState
 from graphquilt.cores import usable_cores
 from graphquilt.driver import election
 from graphquilt.engines.task_processes import HOME_VARIABLE
 from graphquilt.errors import UnavailableError
-from graphquilt.home import Home, Port
+from graphquilt.home import Home, Node, Port
+from graphquilt.storage import wire
 
 log = logging.getLogger(__name__)
 
@@ -27,7 +29,8 @@ FLEET_POLLS_PER_SECOND: Final = 200
 """In a large fleet the workers ask for the leader less often, which also spreads out their joins."""
 
 
-def serve(home: Home, name: str) -> NoReturn:
+def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
+    state.waiting_for = "a coordinator to join"
     dask_setup.configure()
     os.environ[HOME_VARIABLE] = home.location
     leaders = _leaders(home)
@@ -41,7 +44,7 @@ def serve(home: Home, name: str) -> NoReturn:
 
     threading.Thread(target=end_with_leader, daemon=True).start()
     try:
-        asyncio.run(_work(home, name, address))
+        asyncio.run(_work(home, node, address, state))
     except Exception:
         log.exception("cannot work for the leader")
     os._exit(0)  # Threads may still be waiting for tasks.
@@ -63,22 +66,28 @@ def _leaders(home: Home) -> Iterator[str]:
                 yield leader.address
 
 
-async def _work(home: Home, name: str, scheduler: str) -> None:
+async def _work(home: Home, node: Node, scheduler: str, state: RoleState) -> None:
     from distributed import Status, Worker
 
-    node = home.require_cluster().node(name)
+    # Any port serves, since the worker tells the scheduler. A firewall may let only the usual one through.
+    port = node.port_of(Port.WORKER)
+    if processes.is_taken(node.listen, port):
+        state.waiting_for = f"the leader to reach it on a spare port, since another program has taken {port}"
+        with wire.listen(node.listen, 0) as spare:
+            _, port = spare.getsockname()
     worker = await Worker(
         scheduler,
-        name=name,
+        name=node.name,
+        port=port,
         nthreads=node.slots or usable_cores(),
-        contact_address=node.url(Port.WORKER, "tls"),
+        contact_address=f"tls://{node.host}:{port}",
         memory_limit=0,  # The tasks' memory is in other processes.
-        **dask_setup.server_options(home, node, Port.WORKER),
+        **dask_setup.server_options(home, node),
     )
     worker.http_server.stop()
+    until_ready = state.waiting_for
     while worker.status == Status.running:
         machine = getattr(worker.plugins.get(dask_setup.ENGINE_NAME), "machine", None)
-        metrics.READY.set(machine is not None)
-        if machine:
-            metrics.CODE_VERSION.labels(machine.code_version).set(1)
+        state.code_version = machine and machine.code_version
+        state.waiting_for = None if machine else until_ready
         await asyncio.sleep(POLL_SECONDS)

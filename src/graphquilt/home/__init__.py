@@ -29,7 +29,6 @@ from graphquilt.paths import local_path
 from graphquilt.settings import parse_toml, read_toml
 from graphquilt.storage import ownership
 from graphquilt.storage.catalog import Catalog
-from graphquilt.storage.durable import sync_folder
 from graphquilt.storage.object_stores import is_object_url
 from graphquilt.storage.sqlite import SqliteCatalog
 
@@ -92,12 +91,6 @@ class Home:
                 f"{self.location} holds no cluster: make one with `cluster up` or `cluster init`"
             )
         return self.cluster
-
-    def spend_founding_token(self) -> None:
-        """Delete the token. In a read-only home it stays, but the witnesses stop it from being used."""
-        with suppress(OSError):
-            self.founding_token.unlink()
-            sync_folder(self.path)
 
     @property
     def log_file(self) -> Path | None:

@@ -122,7 +122,12 @@ def sweeps_the_unknown(orphans):
 
 def founds_unasked(starting):
     decide = starting.Starter.decide
-    starting.Starter.decide = lambda self, permission: decide(self, permission or "found")
+
+    def as_if_permitted(self):
+        self.permit("found")
+        return decide(self)
+
+    starting.Starter.decide = as_if_permitted
 
 
 def blames_the_run(dispatcher):

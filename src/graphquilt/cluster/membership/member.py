@@ -7,7 +7,6 @@ from collections.abc import Iterator, Mapping
 from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 
-import httpx
 from prometheus_client import Metric
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -16,10 +15,11 @@ from graphquilt.cluster.membership.etcd import Admin, Identity, etcd_command, fi
 from graphquilt.cluster.membership.member_disk import SLOTS, Count, MemberDisk
 from graphquilt.cluster.membership.starting import OTHERS, Start, Starter
 from graphquilt.cluster.membership.witnesses import HeartbeatSender
-from graphquilt.cluster.reports import Unreachable
+from graphquilt.cluster.reports import RoleState
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node
+from graphquilt.storage.durable import sync_folder
 
 log = logging.getLogger(__name__)
 
@@ -29,8 +29,6 @@ _TIMEOUT_SECONDS = 2.0
 _POLL_SECONDS = 0.05
 _WATCH_SECONDS = 1.0
 _ALARM_SECONDS = 5.0
-_PERMISSION_SECONDS = 10.0
-"""A permission expires quickly, because it applies to the state that the operator saw."""
 
 _CATCHING_UP = "its copy to catch up"
 _ROOM = "room: its data fills the quota, so raise catalog_quota_mib"
@@ -45,34 +43,23 @@ class Member:
         self._home = home
         self._node = node
         self._others = [member for member in home.require_cluster().having("catalog") if member != node]
-        self._tls = home.credentials.client_context()
-        self._http = httpx.Client(verify=self._tls, timeout=_TIMEOUT_SECONDS, trust_env=False)
+        self._http = reports.client(home, _TIMEOUT_SECONDS)
         self._me = Admin(self._http, node)
-        self._starter = Starter(home, node, self.disk, self._tls)
-        self._heartbeats = HeartbeatSender(node.name, self.disk, self._starter.witnesses, self._http)
-        self._waiting_for: str | None = OTHERS
-        self._permission: reports.Permission | None = None
-        self._permitted_until = 0.0
-        self._peers = Unreachable()
+        self.starter = Starter(home, node, self.disk)
+        self._heartbeats = HeartbeatSender(node.name, self.disk, self.starter.witnesses, self._http)
+        self._state = RoleState()
 
     def run(self) -> None:
+        self._state.waiting_for = OTHERS
         try:
             self._start()
         except UnavailableError as error:
             log.warning("the catalog member will start again: %s", error)
         finally:
-            self._waiting_for = OTHERS
-            self._peers.update(())
+            self._state = RoleState()
 
-    def waiting_for(self) -> str | None:
-        return self._waiting_for
-
-    def unreachable(self) -> dict[str, float]:
-        return self._peers.seconds()
-
-    def permit(self, permission: reports.Permission) -> None:
-        self._permission = permission
-        self._permitted_until = time.monotonic() + _PERMISSION_SECONDS
+    def state(self) -> RoleState:
+        return self._state
 
     def metrics(self) -> list[Metric]:
         try:
@@ -88,8 +75,7 @@ class Member:
                 if self._is_sealed(leader.node) and self._learner_place_is_free(leader):
                     return self._rejoin(leader)
             else:
-                permission = self._permission if time.monotonic() < self._permitted_until else None
-                start, self._waiting_for = self._starter.decide(permission)
+                start, self._state.waiting_for = self.starter.decide()
                 if start is Start.FOUND:
                     return self._found()
                 if start is Start.RESUME and time.monotonic() - began > _ELECTION_SECONDS:
@@ -106,7 +92,7 @@ class Member:
                     if self._me.status().is_leader:
                         break
             crash_point("member-founded")
-            self._seal("a", self._starter.highest_count())
+            self._seal("a", self.starter.highest_count())
             self._watch(etcd, "a")
 
     def _resume(self) -> None:
@@ -115,7 +101,7 @@ class Member:
             return
         if self.disk.state() == "suspect":
             log.warning("most catalog disks are restored copies: whatever they all lack is lost")
-            self._seal(slot, self._starter.highest_count())
+            self._seal(slot, self.starter.highest_count())
         log.info("resuming the catalog member from its disk, since the others have no quorum")
         with self._etcd(slot, {}) as etcd:
             self._watch(etcd, slot)
@@ -126,8 +112,8 @@ class Member:
         The old identity is removed last, so that until then it can complete a quorum if another member fails.
         """
         log.info("joining the catalog as a new member", extra={"disk": self.disk.state()})
-        self._waiting_for = _CATCHING_UP
-        heartbeats = self._starter.highest_count()
+        self._state.waiting_for = _CATCHING_UP
+        heartbeats = self.starter.highest_count()
         old = [identity for identity in leader.identities() if self._is_mine(identity)]
         taken = {identity.peer_url for identity in old}
         slot = next(slot for slot, port in SLOTS.items() if self._node.url(port) not in taken)
@@ -171,32 +157,33 @@ class Member:
         self.disk.seal(slot)
 
     def _watch(self, etcd: Process, slot: str) -> None:
-        self._home.spend_founding_token()
+        with suppress(OSError):  # In a read-only home the token stays, but the witnesses stop its use.
+            self._home.founding_token.unlink()
+            sync_folder(self._home.path)
         with self._heartbeats.sending(slot):
-            if self._await_quorum(etcd):
-                self._serve(etcd)
+            self._await_quorum(etcd)
+            self._serve(etcd)
 
-    def _await_quorum(self, etcd: Process) -> bool:
-        self._waiting_for = "a quorum"
+    def _await_quorum(self, etcd: Process) -> None:
+        self._state.waiting_for = "a quorum"
         for _ in self._while_sound(etcd, _POLL_SECONDS):
+            if self._is_a_learner():
+                raise UnavailableError("it crashed just short of its promotion, and was resumed")
             with suppress(UnavailableError):
-                if self._me.status().is_learner and self._is_listed_as_learner():
-                    return False  # It crashed just short of its promotion, and was resumed.
                 self._me.confirm()
-                break
-        return True
+                return
 
     def _serve(self, etcd: Process) -> None:
-        self._waiting_for = None
+        self._state.waiting_for = None
         log.info("the catalog member is ready")
         quota = self._home.config.catalog_quota_mib << 20
         due = 0.0
         for _ in self._while_sound(etcd, _WATCH_SECONDS):
             if time.monotonic() > due:
                 with suppress(UnavailableError):
-                    self._waiting_for = None if self._me.make_room(quota) else _ROOM
+                    self._state.waiting_for = None if self._me.make_room(quota) else _ROOM
                 with suppress(UnavailableError):
-                    self._peers.update(self._me.unreachable_peers())
+                    self._state.note_unreachable(self._me.unreachable_peers())
                 due = time.monotonic() + _ALARM_SECONDS
 
     def _while_sound(self, etcd: Process, pause: float) -> Iterator[None]:
@@ -205,10 +192,12 @@ class Member:
                 raise UnavailableError("its disk was changed under it")
             yield
 
-    def _is_listed_as_learner(self) -> bool:
-        leader = self._leader()
-        identities = leader.identities() if leader else []
-        return any(identity.is_learner and self._is_mine(identity) for identity in identities)
+    def _is_a_learner(self) -> bool:
+        """Whether both it and the leader say so. Its own disk may not yet know of its promotion."""
+        with suppress(UnavailableError):
+            if self._me.status().is_learner and (leader := self._leader()):
+                return any(each.is_learner and self._is_mine(each) for each in leader.identities())
+        return False
 
     def _leader(self) -> Admin | None:
         """The other member that leads a quorum, if there is one."""
@@ -222,13 +211,13 @@ class Member:
 
     def _is_sealed(self, node: Node) -> bool:
         """Only such a leader is joined. Any other would return empty after a crash, costing the quorum."""
-        return any(report.catalog_disk == "sound" for report in reports.ask([node], self._tls).values())
+        return any(report.catalog_disk == "sound" for report in reports.ask(self._home, [node]).values())
 
     def _learner_place_is_free(self, leader: Admin) -> bool:
         """etcd allows one learner at a time. This removes any learner that nobody is going to promote."""
         for learner in (identity for identity in leader.identities() if identity.is_learner):
             owners = [node for node in self._others if learner.peer_url in _peer_urls(node)]
-            answers = reports.ask(owners, self._tls).values()
+            answers = reports.ask(self._home, owners).values()
             if any(report.waiting.get("catalog") == _CATCHING_UP for report in answers):
                 return False
             leader.remove(learner)

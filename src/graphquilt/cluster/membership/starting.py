@@ -1,25 +1,33 @@
 """How a member starts when the others have no quorum. If they have one, it joins as a new member.
 
 Raft is safe only if every voter remembers what it has acknowledged, so a member whose disk may be old must
-not vote. Two pure functions hold the rules, and `Starter` gathers the evidence for them.
-journal/etcd-membership.md and journal/identity.md describe the options that we considered.
+not vote. Two pure functions hold the rules, and `Starter` gathers the evidence for them. An operator can
+overrule them with `found` and `resume`. journal/etcd-membership.md and journal/identity.md have the reasons.
 """
 
 import logging
-import ssl
-from collections.abc import Collection, Mapping
+import time
+from collections.abc import Collection, Mapping, Sequence
 from enum import Enum, auto
-from typing import Final, NamedTuple
+from typing import Final
+
+import httpx
 
 from graphquilt.cluster import reports
 from graphquilt.cluster.membership.member_disk import Count, MemberDisk
-from graphquilt.cluster.membership.witnesses import majority_of, store_witnesses
-from graphquilt.cluster.reports import DiskState, NodeReport, Permission
-from graphquilt.home import Home, Node
+from graphquilt.cluster.membership.witnesses import majority_of
+from graphquilt.cluster.reports import DiskState, NodeReport
+from graphquilt.errors import UnavailableError, UsageError
+from graphquilt.home import Home, Node, Port
 
 log = logging.getLogger(__name__)
 
 OTHERS: Final = "the other catalog members"
+PERMIT_PATH: Final = "/permit"
+_PERMISSION_SECONDS: Final = 10.0
+"""A permission expires quickly, because it applies to the state that the operator saw."""
+_PATIENCE_SECONDS: Final = 120
+_STORE_WITNESSES: Final = 3
 
 
 class Start(Enum):
@@ -67,40 +75,52 @@ def start_without_quorum(me: str, disks: Mapping[str, DiskState | None], age: Ag
     return Start.RESUME if me in suspect[:missing] else Start.WAIT
 
 
-class Decision(NamedTuple):
-    start: Start
-    waiting_for: str = OTHERS
-
-
 class Starter:
-    def __init__(self, home: Home, node: Node, disk: MemberDisk, tls: ssl.SSLContext) -> None:
+    def __init__(self, home: Home, node: Node, disk: MemberDisk) -> None:
         self._home = home
-        self._node = node
+        self._name = node.name
         self._disk = disk
-        self._tls = tls
-        self._members = home.require_cluster().having("catalog")
-        self._stores = store_witnesses(home.require_cluster())
+        cluster = home.require_cluster()
+        self._members = cluster.having("catalog")
+        stores = [store for store in cluster.having("store") if store not in self._members]
+        self._stores = stores[:_STORE_WITNESSES]
         self.witnesses = [member for member in self._members if member != node] + self._stores
+        self._permission = ""
+        self._permitted_until = 0.0
 
-    def decide(self, permission: Permission | None) -> Decision:
-        answers = reports.ask(self.witnesses, self._tls)
+    def permit(self, permission: str) -> None:
+        """An operator allows this member to "found" or to "resume"."""
+        self._permission = permission
+        self._permitted_until = time.monotonic() + _PERMISSION_SECONDS
+
+    def decide(self) -> tuple[Start, str]:
+        """How to start now, and what the member waits for meanwhile."""
+        permission = self._permission if time.monotonic() < self._permitted_until else None
+        answers = reports.ask(self._home, self.witnesses)
         age = self._check_age(answers)
         known = {name: report.catalog_disk for name, report in answers.items()}
-        known[self._node.name] = self._disk.state()
+        own = known[self._name] = self._disk.state()
         disks = {member.name: known.get(member.name) for member in self._members}
-        if all(state == "empty" for state in disks.values()):
-            return self._decide_on_founding(disks, answers, permission)
+        is_all_empty = set(disks.values()) == {"empty"}
+        if is_all_empty and permission != "found" and (objection := self._objection_to_founding(answers)):
+            return Start.WAIT, objection
         silent = ", ".join(name for name, state in disks.items() if state is None)
-        if permission == "resume" and self._disk.slot():
+        if permission == "resume" and own != "empty":
             disks = {name: state or "empty" for name, state in disks.items()}
-        start = start_without_quorum(self._node.name, disks, age)
-        return Decision(start, self._why_it_waits(silent, age) if start is Start.WAIT else OTHERS)
+        start = start_without_quorum(self._name, disks, age)
+        if start is not Start.WAIT or not silent:
+            return start, OTHERS
+        if own == "empty" or (own == "sound" and age is Age.CURRENT):
+            return start, f"{OTHERS}: no answer from {silent}"
+        doubt = "is an old copy" if own == "suspect" else "may be an old copy"
+        advice = f"`graphquilt cluster resume` goes on without {silent}"
+        return start, f"{silent}, since its own disk {doubt}; {advice}"
 
     def highest_count(self) -> int:
         """The highest count of heartbeats that this member's disk, or any witness that answers, has."""
         slot = self._disk.slot()
         own = self._disk.count(slot).heartbeats if slot else 0
-        return max([own, *self._remembered(reports.ask(self.witnesses, self._tls))])
+        return max([own, *self._remembered(reports.ask(self._home, self.witnesses))])
 
     def _check_age(self, answers: Mapping[str, NodeReport]) -> Age:
         """An old disk loses its seal, so that it stays suspect even if the witness goes away."""
@@ -113,32 +133,56 @@ class Starter:
         return age
 
     def _remembered(self, answers: Mapping[str, NodeReport]) -> list[int]:
-        name = self._node.name
-        return [report.heartbeats[name] for report in answers.values() if name in report.heartbeats]
+        return [each.heartbeats[self._name] for each in answers.values() if self._name in each.heartbeats]
 
-    def _decide_on_founding(
-        self,
-        disks: Mapping[str, DiskState | None],
-        answers: Mapping[str, NodeReport],
-        asked: Permission | None,
-    ) -> Decision:
-        start = start_without_quorum(self._node.name, disks)
-        if asked == "found":
-            return Decision(start)
-        # A copy of a spent token may turn up, so we trust one only if no node knows of a catalog.
-        used = any(report.heartbeats or report.store_catalog for report in answers.values())
-        if used or not self._home.founding_token.exists():
-            return Decision(Start.WAIT, reports.NO_CATALOG)
-        silent = [node.name for node in self._stores if node.name not in answers]
+    def _objection_to_founding(self, answers: Mapping[str, NodeReport]) -> str | None:
+        """A copy of a spent token may turn up, so we trust one only if no node knows of a catalog."""
+        is_used = any(report.heartbeats or report.store_catalog for report in answers.values())
+        if is_used or not self._home.founding_token.exists():
+            return reports.NO_CATALOG
+        silent = [store.name for store in self._stores if store.name not in answers]
         if silent and len(self._stores) - len(silent) < majority_of(len(self._stores)):
-            return Decision(Start.WAIT, f"{', '.join(silent)} to confirm that this cluster is new")
-        return Decision(start)
+            return f"{', '.join(silent)} to confirm that this cluster is new"
+        return None
 
-    def _why_it_waits(self, silent: str, age: Age) -> str:
-        state = self._disk.state()
-        if not silent:
-            return OTHERS
-        if state == "empty" or (state == "sound" and age is Age.CURRENT):
-            return f"{OTHERS}: no answer from {silent}"
-        doubt = "is an old copy" if state == "suspect" else "may be an old copy"
-        return f"{silent}, since its own disk {doubt}; `graphquilt cluster resume` goes on without {silent}"
+
+def found(home: Home) -> None:
+    """Start a new catalog, and wait until it has a quorum."""
+    members = home.require_cluster().having("catalog")
+    answers = reports.ask(home, members)
+    for member in members:
+        if member.name not in answers:
+            raise UnavailableError(f"{member.name} does not answer, and may hold a catalog: start it first")
+        if answers[member.name].catalog_disk != "empty":
+            raise UsageError(f"{member.name} holds a catalog, so no new one is founded")
+    _permit(home, members[:1], "found")
+
+
+def resume(home: Home) -> None:
+    """Give up on the members that do not answer, and wait until the others have a quorum."""
+    cluster = home.require_cluster()
+    members = cluster.having("catalog")
+    answers = reports.ask(home, members)
+    with_data = [cluster.node(name) for name, report in answers.items() if report.catalog_disk != "empty"]
+    if len(with_data) < (needed := majority_of(len(members))):
+        raise UsageError(f"a quorum needs {needed} members with data, and {len(with_data)} of those answer")
+    _permit(home, with_data, "resume")
+
+
+def _permit(home: Home, chosen: Sequence[Node], permission: str) -> None:
+    home.credentials.require_node()
+    members = home.require_cluster().having("catalog")
+    deadline = time.monotonic() + _PATIENCE_SECONDS
+    with reports.client(home, timeout=_PERMISSION_SECONDS) as http:
+        while time.monotonic() < deadline:
+            for member in chosen:
+                try:
+                    url = f"{member.url(Port.SUPERVISOR)}{PERMIT_PATH}/{member.name}"
+                    http.post(url, content=permission).raise_for_status()
+                except httpx.HTTPError as error:
+                    raise UnavailableError(f"{member.name} did not take the request: {error}") from error
+            time.sleep(1)
+            ready = sum("catalog" not in report.waiting for report in reports.ask(home, members).values())
+            if ready >= majority_of(len(members)):
+                return
+    raise UnavailableError("the catalog still has no quorum: `graphquilt cluster status` says why")

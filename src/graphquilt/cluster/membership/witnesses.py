@@ -2,7 +2,8 @@
 
 A disk that is restored from a volume snapshot looks sound in every way, so the evidence that it is old must
 be kept elsewhere. A running member therefore counts heartbeats on its disk, and tells each count to its
-witnesses. A disk whose count is lower than a witness remembers is an old copy.
+witnesses. A disk whose count is lower than a witness remembers is an old copy. The witnesses are the other
+members and the first few stores.
 """
 
 import logging
@@ -23,9 +24,6 @@ from graphquilt.storage.durable import make_folder, overwrite_checked, read_chec
 log = logging.getLogger(__name__)
 
 HEARTBEAT_PATH: Final = "/heartbeat"
-_STORE_WITNESSES: Final = 3
-
-
 _HEARTBEAT_SECONDS: Final = 1.0
 _SLACK: Final = 3
 """A witness that is at most this many heartbeats behind still counts as listening."""
@@ -38,11 +36,6 @@ class Heartbeat(Frozen):
 
 def majority_of(voters: int) -> int:
     return voters // 2 + 1
-
-
-def store_witnesses(cluster: ClusterDescription) -> list[Node]:
-    """The storage nodes that act as witnesses. The catalog members also witness each other."""
-    return [node for node in cluster.having("store") if "catalog" not in node.roles][:_STORE_WITNESSES]
 
 
 class Witness:

@@ -1,10 +1,9 @@
 """Prometheus metrics about the current run. A cluster's leader serves them, and a command prints them."""
 
 from collections.abc import Iterator
-from contextlib import contextmanager
 from typing import Final
 
-from prometheus_client import REGISTRY, Metric
+from prometheus_client import Metric
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
@@ -12,7 +11,6 @@ from graphquilt.pipeline.facts import Holdout, Recall
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
 
-REFRESH_SECONDS: Final = 5.0
 _HOLDOUT_FIGURES: Final = {
     "edges": "Held-out edges that the current run was scored on.",
     "recall": "Its Recall@20 on those edges, over the whole catalogue.",
@@ -28,14 +26,6 @@ class RunMetrics(Collector):
         self._ledger = ledger
         self._current: RunRecord | None = None
         self._runs: list[RunRecord] = []
-
-    @contextmanager
-    def registered(self) -> Iterator[None]:
-        REGISTRY.register(self)
-        try:
-            yield
-        finally:
-            REGISTRY.unregister(self)
 
     def refresh(self) -> None:
         self._current = self._ledger.current()
