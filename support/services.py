@@ -28,11 +28,11 @@ NODE = """
 import ssl, sys
 from graphquilt.storage.node import serve
 from graphquilt.storage.wire import listen
-name, folder, port, ca, identity = sys.argv[1:]
+name, folder, port, ca, identity, cores = sys.argv[1:]
 tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=ca)
 tls.load_cert_chain(identity)
 listener = listen("127.0.0.1", int(port))
-serve(name, folder, listener, tls)
+serve(name, folder, listener, tls, cores=int(cores))
 """
 PUT = """
 import json, pathlib, sys
@@ -152,7 +152,7 @@ class Service:
 
 
 class Store(Service):
-    def __init__(self, folder: Path, authority: Authority) -> None:
+    def __init__(self, folder: Path, authority: Authority, cores: int) -> None:
         super().__init__(folder, authority)
         self.command = [
             sys.executable,
@@ -163,6 +163,7 @@ class Store(Service):
             self.port,
             authority.ca,
             authority.identity(),
+            cores,
         ]
 
     def file(self, ref: BlobRef) -> Path:
@@ -170,9 +171,9 @@ class Store(Service):
 
 
 class Stores:
-    def __init__(self, folder: Path, authority: Authority, count: int) -> None:
+    def __init__(self, folder: Path, authority: Authority, count: int, *, cores: int = 8) -> None:
         self.authority = authority
-        self.nodes = [Store(folder / f"store{n}", authority) for n in range(count)]
+        self.nodes = [Store(folder / f"store{n}", authority, cores) for n in range(count)]
         self.urls = {node.folder.name: node.url for node in self.nodes}
         self.workers: dict[str, str] = {}
         self._clients: list[ReplicatedBlobs] = []
