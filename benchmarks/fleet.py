@@ -65,7 +65,9 @@ def shuffle(machines: list[ProcessPoolExecutor], number: int, blob_bytes: int) -
     requests = count_requests() + len(machines)
     before = cpu_seconds()
     began = time.monotonic()
-    refs = step(functools.partial(write, space=f"round-{number}{SCRATCH}", tasks=tasks, blob_bytes=blob_bytes))
+    refs = step(
+        functools.partial(write, space=f"round-{number}{SCRATCH}", tasks=tasks, blob_bytes=blob_bytes)
+    )
     step(functools.partial(read, refs=refs))
     seconds = time.monotonic() - began
     spent = cpu_seconds() - before

@@ -1,13 +1,16 @@
 """Links that are dead between live machines, and stores that are slow."""
 
+import itertools
 import socket
 from collections.abc import Iterator
 from contextlib import closing, suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from graphquilt.errors import BlobLostError
+from graphquilt.storage import connections, links
 from graphquilt.storage.connections import Call, RequestGroup, StoreConnections, Timing
 from graphquilt.storage.disk import OwnDisk
 from graphquilt.storage.links import Address, Links, Request, Transfer
@@ -75,9 +78,9 @@ def test_a_link_that_refuses_connections_is_relayed_too(
 
 @pytest.mark.parametrize(("role", "relayed"), [(WRITER, True), (READER, False), ("guest", False)])
 def test_only_a_node_may_use_a_relay(shared_stores: Stores, role: str, relayed: bool) -> None:
-    connections = StoreConnections(shared_stores.urls, shared_stores.authority.keys(role), Timing())
-    connections.routes["store0"] = "store1"
-    with closing(connections), RequestGroup(connections, FOREVER) as group:
+    client = StoreConnections(shared_stores.urls, shared_stores.authority.keys(role), Timing())
+    client.routes["store0"] = "store1"
+    with closing(client), RequestGroup(client, FOREVER) as group:
         call: Call = group.start("store0", Request("POST", "/audit", request_body([])))
         list(group)
     assert call.succeeded == relayed
@@ -93,3 +96,26 @@ def test_an_avoided_store_is_used_only_when_no_other_will_do(stores: Stores) -> 
     stores.nodes[0].resume()
     stores.nodes[1].kill()
     assert read_back(blobs, refs)
+
+
+def test_no_store_is_suspected_while_the_others_keep_answering(
+    stores: Stores, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """In a fleet that is busy everywhere, some answer is always the last."""
+    clock = itertools.count(step=0.001)
+    monkeypatch.setattr(connections, "time", SimpleNamespace(monotonic=lambda: next(clock)))
+    monkeypatch.setattr(links, "time", connections.time)
+    client = StoreConnections(stores.urls, stores.authority.keys(), Timing(late=1))
+    ping = Request("POST", "/audit", request_body([]))
+    stores.nodes[0].pause()
+    with closing(client), RequestGroup(client, FOREVER) as group:
+        slow = group.start("store0", ping)
+        group.start("store1", ping)
+        for call in group:
+            if call is slow:
+                break
+            if next(clock) < 3:
+                group.start("store1", ping)
+            else:
+                clock = itertools.count(100)
+    assert slow.late and next(clock) > 100

@@ -4,17 +4,21 @@ Each request has two timeouts. After the short one it is *late*: its node become
 ask another, but the request keeps running, because the node may only be busy. It fails only after the long
 one, which is called its *patience*.
 
+The short one runs only while the caller's other requests are stuck too. In a fleet that is busy everywhere,
+second requests, probes and relays would add to the load, and so make still more requests late.
+
 A node that answers no probe may be alive, with only the link to it dead. So a worker then tries to reach it
 through a relay, which is another node, and keeps that route until the node answers directly again.
 """
 
+import logging
 import random
 import threading
 import time
 from collections import deque
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from http import HTTPStatus
 from typing import NamedTuple, Self
 
@@ -22,6 +26,8 @@ from graphquilt.errors import UsageError
 from graphquilt.storage import wire
 from graphquilt.storage.links import Address, Links, Request, StatusError, Transfer
 from graphquilt.storage.wire import Keys
+
+log = logging.getLogger(__name__)
 
 _IN_FLIGHT = 64
 _DEEP_IN_FLIGHT = 2048
@@ -210,21 +216,8 @@ class Call:
     relay: str | None = None
     """The node that relays it, if any."""
     late: bool = False
-    ended: bool = False
+    succeeded: bool = False
     error: OSError | None = None
-
-    @property
-    def succeeded(self) -> bool:
-        return self.ended and self.error is None
-
-
-@dataclass
-class _ActiveCall:
-    transfer: Transfer
-    heard_at: float = field(default_factory=time.monotonic)
-    heard_to: int = 0
-    progressed_at: float = field(default_factory=time.monotonic)
-    progressed_to: int = 0
 
 
 class RequestGroup:
@@ -237,21 +230,23 @@ class RequestGroup:
     def __init__(self, stores: StoreConnections, patience: float) -> None:
         self.late_after = stores.timing.late
         self.in_flight = _IN_FLIGHT
+        """How many calls may run at once, besides those that are late."""
         self.least_progress = _LEAST_PROGRESS_BYTES
-        """The requests must move this many bytes in all to count as progress, so a trickle is late too."""
+        """The calls must move this many bytes in all to count as progress, so a trickle is late too."""
         self._stores = stores
         self._patience = patience
         self._links = stores.borrow()
         self._waiting: deque[Call] = deque()
-        self._active: dict[Call, _ActiveCall] = {}
-        self._to_yield: deque[Call] = deque()
+        self._active: dict[Call, Transfer] = {}
+        self._progressed_at = 0.0
+        self._moved_since = 0
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
-        for active in self._active.values():
-            self._links.drop(active.transfer)
+        for transfer in self._active.values():
+            self._links.drop(transfer)
         self._stores.give_back(self._links)
 
     def start(self, node: str, request: Request) -> Call:
@@ -259,66 +254,70 @@ class RequestGroup:
         return self._waiting[-1]
 
     def __iter__(self) -> Iterator[Call]:
-        while self._waiting or self._active or self._to_yield:
-            if self._to_yield:
-                yield self._to_yield.popleft()
-            elif self._waiting and len(self._active) < self.in_flight:
-                self._begin(self._waiting.popleft())
-            else:
-                # Timeouts are judged by the time before the poll, so no node is blamed for our own slowness.
-                now = time.monotonic()
-                self._links.advance(_TICK_SECONDS)
-                for call, active in list(self._active.items()):
-                    self._check(call, active, now)
+        while self._waiting or self._active:
+            yield from self._advance()
 
     def until_late(self) -> Iterator[Call]:
         """Like iterating, but it stops once only late calls are left."""
-        for call in self:
-            yield call
-            if not self._waiting and not self._to_yield and all(call.late for call in self._active):
-                return
+        while self._waiting or self._count_punctual():
+            yield from self._advance()
+
+    def _count_punctual(self) -> int:
+        return sum(not call.late for call in self._active)
+
+    def _advance(self) -> list[Call]:
+        """Run the calls for a moment, and return those that have ended or become late."""
+        for _ in range(min(len(self._waiting), self.in_flight - self._count_punctual())):
+            self._begin(self._waiting.popleft())
+            self._note_progress()
+        # Timeouts are judged by the time before the poll, so no node is blamed for our own slowness.
+        now = time.monotonic()
+        self._moved_since += self._links.advance(_TICK_SECONDS)
+        changed = [call for call, transfer in self._active.items() if transfer.ended]
+        if changed or self._moved_since > self.least_progress:
+            self._note_progress()
+        for call in changed:
+            self._finish(call, self._active[call].error)
+
+        is_stuck = now - self._progressed_at > self.late_after
+        for call, transfer in list(self._active.items()):
+            if now - transfer.heard_at > self._patience:
+                self._finish(call, TimeoutError(f"silent for {self._patience:g} s"))
+                changed.append(call)
+            elif call.late:
+                self._follow_route(call)
+            elif is_stuck:
+                log.info("%s is late to answer %s", call.node, call.request.path)
+                call.late = True
+                self._stores.penalise(call.node)
+                self._stores.mark_silent(call.node, by_probe=call.request is _PING)
+                changed.append(call)
+        return changed
+
+    def _note_progress(self) -> None:
+        self._progressed_at = time.monotonic()
+        self._moved_since = 0
 
     def _begin(self, call: Call) -> None:
         node = Address(call.node, self._stores.urls[call.node])
         relay = Address(call.relay, self._stores.urls[call.relay]) if call.relay else None
-        self._active[call] = _ActiveCall(self._links.begin(node, call.request, relay))
-
-    def _check(self, call: Call, active: _ActiveCall, now: float) -> None:
-        if active.transfer.ended:
-            self._finish(call, active.transfer.error)
-            return
-        if (moved := active.transfer.moved) != active.heard_to:
-            active.heard_at = time.monotonic()
-            active.heard_to = moved
-            if moved - active.progressed_to > self.least_progress / len(self._active):
-                active.progressed_at = active.heard_at
-                active.progressed_to = moved
-        if now - active.heard_at > self._patience:
-            self._finish(call, TimeoutError(f"silent for {self._patience:g} s"))
-        elif not call.late and now - active.progressed_at > self.late_after:
-            call.late = True
-            self._stores.penalise(call.node)
-            self._stores.mark_silent(call.node, by_probe=call.request is _PING)
-            self._to_yield.append(call)
-        elif call.late and not active.transfer.status and call.request is not _PING:
-            self._follow_route(call)
+        self._active[call] = self._links.begin(node, call.request, relay)
 
     def _follow_route(self, call: Call) -> None:
         """Send an unanswered request again if a new relay for its node has been found."""
-        if (relay := self._stores.routes.get(call.node)) and relay != call.relay:
+        relay = self._stores.routes.get(call.node, call.relay)
+        if relay != call.relay and not self._active[call].status and call.request is not _PING:
             call.relay = relay
-            self._links.drop(self._active.pop(call).transfer)
+            self._links.drop(self._active[call])
             self._begin(call)
 
     def _finish(self, call: Call, error: OSError | None) -> None:
-        self._links.drop(self._active.pop(call).transfer)
-        call.ended = True
+        self._links.drop(self._active.pop(call))
         call.error = error
-        self._to_yield.append(call)
         if error is None:
-            return
+            call.succeeded = True
         # If another store answers at a node's address, then the node itself is as good as silent.
-        if not isinstance(error, StatusError) or error.status == HTTPStatus.MISDIRECTED_REQUEST:
+        elif not isinstance(error, StatusError) or error.status == HTTPStatus.MISDIRECTED_REQUEST:
             self._stores.mark_silent(call.node, by_probe=call.request is _PING)
         elif error.status == HTTPStatus.FORBIDDEN:
             raise UsageError(f"{call.node} does not allow this: {error}")

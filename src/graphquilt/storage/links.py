@@ -1,6 +1,7 @@
 """Makes many requests to storage nodes at once, in the calling thread, through libcurl."""
 
 import selectors
+import time
 from collections.abc import Callable
 from http import HTTPStatus
 from typing import NamedTuple
@@ -49,7 +50,10 @@ class Transfer:
         self.pieces: list[bytes | memoryview] = []
         self.ended = False
         self.error: OSError | None = None
+        self.heard_at = time.monotonic()
+        """When a byte last moved, in either direction."""
         self._request = request
+        self._moved = 0
         self._sent = 0
         self._delivered = 0
         self._needed = wire.LENGTH.size
@@ -60,10 +64,6 @@ class Transfer:
         """This is 0 until the reply begins."""
         return int(self.curl.getinfo(pycurl.RESPONSE_CODE))
 
-    @property
-    def moved(self) -> int:
-        return int(self.curl.getinfo(pycurl.SIZE_UPLOAD_T) + self.curl.getinfo(pycurl.SIZE_DOWNLOAD_T))
-
     def read_body(self, size: int) -> memoryview:
         piece = self._request.body[self._sent : self._sent + size]
         self._sent += len(piece)
@@ -73,11 +73,18 @@ class Transfer:
         """A request is sent again if its node has restarted while the connection lay idle."""
         self._sent = offset
 
-    def deliver(self) -> None:
-        """Hand on the parts that have arrived whole."""
-        arrived = self.curl.getinfo(pycurl.SIZE_DOWNLOAD_T) - self._delivered
-        if arrived < self._needed or self.status != HTTPStatus.OK:
-            return
+    def catch_up(self) -> int:
+        """Hand on the parts that have arrived whole, and return how many bytes have moved since last time."""
+        arrived = self.curl.getinfo(pycurl.SIZE_DOWNLOAD_T)
+        moved = int(arrived + self.curl.getinfo(pycurl.SIZE_UPLOAD_T)) - self._moved
+        if moved:
+            self._moved += moved
+            self.heard_at = time.monotonic()
+        if arrived >= self._delivered + self._needed and self.status == HTTPStatus.OK:
+            self._deliver()
+        return moved
+
+    def _deliver(self) -> None:
         data = memoryview(b"".join(self.pieces))
         at = 0
         while True:
@@ -113,7 +120,9 @@ class Links:
         headers = [
             f"{wire.STORE_HEADER}: {node.name}",
             f"{wire.CATALOG_HEADER}: {request.catalog}",
+            "Accept:",
             "Expect:",
+            "User-Agent:",
         ]
         curl.setopt(pycurl.URL, node.url + request.path)
         curl.setopt(pycurl.PROXY, relay.url if relay else "")
@@ -126,15 +135,13 @@ class Links:
         self._multi.add_handle(curl)
         return transfer
 
-    def advance(self, seconds: float) -> None:
-        """Wait this long at most for something to do, and do it."""
+    def advance(self, seconds: float) -> int:
+        """Wait this long at most for something to do, do it, and return how many bytes have moved."""
         due = self._multi.timeout()
         for key, _ in self._selector.select(seconds if due < 0 else min(seconds, due / 1000)):
             self._multi.socket_action(key.fd, 0)
         self._multi.socket_action(pycurl.SOCKET_TIMEOUT, 0)
-        for transfer in self._running.values():
-            if transfer.pieces:
-                transfer.deliver()
+        moved = sum(transfer.catch_up() for transfer in self._running.values())
         _, answered, failed = self._multi.info_read()
         for curl in answered:
             transfer = self._running[curl]
@@ -145,6 +152,7 @@ class Links:
         for curl, _, reason in failed:
             self._running[curl].ended = True
             self._running[curl].error = ConnectionError(reason)
+        return moved
 
     def drop(self, transfer: Transfer) -> None:
         """If the transfer has not ended, this closes its connection."""

@@ -16,17 +16,16 @@ import socket
 import ssl
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from http import HTTPStatus
-from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 from typing import Annotated, NoReturn
 from urllib.parse import urlsplit
 
 import numpy as np
-from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, generate_latest
+from prometheus_client import REGISTRY, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from pydantic import Field, TypeAdapter, ValidationError
 
@@ -44,26 +43,16 @@ _MAX_PROCESSES = 8
 _HANDSHAKE_SECONDS = 30
 _RELAY_CONNECT_SECONDS = 5
 _TLS_RECORD_BYTES = 16 << 10
-_STALLED_SECONDS = 120
+_LONGEST_LINE = 8192
+_MOST_HEADERS = 100
 _CHUNK_BYTES = 512 << 10
 _CHUNK_SECONDS = 0.25
 """A chunk is sent at least this often, so that the client can tell a slow disk from a dead node."""
-_MAX_PART_OF_ROWS = 2 * wire.MAX_WIDTH
+_MAX_BLOB_BYTES = 1 << 40
+_MAX_LISTING_BYTES = 64 << 20
+_MAX_PART_OF_ROWS = 32 << 20
 _DISK_FULL = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
-_POST_ROUTES = (
-    "sections",
-    "rows",
-    "blobs",
-    "audit",
-    "scrub",
-    "spaces",
-    "delete",
-    "sweep",
-    "adopt",
-    "fill",
-    "refill",
-)
-_CHANGING_ROUTES = ("put", "delete", "sweep", "adopt", "fill", "refill")
+_READING_ROUTES = ("GET", "/sections", "/rows", "/blobs", "/audit", "/scrub", "/spaces")
 _COUNTERS = {
     "requests": "Requests received.",
     "refusals": "Requests answered with an error.",
@@ -71,9 +60,8 @@ _COUNTERS = {
     "sent_bytes": "Bytes read for clients.",
     "rotten_copies": "Times that an audit found a corrupt copy.",
 }
-_SLOTS = {name: slot for slot, name in enumerate(_COUNTERS)}
 
-_Number = Annotated[int, Field(ge=0, le=wire.MAX_BLOB_BYTES)]
+_Number = Annotated[int, Field(ge=0, le=_MAX_BLOB_BYTES)]
 _NAMES = TypeAdapter(list[str])
 _REFS = TypeAdapter(list[BlobRef])
 _BLOBS = TypeAdapter(list[tuple[str, str]])
@@ -84,31 +72,30 @@ _Parts = Iterator[memoryview]
 
 
 class _RefusalError(Exception):
-    def __init__(self, status: HTTPStatus, reason: str) -> None:
+    def __init__(self, status: HTTPStatus, reason: object) -> None:
         super().__init__(reason)
         self.status = status
 
 
-class _Metrics:
-    """A Prometheus collector. Create it before forking, since each process counts in its own shared row."""
+class _Store:
+    """What the node's processes share. It is also a Prometheus collector."""
 
-    def __init__(self, data_dir: Path, processes: int) -> None:
+    def __init__(self, name: str, data_dir: Path, fill: Fill | None) -> None:
+        self.disk = Disk(data_dir, cache_tables=True)
+        self.stamp = Stamp(data_dir, name)
+        self.fill = fill
         self.process = 0
-        """Which row this process counts in."""
-        self._data_dir = data_dir
-        self._counts = memoryview(mmap.mmap(-1, 8 * processes * len(_COUNTERS))).cast("Q")
-        self._lock = threading.Lock()
+        """Each process counts in a slot of its own, in memory that stays shared after the fork."""
+        self._counts = {name: memoryview(mmap.mmap(-1, 8 * _MAX_PROCESSES)).cast("Q") for name in _COUNTERS}
 
-    def add(self, name: str, amount: int = 1) -> None:
-        with self._lock:
-            self._counts[self.process * len(_COUNTERS) + _SLOTS[name]] += amount
+    def count(self, name: str, amount: int = 1) -> None:
+        self._counts[name][self.process] += amount
 
     def collect(self) -> Iterator[Metric]:
-        for name, slot in _SLOTS.items():
-            total = sum(self._counts[slot :: len(_COUNTERS)])
-            yield CounterMetricFamily(f"graphquilt_store_{name}", _COUNTERS[name], total)
-        if self._data_dir.exists():
-            free = shutil.disk_usage(self._data_dir).free
+        for name, meaning in _COUNTERS.items():
+            yield CounterMetricFamily(f"graphquilt_store_{name}", meaning, sum(self._counts[name]))
+        with suppress(FileNotFoundError):
+            free = shutil.disk_usage(self.disk.root).free
             yield GaugeMetricFamily("graphquilt_store_free_bytes", "Room left on the disk.", free)
 
 
@@ -128,15 +115,12 @@ def serve(
     wire.allow_many_sockets()
     tls.verify_mode = ssl.CERT_REQUIRED
     tls.num_tickets = 0  # Clients keep their connections and never resume a session.
-    disk = Disk(Path(data_dir), cache_tables=True)
-    stamp = Stamp(disk.root, name)
+    store = _Store(name, Path(data_dir), fill)
     with suppress(OSError):  # A disk too full for a stamp can still be read.
-        stamp.claim()
-    disk.drop_drafts(older_than=0)
-    processes = min(cores or _MAX_PROCESSES, _MAX_PROCESSES, usable_cores())
-    metrics = _Metrics(disk.root, processes)
-    REGISTRY.register(metrics)  # So that the node's supervisor serves them too.
-    metrics.process = _fork_together(processes)
+        store.stamp.claim()
+    store.disk.drop_drafts(older_than=0)
+    REGISTRY.register(store)  # So that the node's supervisor serves the metrics too.
+    store.process = _fork_together(min(cores or _MAX_PROCESSES, _MAX_PROCESSES, usable_cores()))
 
     def handle(plain: socket.socket) -> None:
         # The handshake runs in the connection's own thread, so a stranger who stalls holds up nobody.
@@ -144,7 +128,8 @@ def serve(
             plain.settimeout(_HANDSHAKE_SECONDS)
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             with tls.wrap_socket(plain, server_side=True) as connection:
-                _Handler(connection, disk=disk, stamp=stamp, metrics=metrics, fill=fill)
+                connection.settimeout(wire.IDLE_SECONDS)
+                _Session(connection, store).serve()
 
     while True:
         try:
@@ -158,130 +143,128 @@ def serve(
 def _fork_together(processes: int) -> int:
     """Fork into this many processes, and return each one's number. When any of them ends, they all do."""
     parent_alive, held_by_parent = os.pipe()
-    children_alive = []
     for number in range(1, processes):
-        child_alive, held_by_child = os.pipe()
         if os.fork() == 0:
             os.close(held_by_parent)
-            threading.Thread(target=_die_with, args=[parent_alive], daemon=True).start()
+            _die_after(lambda: os.read(parent_alive, 1))
             return number
-        os.close(held_by_child)
-        children_alive.append(child_alive)
-    for pipe in children_alive:
-        threading.Thread(target=_die_with, args=[pipe], daemon=True).start()
+    if processes > 1:
+        _die_after(os.wait)
     return 0
 
 
-def _die_with(pipe: int) -> None:
-    """Nothing is ever written to the pipe: the read returns when the process at its other end is gone."""
-    os.read(pipe, 1)
-    os.kill(os.getpid(), signal.SIGKILL)
+def _die_after(waiting: Callable[[], object]) -> None:
+    def watch() -> None:
+        waiting()
+        os.kill(os.getpid(), signal.SIGKILL)
+
+    threading.Thread(target=watch, daemon=True).start()
 
 
-class _Handler(BaseHTTPRequestHandler):
-    protocol_version = "HTTP/1.1"
-    connection: ssl.SSLSocket
+class _Session:
+    """The requests of one connection, in as much of HTTP/1.1 as our client needs.
 
-    def __init__(
-        self, connection: ssl.SSLSocket, *, disk: Disk, stamp: Stamp, metrics: _Metrics, fill: Fill | None
-    ) -> None:
-        self._disk = disk
-        self._stamp = stamp
-        self._metrics = metrics
-        self._fill = fill
+    Every task sends every node a request for each input, and `http.server` took longer to parse one than we
+    take to answer it. Nothing is parsed until the client has shown a certificate of ours.
+    """
+
+    def __init__(self, connection: ssl.SSLSocket, store: _Store) -> None:
+        self._connection = connection
+        self._store = store
+        self._disk = store.disk
+        self._incoming = connection.makefile("rb")
         self._role = wire.common_name(connection)
         self._unread = 0
-        self._replying = False
-        super().__init__(connection, connection.getpeername(), server=None)  # type: ignore[arg-type]
+        self._is_replying = False
 
-    def handle_one_request(self) -> None:
-        self.connection.settimeout(wire.IDLE_SECONDS)
-        super().handle_one_request()
-
-    def log_message(self, format: str, *args: object) -> None:
-        """Requests are counted, and not logged."""
-
-    def do_GET(self) -> None:
-        self._answer("metrics" if self.path == "/metrics" else "unknown", self._show_metrics)
-
-    def do_PUT(self) -> None:
-        self._answer("put", self._put)
-
-    def do_POST(self) -> None:
-        route = self.path.removeprefix("/")
-        self._answer(route if route in _POST_ROUTES else "unknown", lambda: self._post(route))
-
-    def do_CONNECT(self) -> None:
-        """Be a relay, for a task whose own link to another node is dead. Its TLS passes through unread."""
-        self.close_connection = True
-        if self._role != wire.WRITER:
-            self._refuse(HTTPStatus.FORBIDDEN, f"relaying needs the certificate of a {wire.WRITER}")
-            return
-        target = urlsplit(f"//{self.path}")
-        with socket.create_connection((target.hostname, target.port or 0), _RELAY_CONNECT_SECONDS) as onward:
-            onward.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            self.send_response_only(HTTPStatus.OK)
-            self.end_headers()
-            _splice(self.connection, onward)
-
-    def _answer(self, route: str, act: Callable[[], None]) -> None:
-        self.connection.settimeout(_STALLED_SECONDS)
-        self._replying = False
-        self._metrics.add("requests")
+    def serve(self) -> None:
         try:
-            self._admit(route)
-            self._check_identities(route)
-            act()
+            while line := self._read_line():
+                method, _, rest = line.partition(" ")
+                self._answer(method, target=rest.removesuffix(" HTTP/1.1"))
         except _RefusalError as refusal:
-            self._refuse(refusal.status, str(refusal))
+            self._refuse(refusal.status, refusal)
         except WrongOwnerError as error:
-            self._refuse(HTTPStatus.CONFLICT, str(error))
+            self._refuse(HTTPStatus.CONFLICT, error)
         except (UsageError, ValidationError) as error:
-            self._refuse(HTTPStatus.BAD_REQUEST, str(error)[:500])
+            self._refuse(HTTPStatus.BAD_REQUEST, error)
+        finally:
+            self._incoming.close()
 
-    def _admit(self, route: str) -> None:
-        length = self.headers.get("Content-Length", "0")
-        if not (length.isascii() and length.isdigit() and len(length) < 20):
-            raise _RefusalError(HTTPStatus.BAD_REQUEST, "Content-Length is not a size")
-        if int(length) > (wire.MAX_BLOB_BYTES if route == "put" else wire.MAX_REQUEST_BYTES):
+    def _read_line(self) -> str:
+        return self._incoming.readline(_LONGEST_LINE).decode("latin-1").strip()
+
+    def _read_headers(self) -> dict[str, str]:
+        headers: dict[str, str] = {}
+        while len(headers) < _MOST_HEADERS and (line := self._read_line()):
+            name, _, value = line.partition(":")
+            headers[name.title()] = value.strip()
+        return headers
+
+    def _answer(self, method: str, target: str) -> None:
+        self._is_replying = False
+        self._store.count("requests")
+        route = target if method == "POST" else method
+        self._admit(route, self._read_headers())
+        match method:
+            case "GET":
+                self._send_whole(HTTPStatus.OK, generate_latest(self._store))
+            case "PUT":
+                self._put(target)
+            case "CONNECT":
+                self._relay(target)
+            case _:
+                listing, tail = wire.split_request(self._incoming.read(self._unread))
+                self._unread = 0
+                self._send_parts(self._reply(route, listing, tail))
+
+    def _admit(self, route: str, headers: dict[str, str]) -> None:
+        """Check that the client may do this, means this store, and acts for the catalog that owns it."""
+        length = headers.get("Content-Length", "0")
+        if not length.isdecimal() or len(length) >= 20:
+            raise UsageError("Content-Length is not a size")
+        if int(length) > (_MAX_BLOB_BYTES if route == "PUT" else _MAX_LISTING_BYTES):
             raise _RefusalError(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, f"{length} bytes are too many")
         self._unread = int(length)
-        allowed = [wire.WRITER] if route in _CHANGING_ROUTES else [wire.WRITER, wire.READER]
-        if self._role not in allowed:
-            raise _RefusalError(HTTPStatus.FORBIDDEN, f"{route} needs the certificate of a {allowed[-1]}")
-        if route == "unknown":
-            raise _RefusalError(HTTPStatus.NOT_FOUND, "no such route")
 
-    def _check_identities(self, route: str) -> None:
-        """Check that the client means this store, and acts for the catalog that owns it."""
-        catalog = self.headers.get(wire.CATALOG_HEADER, "")
-        if self.headers.get(wire.STORE_HEADER) not in (None, self._stamp.store):
-            raise _RefusalError(HTTPStatus.MISDIRECTED_REQUEST, f"this address leads to {self._stamp.store}")
-        if route not in _CHANGING_ROUTES:
+        least_role = wire.READER if route in _READING_ROUTES else wire.WRITER
+        if self._role not in (least_role, wire.WRITER):
+            raise _RefusalError(HTTPStatus.FORBIDDEN, f"{route} needs the certificate of a {least_role}")
+        stamp = self._store.stamp
+        if headers.get(wire.STORE_HEADER, stamp.store) != stamp.store:
+            raise _RefusalError(HTTPStatus.MISDIRECTED_REQUEST, f"this address leads to {stamp.store}")
+        if route in _READING_ROUTES or route == "CONNECT":
             return
+
+        catalog = headers.get(wire.CATALOG_HEADER, "")
         if not catalog.isalnum():
-            raise _RefusalError(HTTPStatus.CONFLICT, f"{route} needs the identity of a catalog")
+            raise WrongOwnerError(f"{route} needs the identity of a catalog")
         try:
-            self._stamp.claim(catalog, take_over=route == "adopt")
+            stamp.claim(catalog, take_over=route == "/adopt")
         except OSError as error:
             # A disk that is too full for its first stamp must still be able to make room.
-            if route == "adopt" or error.errno not in _DISK_FULL:
+            if route == "/adopt" or error.errno not in _DISK_FULL:
                 raise _RefusalError(HTTPStatus.INTERNAL_SERVER_ERROR, f"no stamp: {error}") from error
 
-    def _refuse(self, status: HTTPStatus, reason: str) -> None:
-        self._metrics.add("refusals")
-        self.close_connection = True
-        if not self._replying:
-            self._send_whole(status, "text/plain", reason.encode())
+    def _refuse(self, status: HTTPStatus, reason: Exception) -> None:
+        self._store.count("refusals")
+        if not self._is_replying:
+            self._send_whole(status, str(reason)[:500].encode())
             # Closing with the request half read would reset the connection, and the reason would be lost.
             for _ in self._body():
                 pass
 
-    def _show_metrics(self) -> None:
-        self._send_whole(HTTPStatus.OK, CONTENT_TYPE_LATEST, generate_latest(self._metrics))
+    def _relay(self, address: str) -> None:
+        """Serve a task whose own link to another node is dead. Its TLS passes through unread."""
+        target = urlsplit(f"//{address}")
+        with socket.create_connection((target.hostname, target.port or 0), _RELAY_CONNECT_SECONDS) as onward:
+            onward.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self._connection.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
+            _splice(self._connection, onward)
+        raise ConnectionAbortedError("a tunnel is its connection's last request")
 
-    def _put(self) -> None:
-        space, _, digest = self.path.removeprefix("/blobs/").partition("/")
+    def _put(self, path: str) -> None:
+        space, _, digest = path.removeprefix("/blobs/").partition("/")
         size = self._unread
         try:
             # Scratch is not hashed again. TLS has guarded it so far, and its readers check each part.
@@ -293,50 +276,46 @@ class _Handler(BaseHTTPRequestHandler):
             log.warning("cannot store %s/%s: %s", space, digest, error)
             full = error.errno in _DISK_FULL
             status = HTTPStatus.INSUFFICIENT_STORAGE if full else HTTPStatus.INTERNAL_SERVER_ERROR
-            raise _RefusalError(status, str(error.strerror)) from error
-        self._metrics.add("stored_bytes", size)
+            raise _RefusalError(status, error.strerror) from error
+        self._store.count("stored_bytes", size)
         crash_point("store-before-ack")
-        self._send_parts(iter(()))
-
-    def _post(self, route: str) -> None:
-        listing, tail = wire.split_request(self.rfile.read(self._unread))
-        self._unread = 0
-        self._send_parts(self._reply(route, listing, tail))
+        self._send_parts([])
 
     def _reply(self, route: str, listing: bytes, tail: memoryview) -> _Parts:
         match route:
-            case "sections":
+            case "/sections":
                 for space, digest, index in _NUMBERED.validate_json(listing):
                     yield self._disk.section(space, digest, index)
-            case "rows":
+            case "/rows":
                 yield from self._rows(listing, tail)
-            case "blobs":
+            case "/blobs":
                 for space, digest in _BLOBS.validate_json(listing):
                     yield self._disk.whole(space, digest)
-            case "audit" | "scrub":
-                yield from self._inspect(listing, deep=route == "scrub")
-            case "spaces":
+            case "/audit" | "/scrub":
+                yield from self._inspect(listing, deep=route == "/scrub")
+            case "/spaces":
                 for space in self._disk.spaces():
                     yield memoryview(space.encode())
-            case "delete":
+            case "/delete":
                 yield from self._delete(listing)
-            case "sweep":
+            case "/sweep":
                 space, *keep = _NAMES.validate_json(listing) or [""]
                 self._disk.sweep(space, set(keep))
-                yield NOTHING
-            case "adopt":
-                yield NOTHING  # `_check_identities` has already recorded the new owner.
-            case "fill" | "refill":
-                yield from self._fill_from_home(listing, deep=route == "refill")
+            case "/adopt":
+                pass  # `_admit` has already recorded the new owner.
+            case "/fill" | "/refill" if self._store.fill:
+                yield from _filling(self._store.fill, listing, deep=route == "/refill")
+            case _:
+                raise _RefusalError(HTTPStatus.NOT_FOUND, "no such route")
 
     def _rows(self, listing: bytes, tail: memoryview) -> _Parts:
         blocks = _ROW_BLOCKS.validate_json(listing)
         if 4 * sum(count for *_, count in blocks) != len(tail):
             raise UsageError("the row indices do not match their counts")
-        if any(count * (width + 4) > _MAX_PART_OF_ROWS for *_, width, count in blocks):
-            raise UsageError("too many rows in one item")
         indices = np.frombuffer(tail, "<u4")
         for space, digest, width, count in blocks:
+            if count * (width + 4) > _MAX_PART_OF_ROWS:
+                raise UsageError("too many rows in one item")
             yield self._disk.rows(space, digest, width, indices[:count])
             indices = indices[count:]
 
@@ -345,7 +324,7 @@ class _Handler(BaseHTTPRequestHandler):
             copy = self._disk.inspect(space, digest, size, deep=deep)
             if copy is Copy.CORRUPT:
                 log.warning("the copy of %s/%s is corrupt", space, digest)
-                self._metrics.add("rotten_copies")
+                self._store.count("rotten_copies")
             yield memoryview(bytes([copy]))
 
     def _delete(self, listing: bytes) -> _Parts:
@@ -359,65 +338,56 @@ class _Handler(BaseHTTPRequestHandler):
             for space, digest in blobs:
                 self._disk.delete(space, digest)
 
-    def _fill_from_home(self, listing: bytes, *, deep: bool) -> _Parts:
-        if self._fill is None:
-            raise _RefusalError(HTTPStatus.NOT_FOUND, "this store caches no home")
-        with ThreadPoolExecutor(1) as thread:
-            filling = thread.submit(self._fill, _REFS.validate_json(listing), deep=deep)
-            while wait([filling], timeout=_CHUNK_SECONDS).not_done:
-                yield NOTHING  # A sign of life, or the client would ask another store as well.
-        try:
-            filling.result()
-        except (GraphquiltError, OSError) as error:
-            raise _RefusalError(HTTPStatus.BAD_GATEWAY, str(error)) from error
-
     def _body(self) -> _Parts:
         """The request's body, in pieces that share one buffer."""
         buffer = memoryview(bytearray(min(self._unread, _CHUNK_BYTES)))
         while self._unread:
-            got = self.rfile.readinto(buffer[: self._unread])
+            got = self._incoming.readinto(buffer[: self._unread])
             if not got:
                 raise ConnectionResetError("the client left in the middle of its request")
             self._unread -= got
             yield buffer[:got]
 
-    def _send_whole(self, status: HTTPStatus, content_type: str, body: bytes) -> None:
-        self.send_response_only(status)
-        self.send_header("Connection", "close")
-        self.send_header("Content-Type", content_type)
-        self.send_header("Content-Length", str(len(body)))
-        self.end_headers()
-        self.wfile.write(body)
+    def _send_whole(self, status: HTTPStatus, text: bytes) -> None:
+        head = f"HTTP/1.1 {status} {status.phrase}\r\nContent-Type: text/plain\r\nContent-Length: {len(text)}"
+        self._connection.sendall(head.encode() + b"\r\nConnection: close\r\n\r\n" + text)
 
-    def _send_parts(self, parts: _Parts) -> None:
+    def _send_parts(self, parts: Iterable[memoryview]) -> None:
+        pieces: list[bytes | memoryview] = []
+        due = time.monotonic() + _CHUNK_SECONDS
+        size = 0
+        for part in parts:
+            pieces += wire.LENGTH.pack(len(part)), part
+            size += wire.LENGTH.size + len(part)
+            if size >= _CHUNK_BYTES or time.monotonic() > due:
+                self._send_chunk(pieces, size, ending=b"")
+                pieces = []
+                due = time.monotonic() + _CHUNK_SECONDS
+                size = 0
+        self._send_chunk(pieces, size, ending=b"0\r\n\r\n")
+
+    def _send_chunk(self, pieces: list[bytes | memoryview], size: int, ending: bytes) -> None:
         # The headers go out with the first chunk. A small reply then takes a single write, and a request that
         # turns out to be bad can still be refused.
-        head = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
-        for pieces, size, is_last in _chunks(parts):
-            self._replying = True
-            chunk = [b"%x\r\n" % size, *pieces, b"\r\n"] if size else []
-            # Without the cork, each TLS record would travel in a packet of its own.
-            self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-            self.connection.sendall(b"".join([head, *chunk, b"0\r\n\r\n" if is_last else b""]))
-            self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
-            self._metrics.add("sent_bytes", size)
-            head = b""
+        head = b"" if self._is_replying else b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
+        self._is_replying = True
+        chunk = [b"%x\r\n" % size, *pieces, b"\r\n"] if size else []
+        # Without the cork, each TLS record would travel in a packet of its own.
+        self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        self._connection.sendall(b"".join([head, *chunk, ending]))
+        self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+        self._store.count("sent_bytes", size)
 
 
-def _chunks(parts: _Parts) -> Iterator[tuple[list[bytes | memoryview], int, bool]]:
-    """Each chunk's pieces, its size, and whether it is the last, which may be empty."""
-    pieces: list[bytes | memoryview] = []
-    size = 0
-    due = time.monotonic() + _CHUNK_SECONDS
-    for part in parts:
-        pieces += wire.LENGTH.pack(len(part)), part
-        size += wire.LENGTH.size + len(part)
-        if size >= _CHUNK_BYTES or time.monotonic() > due:
-            yield pieces, size, False
-            pieces = []
-            size = 0
-            due = time.monotonic() + _CHUNK_SECONDS
-    yield pieces, size, True
+def _filling(fill: Fill, listing: bytes, *, deep: bool) -> _Parts:
+    with ThreadPoolExecutor(1) as thread:
+        filling = thread.submit(fill, _REFS.validate_json(listing), deep=deep)
+        while wait([filling], timeout=_CHUNK_SECONDS).not_done:
+            yield NOTHING  # A sign of life, or the client would ask another store as well.
+    try:
+        filling.result()
+    except (GraphquiltError, OSError) as error:
+        raise _RefusalError(HTTPStatus.BAD_GATEWAY, error) from error
 
 
 def _splice(client: socket.socket, node: socket.socket) -> None:
@@ -429,7 +399,7 @@ def _splice(client: socket.socket, node: socket.socket) -> None:
             for key, _ in ready:
                 source, target = key.data
                 source.setblocking(False)  # What has arrived may be only a part of a TLS record.
-                target.settimeout(_STALLED_SECONDS)
+                target.settimeout(wire.IDLE_SECONDS)
                 with suppress(ssl.SSLWantReadError):
                     if not (data := source.recv(_TLS_RECORD_BYTES)):
                         return

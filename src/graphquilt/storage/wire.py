@@ -22,11 +22,7 @@ STORE_HEADER = "Graphquilt-Store"
 CATALOG_HEADER = "Graphquilt-Catalog"
 """The identity of the catalog on whose behalf the client writes or deletes."""
 
-MAX_REQUEST_BYTES = 64 << 20
-"""The limit for every request except a put."""
 NAMES_PER_REQUEST = 50_000
-MAX_BLOB_BYTES = 1 << 40
-MAX_WIDTH = 16 << 20
 
 LENGTH = struct.Struct("<Q")
 IDLE_SECONDS = 600
