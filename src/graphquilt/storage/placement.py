@@ -3,7 +3,6 @@
 import functools
 import hashlib
 import itertools
-import os
 import zlib
 from bisect import bisect
 from collections.abc import Callable, Collection, Iterable, Iterator
@@ -19,9 +18,6 @@ Roster: TypeAlias = tuple[str, ...]
 COPIES = 2
 LIKELY_HOLDERS = 4
 """Both copies are among this many of a blob's preferred nodes, unless three of those were down at once."""
-_FEW_HOLDERS = int(os.environ.get("GRAPHQUILT_FEW_HOLDERS", "128"))
-_SMALL_BYTES = 1 << 20
-"""Smaller scratch lies on only a few nodes, so that its readers make fewer requests."""
 _POINTS_PER_NODE = 256
 _REMEMBERED = 100_000
 _ROSTERS_REMEMBERED = 16
@@ -79,11 +75,8 @@ class Ring:
         count = len(self.names)
         if ref.place is None or count < COPIES:
             return ()
-        is_gathered = count > _FEW_HOLDERS and ref.size < _SMALL_BYTES and is_scratch(ref.space)
-        if is_gathered:
-            count = _FEW_HOLDERS
         lap, first = divmod(ref.place, count)
-        if self.workers and not is_gathered:
+        if self.workers:
             worker_lap, turn = divmod(ref.place, len(self.workers))
             if (worker := self.workers[turn]) in self._numbers:
                 lap = worker_lap
