@@ -30,7 +30,6 @@ COLDEST = 0.0625
 ROOM = 0.33
 USUAL_SHARE_OF_TEMPERATURE = 0.92
 OWN_VOTE = 0.08
-HALO_PER_NODE = 0.25
 START_NOISE = 0.5
 SPEED_OF_FOREIGN_ANCHORS = 0.1
 OWN_WEIGHT_IN_BLEND = 0.05
@@ -38,7 +37,7 @@ SMOOTHING = 2.7
 RELIABILITY_EXPONENT = 0.87
 DEGREE_OF_HALF_RELIABILITY = 20
 
-# The learning rate of each step.
+# The learning rate of each epoch.
 RATES_ALONE = [1.5] * 11
 RATES_OF_STITCHES = [np.geomspace(1.6, 0.9, 5)] * 3 + [np.geomspace(0.8, 0.3, 4)]
 
@@ -140,12 +139,9 @@ def cut(graph: Graph, frame: Frame, partitions: int, random: Generator) -> ndarr
 
 def train_until_aligned(graph: Graph, frame: Frame, own: ndarray, random: Generator) -> ndarray:
     """The vectors of one partition's own nodes: trained alone, rotated onto the frame, and checked."""
-    # The partition also trains a *halo* of the outside nodes that are most tied to it, and its *anchors*.
-    # Those are landmarks: here all of them, and in a large graph the nearest and 2,048 from everywhere.
-    others = np.setdiff1d(np.arange(len(graph.arcs)), np.union1d(own, frame.landmarks))
-    ties = graph.arcs[np.ix_(own, others)].sum(axis=0)
-    halo = others[np.argsort(-ties)[: int(HALO_PER_NODE * len(own))]]
-    nodes = np.unique(np.concatenate([own, halo, frame.landmarks]))
+    # The partition also trains its *anchors*, which it shares with the others. Those are landmarks: here all
+    # of them, and in a large graph those that its arcs lead to, and 2,048 from everywhere.
+    nodes = np.union1d(own, frame.landmarks)
     is_own = np.isin(nodes, own)
     arcs = graph.arcs[np.ix_(nodes, nodes)] * (is_own[:, None] | is_own)
     subgraph = Graph(arcs, graph.types[nodes], graph.degrees[nodes])

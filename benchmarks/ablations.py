@@ -34,12 +34,12 @@ NO_GATE = 100.0
 
 def no_training_alone() -> AbstractContextManager[Any]:
     """Nodes stay where the start puts them, which is among their neighbours in the frame."""
-    return patch.object(tuning, "ALONE", tuning.ALONE._replace(steps=1, learning_rates=(1e-9, 1e-9)))
+    return patch.object(tuning, "ALONE", tuning.ALONE._replace(epochs=1, learning_rates=(1e-9, 1e-9)))
 
 
-def steps_a_round(count: int) -> AbstractContextManager[Any]:
-    early = tuning.EARLY_STITCH._replace(steps=count)
-    last = tuning.LAST_STITCH._replace(steps=count)
+def epochs_a_round(count: int) -> AbstractContextManager[Any]:
+    early = tuning.EARLY_STITCH._replace(epochs=count)
+    last = tuning.LAST_STITCH._replace(epochs=count)
     return patch.multiple(tuning, EARLY_STITCH=early, LAST_STITCH=last)
 
 
@@ -67,25 +67,16 @@ def tuned(**constants: float) -> Patch:
 VARIANTS = {
     "no training alone": Variant(patches=(no_training_alone,)),
     # This spends what was saved on the stitch, and so asks whether it could be better spent there.
-    "no training alone, 8 steps a round": Variant(patches=(no_training_alone, partial(steps_a_round, 8))),
-    "no training alone, 1 step a round": Variant(patches=(no_training_alone, partial(steps_a_round, 1))),
+    "no training alone, 8 epochs a round": Variant(patches=(no_training_alone, partial(epochs_a_round, 8))),
+    "no training alone, 1 epoch a round": Variant(patches=(no_training_alone, partial(epochs_a_round, 1))),
     "no rotation": Variant(patches=(no_rotation,)),
     "neither": Variant(patches=(no_training_alone, no_rotation)),
-    "no halo": Variant(patches=(tuned(HALO_PER_NODE=0),), first_changed_step="pack"),
     "a fixed temperature": Variant(
         patches=(tuned(FIRST_TEMPERATURE=tuning.WARMEST, COLDEST=tuning.WARMEST),)
     ),
-    "no stitch": Variant({"stitches": 0}),
-    "1 exchange": Variant({"stitches": 1}),
-    "2 exchanges": Variant({"stitches": 2}),
-    "3 exchanges": Variant({"stitches": 3}),
-    "random start": Variant({"start": "random"}, first_changed_step="pack"),
-    "random start, no rotation": Variant({"start": "random"}, (no_rotation,), "pack"),
-    # The stitch repairs much of a missing rotation, so these two show the rotation's own effect.
-    "random start, no stitch": Variant({"start": "random", "stitches": 0}, first_changed_step="pack"),
-    "random start, no stitch, no rotation": Variant(
-        {"start": "random", "stitches": 0}, (no_rotation,), "pack"
-    ),
+    "1 exchange": Variant(patches=(tuned(STITCHES=1, FIRST_TEMPERATURE=tuning.WARMEST),)),
+    "2 exchanges": Variant(patches=(tuned(STITCHES=2),)),
+    "3 exchanges": Variant(patches=(tuned(STITCHES=3),)),
     "one partition": Variant({"partitions": 1}, first_changed_step="parse"),
 }
 

@@ -85,7 +85,6 @@ def main() -> None:
     parser.add_argument("graphs", nargs="+")
     parser.add_argument("--seeds", type=int, default=20)
     parser.add_argument("--broken", type=int, default=2, help="partitions to break under each of 4 seeds")
-    parser.add_argument("--start", choices=["frame", "random"], default="frame")
     parser.add_argument("--nodes-per-landmark", type=int)
     parser.add_argument("--night", type=int, default=0, help="measure after so many earlier nights")
     parser.add_argument("--processes", type=int, default=8)
@@ -96,8 +95,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as folder, multiprocessing.Pool(options.processes) as pool:
         pending = []
         for name, graph, partitions in _graphs(options.graphs, Path(folder)):
-            settings = {"partitions": partitions, "start": options.start}
-            settings["nodes_per_landmark"] = options.nodes_per_landmark
+            settings = {"partitions": partitions, "nodes_per_landmark": options.nodes_per_landmark}
             jobs = [
                 (graph, settings | {"seed": seed}, options.night, options.broken * (seed < 4))
                 for seed in range(options.seeds)

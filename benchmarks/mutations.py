@@ -1,7 +1,7 @@
 """Do the tests notice when a part of the method or of the pipeline is broken on purpose?
 
     python -m benchmarks mutations
-    python -m benchmarks mutations --only "no halo" --tests tests/method tests/pipeline
+    python -m benchmarks mutations --only "no smoothing" --tests tests/method tests/pipeline
 
 Each mutation replaces a few words in a copy of the source, and runs the tests that should then fail. The
 tests that only pin digests or constants are left out, since they fail after an improvement too. It exits with
@@ -33,20 +33,14 @@ class Mutation(NamedTuple):
 
 
 MUTATIONS = {
-    "no halo": Mutation(
-        before="outside & ~landmark & (arcs_in > 1), room)",
-        after="outside & ~landmark & (arcs_in > 1), 0)",
-        tests="pipeline/test_meaning.py"
-        "::test_the_halo_draws_together_nodes_that_share_a_neighbour_in_another_partition",
-    ),
     "no crowding in the bias": Mutation(
         before="-tuning.CROWDING *",
         after="0 *",
         tests="pipeline/test_meaning.py",
     ),
     "no large-graph weighting of negatives": Mutation(
-        before="population.nodes / step.most_nodes",
-        after="1",
+        before="population.nodes / geometric(phase.most_nodes, phase.epochs)",
+        after="np.ones(phase.epochs)",
         tests="method/test_training.py",
     ),
     "no popularity in the bias": Mutation(
@@ -90,8 +84,8 @@ MUTATIONS = {
         tests="pipeline/test_temperature.py",
     ),
     "the rotation is not applied": Mutation(
-        before="multiply(model.vectors(rows), rotation)",
-        after="model.vectors(rows)",
+        before="multiply(part.model.vectors(rows), part.rotation)",
+        after="part.model.vectors(rows)",
         tests="pipeline/test_gate.py",
     ),
     "the frame is not whitened": Mutation(
@@ -105,13 +99,13 @@ MUTATIONS = {
         tests="pipeline/test_cut.py",
     ),
     "held-out anchors are told their frame vectors": Mutation(
-        before="model.set(anchors.rows[~anchors.held_out], anchors.frame[~anchors.held_out])",
-        after="model.set(anchors.rows, anchors.frame)",
+        before="model.set(subgraph.anchors.informed_rows, subgraph.anchors.informed_frame)",
+        after="model.set(subgraph.anchors.rows, subgraph.anchors.frame)",
         tests="pipeline/test_gate.py",
     ),
     "held-out anchors take part in the fit": Mutation(
-        before="rows = anchors.rows[~anchors.held_out]\n    frame = anchors.frame[~anchors.held_out]",
-        after="rows = anchors.rows\n    frame = anchors.frame",
+        before="model.vectors(rows), anchors.informed_frame, np.sqrt(1 + arcs_in[rows])",
+        after="model.vectors(anchors.rows), anchors.frame, np.sqrt(1 + arcs_in[anchors.rows])",
         tests="pipeline/test_gate.py",
     ),
     "the gate looks at anchors alone": Mutation(
@@ -125,8 +119,8 @@ MUTATIONS = {
         tests="pipeline/test_gate.py",
     ),
     "a re-cut passes if one half does": Mutation(
-        before="max(fit.error for fit in fits)",
-        after="min(fit.error for fit in fits)",
+        before="max(part.error for part in parts)",
+        after="min(part.error for part in parts)",
         tests="pipeline/test_gate.py",
     ),
     "the last check never refuses": Mutation(

@@ -2,7 +2,7 @@
 
     python -m benchmarks quality GRAPHS
     python -m benchmarks quality GRAPHS --only gowalla yelp --seeds 0 1 2
-    python -m benchmarks quality GRAPHS --only gowalla --set stitches=4
+    python -m benchmarks quality GRAPHS --only gowalla --set effort=2
 
 GRAPHS is a folder that holds the graphs of docs/quality.md, each with edges/ and truth/. The markets are
 generated. Every figure comes from the commands `run` and `export`, and from the referee's scripts.

@@ -11,7 +11,7 @@ from graphquilt.dataflow import Lookup
 from graphquilt.dataflow.tasks import Result, Task
 from graphquilt.dataflow.transport import read_shuffle
 from graphquilt.kernels import fixed_point, quantization
-from graphquilt.kernels.columns import F32, I32, U8
+from graphquilt.kernels.columns import F32, U8
 from graphquilt.kernels.linalg import multiply, row_dots, svd, unit
 from graphquilt.method import gate, starts, training
 from graphquilt.method.model import Model
@@ -70,12 +70,10 @@ def _flatten(piece: Subgraph, vectors: F32) -> None:
 
 
 def _scramble() -> AbstractContextManager[Any]:
-    make = Anchors.__new__
+    def scrambled(anchors: Anchors) -> F32:
+        return np.random.default_rng(0).permutation(quantization.decode(anchors.codes))
 
-    def scrambled(cls: type[Anchors], rows: I32, frame: F32, *rest: Any, **named: Any) -> Anchors:
-        return make(cls, rows, np.random.default_rng(0).permutation(frame), *rest, **named)
-
-    return mock.patch.object(Anchors, "__new__", scrambled)
+    return mock.patch.object(Anchors, "frame", property(scrambled))
 
 
 def _from_spoiled_last_night(spoil: Callable[[F32], F32]) -> Damage:
@@ -128,10 +126,8 @@ def spoiled_at_the_end(sound: Run, partition: int, spoil: Callable[[F32], F32], 
 
 
 def first_attempt(packed: Run, partition: int) -> Result:
-    result = packed.perform("train", partition)
-    while not result.facts["errors"]:
-        result = packed.perform("train", partition, result)
-    return result
+    with mock.patch.object(attempts, "ATTEMPTS", attempts.ATTEMPTS[:1]):
+        return packed.perform("train", partition)
 
 
 def first_error(packed: Run, partition: int) -> float:

@@ -63,7 +63,7 @@ class Run:
     """The peak resident bytes of its process meanwhile."""
     threads: int = 1
 
-    def task(self, step: str, index: int, last_segment: Result | None = None) -> Task:
+    def task(self, step: str, index: int) -> Task:
         """It sees only the outputs that its step declares, as on a cluster."""
         reads = self.steps[step].reads_all, self.steps[step].reads_own
 
@@ -76,8 +76,7 @@ class Run:
             *(self.spec, index, self.blobs, self.space),
             {name: [declared(reads[0], name, each) for each in self.results[name]] for name in every},
             {name: declared(reads[1], name, self.results[name][index]) for name in own},
-            last_segment,
-            self.threads,
+            threads=self.threads,
         )
 
     @cached_property
@@ -87,11 +86,9 @@ class Run:
     def call(self, step: str) -> Call:
         return cast(Call, self.steps[step].work)
 
-    def perform(
-        self, step: str, index: int, last_segment: Result | None = None, work: Work | None = None
-    ) -> Result:
-        """Run one task, or one more segment of it, without recording its result."""
-        task, call = self.task(step, index, last_segment), self.call(step)
+    def perform(self, step: str, index: int, work: Work | None = None) -> Result:
+        """Run one task, without recording its result."""
+        task, call = self.task(step, index), self.call(step)
         return outputs.store(task, call.invoke(work or call.step.function, task))
 
     def output(self, step: str, index: int, name: str = "result") -> Any:
@@ -161,9 +158,7 @@ class Run:
     def _measure(self, step: str, work: Work | None, index: int) -> tuple[Result, float, int]:
         with suppress(OSError):
             Path("/proc/self/clear_refs").write_text("5")  # Resets the peak.
-        started, result = time.process_time(), self.perform(step, index, None, work)
-        while result.unfinished:
-            result = self.perform(step, index, result, work)
+        started, result = time.process_time(), self.perform(step, index, work)
         return result, time.process_time() - started, getrusage(RUSAGE_SELF).ru_maxrss * 1024
 
 

@@ -4,11 +4,11 @@ import numpy as np
 
 from graphquilt.kernels import quantization
 from graphquilt.kernels.linalg import unit
-from graphquilt.method import handles, stitching, training
+from graphquilt.method import handles, stitching
 from graphquilt.method.arcs import Arcs
-from graphquilt.method.model import Model, Objective
+from graphquilt.method.model import Objective
 from graphquilt.method.negatives import Population
-from graphquilt.method.schedules import Schedule, Step
+from tests.method.training import model_of, steady, train
 
 AXES = np.eye(128, dtype=np.float32)
 
@@ -16,7 +16,7 @@ AXES = np.eye(128, dtype=np.float32)
 def nodes_with(degrees):
     """Node i starts on axis i, so a vector's numbers are its cosines with where each node started."""
     count = len(degrees)
-    return handles.make(np.arange(count), np.zeros(count, np.int32), np.array(degrees)), Model.of(
+    return handles.make(np.arange(count), np.zeros(count, np.int32), np.array(degrees)), model_of(
         AXES[:count]
     )
 
@@ -29,7 +29,7 @@ def after_one_step(degrees, heads, population):
     nodes, model = nodes_with(degrees)
     negatives = Population.of(nodes, np.array(population, np.int32), np.ones(len(population), np.float32))
     objective = Objective.of(nodes, arcs_of_node_0(heads), negatives, temperature=1)
-    training.train(model, objective, Schedule([Step(1)], negatives=1024), seed=0, threads=1)
+    train(model, objective, steady(1, 1024), seed=0)
     return model.vectors(np.zeros(1, np.int32))[0, : len(degrees)]
 
 

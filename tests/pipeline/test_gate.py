@@ -6,11 +6,11 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from graphquilt.dataflow.tasks import Result, RunSpec
+from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.inputs.snapshot import take_snapshot
-from graphquilt.method import gate, tuning
+from graphquilt.kernels.quantization import decode
+from graphquilt.method import gate
 from graphquilt.method.subgraph import Anchors
-from graphquilt.pipeline.train import alone as train
 from graphquilt.pipeline.train import attempts
 from graphquilt.settings import InputSettings, RunSettings
 from support.damages import DAMAGES, MISHAPS, SPOILS, after_training, first_error, mean_cosine
@@ -22,34 +22,24 @@ THRESHOLD = RunSettings().max_alignment_error
 EDGES = edge_table(*communities(3000, degree=10))
 
 
-@pytest.fixture(scope="module", params=["frame", "random"])
-def sound(request, tmp_path_factory):
-    return embed(tmp_path_factory.mktemp("sound"), EDGES, shards=2, partitions=2, start=request.param)
+@pytest.fixture(scope="module")
+def sound(tmp_path_factory):
+    return embed(tmp_path_factory.mktemp("sound"), EDGES, shards=2, partitions=2)
 
 
-def next_night(sound, folder, continuation, until, **settings):
+def next_night(sound, folder, continuation, until):
     """A tenth of the nodes have gained two edges, so that an incremental run has nodes to train."""
     active = np.arange(0, 3000, 10).repeat(2)
     graph = write_graph(folder, EDGES, edge_table(active, active + np.tile([3, 7], 300)))
     spec = RunSpec(
         snapshot=take_snapshot(str(graph), sound.blobs, "input", InputSettings()),
-        settings=sound.spec.settings.model_copy(update=settings),
+        settings=sound.spec.settings,
         previous=sound.manifest,
         continuation=continuation,
     )
     tonight = run(spec, sound.blobs, until=until)
     assert tonight.spec.continuation == continuation
     return tonight
-
-
-def segments_of(done, partition, last_segment=None):
-    """Each segment is handed on as JSON, as a receipt is."""
-    segments = [done.perform("train", partition, last_segment)]
-    while segments[-1].unfinished:
-        segments.append(
-            done.perform("train", partition, Result.model_validate_json(segments[-1].model_dump_json()))
-        )
-    return segments
 
 
 def test_sound_partitions_pass_at_once_and_by_far(sound):
@@ -59,7 +49,7 @@ def test_sound_partitions_pass_at_once_and_by_far(sound):
 @pytest.mark.parametrize("damage", DAMAGES)
 def test_a_broken_partition_fails_every_attempt_and_is_never_saved(sound, damage):
     with DAMAGES[damage]():
-        last = segments_of(sound, 1)[-1]
+        last = sound.perform("train", 1)
     assert last.refusal
     assert not last.blobs
     assert min(last.facts["errors"]) > 0.9
@@ -108,16 +98,17 @@ def test_a_partition_that_has_turned_as_a_whole_is_saved_the_right_way_round(sou
         vectors[:] = SPOILS["rotated"](vectors)
 
     with after_training(turn)():
-        [turned] = segments_of(sound, 0)
+        turned = sound.perform("train", 0)
     assert mean_cosine(sound, turned, sound.results["train"][0]) > 0.95
 
 
 def test_the_targets_of_held_out_anchors_decide_the_error_and_not_one_bit_of_the_vectors(sound):
-    def with_wrong_targets(rows, frame, held_out, **others):
-        frame[held_out] = SPOILS["noise"](frame[held_out])
-        return Anchors(rows, frame, held_out, **others)
+    def with_wrong_targets(anchors):
+        frame = decode(anchors.codes)
+        frame[anchors.held_out] = SPOILS["noise"](frame[anchors.held_out])
+        return frame
 
-    with mock.patch.object(train, "Anchors", with_wrong_targets):
+    with mock.patch.object(Anchors, "frame", property(with_wrong_targets)):
         [misled, _] = sound.again("train", until="train", max_alignment_error=100).results["train"]
     assert misled.facts["errors"][0] > THRESHOLD
     assert misled.blobs["vectors"].digest == sound.results["train"][0].blobs["vectors"].digest
@@ -129,9 +120,9 @@ def test_a_recut_partition_fails_if_only_one_half_is_broken(sound):
             vectors[:] = SPOILS["noise"](vectors)
 
     with mock.patch.object(attempts, "ATTEMPTS", attempts.ATTEMPTS[-1:]):
-        assert not segments_of(sound, 0)[-1].refusal
+        assert not sound.perform("train", 0).refusal
         with after_training(spoil_one_half)():
-            assert segments_of(sound, 0)[-1].refusal
+            assert sound.perform("train", 0).refusal
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf])
@@ -154,9 +145,7 @@ def test_a_refusal_gives_the_partition_its_errors_the_threshold_and_what_was_tri
 
 
 def test_retraining_rescues_a_partition_that_was_trained_too_briefly(tmp_path):
-    done = embed(tmp_path, EDGES, partitions=1, start="random", effort=0.04)
-    while len(done.facts("train", "errors")[0]) == 1:
-        done = done.again("train", effort=done.spec.settings.effort * 0.7)
+    done = embed(tmp_path, EDGES, partitions=1, effort=0.04)
     [(trained, retrained)] = done.facts("train", "errors")
     assert trained > THRESHOLD > retrained
     asking = np.arange(0, 3000, 11)
@@ -181,43 +170,16 @@ def test_only_recutting_rescues_a_partition_whose_edges_are_noise_that_scatters_
     assert min(len(one_half), len(other_half)) > nodes / 3
 
 
-@pytest.mark.parametrize("checkpoint_pairs", [10_000, 10**9])
 @pytest.mark.parametrize("continuation", ["incremental", "full"])
 def test_a_recut_on_a_continued_night_saves_both_halves_where_training_would_have(
-    sound, tmp_path, checkpoint_pairs, continuation
+    sound, tmp_path, continuation
 ):
-    tonight = next_night(sound, tmp_path, continuation, "train", checkpoint_pairs=checkpoint_pairs)
+    tonight = next_night(sound, tmp_path, continuation, "train")
     with mock.patch.object(attempts, "ATTEMPTS", attempts.ATTEMPTS[-1:]):
-        recut = segments_of(tonight, 0)[-1]
+        recut = tonight.perform("train", 0)
     assert mean_cosine(tonight, recut, tonight.results["train"][0]) > 0.9
 
 
 def test_a_large_star_is_not_refused_though_nothing_tells_its_leaves_apart(tmp_path):
     done = embed(tmp_path, edge_table(*star(150_000)), partitions=2, until="train", effort=0.3)
     assert all(error < THRESHOLD for [error] in done.facts("train", "errors"))
-
-
-@pytest.mark.parametrize("threshold", [THRESHOLD, 0])
-def test_a_partition_resumed_from_any_checkpoint_ends_in_the_same_bytes(sound, threshold):
-    packed = sound.again(
-        "pack", until="pack", checkpoint_pairs=30_000, effort=0.5, max_alignment_error=threshold
-    )
-    segments = segments_of(packed, 0)
-    assert sum("checkpoint" in segment.blobs for segment in segments) >= 2
-    assert bool(segments[-1].refusal) == (threshold == 0)
-    for crash in range(len(segments) - 1):
-        assert packed.perform("train", 0, segments[crash]) == segments[crash + 1]
-
-
-def test_an_incremental_run_that_resumes_from_a_checkpoint_does_not_train_its_new_nodes_again(
-    sound, tmp_path
-):
-    tonight = next_night(sound, tmp_path, "incremental", "assign_stale", checkpoint_pairs=1)
-    with mock.patch.object(tuning, "NEW_NODES", wraps=tuning.NEW_NODES) as new_nodes:
-        assert len(segments_of(tonight, 0)) == 4
-    assert new_nodes.schedule.call_count == 1
-
-
-def test_no_training_is_lost_at_a_checkpoint(sound):
-    in_segments = sound.again("train", until="train", checkpoint_pairs=10_000)
-    assert np.allclose(in_segments.facts("train", "errors"), sound.facts("train", "errors"), atol=0.05)

@@ -5,35 +5,24 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from graphquilt.method import stitching, tuning
+from graphquilt.pipeline.train import alone
+from support.damages import after_training
 from support.recommending import biases
-from support.shapes import communities, edge_table, node_table
-from tests.pipeline.embedding import by_id, cosines, embed
+from support.shapes import communities, edge_table
+from tests.pipeline.embedding import by_id, embed
 
 
-def seam_score(done):
-    """The chance that a cut edge's ends are closer than its source and any node of its target's partition."""
-    vectors, partitions = by_id(done)
-    sources, targets = (edges := communities(6000, size=1000, mixing=0.02))[
-        :, np.ptp(partitions[edges], 0) > 0
-    ]
-    decoys = targets.copy()
-    for partition in np.unique(partitions):
-        wanted = partitions[targets] == partition
-        decoys[wanted] = np.random.default_rng(0).choice(
-            np.flatnonzero(partitions == partition), wanted.sum()
-        )
-    return np.mean(cosines(vectors, sources, targets) > cosines(vectors, sources, decoys))
+def test_partitions_that_have_each_turned_their_own_way_come_into_one_space_only_by_the_rotation(tmp_path):
+    def turn(subgraph, vectors):
+        vectors[:] = np.roll(vectors, 1 + subgraph.handles[0] % 127, axis=1)
 
-
-def test_from_a_random_start_the_seams_collapse_without_the_rotation(tmp_path):
-    edges = edge_table(*communities(6000, size=1000, mixing=0.02))
-    rotated = embed(tmp_path, edges, partitions=8, start="random", stitches=0)
-    with mock.patch.object(stitching, "multiply", lambda vectors, _rotation: vectors):
-        assert "as it would be published" in rotated.again("train").refusal
-        unrotated = rotated.again("train", max_alignment_error=100)
-    assert seam_score(rotated) > 0.7
-    assert seam_score(unrotated) == pytest.approx(0.5, abs=0.06)
+    sound = embed(tmp_path, edge_table(*communities(6000, size=1000, mixing=0.02)), partitions=8)
+    with after_training(turn)():
+        rotated = sound.again("train")
+        with mock.patch.object(alone, "multiply", lambda vectors, _rotation: vectors):
+            unrotated = sound.again("train", max_alignment_error=100)
+    assert np.sum(by_id(rotated)[0] * by_id(sound)[0], axis=1).mean() > 0.9
+    assert np.sum(by_id(unrotated)[0] * by_id(sound)[0], axis=1).mean() < 0.1
 
 
 TORN = np.arange(2000, 2200)
@@ -68,23 +57,6 @@ def test_a_few_purchases_among_many_views_count_for_more_than_as_many_views_woul
     views = pull(RIGHT, 12, relation="views")
     told_apart = leaning_left(tmp_path / "two", pull(LEFT, 3, relation="buys"), views)
     assert told_apart > leaning_left(tmp_path / "one", pull(LEFT, 3, relation="views"), views) + 0.05
-
-
-def test_the_halo_draws_together_nodes_that_share_a_neighbour_in_another_partition(tmp_path):
-    edges = communities(6000, size=1500, degree=6, mixing=0.1)
-    settings = {"partitions": 8, "nodes_per_landmark": 50, "stitches": 0, "max_alignment_error": 100}
-    done = embed(tmp_path, edge_table(*edges), node_table(np.arange(6000)), **settings)
-    with mock.patch.object(tuning, "HALO_PER_NODE", 0):
-        without_halo = done.again("pack")
-
-    vectors, partitions = by_id(done)
-    tails, heads = np.hstack([edges, edges[::-1]])
-    order = np.lexsort((partitions[tails], heads))
-    tails, heads = tails[order], heads[order]
-    homes = partitions[tails]
-    share = (np.diff(heads) == 0) & (np.diff(homes) == 0) & (homes != partitions[heads])[1:]
-    pairs = tails[:-1][share], tails[1:][share]
-    assert cosines(vectors, *pairs).mean() > cosines(by_id(without_halo)[0], *pairs).mean() + 0.1
 
 
 def test_of_equally_popular_nodes_those_in_a_crowd_have_the_lower_bias(tmp_path):

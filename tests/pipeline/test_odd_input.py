@@ -69,13 +69,13 @@ def test_odd_input(tmp_path, name, shards, partitions):
 
 
 @pytest.mark.parametrize(
-    ("nodes", "shards", "partitions", "start"),
-    [(12, 16, 20, "frame"), (100, 1, 2, "random"), (3000, 4, 3, "frame")],
+    ("nodes", "shards", "partitions"),
+    [(12, 16, 20), (100, 1, 2), (3000, 4, 3)],
 )
 @pytest.mark.parametrize("shape", SHAPES)
-def test_odd_shapes(tmp_path, shape, nodes, shards, partitions, start):
+def test_odd_shapes(tmp_path, shape, nodes, shards, partitions):
     table = edge_table(*SHAPES[shape](nodes))
-    assert_one_vector_each(embed(tmp_path, table, shards=shards, partitions=partitions, start=start), [table])
+    assert_one_vector_each(embed(tmp_path, table, shards=shards, partitions=partitions), [table])
 
 
 @settings(deadline=None, derandomize=True, database=None, max_examples=20)
@@ -83,7 +83,6 @@ def test_odd_shapes(tmp_path, shape, nodes, shards, partitions, start):
     edges=st.lists(st.tuples(st.integers(0, 9), st.text("ab", max_size=2), st.floats(0, 9)), min_size=1),
     shards=st.sampled_from([1, 4]),
     partitions=st.integers(1, 4),
-    stitches=st.integers(0, 2),
 )
 def test_any_tiny_graph(tmp_path_factory, edges, **options):
     sources, targets, weights = map(list, zip(*edges, strict=True))

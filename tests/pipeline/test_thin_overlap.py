@@ -19,11 +19,10 @@ def landmarks_of(done, kind):
     return np.array(found)
 
 
-@pytest.mark.parametrize("start", ["frame", "random"])
-def test_regions_with_no_edge_between_them_stay_apart_and_every_rotation_is_determined(tmp_path, start):
+def test_regions_with_no_edge_between_them_stay_apart_and_every_rotation_is_determined(tmp_path):
     edges = np.hstack([communities(2000, degree=10) + 2000 * region for region in range(8)])
     with mock.patch.object(procrustes, "fit", wraps=procrustes.fit) as fit:
-        done = embed(tmp_path, edge_table(*edges), shards=2, partitions=8, start=start)
+        done = embed(tmp_path, edge_table(*edges), shards=2, partitions=8)
     assert fit.call_count == 8
     for call in fit.call_args_list:
         one, other = (

@@ -32,9 +32,7 @@ def record_a_bad_night(home, run):
         progress_key(run): Progress(steps=(step,)).model_dump_json().encode(),
     }
     for number, (errors, refusal) in enumerate([((0.2,), None), ((0.99, 0.97, 0.95), "no fit")]):
-        facts = PartitionFacts(
-            nodes=9, edges=9, halo=2, anchors=5, held_out_anchors=1, work=90, errors=errors
-        )
+        facts = PartitionFacts(nodes=9, edges=9, anchors=5, held_out_anchors=1, work=90, errors=errors)
         receipt = Receipt(
             task=TaskId("train", number),
             result=Result(facts=facts.model_dump(), refusal=refusal),

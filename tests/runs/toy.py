@@ -112,9 +112,7 @@ def _train(task: Task) -> Result:
     segment = task.last_segment.facts["work"] if task.last_segment else 0
     inputs = [task.own["pack"].blobs["out"], *_all_of(task, "frame")]
     out = _mix(task, "train", inputs + ([task.last_segment.blobs["out"]] if task.last_segment else []))
-    facts = PartitionFacts(
-        nodes=5, edges=9, halo=1, anchors=3, held_out_anchors=1, work=segment + 1, errors=(0.25,)
-    )
+    facts = PartitionFacts(nodes=5, edges=9, anchors=3, held_out_anchors=1, work=segment + 1, errors=(0.25,))
     refused = task.spec.settings.max_alignment_error < 0.25
     return Result(
         blobs={"out": out},

@@ -26,15 +26,15 @@ What a step returns decides how it travels:
 A task gets the output of the task with its own index, or the only one if that step runs once. `every`,
 `joined` and `total` give it the outputs of all the tasks. Shuffles and lookups always come from all of them.
 
-In place of its output, a step may return `Unfinished` to save its progress, `Refused` to stop the run, or
-`Replan` to start the run again under another plan.
+In place of its output, a step may return `Refused` to stop the run, or `Replan` to start it again under
+another plan.
 """
 
 from importlib import import_module
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from graphquilt.dataflow.outputs import Kept, Outputs, Refused, Unfinished, resumed
+    from graphquilt.dataflow.outputs import Kept, Outputs, Refused
     from graphquilt.dataflow.planning import build, every, joined, own, step, total
     from graphquilt.dataflow.tasks import Facts, Replan, Task
     from graphquilt.dataflow.transport import Lookup, Shuffle
@@ -48,12 +48,10 @@ __all__ = [
     "Replan",
     "Shuffle",
     "Task",
-    "Unfinished",
     "build",
     "every",
     "joined",
     "own",
-    "resumed",
     "step",
     "total",
 ]

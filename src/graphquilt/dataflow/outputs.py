@@ -8,7 +8,6 @@ from typing import (
     NamedTuple,
     TypeAlias,
     TypeVar,
-    cast,
     dataclass_transform,
     get_args,
     get_origin,
@@ -23,13 +22,11 @@ from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
 
 T = TypeVar("T")
-State = TypeVar("State", bound=Facts | Columns)
 
 Kept: TypeAlias = Annotated[T, "kept"]
 """Marks an output that stays for as long as the run does. Any other is freed once its readers are done."""
 
 _SOLE_OUTPUT = "result"
-_CHECKPOINT = "checkpoint"
 
 
 @dataclass_transform(frozen_default=True)
@@ -38,14 +35,6 @@ class Outputs:
 
     def __init_subclass__(cls) -> None:
         dataclass(frozen=True, eq=False)(cls)
-
-
-@dataclass(frozen=True)
-class Unfinished:
-    """Returned by a long task to have its progress saved. It is then called again, and can ask `resumed`."""
-
-    facts: Facts
-    checkpoint: Columns | None = None
 
 
 @dataclass(frozen=True)
@@ -98,9 +87,6 @@ def store(task: Task, returned: object) -> Result:
         return Result(replan=returned)
     if isinstance(returned, Refused):
         return Result(facts=returned.facts.model_dump(mode="json"), refusal=returned.reason)
-    if isinstance(returned, Unfinished):
-        saved = {} if returned.checkpoint is None else {_CHECKPOINT: _write(task, returned.checkpoint)}
-        return Result(blobs=saved, facts=returned.facts.model_dump(mode="json"), unfinished=True)
     values = vars(returned) if isinstance(returned, Outputs) else {_SOLE_OUTPUT: returned}
     blobs = {name: _write(task, value) for name, value in values.items() if not isinstance(value, Facts)}
     facts = (value.model_dump(mode="json") for value in values.values() if isinstance(value, Facts))
@@ -146,12 +132,3 @@ def load_each(task: Task, field: Field, results: Sequence[Result]) -> list[Any]:
         documents = task.blobs.read_sections([(ref, 0) for ref in refs])
         return [field.kind.model_validate_json(bytes(document)) for document in documents]
     return [load(task, field, [result]) for result in results]
-
-
-def resumed(task: Task, kind: type[State]) -> State | None:
-    """The facts or the checkpoint with which this task last returned `Unfinished`, if it has."""
-    field = Field(_CHECKPOINT, kind, kept=False)
-    last = task.last_segment
-    if last is None or (field.blob and field.blob not in last.blobs):
-        return None
-    return cast(State, load(task, field, [last]))

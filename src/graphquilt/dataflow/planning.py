@@ -28,7 +28,7 @@ from typing import (
 )
 
 from graphquilt.dataflow import outputs
-from graphquilt.dataflow.outputs import Field, Outputs, Refused, Unfinished, is_a
+from graphquilt.dataflow.outputs import Field, Outputs, Refused, is_a
 from graphquilt.dataflow.tasks import Output, Replan, Result, Stage, Step, Task
 from graphquilt.dataflow.transport import Lookup, Shuffle
 from graphquilt.kernels.columns import Columns
@@ -106,7 +106,7 @@ class StepFunction(Generic[P, R]):
         _task, *parameters = inspect.signature(function).parameters.values()
         self._signature = inspect.Signature(parameters)
         returns = _choices(get_type_hints(function, include_extras=True)["return"])
-        [self.result] = (kind for kind in returns if kind not in (Unfinished, Refused, Replan))
+        [self.result] = (kind for kind in returns if kind not in (Refused, Replan))
         self.may_replan = Replan in returns
         if self.may_replan and per != "run":
             raise PlanError(f"{function.__name__} may return Replan, so it must run once, and not per {per}")
@@ -130,7 +130,7 @@ class StepFunction(Generic[P, R]):
 
 def step(
     stage: Stage, *, per: Per, threaded: bool = False
-) -> Callable[[Callable[Concatenate[Task, P], R | Unfinished | Refused | Replan]], StepFunction[P, R]]:
+) -> Callable[[Callable[Concatenate[Task, P], R | Refused | Replan]], StepFunction[P, R]]:
     """Declare a step, which is named after its function. `threaded` says that it can use several cores.
 
     The function must be pure: the same inputs must give the same bytes, whatever `task.threads` is.

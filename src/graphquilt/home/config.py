@@ -10,6 +10,8 @@ from graphquilt.errors import UsageError
 from graphquilt.settings import CheckSettings, Frozen, InputSettings, RunSettings, Seconds, describe_mistakes
 
 _Port = Annotated[int, Field(ge=0, le=65_535)]
+_RETIRED = ("checkpoint_pairs", "refresh_nights", "start", "stitches")
+"""Earlier versions had these settings in [run]. They are ignored, so that an upgrade stops no night."""
 
 
 class ScratchSettings(Frozen):
@@ -41,6 +43,13 @@ class Config(Frozen):
     checks: CheckSettings = Field(default_factory=CheckSettings.model_construct)
     scratch: ScratchSettings = Field(default_factory=ScratchSettings.model_construct)
     deadline: Seconds | None = Field(default=None, description="How long a run may take before it fails.")
+
+    @field_validator("run", mode="before")
+    @classmethod
+    def _without_retired(cls, given: object) -> object:
+        if not isinstance(given, dict):
+            return given
+        return {name: value for name, value in given.items() if name not in _RETIRED}
 
     def deadline_seconds(self, flag: str | None) -> float | None:
         try:

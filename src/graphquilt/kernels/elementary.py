@@ -60,3 +60,9 @@ def exp(values: ArrayLike) -> F64:
 def power(bases: ArrayLike, exponents: ArrayLike) -> F64:
     """Raise the bases, which must be positive, to the exponents."""
     return exp(log(bases) * np.asarray(exponents, np.float64))
+
+
+def geometric(ends: tuple[float, float], count: int) -> F64:
+    """So many numbers from the first of the `ends` to the last, each the same multiple of the one before."""
+    first, last = ends
+    return first * power(last / first, np.arange(count) / max(count - 1, 1))

@@ -21,6 +21,7 @@ from graphquilt.kernels.grouping import group
 from graphquilt.kernels.linalg import row_dots, unit
 from graphquilt.method import handles, procrustes, tuning
 from graphquilt.method.arcs import MOST_ARCS, Arcs, count_arcs_in
+from graphquilt.method.landmarks import linked
 from graphquilt.method.model import Model
 from graphquilt.method.subgraph import Subgraph
 
@@ -64,10 +65,9 @@ def choose_held_out(candidates: I64, informative_ties: I64) -> I64:
 def align(subgraph: Subgraph, model: Model) -> Alignment:
     """Fit the rotation to the anchors that are not held out, and test it."""
     anchors = subgraph.anchors
-    rows = anchors.rows[~anchors.held_out]
-    frame = anchors.frame[~anchors.held_out]
+    rows = anchors.informed_rows
     arcs_in = count_arcs_in(subgraph.arcs.heads, len(subgraph.handles)).astype(np.float32)
-    fitted = procrustes.fit(model.vectors(rows), frame, np.sqrt(1 + arcs_in[rows]))
+    fitted = procrustes.fit(model.vectors(rows), anchors.informed_frame, np.sqrt(1 + arcs_in[rows]))
     if _has_broken_vectors(model) or _has_untrained_nodes(subgraph, model):
         return Alignment(fitted.rotation, 1.0)
     landed = _place_held_out(subgraph, model)
@@ -87,9 +87,8 @@ def _has_broken_vectors(model: Model) -> bool:
 
 def _has_untrained_nodes(subgraph: Subgraph, model: Model) -> bool:
     """Whether the trainer skipped a node. It started near its neighbours, so it would pass the tests."""
-    anchors = subgraph.anchors
     nodes = subgraph.arcs.nodes
-    may_stand_still = subgraph.mask(anchors.rows[~anchors.held_out])[:nodes] | (subgraph.arcs.counts() == 0)
+    may_stand_still = subgraph.mask(subgraph.anchors.informed_rows)[:nodes] | (subgraph.arcs.counts() == 0)
     return not (model.trained[:nodes] | may_stand_still).all()
 
 
@@ -100,9 +99,11 @@ def _place_held_out(subgraph: Subgraph, model: Model) -> F32:
     links, or in an incremental run its arcs.
     """
     rows = subgraph.anchors.held_out_rows
-    is_held_out = subgraph.mask(rows)
-    ties = subgraph.links() if len(subgraph.anchors.links) else subgraph.arcs_both_ways(is_held_out)
-    damping = handles.damping(subgraph.handles) * ~is_held_out
+    ties = subgraph.arcs
+    if len(subgraph.anchors.links):
+        links = linked(subgraph.anchors.links, rows, subgraph.handles[: subgraph.size])
+        ties = links._replace(weights=np.sqrt(links.weights))
+    damping = handles.damping(subgraph.handles) * ~subgraph.mask(rows)
     return ties.of_nodes(rows).normalised(damping).sums(model.table)
 
 

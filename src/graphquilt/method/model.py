@@ -37,10 +37,6 @@ class Model(NamedTuple):
         """An untrained model that takes over the table."""
         return cls(table, np.zeros(movable, np.float32), np.zeros(movable, np.bool_))
 
-    @classmethod
-    def of(cls, vectors: F32) -> Self:
-        return cls.on(fixed_point.table_of(unit(vectors)), len(vectors))
-
     def vectors(self, rows: I32) -> F32:
         return unit(fixed_point.as_floats(self.table.take(rows, axis=0)), in_place=True)
 

@@ -5,7 +5,7 @@ One set serves every graph. Nearly every constant is a trade between graphs, so 
 most of them do to each score.
 """
 
-from graphquilt.method.schedules import Phase
+from typing import NamedTuple
 
 # The loss.
 
@@ -47,26 +47,35 @@ SAMPLED_NODES = 32_768
 """A partition's global negatives come from its global anchors and so many other nodes. With fewer, each
 partition's ln Z is off in its own way, and so are its biases."""
 
-# The phases of training. Each has (first, last) learning rates, and the same for `most_nodes`.
+# The phases of training.
 
-ALONE = Phase(steps=11, negatives=192, learning_rates=(1.5, 1.5), most_nodes=(1e6, 1e6))
+
+class Phase(NamedTuple):
+    """Each pair is for the first epoch and the last. Those between follow a geometric series."""
+
+    epochs: int
+    negatives: int
+    learning_rates: tuple[float, float]
+    most_nodes: tuple[float, float] = (1e6, 1e6)
+    """A larger graph is treated as if it had so many nodes: see `negatives.Sampler`."""
+
+
+ALONE = Phase(epochs=11, negatives=192, learning_rates=(1.5, 1.5))
 """A partition by itself does not slow down, since the stitch moves everything again."""
-EARLY_STITCH = Phase(steps=5, negatives=448, learning_rates=(1.6, 0.9), most_nodes=(7e5, 1e6))
+EARLY_STITCH = Phase(epochs=5, negatives=448, learning_rates=(1.6, 0.9), most_nodes=(7e5, 1e6))
 """Each round but the last is short, since the neighbours are moving too."""
-LAST_STITCH = Phase(steps=4, negatives=1536, learning_rates=(0.8, 0.3), most_nodes=(2e6, 8e6))
+LAST_STITCH = Phase(epochs=4, negatives=1536, learning_rates=(0.8, 0.3), most_nodes=(2e6, 8e6))
 """Small steps against many negatives remove the noise of the earlier rounds. In a large graph those have
 sharpened the fine structure, and this one restores the coarse."""
-INCREMENTAL = Phase(steps=4, negatives=1024, learning_rates=(1.5, 0.3), most_nodes=(1e6, 8e6))
-"""There is only one round, so its first steps are for the fine structure, and its last for the coarse."""
-NEW_NODES = Phase(steps=8, negatives=512, learning_rates=(1, 1), most_nodes=(1e6, 1e6))
+INCREMENTAL = Phase(epochs=4, negatives=1024, learning_rates=(1.5, 0.3), most_nodes=(1e6, 8e6))
+"""There is only one round, so its first epochs are for the fine structure, and its last for the coarse."""
+NEW_NODES = Phase(epochs=8, negatives=512, learning_rates=(1, 1))
 """In an incremental run the new and changed nodes first catch up, while the others stand still."""
-EFFORT_FROM_RANDOM = 3
-"""A partition that starts at random must first find the structure that the frame would have given it."""
 
 # A partition alone.
 
-HALO_PER_NODE = 0.25
-"""For each node that it owns, a partition takes so many nodes of the halo, and as many boundary anchors."""
+BOUNDARY_ANCHORS_PER_NODE = 0.25
+"""For each node that it owns, a partition takes at most so many of the landmarks that its arcs lead to."""
 FEWEST_BOUNDARY_ANCHORS = 2048
 """A small partition has most of its arcs cut, and so needs more than its share."""
 START_HOPS = 3
@@ -74,7 +83,7 @@ START_HOPS = 3
 START_NOISE = 0.5
 """The frame has only the coarse structure. The fine structure grows out of this noise."""
 INCREMENTAL_NOISE = 0.05
-"""An incremental run has few steps. It adds only enough noise to part nodes that have the same neighbours."""
+"""An incremental run is short. It adds only enough noise to part nodes that have the same neighbours."""
 SPEED_OF_FOREIGN_ANCHORS = 0.1
 """Another partition's landmark shows only a slice of its neighbourhood here, so it should move little."""
 SPEED_OF_SETTLED_NODES = 0.06
@@ -83,6 +92,8 @@ partition alone sees only some. At full speed it would move them away, for the s
 
 # The stitch.
 
+STITCHES = 4
+"""Its rounds. Each costs an exchange of vectors, and with many the partitions would be ornaments."""
 OWN_WEIGHT_IN_BLEND = 0.05
 """The first round begins by mixing a node with the mean of its neighbours, which has weight 1."""
 SMOOTHING = 2.7

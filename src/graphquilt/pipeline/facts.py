@@ -10,17 +10,16 @@ from graphquilt.settings import Frozen
 
 
 class PartitionFacts(Facts):
-    """The facts of the step "train", which it reports at every checkpoint and at its end."""
+    """The facts of the step "train"."""
 
     nodes: int
     edges: int
-    halo: int
     anchors: int
     held_out_anchors: int
     work: int
-    """Pairs trained in one attempt."""
+    """The arcs that it trains, times the epochs of an attempt at the usual effort."""
     errors: tuple[float, ...]
-    """The alignment error of each attempt so far: trained, retrained, re-cut."""
+    """The alignment error of each attempt: trained, retrained, re-cut."""
 
 
 class DistinctEdges(Frozen):

@@ -34,7 +34,6 @@ class PartitionStatus(Frozen):
     id: int
     nodes: int = 0
     edges: int = 0
-    halo: int = 0
     anchors: int = 0
     work: int = 0
     alignment_error: float | None = None
@@ -212,7 +211,6 @@ def _partition(number: int, segments: list[Receipt]) -> PartitionStatus:
         id=number,
         nodes=facts.nodes,
         edges=facts.edges,
-        halo=facts.halo,
         anchors=facts.anchors,
         work=facts.work,
         alignment_error=facts.errors[-1] if facts.errors else None,

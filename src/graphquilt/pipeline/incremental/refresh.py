@@ -8,15 +8,16 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from graphquilt.dataflow import Kept, Lookup, Outputs, Refused, Shuffle, Task, Unfinished, step
+from graphquilt.dataflow import Kept, Lookup, Outputs, Refused, Shuffle, Task, step
 from graphquilt.errors import BrokenPromiseError
 from graphquilt.kernels import fixed_point, quantization
 from graphquilt.kernels.columns import I8, I32, I64
 from graphquilt.kernels.grouping import bounds_of, renumber
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
-from graphquilt.method import gate, starts, tuning
+from graphquilt.method import gate, starts, stitching, tuning
 from graphquilt.method.arcs import Arcs
+from graphquilt.method.bias import base_bias
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.landmarks import LINKS
 from graphquilt.method.negatives import Population
@@ -30,7 +31,7 @@ from graphquilt.pipeline.history import History, last_codes
 from graphquilt.pipeline.incremental.stale_cut import Load
 from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.publish.shards import Published, publish_shard
-from graphquilt.pipeline.train.attempts import Attempt, Passed, train_until_passed
+from graphquilt.pipeline.train.attempts import Attempt, train_until_passed
 from graphquilt.pipeline.train.proposals import agreed_temperature
 from graphquilt.published.format import NodeRows
 
@@ -49,29 +50,26 @@ def train(
     last_night: Lookup[CoarseVectors],
     offered: Lookup[Nodes],
     sizes: Sequence[ShardSize],
-) -> Refreshed | Unfinished | Refused:
+) -> Refreshed | Refused:
     """Train the partition's stale nodes, rotate them onto the frame, and save them if they pass the gate."""
     members = sent.rows
     whole, table = _subgraph(task, members, last_night, offered, sizes)
 
     def start(subgraph: Subgraph, seed: int, attempt: Attempt) -> Trainee:
-        its_table = table.copy() if attempt.recut else table
-        return starts.among_fixed_neighbours(subgraph, its_table, seed, anchors_fixed=attempt.recut)
+        return starts.among_fixed_neighbours(subgraph, table.copy(), seed, anchors_fixed=attempt.recut)
 
-    facts = PartitionFacts(
-        nodes=loads.rows.nodes.sum(),
-        edges=loads.rows.arcs.sum() // 2,
-        halo=0,
-        anchors=len(whole.anchors.rows),
-        held_out_anchors=whole.anchors.held_out.sum(),
-        work=len(members.weights) * len(tuning.INCREMENTAL.schedule(task.spec.settings.effort).steps),
-        errors=(),
-    )
-    outcome = train_until_passed(task, whole, len(members.weights), facts, start, tuning.INCREMENTAL.schedule)
-    if not isinstance(outcome, Passed):
+    nodes = loads.rows.nodes.sum()
+    edges = loads.rows.arcs.sum() // 2
+    outcome = train_until_passed(task, whole, start, tuning.INCREMENTAL, nodes=nodes, edges=edges)
+    if isinstance(outcome, Refused):
         return outcome
-    saved = Shuffle(outcome.finished(), sent.bounds)
-    return Refreshed(vectors=saved, facts=outcome.facts)
+    codes = np.empty((len(whole.owned), quantization.WIDTH_8), np.uint8)
+    log_z = np.empty(len(whole.owned), np.float32)
+    for part in outcome.parts:
+        owned = part.subgraph.owned
+        codes[owned] = stitching.smoothed(part.model, whole.handles, part.subgraph.arcs, part.rotation)[owned]
+        log_z[owned] = part.model.log_z[owned]
+    return Refreshed(vectors=Shuffle(Embedding(codes, base_bias(log_z)), sent.bounds), facts=outcome.facts)
 
 
 def _subgraph(
@@ -122,10 +120,9 @@ def _anchors(nodes: I64, arcs: Arcs, table: I8, landmarks: I32, sizes: Sequence[
     is_held_out = np.isin(rows, held_out)
     return Anchors(
         rows=rows,
-        frame=fixed_point.as_floats(table[rows]),
+        codes=fixed_point.as_codes(table[rows]),
         held_out=is_held_out,
         is_global=np.isin(rows, landmarks) & ~is_held_out,
-        linked_rows=rows[:0],
         links=np.empty((0, LINKS), np.int64),
     )
 
@@ -146,9 +143,9 @@ def publish(
     if not np.array_equal(bounds, refreshed.bounds):
         raise BrokenPromiseError(f"shard {task.index} did not get back one vector for each node that it sent")
     codes = last_codes(task, history.shards, history.rows_to_start_from())
-    base_bias = history.base_bias.copy()
+    biases = history.base_bias.copy()
     changed = np.flatnonzero(history.changed[stale])
     codes[stale[changed]] = refreshed.rows.codes[changed]
-    base_bias[stale[changed]] = refreshed.rows.base_bias[changed]
-    nodes = NodeRows(keys, owners.partitions, codes, base_bias, degrees)
+    biases[stale[changed]] = refreshed.rows.base_bias[changed]
+    nodes = NodeRows(keys, owners.partitions, codes, biases, degrees)
     return publish_shard(task, nodes, signed, history, labels)

@@ -27,5 +27,4 @@ def agreed_temperature(task: Task, proposals: Proposals | None = None) -> float:
         return temperature.within_limits(proposals.millionths / proposals.arcs / _MILLION)
     if task.spec.continues:
         return last_run(task).training_temperature
-    can_warm_up = task.spec.settings.stitches > 1
-    return tuning.FIRST_TEMPERATURE if can_warm_up else tuning.WARMEST
+    return tuning.FIRST_TEMPERATURE

@@ -1,6 +1,6 @@
 """The stitch stage: train the aligned partitions further, now on the arcs between them too.
 
-In each round a partition gathers its neighbours' vectors once, and takes a few steps while those stand still.
+In each round a partition gathers its neighbours' vectors once, and trains while those stand still.
 """
 
 import numpy as np
@@ -54,7 +54,7 @@ def last_stitch(
 ) -> Lookup[Embedding]:
     """Do the last round, and smooth the vectors for publishing."""
     model = _gather_model(task, graph, neighbours, vectors)
-    _train(task, task.spec.settings.stitches, model, _objective(task, graph, sample, proposals))
+    _train(task, tuning.STITCHES, model, _objective(task, graph, sample, proposals))
     codes = stitching.smoothed(model, graph.handles, graph.arcs)
     return Lookup.write(task, Embedding(codes, base_bias(model.log_z)))
 
@@ -72,10 +72,9 @@ def _objective(task: Task, graph: Graph, sample: NodeSample, proposals: Proposal
 
 
 def _train(task: Task, turn: int, model: Model, objective: Objective) -> None:
-    settings = task.spec.settings
     moving = stitching.moving_rows(objective)
     if turn == 1:
         stitching.blend(model, objective, moving)
-    phase = tuning.EARLY_STITCH if turn < settings.stitches else tuning.LAST_STITCH
-    seed = derive(settings.seed, "stitch", turn, task.index)
-    training.train(model, objective, phase.schedule(), seed, task.threads, speeds=moving.astype(np.float32))
+    phase = tuning.EARLY_STITCH if turn < tuning.STITCHES else tuning.LAST_STITCH
+    seed = derive(task.spec.settings.seed, "stitch", turn, task.index)
+    training.train(model, objective, phase, moving.astype(np.float32), seed, task.threads)
