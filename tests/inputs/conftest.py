@@ -4,7 +4,7 @@ from typing import Any
 
 import pytest
 
-from graphquilt.inputs import splitting
+from graphquilt.inputs import splits
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.settings import InputSettings
 from graphquilt.storage.folder import FolderBlobs
@@ -34,4 +34,4 @@ def read(blobs: FolderBlobs) -> Callable[..., list[tuple[Any, ...]]]:
 
 @pytest.fixture
 def small_splits(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(splitting, "split_rows", lambda _: 1000)
+    monkeypatch.setattr(splits, "split_rows", lambda _: 1000)

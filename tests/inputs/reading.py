@@ -6,7 +6,8 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from graphquilt.inputs.splits import Snapshot, read_split
+from graphquilt.inputs.rows import read_split
+from graphquilt.inputs.splits import Snapshot
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.object_stores import locate
 
@@ -45,12 +46,9 @@ def rows_by_split(blobs: Blobs, snapshot: Snapshot) -> list[list[tuple[Any, ...]
     for index in range(snapshot.splits):
         found = []
         for rows in read_split(blobs, snapshot, index):
-            columns = [column for _, *end in rows.ends for column in end] + [
-                rows.relations,
-                rows.weights,
-                rows.times,
-            ]
-            found += zip(*(column.tolist() for column in columns if column is not None), strict=True)
+            order = ("type", "id", "src_type", "src", "dst_type", "dst", "relation", "weight", "time")
+            columns = [rows.columns[name].tolist() for name in order if name in rows.columns]
+            found += zip(*columns, strict=True)
         splits.append(found)
     return splits
 

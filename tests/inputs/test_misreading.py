@@ -1,6 +1,7 @@
 """Input that could be read with a wrong result is refused, and the message says what was recognised."""
 
 import os
+import shlex
 from contextlib import closing
 
 import pyarrow as pa
@@ -144,7 +145,7 @@ def test_a_broken_link_is_not_taken_for_a_graph_without_nodes(graph, read):
 @pytest.mark.parametrize(("meant", "found"), [("weight", "Weight"), ("src_type", "srcType")])
 def test_a_misspelled_column_does_not_get_a_default(graph, read, meant, found):
     path = write(graph / "a.parquet", UNTYPED.append_column(found, edges(weight=[1, 2, 3])[meant]))
-    with pytest.raises(BadInputError, match=f"--column '{meant}={found}'"):
+    with pytest.raises(BadInputError, match=f"--column {shlex.quote(f'{meant}={found}')};"):
         read(path)
 
 

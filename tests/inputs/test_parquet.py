@@ -7,10 +7,11 @@ import pyarrow.parquet as pq
 import pytest
 
 from graphquilt.errors import BadInputError, BlobLostError
-from graphquilt.inputs import copying, parquet, sources, values
+from graphquilt.inputs import files as input_files
+from graphquilt.inputs import parquet, sources, values
 from graphquilt.inputs.files import SECTION_BYTES
+from graphquilt.inputs.rows import read_split
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
-from graphquilt.inputs.splits import read_split
 from graphquilt.settings import InputSettings
 from tests.inputs.reading import all_rows, edges, rows_by_split, write
 
@@ -32,7 +33,7 @@ WORDS = ["007", "7", "", " 7", "é", "e\u0301", "🧵", "a\0b"]
 def test_ids_come_back_exactly(graph, blobs, ids):
     write(graph / "edges/a.parquet", edges(len(ids), src=ids))
     [rows] = read_split(blobs, take_snapshot(str(graph), blobs, "run", InputSettings()), 0)
-    _, _, found = rows.ends[0]
+    found = rows.columns["src"]
     assert found.to_pylist() == ids.to_pylist()
     assert found.type in (pa.int64(), pa.large_string())
 
@@ -47,8 +48,8 @@ def test_a_category_that_no_row_uses_is_not_a_type(graph, blobs):
     types = pa.DictionaryArray.from_arrays(pa.array([2, 0, 2], pa.int8()), ["a", "unused", "b"])
     write(graph / "edges/a.parquet", edges(src_type=types))
     [rows] = read_split(blobs, take_snapshot(str(graph), blobs, "run", InputSettings()), 0)
-    assert rows.ends[0][1].to_pylist() == ["b", "a", "b"]
-    assert sorted(rows.ends[0][1].dictionary.to_pylist()) == ["a", "b"]
+    assert rows.columns["src_type"].to_pylist() == ["b", "a", "b"]
+    assert sorted(rows.columns["src_type"].dictionary.to_pylist()) == ["a", "b"]
 
 
 @pytest.mark.parametrize(
@@ -176,14 +177,14 @@ def test_splits_are_even_and_give_every_row_once(graph, blobs, files, group):
 
 @pytest.mark.parametrize("streamed", [False, True])
 def test_a_file_spread_over_many_blobs_reads_back_after_it_is_gone(graph, blobs, monkeypatch, streamed):
-    monkeypatch.setattr(copying, "BLOB_BYTES", 3 * SECTION_BYTES)
+    monkeypatch.setattr(input_files, "BLOB_BYTES", 3 * SECTION_BYTES)
     monkeypatch.setattr(parquet, "PREFETCH_BYTES", 0 if streamed else 1 << 30)
     ids = np.random.default_rng(0).integers(2**62, size=1_200_000)
     path = write(graph / "a.parquet", pa.table({"src": ids, "dst": ids % 5}), row_group_size=800_000)
     snapshot = take_snapshot(str(path), blobs, "run", InputSettings())
     path.unlink()
     found = [
-        rows.ends[0][2] for index in range(snapshot.splits) for rows in read_split(blobs, snapshot, index)
+        rows.columns["src"] for index in range(snapshot.splits) for rows in read_split(blobs, snapshot, index)
     ]
     assert np.array_equal(np.concatenate(found), ids)
     blobs.delete([snapshot_blobs(blobs, snapshot)[2]])
@@ -222,4 +223,4 @@ def test_a_file_that_changes_while_it_is_copied_is_refused(graph):
     found = sources.find_files(str(graph))
     write(graph / "edges/a.parquet", edges(50))
     with pytest.raises(BadInputError, match=r"a\.parquet: it changed"):
-        copying.copy_files(found.files, put=None)
+        input_files.copy_files(found, put=None)

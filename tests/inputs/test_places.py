@@ -152,7 +152,7 @@ def test_an_upload_that_does_not_succeed_leaves_no_blobs(graph, blobs, catalog, 
     winner, loser = (str(write(graph / f"{name}.csv", f"1,{name}\n")) for name in "23")
 
     def produce(copy):
-        files = copy(sources.find_files(loser).files)
+        files = copy(sources.find_files(loser))
         if fate == "overtaken":
             graphs.upload(winner, "store://g")
         elif fate != "refused":

@@ -15,9 +15,8 @@ from graphquilt import Table
 from graphquilt.errors import BadInputError, UsageError
 from graphquilt.inputs import text
 from graphquilt.inputs.files import SECTION_BYTES
+from graphquilt.inputs.rows import by_table, check_tallies, read_split
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
-from graphquilt.inputs.splits import read_split
-from graphquilt.inputs.tallies import by_table, check_tallies
 from graphquilt.settings import InputSettings
 from tests.inputs.reading import all_rows, edges, upload, write
 

@@ -148,7 +148,7 @@ def test_the_sample_depends_on_neither_the_order_the_files_the_shards_nor_the_se
     first = embed(tmp_path / "first", *tangle(), until=EARLY, holdout_share=0.2)
     rows = pa.concat_tables(tangle())
     rows = rows.take(np.random.default_rng(0).permutation(len(rows)))
-    monkeypatch.setattr("graphquilt.inputs.splitting.split_rows", lambda _: 3000)
+    monkeypatch.setattr("graphquilt.inputs.splits.split_rows", lambda _: 3000)
     files = [rows.slice(start, 2100) for start in range(0, len(rows), 2100)]
     second = embed(tmp_path / "second", *files, shards=4, until=EARLY, holdout_share=0.2, seed=7)
     assert second.spec.snapshot.splits > 3

@@ -23,7 +23,7 @@ def upload(nights, graphs):
 
     def upload(meanwhile=lambda: None):
         def produce(copy):
-            files = copy(sources.find_files(str(source)).files)
+            files = copy(sources.find_files(str(source)))
             meanwhile()
             return files
 

@@ -1,1 +1,19 @@
-"""Finding, checking and reading the files of an input graph."""
+"""Finding, checking and reading the files of an input graph.
+
+The client takes a snapshot:
+
+tables         what the user may give as a graph
+sources        lists a table's files; `naming` refuses the folders that would be misread
+table_formats  does the same for Delta, Iceberg and tables in memory
+files          reads a file's bytes from a disk, a bucket or blobs, and copies them into blobs
+stored         keeps a graph's files in the home, for many runs
+schema         decides which of a file's columns supplies each value
+splits         divides the rows among tasks
+snapshot       does all of the above, in order
+
+Then each task reads its split:
+
+parquet, text  decode the two formats
+values         turns a column into ids, labels, weights or times
+rows           keeps the good rows, and counts the bad ones
+"""

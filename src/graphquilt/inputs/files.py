@@ -1,20 +1,35 @@
-"""The description of one input file, and how to read a range of its bytes from blobs or from a bucket."""
+"""One input file: how its bytes are read from a disk, a bucket or blobs, and how they are pinned.
+
+An object is pinned by its ETag. Any other file could change unnoticed, so it is copied into blobs.
+"""
 
 import io
-from collections.abc import Callable, Mapping, Sequence
+import math
+import os
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
-from pathlib import PurePosixPath
-from typing import Literal, NamedTuple, TypeAlias
+from pathlib import Path, PurePosixPath
+from typing import TYPE_CHECKING, Literal, NamedTuple, TypeAlias, TypeVar
 
+import xxhash
 from pydantic import Field
 
-from graphquilt.inputs import objects
+from graphquilt.errors import BadInputError, UnavailableError
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.object_stores import is_object_url, locate
+
+if TYPE_CHECKING:
+    from obstore import ObjectMeta
 
 SECTION_BYTES = 1 << 18
 """A copy of a file is cut into sections this long, so a reader fetches little more than it needs."""
+BLOB_BYTES = 64 * SECTION_BYTES
+THREADS = 12
+"""Listing and copying mostly wait for disks and sockets, so this does not depend on the number of cores."""
 
 PARQUET_SUFFIXES = (".parquet", ".pq", ".parq")
 TEXT_SUFFIXES = (".csv", ".tsv", ".txt", ".edges", ".edgelist")
@@ -24,8 +39,10 @@ CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 
 ReadRange: TypeAlias = Callable[[int, int], memoryview]
 """A function that returns the bytes `start:stop` of one file. `stop` must not lie past the file's end."""
-
+Put: TypeAlias = Callable[[Sequence[memoryview]], BlobRef]
 FileKind: TypeAlias = Literal["edges", "nodes"]
+T = TypeVar("T")
+R = TypeVar("R")
 
 
 class Extent(NamedTuple):
@@ -50,17 +67,16 @@ class InputFile(Frozen):
     url: str | None = None
     """This is set only for an object that was not copied, and is read straight from its bucket."""
 
-    def within(self, spans: Sequence[tuple[int, int]]) -> "InputFile":
-        """Keep only the extents that overlap these spans of bytes, so that a split's record is small."""
-        if len(self.extents) < 2:
-            return self
-        needed = (e for e in self.extents if any(e.start < stop and start < e.stop for start, stop in spans))
+    def within(self, start: int, stop: int, tail_bytes: int) -> "InputFile":
+        """Keep only the extents of these bytes and of the file's tail, so that a split's record is small."""
+        tail = self.size - tail_bytes
+        needed = (e for e in self.extents if (e.start < stop and start < e.stop) or tail < e.stop)
         return self.model_copy(update={"extents": tuple(needed)})
 
     def reader(self, blobs: Blobs) -> ReadRange:
         if self.url is None:
             return partial(_read_extents, blobs, self.extents)
-        return partial(objects.read, self.url, self.checksum)
+        return partial(_read_object, self.url, self.checksum)
 
 
 class Block(NamedTuple):
@@ -115,6 +131,8 @@ class SourceFile:
     """In a table with a log, the value that all the file's rows have in each column that it lacks."""
     names_by_id: Mapping[int, str] = field(default_factory=dict)
     """What its table calls each of the `Metadata.field_ids` now."""
+    version: int | None = None
+    """That of its Delta or Iceberg table."""
 
     @classmethod
     def of_bytes(cls, name: str, holds: FileKind, data: memoryview) -> "SourceFile":
@@ -131,19 +149,82 @@ def is_text(name: str) -> bool:
     return format_suffix(name) in TEXT_SUFFIXES
 
 
+def in_threads(work: Callable[[T], R], items: Sequence[T]) -> list[R]:
+    """Return the results in order. The first failure is raised, and work not yet begun is dropped."""
+    with ThreadPoolExecutor(THREADS) as pool:
+        return list(pool.map(work, items))
+
+
+def open_file(location: str, name: str, holds: FileKind) -> SourceFile:
+    if not is_object_url(location):
+        return open_local(Path(location.removeprefix("file:")), name, holds)
+    store, key = locate(location)
+    with bucket_errors(location):
+        return open_object(location, store.head(key), name, holds)
+
+
+def open_local(path: Path, name: str, holds: FileKind) -> SourceFile:
+    if name != name.encode(errors="replace").decode():
+        raise BadInputError(f"{name}: the file's name is not UTF-8; rename it")
+    listed = path.stat()
+
+    def read(start: int, stop: int) -> memoryview:
+        try:
+            with path.open("rb") as file:
+                file.seek(start)
+                data = file.read(stop - start)
+                now = os.fstat(file.fileno())
+        except OSError as error:
+            raise BadInputError(f"{name}: {error.strerror}") from error
+        if (now.st_size, now.st_mtime_ns) != (listed.st_size, listed.st_mtime_ns):
+            raise BadInputError(f"{name}: it changed while the snapshot was being taken")
+        return memoryview(data)
+
+    return SourceFile(name, holds, listed.st_size, read)
+
+
+def open_object(url: str, listed: "ObjectMeta", name: str, holds: FileKind) -> SourceFile:
+    pinned = InputFile(name=name, holds=holds, size=listed["size"], checksum=listed["e_tag"] or "", url=url)
+    return SourceFile(name, holds, pinned.size, partial(_read_object, url, pinned.checksum), pinned)
+
+
+def _read_object(url: str, etag: str, start: int, stop: int) -> memoryview:
+    if start >= stop:  # A store refuses an empty range.
+        return memoryview(b"")
+    store, key = locate(url)
+    with bucket_errors(url):
+        return memoryview(store.get(key, options={"if_match": etag, "range": (start, stop)}).bytes())
+
+
+@contextmanager
+def bucket_errors(url: str) -> Iterator[None]:
+    """Tell a mistake from an outage."""
+    from obstore import exceptions  # Most runs read no bucket, and need not load the library.
+
+    try:
+        yield
+    except exceptions.PreconditionError as error:
+        raise BadInputError(f"{url}: it has changed since the snapshot was taken") from error
+    except FileNotFoundError as error:
+        raise BadInputError(f"{url}: no such object") from error
+    except (exceptions.PermissionDeniedError, exceptions.UnauthenticatedError) as error:
+        raise BadInputError(f"{url}: access is denied; check the credentials in the environment") from error
+    except exceptions.BaseError as error:
+        reason = str(error).splitlines()[0]
+        # The library has no error class for a refused listing, so we look at the message.
+        if any(code in reason for code in ("403 Forbidden", "404 Not Found")):
+            raise BadInputError(f"{url}: no such bucket, or access is denied: {reason}") from error
+        raise UnavailableError(f"waiting for {url}: {reason}") from error
+
+
 def _read_extents(blobs: Blobs, extents: Sequence[Extent], start: int, stop: int) -> memoryview:
-    wanted = []
-    offsets = []
-    for extent in extents:
-        if extent.stop <= start:
-            continue
-        first = max(start - extent.start, 0) // SECTION_BYTES
-        overlapping = range(extent.start + first * SECTION_BYTES, min(stop, extent.stop), SECTION_BYTES)
-        for section, offset in enumerate(overlapping, start=extent.first_section + first):
-            wanted.append((extent.blob, section))
-            offsets.append(offset)
-    sections = zip(offsets, blobs.read_sections(wanted), strict=True)
-    return memoryview(b"".join(section[max(start - at, 0) : stop - at] for at, section in sections))
+    first = start - start % SECTION_BYTES
+    wanted = [
+        (extent.blob, extent.first_section + (at - extent.start) // SECTION_BYTES)
+        for extent in extents
+        for at in range(max(first, extent.start), min(stop, extent.stop), SECTION_BYTES)
+    ]
+    return memoryview(b"".join(blobs.read_sections(wanted)))[start - first : stop - first]
 
 
 class RangeFile(io.RawIOBase):
@@ -179,5 +260,49 @@ class RangeFile(io.RawIOBase):
     def readable(self) -> bool:
         return True
 
-    def seekable(self) -> bool:
-        return True
+
+class _ByteRange(NamedTuple):
+    file: int
+    start: int
+    stop: int
+
+
+def _pack_into_blobs(files: Sequence[SourceFile]) -> list[list[_ByteRange]]:
+    """Decide which bytes go into each blob. A blob holds either part of a large file or many small ones."""
+    contents: list[list[_ByteRange]] = []
+    room = 0
+    for index, file in enumerate(files):
+        for start in range(0, file.size, BLOB_BYTES):
+            stop = min(start + BLOB_BYTES, file.size)
+            if stop - start > room:
+                contents.append([])
+                room = BLOB_BYTES
+            contents[-1].append(_ByteRange(index, start, stop))
+            room -= stop - start
+    return contents
+
+
+def copy_files(files: Sequence[SourceFile], put: Put | None) -> list[InputFile]:
+    """Checksum the files and put their bytes, undecoded, into blobs. With no `put`, only checksum them."""
+
+    def copy(ranges: list[_ByteRange]) -> tuple[list[bytes], BlobRef | None]:
+        chunks = [files[file].read(start, stop) for file, start, stop in ranges]
+        sections = [
+            chunk[at : at + SECTION_BYTES] for chunk in chunks for at in range(0, len(chunk), SECTION_BYTES)
+        ]
+        return [xxhash.xxh3_128_digest(chunk) for chunk in chunks], put(sections) if put else None
+
+    hashes = [xxhash.xxh3_128() for _ in files]
+    extents: list[list[Extent]] = [[] for _ in files]
+    contents = _pack_into_blobs(files)
+    for ranges, (digests, blob) in zip(contents, in_threads(copy, contents), strict=True):
+        section = 0
+        for (file, start, stop), digest in zip(ranges, digests, strict=True):
+            hashes[file].update(digest)
+            if blob:
+                extents[file].append(Extent(start, stop, blob, first_section=section))
+            section += math.ceil((stop - start) / SECTION_BYTES)
+    return [
+        InputFile(name=f.name, holds=f.holds, size=f.size, checksum=hash_.hexdigest(), extents=tuple(placed))
+        for f, hash_, placed in zip(files, hashes, extents, strict=True)
+    ]

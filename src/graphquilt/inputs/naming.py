@@ -5,10 +5,9 @@ succeed with the wrong edges. Those are recognised here by their names and refus
 """
 
 import re
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import PurePosixPath
 from typing import Final
-from urllib.parse import unquote
 
 from graphquilt.errors import BadInputError
 from graphquilt.inputs.files import DATA_SUFFIXES, FileKind, format_suffix
@@ -46,13 +45,13 @@ def refuse_table_formats(source: str, names: Iterable[str]) -> None:
                 )
 
 
-def data_files(source: str, names: Collection[str]) -> set[str]:
+def data_files(source: str, names: Sequence[str]) -> list[str]:
     """Which of all the files in a table's folder are read.
 
     Only markers such as _SUCCESS and names that begin with a dot are left out.
     """
-    refuse_table_formats(source, sorted(names))
-    chosen = {name for name in sorted(names) if _is_data(source, name)}
+    refuse_table_formats(source, names)
+    chosen = [name for name in names if _is_data(source, name)]
     _refuse_converted_copies(source, chosen)
     return chosen
 
@@ -81,7 +80,7 @@ def _is_data(source: str, name: str) -> bool:
 
 def _refuse_converted_copies(source: str, names: Iterable[str]) -> None:
     by_stem: dict[str, str] = {}
-    for name in sorted(names):
+    for name in names:
         suffix = format_suffix(name)
         if suffix not in DATA_SUFFIXES:
             continue
@@ -104,13 +103,3 @@ def refuse_misnamed(source: str, holds: FileKind, entries: Iterable[str]) -> Non
                 f"{source}: {entry} would not be read, because a graph's {holds} must be in a folder named "
                 f"{holds}/. Move them there, or out of the graph"
             )
-
-
-def partition_keys(name: str) -> dict[str, str | None]:
-    """The columns that a file's folders give in Hive's style, as in edges/relation=bought/part-0.parquet."""
-    keys = {}
-    for folder in name.split("/")[:-1]:
-        key, equals, value = folder.partition("=")
-        if equals:
-            keys[unquote(key)] = None if value == "__HIVE_DEFAULT_PARTITION__" else unquote(value)
-    return keys

@@ -1,8 +1,9 @@
 """Reading Parquet files. The snapshot reads each file's footer, and a task reads some of its rows."""
 
 import operator
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -19,7 +20,8 @@ from graphquilt.inputs.files import (
     SourceFile,
     span_of,
 )
-from graphquilt.inputs.schema import as_bad_input
+from graphquilt.inputs.schema import LABELS, as_bad_input
+from graphquilt.inputs.splits import Excerpt
 from graphquilt.settings import InputSettings
 
 FOOTER_PROBE_BYTES = 1 << 16
@@ -111,44 +113,38 @@ def groups_in_window(file: SourceFile, column: str, settings: InputSettings) -> 
     return {group.id for group in fragment.subset(may_be_wanted | ds.field(column).is_null()).row_groups}
 
 
-def open_groups(
-    read: ReadRange,
-    size: int,
-    groups: Mapping[int, Block],
-    tail_bytes: int,
-    columns: Collection[str],
-    labels: Iterable[str],
-) -> pq.ParquetFile:
-    """Open the file for reading these columns of these row groups."""
+def column_reader(read: ReadRange, excerpt: Excerpt) -> Callable[[str], pa.ChunkedArray]:
+    size = excerpt.file.size
     source = RangeFile(read, size)
-    source.prefetch(size - tail_bytes, size)
-    file = pq.ParquetFile(
-        source,
-        read_dictionary=list(labels),
-        pre_buffer=False,
-        buffer_size=1 << 22,
-        page_checksum_verification=True,
-    )
+    source.prefetch(size - excerpt.tail_bytes, size)
+    labels = (excerpt.binding[label].stored_as for label in LABELS[excerpt.file.holds])
+    with as_bad_input(excerpt.file.name):
+        file = pq.ParquetFile(
+            source,
+            read_dictionary=list(filter(None, labels)),
+            pre_buffer=False,
+            buffer_size=1 << 22,
+            page_checksum_verification=True,
+        )
     # A request for each column of each group costs less than fetching a wide table's other columns.
-    start, stop = span_of(groups)
-    requests = len(groups) * len(columns)
-    is_wide = len(file.schema) > 2 * len(columns) and stop - start > requests * SECTION_BYTES
+    start, stop = span_of(excerpt.blocks)
+    columns = sum(field.stored_as is not None for field in excerpt.binding.values())
+    requests = len(excerpt.blocks) * columns
+    is_wide = len(file.schema) > 2 * columns and stop - start > requests * SECTION_BYTES
     if stop - start <= PREFETCH_BYTES and not is_wide:
         source.prefetch(start, stop)
-    return file
+    return partial(_read_column, file, excerpt)
 
 
-def read_column(
-    file: pq.ParquetFile, column: str, groups: Iterable[int], skip: int, rows: int
-) -> pa.ChunkedArray:
+def _read_column(file: pq.ParquetFile, excerpt: Excerpt, column: str) -> pa.ChunkedArray:
     """Arrow cannot seek within a row group, so the rows to skip are decoded and dropped as they come."""
+    end = excerpt.skip + excerpt.rows
     chunks = []
     position = 0
-    for batch in file.iter_batches(rows, row_groups=list(groups), columns=[column], use_threads=False):
-        if position + len(batch) > skip:
-            start = max(skip - position, 0)
-            chunks.append(batch.column(0)[start : skip + rows - position])
+    for batch in file.iter_batches(excerpt.rows, list(excerpt.blocks), [column], use_threads=False):
+        if position + len(batch) > excerpt.skip:
+            chunks.append(batch.column(0)[max(excerpt.skip - position, 0) : end - position])
         position += len(batch)
-        if position >= skip + rows:
+        if position >= end:
             return pa.chunked_array(chunks)
-    raise ValueError(f"it ends after {position} rows, where the footer promises {skip + rows}")
+    raise ValueError(f"it ends after {position} rows, where the footer promises {end}")

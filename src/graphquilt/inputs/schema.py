@@ -4,15 +4,16 @@ A *label* is a column that names a type or a relation.
 """
 
 import re
+import shlex
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Final, NamedTuple, TypeAlias
+from urllib.parse import unquote
 
 import pyarrow as pa
 
 from graphquilt.errors import BadInputError
 from graphquilt.inputs.files import FileKind, Metadata, SourceFile
-from graphquilt.inputs.naming import partition_keys
 from graphquilt.settings import IGNORED, InputColumn, InputSettings, Label
 
 LABELS: Final[dict[FileKind, tuple[Label, ...]]] = {
@@ -53,7 +54,7 @@ Binding: TypeAlias = dict[InputColumn, Field]
 def fields_of(file: SourceFile, metadata: Metadata) -> dict[str, Field]:
     """The file's own columns, and those whose values are in its folders' names or in its table's log."""
     fields = {}
-    for name, value in (file.constants or partition_keys(file.name)).items():
+    for name, value in (file.constants or _partition_keys(file.name)).items():
         text = None if value is None else str(value)
         # A log knows whether "12" is a string. A folder's name does not, and is read like a field of CSV.
         is_string = isinstance(value, str) and (file.constants or not _CANONICAL_INTEGER.fullmatch(value))
@@ -65,7 +66,21 @@ def fields_of(file: SourceFile, metadata: Metadata) -> dict[str, Field]:
             name = file.names_by_id.get(metadata.field_ids[stored_as], "")
         if name:
             fields[name] = Field(name, kind, is_text=metadata.delimiter is not None, stored_as=stored_as)
+    if metadata.positional and len(metadata.columns) == len(ENDS[file.holds]):
+        fields |= {
+            ids: fields[position] for ids, position in zip(ENDS[file.holds], metadata.columns, strict=True)
+        }
     return fields
+
+
+def _partition_keys(name: str) -> dict[str, str | None]:
+    """The columns that a file's folders give in Hive's style, as in edges/relation=bought/part-0.parquet."""
+    keys = {}
+    for folder in name.split("/")[:-1]:
+        key, equals, value = folder.partition("=")
+        if equals:
+            keys[unquote(key)] = None if value == "__HIVE_DEFAULT_PARTITION__" else unquote(value)
+    return keys
 
 
 class Shape(NamedTuple):
@@ -75,7 +90,6 @@ class Shape(NamedTuple):
     """The name of one such file, for messages."""
     holds: FileKind
     fields: Mapping[str, Field]
-    positional: bool
     settings: InputSettings
 
 
@@ -122,10 +136,6 @@ def _implied_labels(shapes: Sequence[Shape]) -> dict[Label, str]:
 
 
 def _bind(shape: Shape, implied: dict[Label, str]) -> Binding:
-    own = [name for name, field in shape.fields.items() if field.stored_as]
-    if shape.positional and len(own) == len(ENDS[shape.holds]):
-        columns = dict(zip(ENDS[shape.holds], own, strict=True)) | shape.settings.columns
-        shape = shape._replace(settings=shape.settings.model_copy(update={"columns": columns}))
     binding = {ids: _find(shape, ids, kinds=("integer", "string")) for ids in ENDS[shape.holds]}
     defaults = implied | shape.settings.defaults
     for label in LABELS[shape.holds]:
@@ -142,12 +152,14 @@ def _bind(shape: Shape, implied: dict[Label, str]) -> Binding:
 
 
 def _find(shape: Shape, column: InputColumn, kinds: Sequence[str]) -> Field:
-    advice = shape.settings.advice
-    name = shape.settings.columns.get(column) or column
+    settings = shape.settings
+    name = settings.columns.get(column) or column
     if (field := shape.fields.get(name)) is None:
-        renaming = advice(flag=f"--column {column}=NAME", key=_key(column, "NAME"))
+        renaming = how_to_name(settings, column)
         if column in UNTYPED:
-            renaming += ", or else " + advice(flag=f"--default {column}=VALUE", key=f'{column}="VALUE"')
+            renaming += ", or else " + settings.advice(
+                flag=f"--default {column}=VALUE", key=f'{column}="VALUE"'
+            )
         raise BadInputError(
             f"{shape.file}: column '{name}' is missing; it has {', '.join(shape.fields)}. "
             f"If it goes by another name, say {renaming}"
@@ -156,8 +168,8 @@ def _find(shape: Shape, column: InputColumn, kinds: Sequence[str]) -> Field:
         return field
     message = f"{shape.file}: column '{name}' holds {field.kind}; expected {' or '.join(kinds)}"
     if column == "time":
-        unit = advice(flag="--time-unit s", key='time_unit="s"')
-        ignoring = advice(flag="--column time=", key='time=""')
+        unit = settings.advice(flag="--time-unit s", key='time_unit="s"')
+        ignoring = how_to_name(settings, column, IGNORED)
         message += f". If it counts seconds since 1970, say {unit} (or ms, us, ns); to ignore it, {ignoring}"
     raise BadInputError(message)
 
@@ -172,8 +184,8 @@ def _is_given(shape: Shape, column: InputColumn) -> bool:
     for name, field in shape.fields.items():
         is_overruled = column in shape.settings.defaults and field.stored_as is not None
         if _spelling(name) == _spelling(column) and name not in names.values() and not is_overruled:
-            meant = shape.settings.advice(flag=f"--column '{column}={name}'", key=_key(column, name))
-            ignoring = shape.settings.advice(flag=f"--column {column}=", key=_key(column, IGNORED))
+            meant = how_to_name(shape.settings, column, name)
+            ignoring = how_to_name(shape.settings, column, IGNORED)
             raise BadInputError(
                 f"{shape.file}: column '{column}' is missing, but there is '{name}'. "
                 f"If that is meant, say {meant}; if not, {ignoring}"
@@ -181,9 +193,10 @@ def _is_given(shape: Shape, column: InputColumn) -> bool:
     return False
 
 
-def _key(column: InputColumn, name: str) -> str:
-    """How a table's description names a column."""
-    return f'{column}={{"column": "{name}"}}' if column in UNTYPED else f'{column}="{name}"'
+def how_to_name(settings: InputSettings, column: InputColumn, name: str = "NAME") -> str:
+    """What the user must say to have a column of this name read as `column`."""
+    key = f'{column}={{"column": "{name}"}}' if column in UNTYPED else f'{column}="{name}"'
+    return settings.advice(flag="--column " + shlex.quote(f"{column}={name}"), key=key)
 
 
 def _spelling(name: str) -> str:

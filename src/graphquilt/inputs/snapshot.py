@@ -10,20 +10,64 @@ import math
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import dataclass
 from functools import partial
+from typing import NamedTuple
 
-from graphquilt.errors import brief
-from graphquilt.inputs import copying, sources, splitting
-from graphquilt.inputs.files import FileKind, InputFile, span_of
-from graphquilt.inputs.inspection import BoundFile, inspect
-from graphquilt.inputs.splits import Excerpt, Snapshot, Split, read_excerpt
-from graphquilt.inputs.tables import Graph
+import pyarrow as pa
+import xxhash
+
+from graphquilt.errors import BadInputError, UsageError, brief
+from graphquilt.inputs import parquet, schema, sources, stored, text, values
+from graphquilt.inputs.files import (
+    NO_ROWS,
+    FileKind,
+    InputFile,
+    Metadata,
+    Put,
+    SourceFile,
+    copy_files,
+    in_threads,
+    is_text,
+    span_of,
+)
+from graphquilt.inputs.rows import read_excerpt
+from graphquilt.inputs.splits import Excerpt, RowRange, Snapshot, Split, divide
+from graphquilt.inputs.table_formats import memory_file
+from graphquilt.inputs.tables import Graph, location, tables_of
 from graphquilt.settings import InputSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import Catalog
 
 SAMPLED_SPLITS = 32
 """How many splits are read to learn what share of the rows a window on time keeps."""
+
+
+@dataclass(frozen=True, eq=False)
+class _FoundTable:
+    name: str
+    """What messages call it. No two tables of a graph have the same name."""
+    location: str
+    settings: InputSettings
+    files: list[SourceFile]
+
+    @property
+    def versions(self) -> list[int]:
+        """Its edges and its nodes may each be a Delta or Iceberg table."""
+        return list({file.holds: file.version for file in self.files if file.version is not None}.values())
+
+    @property
+    def origin(self) -> str:
+        """By this a later run knows that it was given the same table."""
+        return self.location + "".join(f" at version {version}" for version in self.versions)
+
+
+class _BoundFile(NamedTuple):
+    table: _FoundTable
+    source: SourceFile
+    metadata: Metadata
+    """A block that lies outside the window on time has no rows here."""
+    binding: schema.Binding
 
 
 @contextmanager
@@ -46,14 +90,17 @@ def take_snapshot(
 
     The values themselves are checked later, by `read_split`.
     """
-    files = inspect(graph, settings, blobs, catalog)
-    pinned = copying.pin_files([file.source for file in files], partial(blobs.put_sections, space))
-    splits = _splits(files, pinned)
+    files = _inspect(graph, settings, blobs, catalog)
+    pinned = _pin(files, partial(blobs.put_sections, space))
+    splits = [
+        Split(excerpts=tuple(_excerpt(files[rows.file], pinned[rows.file], rows) for rows in ranges))
+        for ranges in divide([file.metadata.blocks for file in files])
+    ]
     copies = list(dict.fromkeys(extent.blob for file in pinned for extent in file.extents))
     sections = [split.model_dump_json(exclude_defaults=True).encode() for split in splits]
     sections.append(json.dumps(copies).encode())
     return Snapshot(
-        source=brief(", ".join(dict.fromkeys(file.table.origin for file in files))),
+        source=brief(", ".join(table.origin for table in dict.fromkeys(file.table for file in files))),
         fingerprint=_fingerprint(files, pinned),
         edge_rows=_rows(files, "edges") - _rows_outside_window(blobs, splits),
         node_rows=_rows(files, "nodes"),
@@ -67,15 +114,15 @@ def fingerprint(
     graph: Graph, settings: InputSettings, blobs: Blobs | None = None, catalog: Catalog | None = None
 ) -> str:
     """Return the fingerprint that a snapshot would have now. Only a stored graph needs the storage."""
-    files = inspect(graph, settings, blobs, catalog)
-    return _fingerprint(files, copying.pin_files([file.source for file in files], put=None))
+    files = _inspect(graph, settings, blobs, catalog)
+    return _fingerprint(files, _pin(files, put=None))
 
 
 def count_rows(
     graph: Graph, settings: InputSettings, blobs: Blobs | None = None, catalog: Catalog | None = None
 ) -> tuple[int, int]:
     """Count the rows of edges and the rows of listed nodes, without copying anything."""
-    files = inspect(graph, settings, blobs, catalog)
+    files = _inspect(graph, settings, blobs, catalog)
     return _rows(files, "edges"), _rows(files, "nodes")
 
 
@@ -85,7 +132,112 @@ def snapshot_blobs(blobs: Blobs, snapshot: Snapshot) -> list[BlobRef]:
     return [snapshot.listing, *(BlobRef(*fields) for fields in json.loads(bytes(section)))]
 
 
-def _rows(files: Sequence[BoundFile], holds: FileKind) -> int:
+def _inspect(
+    graph: Graph, settings: InputSettings, blobs: Blobs | None, catalog: Catalog | None
+) -> list[_BoundFile]:
+    """List the files that have rows to read, in order, from only their listings, footers and headers."""
+    described = tables_of(graph, settings)
+    is_alone = len(described) == 1
+    tables = []
+    for number, (table, own_settings) in enumerate(described, start=1):
+        name = "the table" if is_alone else f"table {number}"
+        holds: FileKind = "nodes" if table.lists_nodes else "edges"
+        where = location(table)
+        if not where:
+            file = memory_file(table.source, name, holds, own_settings)
+            files = [file]
+            where = f"memory:{xxhash.xxh3_64_hexdigest(file.read(0, file.size))}"
+        elif not stored.is_stored(where):
+            files = sources.find_files(where, holds, table.version)
+            name = where if is_alone else f"{name} ({where})"
+        elif blobs and catalog and is_alone:
+            files = [
+                SourceFile(
+                    file.name, file.holds, file.size, file.reader(blobs), pinned=file, metadata=metadata
+                )
+                for file, metadata in stored.StoredGraphs(catalog, blobs).files(where)
+            ]
+            name = where
+        else:
+            raise UsageError(f"{where} can be read only by itself, and with the home that stores it")
+        tables.append(_FoundTable(name, where, own_settings, files))
+    return _apply_windows(_bind(tables))
+
+
+def _read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
+    if is_text(file.name):
+        return text.read_metadata(file, settings)
+    return file.metadata or parquet.read_metadata(file)
+
+
+def _bind(tables: Sequence[_FoundTable]) -> list[_BoundFile]:
+    """Empty files are left out, because writers give the columns of an empty table arbitrary types."""
+    shapes: dict[object, schema.Shape] = {}
+    filled = []
+    for table in tables:
+        all_metadata = in_threads(partial(_read_metadata, settings=table.settings), table.files)
+        if not any(metadata.rows for metadata in all_metadata):
+            files = f"{len(table.files)} file(s), such as {table.files[0].name}"
+            raise BadInputError(f"{table.name}: no rows in any of its {files}")
+        for file, metadata in zip(table.files, all_metadata, strict=True):
+            if metadata.rows:
+                fields = schema.fields_of(file, metadata)
+                shape = schema.Shape(file.name, file.holds, fields, table.settings)
+                likeness = (table, file.holds, tuple(fields.items()))
+                shapes.setdefault(likeness, shape)
+                filled.append((table, file, metadata, likeness))
+    bindings = dict(zip(shapes, schema.bind(list(shapes.values())), strict=True))
+    return [
+        _BoundFile(table, file, metadata, bindings[likeness]) for table, file, metadata, likeness in filled
+    ]
+
+
+def _apply_windows(files: list[_BoundFile]) -> list[_BoundFile]:
+    """A table with no times, such as a catalogue, is kept whole. But a window must apply to something."""
+    windowed = [file for file in files if file.table.settings.has_window]
+    if not windowed:
+        return files
+    if not any("time" in file.binding for file in windowed):
+        table = windowed[0].table
+        advice = schema.how_to_name(table.settings, "time")
+        raise BadInputError(f"{table.name}: a window needs a column of times; say {advice}")
+    kept = [file for file in in_threads(_within_window, files) if file.metadata.rows]
+    tables_left = {file.table for file in kept}
+    for file in windowed:
+        if file.table not in tables_left:
+            raise BadInputError(
+                f"{file.table.name}: no row is left, since all are outside the window on time"
+            )
+    return kept
+
+
+def _within_window(file: _BoundFile) -> _BoundFile:
+    """Drop the blocks that a partition's time, or a row group's statistics, show to be outside the window."""
+    settings = file.table.settings
+    field = file.binding.get("time")
+    if field is None or not settings.has_window:
+        return file
+    with schema.as_bad_input(file.source.name, field.name):
+        if field.stored_as is None:
+            given = pa.chunked_array([values.repeated(field.constant, rows=1)])
+            seconds = values.usable("time", given, integer_ids=False, unit=settings.time_unit)
+            if not values.outside_window(seconds, settings).all():
+                return file
+            wanted = set()
+        elif field.kind == "timestamp":
+            wanted = parquet.groups_in_window(file.source, field.stored_as, settings)
+        else:
+            return file
+    blocks = tuple(block if at in wanted else NO_ROWS for at, block in enumerate(file.metadata.blocks))
+    return file._replace(metadata=file.metadata.model_copy(update={"blocks": blocks}))
+
+
+def _pin(files: Sequence[_BoundFile], put: Put | None) -> list[InputFile]:
+    copies = iter(copy_files([file.source for file in files if not file.source.pinned], put))
+    return [file.source.pinned or next(copies) for file in files]
+
+
+def _rows(files: Sequence[_BoundFile], holds: FileKind) -> int:
     return sum(file.metadata.rows for file in files if file.source.holds == holds)
 
 
@@ -101,7 +253,7 @@ def _rows_outside_window(blobs: Blobs, splits: Sequence[Split]) -> int:
     sample = windowed[:: math.ceil(len(windowed) / SAMPLED_SPLITS)]
     excerpts = [excerpt for some in sample for excerpt in some]
     sampled_rows = sum(excerpt.rows for excerpt in excerpts)
-    inside = sources.in_threads(lambda excerpt: read_excerpt(blobs, excerpt).tally.rows, excerpts)
+    inside = in_threads(lambda excerpt: read_excerpt(blobs, excerpt).tally.rows, excerpts)
     outside = sampled_rows - sum(inside)
     if len(sample) < len(windowed):
         # Sorted rows may hide a window between two sampled splits, and too few partitions would not fit.
@@ -109,30 +261,22 @@ def _rows_outside_window(blobs: Blobs, splits: Sequence[Split]) -> int:
     return outside * sum(excerpt.rows for some in windowed for excerpt in some) // sampled_rows
 
 
-def _fingerprint(files: Sequence[BoundFile], pinned: Sequence[InputFile]) -> str:
+def _fingerprint(files: Sequence[_BoundFile], pinned: Sequence[InputFile]) -> str:
     facts: list[object] = [(file.name, file.size, file.checksum) for file in pinned]
     for table, count in Counter(file.table for file in files).items():
         facts.append([count, table.versions, table.settings.model_dump(mode="json")])
     return hashlib.sha256(json.dumps(facts, sort_keys=True).encode()).hexdigest()
 
 
-def _splits(files: Sequence[BoundFile], pinned: Sequence[InputFile]) -> list[Split]:
-    target = splitting.split_rows(sum(file.metadata.rows for file in files))
-    return [
-        Split(excerpts=tuple(_excerpt(files[rows.file], pinned[rows.file], rows) for rows in ranges))
-        for ranges in splitting.divide([file.metadata.blocks for file in files], target)
-    ]
-
-
-def _excerpt(file: BoundFile, pinned: InputFile, rows: splitting.RowRange) -> Excerpt:
+def _excerpt(file: _BoundFile, pinned: InputFile, rows: RowRange) -> Excerpt:
     metadata = file.metadata
-    blocks = {at: metadata.blocks[at] for at in range(rows.first, rows.last) if metadata.blocks[at].rows}
+    start, stop = span_of(rows.blocks)
     return Excerpt(
         table=file.table.name,
         settings=file.table.settings,
-        file=pinned.within([span_of(blocks), (pinned.size - metadata.tail_bytes, pinned.size)]),
+        file=pinned.within(start, stop, metadata.tail_bytes),
         binding=file.binding,
-        blocks=blocks,
+        blocks=rows.blocks,
         skip=rows.skip,
         rows=rows.rows,
         tail_bytes=metadata.tail_bytes,

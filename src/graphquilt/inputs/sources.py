@@ -1,124 +1,114 @@
 """Finding the files of a table or a graph, on a disk or in a bucket."""
 
-import os
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from dataclasses import replace
 from functools import partial
 from pathlib import Path, PurePosixPath
-from typing import NamedTuple, TypeAlias, TypeVar, get_args
+from typing import get_args
 
 from graphquilt.errors import BadInputError
-from graphquilt.inputs import naming, objects, table_formats, text
-from graphquilt.inputs.files import DATA_SUFFIXES, FileKind, InputFile, SourceFile, format_suffix
+from graphquilt.inputs import naming, text
+from graphquilt.inputs.files import (
+    DATA_SUFFIXES,
+    FileKind,
+    SourceFile,
+    bucket_errors,
+    format_suffix,
+    in_threads,
+    open_file,
+    open_local,
+    open_object,
+)
+from graphquilt.inputs.table_formats import delta_files, iceberg_files
 from graphquilt.paths import local_path
-from graphquilt.storage.object_stores import is_object_url
-
-THREADS = 12
-"""Listing and copying mostly wait for disks and sockets, so this does not depend on the number of cores."""
-
-_Listed: TypeAlias = Path | objects.Listed
-T = TypeVar("T")
-R = TypeVar("R")
+from graphquilt.storage.object_stores import is_object_url, locate
 
 
-class Found(NamedTuple):
-    files: list[SourceFile]
-    """In the order of their names, which begin with the name of the table's own folder."""
-    versions: list[int]
-    """The version of each Delta or Iceberg table that they are from."""
+def find_files(source: str, holds: FileKind = "edges", version: int | None = None) -> list[SourceFile]:
+    """`source` is a file, a table of many files, or a graph with such tables named edges/ and nodes/.
 
-
-def in_threads(work: Callable[[T], R], items: Sequence[T]) -> list[R]:
-    """Return the results in order. The first failure is raised, and work not yet begun is dropped."""
-    with ThreadPoolExecutor(THREADS) as pool:
-        return list(pool.map(work, items))
-
-
-def find_files(source: str, holds: FileKind = "edges", version: int | None = None) -> Found:
-    """`source` is a file, a table of many files, or a graph with such tables named edges/ and nodes/."""
+    The files are in the order of their names, which begin with the name of the table's own folder.
+    """
     try:
-        files, versions = _find(source.rstrip("/"), holds, version)
+        files = _find(source.rstrip("/"), holds, version)
     except OSError as error:
         raise BadInputError(f"{error.filename}: {error.strerror}") from error
-    if version is not None and not versions:
-        raise BadInputError(f"{source}: only a Delta or Iceberg table has a version")
     if not files:
         raise BadInputError(f"{source}: expected a file, a folder of them, or files in edges/ or nodes/")
+    if version is not None and all(file.version is None for file in files):
+        raise BadInputError(f"{source}: only a Delta or Iceberg table has a version")
     for file in files:
         if file.size == 0:
             raise BadInputError(f"{file.name}: the file is empty (0 bytes)")
-    return Found(in_threads(text.decompressed, sorted(files, key=lambda file: file.name)), versions)
+    return in_threads(text.decompressed, sorted(files, key=lambda file: file.name))
 
 
-def _find(source: str, holds: FileKind, version: int | None) -> Found:
+def _find(source: str, holds: FileKind, version: int | None) -> list[SourceFile]:
     if source.startswith("iceberg://") or source.endswith(".metadata.json"):
-        return _logged(table_formats.read_iceberg(source, version), holds)
+        return iceberg_files(source, holds, version)
     name = PurePosixPath(source).name
     if not is_object_url(source):
         path = local_path(source, "a graph must be on this machine, in an object store or at store://NAME")
         if path.is_file():
-            return Found([_open(path, name, holds)], [])
+            return [open_local(path, name, holds)]
         if not path.is_dir():
             raise BadInputError(f"{source}: no such file or folder")
     elif format_suffix(source) in DATA_SUFFIXES:
         with suppress(BadInputError):  # Spark gives such names to folders.
-            if (listed := objects.describe(source)).size:
-                return Found([_open(listed, name, holds)], [])
+            if (file := open_file(source, name, holds)).size:
+                return [file]
     top = _entries(source)
     if not any(naming.resembles(kind, entry) for kind in get_args(FileKind) for entry in top):
         _refuse_enclosing_tables(source, _parents(source))
         return _in_table(source, name, holds, version)
-    graph = Found([], [])
+    files = []
     for kind in get_args(FileKind):
-        table = _in_table(f"{source}/{kind}", kind, kind, version) if f"{kind}/" in top else Found([], [])
-        if not table.files:
+        found = _in_table(f"{source}/{kind}", kind, kind, version) if f"{kind}/" in top else []
+        if not found:
             naming.refuse_misnamed(source, kind, top)
-        graph.files.extend(table.files)
-        graph.versions.extend(table.versions)
-    return graph
+        files += found
+    return files
 
 
-def _in_table(folder: str, table: str, holds: FileKind, version: int | None) -> Found:
+def _in_table(folder: str, table: str, holds: FileKind, version: int | None) -> list[SourceFile]:
     if _entries(f"{folder}/_delta_log"):
-        return _logged(table_formats.read_delta(folder, version), holds)
+        return delta_files(folder, holds, version)
     if "version-hint.text" in _entries(f"{folder}/metadata"):
-        return _logged(table_formats.read_iceberg(folder, version), holds)
-    listed = _files_under(folder)
-    names = sorted(naming.data_files(folder, listed))
+        return iceberg_files(folder, holds, version)
+    openers = _files_under(folder)
+    names = naming.data_files(folder, sorted(openers))
     if not is_object_url(folder):
         _check_links(folder, names)
-    return Found([_open(listed[name], f"{table}/{name}".lstrip("/"), holds) for name in names], [])
-
-
-def _logged(table: table_formats.LoggedTable, holds: FileKind) -> Found:
-    def open_logged(file: table_formats.LoggedFile) -> SourceFile:
-        where = file.location
-        listed = objects.describe(where) if is_object_url(where) else Path(where.removeprefix("file:"))
-        name = f"{PurePosixPath(table.root).name}/{where.removeprefix(table.root).lstrip('/')}"
-        # A column that was added after the file was written is null there.
-        constants = dict.fromkeys(table.columns) | file.partition
-        return replace(_open(listed, name, holds), constants=constants, names_by_id=table.names_by_id)
-
-    return Found(in_threads(open_logged, table.files), [table.version])
+    return [openers[name](f"{table}/{name}".lstrip("/"), holds) for name in names]
 
 
 def _entries(folder: str) -> list[str]:
     """The names directly in a folder, if there is one. Those of folders end in a slash."""
-    if is_object_url(folder):
-        return objects.entries(folder)
-    paths = Path(folder).iterdir() if Path(folder).is_dir() else ()
-    return [f"{path.name}/" if path.is_dir() else path.name for path in paths]
-
-
-def _files_under(folder: str) -> dict[str, _Listed]:
     if not is_object_url(folder):
-        return {path.relative_to(folder).as_posix(): path for path in _walk(Path(folder), {})}
-    named = {listed.url.removeprefix(folder).lstrip("/"): listed for listed in objects.list_under(folder)}
+        paths = Path(folder).iterdir() if Path(folder).is_dir() else ()
+        return [f"{path.name}/" if path.is_dir() else path.name for path in paths]
+    store, key = locate(folder)
+    with bucket_errors(folder):
+        found = store.list_with_delimiter(key)
+    files = [PurePosixPath(item["path"]).name for item in found["objects"] if item["size"]]
+    return files + [f"{PurePosixPath(prefix).name}/" for prefix in found["common_prefixes"]]
+
+
+def _files_under(folder: str) -> dict[str, Callable[[str, FileKind], SourceFile]]:
+    """How to open each file, by its path within the folder."""
+    if not is_object_url(folder):
+        paths = _walk(Path(folder), seen={})
+        return {path.relative_to(folder).as_posix(): partial(open_local, path) for path in paths}
+    store, key = locate(folder)
+    with bucket_errors(folder):
+        found = {item["path"].removeprefix(key).lstrip("/"): item for item in store.list(key).collect()}
     # Some tools make an empty object to stand for each folder.
-    folders = {"", *(str(parent) for name in named for parent in PurePosixPath(name).parents)}
-    return {name: listed for name, listed in named.items() if listed.size or name not in folders}
+    folders = {"", *(str(parent) for name in found for parent in PurePosixPath(name).parents)}
+    return {
+        name: partial(open_object, f"{folder}/{name}", item)
+        for name, item in found.items()
+        if item["size"] or name not in folders
+    }
 
 
 def _walk(folder: Path, seen: dict[Path, Path]) -> Iterator[Path]:
@@ -158,30 +148,3 @@ def _refuse_enclosing_tables(source: str, folders: Iterable[str]) -> None:
         except (OSError, BadInputError):  # We may have no access to what is around the source.
             continue
         naming.refuse_table_formats(source, (f"{log}/{entry}" for entry in entries))
-
-
-def _open(listed: _Listed, name: str, holds: FileKind) -> SourceFile:
-    if isinstance(listed, Path):
-        return _local(listed, name, holds)
-    pinned = InputFile(name=name, holds=holds, size=listed.size, checksum=listed.etag, url=listed.url)
-    return SourceFile(name, holds, listed.size, partial(objects.read, listed.url, listed.etag), pinned)
-
-
-def _local(path: Path, name: str, holds: FileKind) -> SourceFile:
-    if name != name.encode(errors="replace").decode():
-        raise BadInputError(f"{name}: the file's name is not UTF-8; rename it")
-    listed = path.stat()
-
-    def read(start: int, stop: int) -> memoryview:
-        try:
-            with path.open("rb") as file:
-                file.seek(start)
-                data = file.read(stop - start)
-                now = os.fstat(file.fileno())
-        except OSError as error:
-            raise BadInputError(f"{name}: {error.strerror}") from error
-        if (now.st_size, now.st_mtime_ns) != (listed.st_size, listed.st_mtime_ns):
-            raise BadInputError(f"{name}: it changed while the snapshot was being taken")
-        return memoryview(data)
-
-    return SourceFile(name, holds, listed.st_size, read)

@@ -16,8 +16,8 @@ from typing import NamedTuple, TypeAlias
 from pydantic import TypeAdapter
 
 from graphquilt.errors import BadInputError, BlobLostError, GraphquiltError, OutcomeUnknownError, UsageError
-from graphquilt.inputs import copying, parquet, sources
-from graphquilt.inputs.files import InputFile, Metadata, SourceFile, is_text
+from graphquilt.inputs import parquet, sources
+from graphquilt.inputs.files import InputFile, Metadata, Put, SourceFile, copy_files, is_text
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import ABSENT, Catalog
@@ -73,9 +73,9 @@ def _space_prefix(url: str) -> str:
     return f"{SPACE_PREFIX}{len(name)}-{name}-"
 
 
-def _copy(files: Sequence[SourceFile], put: copying.Put | None) -> list[StoredFile]:
+def _copy(files: Sequence[SourceFile], put: Put | None) -> list[StoredFile]:
     all_metadata = [None if is_text(file.name) else parquet.read_metadata(file) for file in files]
-    return list(map(StoredFile, copying.copy_files(files, put), all_metadata))
+    return list(map(StoredFile, copy_files(files, put), all_metadata))
 
 
 def _contents(files: Sequence[StoredFile]) -> list[tuple[str, int, str]]:
@@ -89,8 +89,8 @@ class StoredGraphs:
         self._holds = Holds(catalog)
 
     def upload(self, source: str, url: str) -> None:
-        files, versions = sources.find_files(source)
-        if versions:
+        files = sources.find_files(source)
+        if any(file.version is not None for file in files):
             raise UsageError(f"{source}: a Delta or Iceberg table cannot be stored; run it where it is")
         self.add_part(url, Part(), lambda copy: copy(files))
 

@@ -1,34 +1,29 @@
-"""Asking the libraries of Delta and Iceberg which Parquet files make up one version of a table.
+"""Tables that only another library can turn into Parquet files: Delta, Iceberg, and those in memory.
 
-Only the machine that takes the snapshot needs them. Workers read those files like any others, so a version
-that deletes rows without rewriting their files is refused.
+Only the machine that takes the snapshot needs that library. Workers read the files like any others, so a
+version that deletes rows without rewriting their files is refused.
 """
 
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
-from pathlib import Path
-from typing import NamedTuple
+from dataclasses import replace
+from pathlib import Path, PurePosixPath
+from typing import Any, get_args
 from urllib.parse import unquote
 
+import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 
 from graphquilt.errors import BadInputError, UsageError
+from graphquilt.inputs.files import FileKind, SourceFile, in_threads, open_file
+from graphquilt.inputs.schema import as_bad_input
+from graphquilt.settings import InputColumn, InputSettings
 from graphquilt.storage.object_stores import is_object_url
 
-
-class LoggedFile(NamedTuple):
-    location: str
-    partition: dict[str, object]
-    """The values of the columns that are in the log, and not in the file."""
-
-
-class LoggedTable(NamedTuple):
-    root: str
-    version: int
-    columns: list[str]
-    names_by_id: dict[int, str]
-    files: list[LoggedFile]
+_DELTA_ID = "delta.columnMapping.id"
+_ROWS_PER_GROUP = 250_000
 
 
 @contextmanager
@@ -44,7 +39,7 @@ def _our_errors(source: str, table_format: str) -> Iterator[None]:
         raise BadInputError(f"{source}: cannot read this {table_format} table: {error}") from error
 
 
-def read_delta(folder: str, version: int | None) -> LoggedTable:
+def delta_files(folder: str, holds: FileKind, version: int | None) -> list[SourceFile]:
     root = folder if is_object_url(folder) else str(Path(folder).resolve())
     with _our_errors(folder, "Delta"):
         from deltalake import DeltaTable
@@ -56,19 +51,17 @@ def read_delta(folder: str, version: int | None) -> LoggedTable:
                 "Rewrite their files first, with REORG TABLE ... APPLY (PURGE)"
             )
         actions = pa.table(table.get_add_actions())
-    paths = map(unquote, actions["path"].to_pylist())
-    is_partitioned = "partition" in actions.column_names
-    partitions = actions["partition"].to_pylist() if is_partitioned else [{}] * len(actions)
-    files = []
-    for path, partition in zip(paths, partitions, strict=True):
-        files.append(LoggedFile(path if ":/" in path else f"{root}/{path}", partition))
     fields = table.schema().fields
-    ids = {field.name: field.metadata.get("delta.columnMapping.id") for field in fields}
-    names_by_id = {number: name for name, number in ids.items() if number is not None}
-    return LoggedTable(root, table.version(), list(ids), names_by_id, files)
+    nulls = dict.fromkeys(field.name for field in fields)
+    constants = {}
+    for action in actions.select({"path", "partition"} & set(actions.column_names)).to_pylist():
+        path = unquote(action["path"])
+        constants[path if ":/" in path else f"{root}/{path}"] = nulls | action.get("partition", {})
+    names_by_id = {field.metadata[_DELTA_ID]: field.name for field in fields if _DELTA_ID in field.metadata}
+    return _open_logged(root, holds, table.version(), names_by_id, constants)
 
 
-def read_iceberg(source: str, snapshot_id: int | None) -> LoggedTable:
+def iceberg_files(source: str, holds: FileKind, snapshot_id: int | None) -> list[SourceFile]:
     """`source` is iceberg://CATALOG/NAME, a metadata file, or a folder whose version hint names one."""
     with _our_errors(source, "Iceberg"):
         from pyiceberg.catalog import load_catalog
@@ -92,5 +85,69 @@ def read_iceberg(source: str, snapshot_id: int | None) -> LoggedTable:
                 "Rewrite their data files first, with rewrite_data_files"
             )
         names_by_id = {field.field_id: field.name for field in scan.projection().fields}
-    files = [LoggedFile(task.file.file_path, {}) for task in tasks]
-    return LoggedTable(table.location(), snapshot.snapshot_id, list(names_by_id.values()), names_by_id, files)
+    constants = {task.file.file_path: dict.fromkeys(names_by_id.values()) for task in tasks}
+    return _open_logged(table.location(), holds, snapshot.snapshot_id, names_by_id, constants)
+
+
+def _open_logged(
+    root: str,
+    holds: FileKind,
+    version: int,
+    names_by_id: dict[int, str],
+    constants: Mapping[str, dict[str, Any]],
+) -> list[SourceFile]:
+    """`constants` has, by each file's location, the values of the table's columns that the file may lack.
+
+    A partition's values are in the log, and a column that was added after the file was written is null.
+    """
+
+    def open_logged(location: str) -> SourceFile:
+        name = f"{PurePosixPath(root).name}/{location.removeprefix(root).lstrip('/')}"
+        file = open_file(location, name, holds)
+        return replace(file, constants=constants[location], names_by_id=names_by_id, version=version)
+
+    return in_threads(open_logged, list(constants))
+
+
+def memory_file(given: Any, name: str, holds: FileKind, settings: InputSettings) -> SourceFile:
+    """Columns that are not read keep only their names, for messages. They may be large, private or odd."""
+    if not hasattr(given, "__arrow_c_stream__"):
+        raise UsageError(f"expected a path, or a pandas, Polars or Arrow table; found {type(given).__name__}")
+    wanted = {settings.columns.get(column, column) for column in get_args(InputColumn)}
+    is_pandas = hasattr(given, "convert_dtypes")
+    with as_bad_input(name):
+        table = given if is_pandas else pa.table(given)
+    names = list(table.columns if is_pandas else table.column_names)
+    if len(set(names)) < len(names):
+        raise UsageError(f"{name}: a column's name is repeated in {', '.join(map(str, names))}")
+    columns = dict.fromkeys(map(str, names), pa.nulls(len(table)))
+    for column in names:
+        if str(column) in wanted:
+            with as_bad_input(name, str(column)):
+                columns[str(column)] = _from_pandas(table[column]) if is_pandas else _plain(table[column])
+    file = pa.BufferOutputStream()
+    with as_bad_input(name):
+        # The bytes, and so the fingerprint, must not depend on how the table happens to be chunked.
+        pq.write_table(pa.table(columns).combine_chunks(), file, row_group_size=_ROWS_PER_GROUP)
+    return SourceFile.of_bytes(name, holds, memoryview(file.getvalue()))
+
+
+def _from_pandas(series: Any) -> pa.Array:
+    """With one value missing, pandas holds integers as floats. We undo that, unless digits may be lost."""
+    if series.dtype.kind == "f":
+        exact_below = 2 ** np.finfo(f"f{series.dtype.itemsize}").nmant
+        if (series.abs() >= exact_below).any():
+            return pa.array(series)
+    try:
+        return pa.array(series.convert_dtypes())
+    except (pa.ArrowTypeError, pa.ArrowInvalid) as error:
+        raise ValueError(
+            f'{error}. If it mixes numbers and text, convert it with .astype("string")'
+        ) from error
+
+
+def _plain(values: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Arrow cannot write the categories of Polars, which are a dictionary of string views."""
+    if pa.types.is_dictionary(values.type) and pa.types.is_string_view(values.type.value_type):
+        return values.cast(pa.dictionary(pa.int32(), pa.string()))
+    return values

@@ -112,8 +112,8 @@ def location(table: Table) -> str | None:
     """The table's path or URL. A table in memory has none."""
     if not isinstance(table.source, str | os.PathLike):
         return None
-    place = str(table.source)
-    return str(Path(place).expanduser()) if place.startswith("~/") else place
+    given = str(table.source)
+    return str(Path(given).expanduser()) if given.startswith("~/") else given
 
 
 def name_of(graph: Graph) -> str:
@@ -135,9 +135,9 @@ def tables_of(graph: Graph, settings: InputSettings) -> list[tuple[Table, InputS
         raise UsageError("expected at least one table, found an empty list")
     described = [(table, _amended(settings, table)) for table in tables]
     readings = Counter((location(table), table.version, repr(own)) for table, own in described)
-    for (place, _, _), count in readings.items():
-        if place and count > 1:
-            raise UsageError(f"{place} is listed twice in the same way, and its rows would be read twice")
+    for (where, _, _), count in readings.items():
+        if where and count > 1:
+            raise UsageError(f"{where} is listed twice in the same way, and its rows would be read twice")
     return described
 
 

@@ -5,7 +5,7 @@ import re
 import shutil
 import tempfile
 from codecs import BOM_UTF8
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import PurePosixPath
 from typing import NamedTuple
 
@@ -20,11 +20,13 @@ from graphquilt.inputs.files import (
     FileKind,
     Metadata,
     RangeFile,
+    ReadRange,
     SourceFile,
     format_suffix,
     is_text,
 )
-from graphquilt.inputs.schema import ENDS, as_bad_input
+from graphquilt.inputs.schema import ENDS, as_bad_input, how_to_name
+from graphquilt.inputs.splits import Excerpt
 from graphquilt.settings import InputSettings
 
 BLOCK_BYTES = 1 << 21
@@ -83,7 +85,7 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
             raise BadInputError(f"{name}: the line at byte {start} is over {BLOCK_BYTES} bytes long")
         if header and header in lines and header in lines.replace(BOM_UTF8, b"").splitlines():
             raise BadInputError(f"{name}: its header appears again among its rows, as if files were joined")
-        table = parse(name, lines, delimiter, columns, settings)
+        table = _parse(name, lines, delimiter, columns, settings)
         if b'"' in lines:
             _refuse_line_breaks(name, table)
         integers = {column for column in integers if _are_canonical_integers(table[column])}
@@ -114,8 +116,7 @@ def _is_header(name: str, holds: FileKind, fields: Sequence[str], settings: Inpu
         return False
     if any(column in fields for column in ids if not column.isdigit()):
         return True
-    column = next(iter(ENDS[holds]))
-    if_header = settings.advice(flag=f"--column {column}=NAME", key=f'{column}="NAME"')
+    if_header = how_to_name(settings, next(iter(ENDS[holds])))
     if_data = settings.advice(flag="--no-csv-header", key="csv_header=False")
     raise BadInputError(
         f"{name}: column '{ids[0]}' is not in the first line ({', '.join(fields)}). If that is a header, "
@@ -123,7 +124,16 @@ def _is_header(name: str, holds: FileKind, fields: Sequence[str], settings: Inpu
     )
 
 
-def parse(
+def column_reader(read: ReadRange, excerpt: Excerpt) -> Callable[[str], pa.ChunkedArray]:
+    blocks = [
+        _parse(excerpt.file.name, read(start, stop), excerpt.delimiter, excerpt.header, excerpt.settings)
+        for _, start, stop in excerpt.blocks.values()
+    ]
+    table = pa.concat_tables(blocks).slice(excerpt.skip, excerpt.rows)
+    return lambda name: table[name]
+
+
+def _parse(
     name: str, lines: bytes | memoryview, delimiter: str, columns: Sequence[str], settings: InputSettings
 ) -> pa.Table:
     """Parse every column as bytes. Only an empty, unquoted field is null, so "NA" is an ordinary id.

@@ -5,7 +5,7 @@ import math
 from pydantic import Field
 
 from graphquilt.dataflow.tasks import Facts
-from graphquilt.inputs.tallies import Tally
+from graphquilt.inputs.rows import Tally
 from graphquilt.settings import Frozen
 
 

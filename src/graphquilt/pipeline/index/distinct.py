@@ -46,8 +46,8 @@ def count_distinct(spec: RunSpec, splits: Iterable[Fingerprints]) -> DistinctEdg
     # The lowest fingerprint in each bin is written last, and leaves one of its bytes there.
     sketch = bytearray(_SKETCH_LENGTH)
     for fingerprint in sorted(chain.from_iterable(by_relation.values()), reverse=True):
-        rest, place = divmod(fingerprint, _SKETCH_LENGTH)
-        sketch[place] = rest % 256
+        rest, position = divmod(fingerprint, _SKETCH_LENGTH)
+        sketch[position] = rest % 256
     share = _sampled_share(spec)
     return DistinctEdges(
         by_relation={name: round(len(sample) / share) for name, sample in sorted(by_relation.items())},

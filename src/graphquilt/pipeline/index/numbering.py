@@ -10,7 +10,6 @@ import numpy as np
 
 from graphquilt.dataflow import Outputs, Replan, Shuffle, Task, step
 from graphquilt.kernels.columns import I32, I64, Columns
-from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import bounds_of, inverse, take
 from graphquilt.kernels.keys import Keys, hash_ranges
 from graphquilt.kernels.randomness import derive, hashes
@@ -60,7 +59,7 @@ class Numbered(Outputs):
 def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCodes) -> Numbered:
     """Rank the shard's nodes, landmarks first, and tell each split the handles of the keys that it sent."""
     # Many splits may have sent the same key. Merge those, and add up their degrees.
-    types = _recode(sent.rows.types, sent.bounds, codes.types, bounds_of(codes.type_counts))
+    types = _recode(sent.rows.types, sent.bounds, codes.types, codes.type_counts)
     keys = Keys(types, sent.rows.words, sent.rows.lengths, sent.rows.text).with_hashes()
     groups = len(keys) // _CACHED_KEYS + 1
     shards = layout(task.spec).shards
@@ -114,21 +113,17 @@ def _rank_hashes(keys: Keys) -> I64:
     return hashes(derive("rank"), keys.words + keys.types)
 
 
-@kernel("i4[::1](i4[::1], i8[::1], i4[::1], i8[::1])")
-def _recode(positions: I32, bounds: I64, codes: I32, code_bounds: I64) -> I32:
+def _recode(positions: I32, bounds: I64, codes: I32, code_counts: I64) -> I32:
     """Turn positions in each split's own list of types or relations into the codes of the whole graph."""
-    recoded = np.empty_like(positions)
-    for split in range(len(bounds) - 1):
-        for row in range(bounds[split], bounds[split + 1]):
-            recoded[row] = codes[code_bounds[split] + positions[row]]
-    return recoded
+    starts = bounds_of(code_counts)[:-1].astype(np.int32)
+    return take(codes, starts.repeat(np.diff(bounds)) + positions)
 
 
 def _add_degrees(sent: Shuffle[SplitKeys], codes: LabelCodes, node_of_key: I32, nodes: int) -> Degrees:
     """Each node's degrees in the whole graph, from those that the splits counted."""
     counts = sent.rows.relation_counts
     entry_bounds = bounds_of(counts)[sent.bounds]
-    relations = _recode(sent.rows.relations, entry_bounds, codes.relations, bounds_of(codes.relation_counts))
+    relations = _recode(sent.rows.relations, entry_bounds, codes.relations, codes.relation_counts)
     return Degrees.count(node_of_key.repeat(counts)[None], relations, sent.rows.edge_counts, nodes)
 
 

@@ -1,17 +1,18 @@
 """Read the input, and agree on its types and relations."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
-from typing import Annotated
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Annotated, Any
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.errors import BadInputError
-from graphquilt.inputs.splits import Rows, read_split
-from graphquilt.inputs.tallies import Tally, by_table, check_tallies
-from graphquilt.kernels.columns import F32, I32, I64, Columns, RaggedBy, Weights
+from graphquilt.inputs.rows import Rows, Tally, by_table, check_tallies, read_split
+from graphquilt.inputs.schema import ENDS
+from graphquilt.kernels.columns import I32, I64, Columns, RaggedBy, Weights
 from graphquilt.kernels.grouping import take
 from graphquilt.kernels.keys import Keys, hash_ranges
 from graphquilt.kernels.randomness import derive
@@ -23,11 +24,13 @@ from graphquilt.pipeline.facts import DistinctEdges
 from graphquilt.pipeline.index.distinct import Fingerprints, count_distinct, sample_fingerprints
 from graphquilt.pipeline.index.holdout import EdgeSample, Period, sample_edges
 from graphquilt.pipeline.layout import layout
-from graphquilt.settings import Frozen, RunSettings
+from graphquilt.settings import Frozen, InputColumn
 
 MOST_TYPES = 1024
 MOST_RELATIONS = 4096
 """The catalog records a count for each. More than this usually means that a column of ids was taken."""
+
+_EdgeColumns = dict[InputColumn, pa.Array]
 
 
 def with_relation(nodes: I32 | I64, relations: I32) -> I64:
@@ -90,38 +93,52 @@ class Parsed(Outputs):
 @step("index", per="split")
 def parse(task: Task) -> Parsed:
     """Read one split, send each of its distinct keys to the shard that numbers it, and keep its edges."""
+    settings = task.spec.settings
     split = read_split(task.blobs, task.spec.snapshot, task.index)
-    types = _types_in(split)
-    shards = layout(task.spec).shards
+    types = _reconcile(_type_uses(split))
     type_names = [use.name for use in types]
-    edges = [rows for rows in split if rows.relations is not None]
     # The keys are listed as every source, then every target, and then the nodes that have only a listing.
-    ends = [rows.ends[end] for end in (0, 1) for rows in edges]
-    ends += [rows.ends[0] for rows in split if rows.relations is None]
-    keys = Keys.joined([Keys.of(_positions(type_names, labels), ids) for _, labels, ids in ends])
+    keys = Keys.joined(
+        [
+            Keys.of(_positions(type_names, rows.columns[label]), rows.columns[ids])
+            for ids, label in (ENDS["edges"] | ENDS["nodes"]).items()
+            for rows in split
+            if ids in rows.columns
+        ]
+    )
     hashes = keys.hashes(type_names)
+    shards = layout(task.spec).shards
     keys, bounds, key_of_end = keys.distinct_by(hash_ranges(hashes, shards), shards)
 
-    relation_names, relations, weights = _relations_and_weights(edges)
+    edges = [rows.columns for rows in split if "relation" in rows.columns]
+    relation_names = _relation_names(edges)
+    _check_count("relations", len(relation_names), MOST_RELATIONS)
+    relations = _concatenated([_positions(relation_names, each["relation"]) for each in edges], np.int32)
+    weights = _concatenated([_numbers(each, "weight", default=1) for each in edges], np.float32)
     pairs = key_of_end[: 2 * len(weights)].reshape(2, -1)
     hashes = hashes[: 2 * len(weights)].reshape(2, -1)
+
     # A self-loop or an edge of weight zero shows that its nodes exist, and nothing more.
-    matters = np.array([task.spec.settings.relation_weights.get(name) != 0 for name in relation_names], bool)
-    useful = (pairs[0] != pairs[1]) & (weights > 0) & take(matters, relations)
-    has_times = task.spec.snapshot.has_times
-    times = _times(edges)[useful] if has_times else np.empty(0, np.int64)
+    factors = [settings.relation_weights.get(name, 1.0) for name in relation_names]
+    useful = (pairs[0] != pairs[1]) & (weights > 0) & take(np.array(factors, bool), relations)
     if not useful.all():
         pairs = pairs.compress(useful, axis=1)
         hashes = hashes.compress(useful, axis=1)
         relations = relations[useful]
         weights = weights[useful]
-    kept = SplitEdges(sources=pairs[0], targets=pairs[1], relations=relations, weights=weights, times=times)
-    sums = moments(relations, weights, len(relation_names))
     sample = sample_edges(task.spec, hashes)
-    seeds = _relation_seeds(task.spec.settings, relation_names)
-    first_times = (
-        _first_times(pairs, times, sample, len(keys)) if has_times else np.zeros(len(keys), np.int64)
-    )
+
+    times = sampled_times = np.empty(0, np.int64)
+    first_times = np.zeros(len(keys), np.int64)
+    if task.spec.snapshot.has_times:
+        times = _concatenated([_numbers(each, "time", default=UNDATED) for each in edges], np.int64)[useful]
+        sampled_times = times[sample.edge_rows]
+        first_times = _first_times(pairs, times, sample, len(keys))
+
+    # An edge that the settings weigh differently from last night counts as another edge.
+    seeds = [
+        derive(name, settings.weights, factor) for name, factor in zip(relation_names, factors, strict=True)
+    ]
     # The degrees travel with the keys, so counting them needs no exchange of its own.
     sent = SplitKeys(
         **vars(keys.without_hashes()),
@@ -129,30 +146,40 @@ def parse(task: Task) -> Parsed:
         sampled_degrees=np.bincount(pairs[:, sample.edge_rows].ravel(), minlength=len(keys)),
         first_times=first_times,
         signatures=sign(
-            ends=pairs, hashes=hashes, seeds=seeds, relations=relations, weights=weights, nodes=len(keys)
+            ends=pairs,
+            hashes=hashes,
+            seeds=np.array(seeds, np.int64),
+            relations=relations,
+            weights=weights,
+            nodes=len(keys),
         ),
     )
+    sums = moments(relations, weights, len(relation_names))
     return Parsed(
         labels=SplitLabels(
             types=types,
             relations=dict(zip(relation_names, sums, strict=True)),
             fingerprints=sample_fingerprints(task.spec, hashes, relations, relation_names),
             tables=by_table(rows.tally for rows in split),
-            dated_relations=_relation_names([rows for rows in edges if rows.times is not None]),
+            dated_relations=_relation_names(each for each in edges if "time" in each),
             latest_time=times.max(initial=UNDATED),
-            sampled_times=times[sample.edge_rows].tolist() if has_times else [],
+            sampled_times=sampled_times.tolist(),
         ),
         keys=Shuffle(sent, bounds),
-        edges=kept,
+        edges=SplitEdges(
+            sources=pairs[0], targets=pairs[1], relations=relations, weights=weights, times=times
+        ),
         sample=sample,
     )
 
 
-def _times(edges: list[Rows]) -> I64:
-    times = [np.empty(0, np.int64)]
-    for rows in edges:
-        times.append(np.full(len(rows.ends[0][1]), UNDATED) if rows.times is None else rows.times)
-    return np.concatenate(times)
+def _numbers(edges: _EdgeColumns, column: InputColumn, default: int) -> Any:
+    return edges.get(column, np.broadcast_to(default, len(edges["src"])))
+
+
+def _concatenated(parts: list[Any], dtype: type) -> NDArray[Any]:
+    """A split that only lists nodes has no parts."""
+    return np.concatenate(parts or [[]], dtype=dtype, casting="unsafe")
 
 
 def _first_times(pairs: I32, times: I64, sample: EdgeSample, keys: int) -> I64:
@@ -163,12 +190,6 @@ def _first_times(pairs: I32, times: I64, sample: EdgeSample, keys: int) -> I64:
     for ends in pairs:
         np.minimum.at(first_times, ends, times)
     return first_times
-
-
-def _relation_seeds(settings: RunSettings, names: list[str]) -> I64:
-    """An edge that the settings weigh differently from last night counts as another edge."""
-    seeds = [derive(name, settings.weights, settings.relation_weights.get(name, 1.0)) for name in names]
-    return np.array(seeds, np.int64)
 
 
 class Labels(Frozen):
@@ -244,13 +265,14 @@ def _codes(names: Iterable[str], names_by_split: list[list[str]]) -> tuple[I64, 
     return np.array([len(some) for some in names_by_split], np.int64), np.array(codes, np.int32)
 
 
-def _types_in(split: list[Rows]) -> list[TypeUse]:
-    return _reconcile(
-        TypeUse(name=name, textual=not pa.types.is_integer(ids.type), file=rows.file, column=column)
-        for rows in split
-        for column, types, ids in rows.ends
-        for name in types.dictionary.to_pylist()
-    )
+def _type_uses(split: list[Rows]) -> Iterator[TypeUse]:
+    for excerpt, columns, _ in split:
+        for ids, label in ENDS[excerpt.file.holds].items():
+            field = excerpt.binding[ids]
+            for name in columns[label].dictionary.to_pylist():
+                yield TypeUse(
+                    name=name, textual=field.kind != "integer", file=excerpt.file.name, column=field.name
+                )
 
 
 def _reconcile(uses: Iterable[TypeUse]) -> list[TypeUse]:
@@ -271,27 +293,13 @@ def _reconcile(uses: Iterable[TypeUse]) -> list[TypeUse]:
     return [first[name] for name in sorted(first)]
 
 
-def _relation_names(edges: list[Rows]) -> list[str]:
-    columns = [rows.relations for rows in edges if rows.relations is not None]
-    return sorted({name for column in columns for name in column.dictionary.to_pylist()})
-
-
-def _relations_and_weights(edges: list[Rows]) -> tuple[list[str], I32, F32]:
-    """The names of the relations, each edge's position among them, and its weight."""
-    columns = [rows.relations for rows in edges if rows.relations is not None]
-    names = _relation_names(edges)
-    _check_count("relations", len(names), MOST_RELATIONS)
-    relations = [np.empty(0, np.int32)]
-    weights = [np.empty(0, np.float32)]
-    for rows, column in zip(edges, columns, strict=True):
-        relations.append(_positions(names, column))
-        weights.append(np.ones(len(column), np.float32) if rows.weights is None else rows.weights)
-    return names, np.concatenate(relations), np.concatenate(weights)
+def _relation_names(edges: Iterable[_EdgeColumns]) -> list[str]:
+    return sorted({name for each in edges for name in each["relation"].dictionary.to_pylist()})
 
 
 def _positions(names: list[str], column: pa.DictionaryArray) -> I32:
     position_of = {name: position for position, name in enumerate(names)}
-    positions = np.array([position_of.get(name, 0) for name in column.dictionary.to_pylist()], np.int32)
+    positions = np.array([position_of[name] for name in column.dictionary.to_pylist()], np.int32)
     return take(positions, np.asarray(column.indices))
 
 

@@ -1,0 +1,129 @@
+"""Reading the rows of one split, counting those that are bad, and refusing a table that has too many."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from graphquilt.errors import BadInputError
+from graphquilt.inputs import parquet, text, values
+from graphquilt.inputs.schema import as_bad_input
+from graphquilt.inputs.splits import Excerpt, Snapshot, Split
+from graphquilt.settings import Frozen, InputColumn
+from graphquilt.storage.blobs import Blobs
+
+
+class Tally(Frozen):
+    """The rows of a table, or of part of one, that are not outside the window on time."""
+
+    table: str
+    rows: int
+    skipped: int
+    """How many of those rows were bad."""
+    edges: int
+    """How many of the others were edges, and not listed nodes."""
+    limit: float
+    """The table's `max_bad_rows`."""
+    example: str | None
+    """What was wrong with one of the skipped rows."""
+
+    def describe(self) -> str:
+        return f"{self.skipped:,} of the {self.rows:,} rows of {self.table}, such as {self.example}"
+
+
+class Rows(NamedTuple):
+    """Checked rows of one file, in which nothing is null. If all were left out, there are none."""
+
+    excerpt: Excerpt
+    columns: dict[InputColumn, pa.Array]
+    """Those of the excerpt's binding.
+
+    Ids are int64 or large_string. Labels have int32 indices into a dictionary of only the names that occur.
+    Weights are finite and not negative, and times are whole seconds since the epoch. Both are float64.
+    """
+    tally: Tally
+
+
+def read_split(blobs: Blobs, snapshot: Snapshot, index: int) -> list[Rows]:
+    """Read one split. Unusable or changed input raises a `BadInputError` that names its file and column."""
+    [section] = blobs.read_sections([(snapshot.listing, index)])
+    return [read_excerpt(blobs, excerpt) for excerpt in Split.model_validate_json(bytes(section)).excerpts]
+
+
+def read_excerpt(blobs: Blobs, excerpt: Excerpt) -> Rows:
+    name = excerpt.file.name
+    file_format = text if excerpt.delimiter else parquet
+    read_column = file_format.column_reader(excerpt.file.reader(blobs), excerpt)
+    given = {}
+    usable = {}
+    for column, field in excerpt.binding.items():
+        with as_bad_input(name, field.name):
+            if field.stored_as is None:
+                given[column] = pa.chunked_array([values.repeated(field.constant, excerpt.rows)])
+            else:
+                given[column] = read_column(field.stored_as)
+            usable[column] = values.usable(
+                column, given[column], integer_ids=field.kind == "integer", unit=excerpt.settings.time_unit
+            )
+    kept, tally = _choose_rows(excerpt, given, usable)
+    columns = {}
+    for column, field in excerpt.binding.items():
+        with as_bad_input(name, field.name):
+            columns[column] = values.finished(usable[column] if kept.all() else usable[column].filter(kept))
+    return Rows(excerpt, columns, tally)
+
+
+def _choose_rows(
+    excerpt: Excerpt, given: dict[InputColumn, pa.ChunkedArray], usable: dict[InputColumn, pa.ChunkedArray]
+) -> tuple[NDArray[np.bool_], Tally]:
+    """Leave out the rows outside the window, and refuse or skip the bad ones within it."""
+    wanted = np.ones(excerpt.rows, bool)
+    if "time" in usable and excerpt.settings.has_window:
+        wanted = ~values.outside_window(usable["time"], excerpt.settings)
+    rows = int(np.count_nonzero(wanted))
+    kept = wanted.copy()
+    example = None
+    for column, field in excerpt.binding.items():
+        if not usable[column].null_count:
+            continue
+        bad_rows = np.flatnonzero(usable[column].is_null().to_numpy() & wanted)
+        if len(bad_rows) and not example:
+            complaint = values.complaint(column, given[column], bad_rows, rows)
+            example = f"{excerpt.file.name}: column '{field.name}': {complaint}"
+        kept[bad_rows] = False
+    if example and not excerpt.settings.max_bad_rows:
+        raise BadInputError(f"{example}. To skip such rows, set a limit with --max-bad-rows or max_bad_rows")
+    good_rows = int(np.count_nonzero(kept))
+    return kept, Tally(
+        table=excerpt.table,
+        rows=rows,
+        skipped=rows - good_rows,
+        edges=good_rows if excerpt.file.holds == "edges" else 0,
+        limit=excerpt.settings.max_bad_rows,
+        example=example,
+    )
+
+
+def by_table(tallies: Iterable[Tally]) -> list[Tally]:
+    sums: dict[str, Tally] = {}
+    for tally in tallies:
+        if earlier := sums.get(tally.table):
+            counts = {
+                name: getattr(earlier, name) + getattr(tally, name) for name in ("rows", "skipped", "edges")
+            }
+            tally = tally.model_copy(update=counts | {"example": earlier.example or tally.example})
+        sums[tally.table] = tally
+    return list(sums.values())
+
+
+def check_tallies(tables: Iterable[Tally]) -> None:
+    for tally in tables:
+        allowed = int(tally.limit * tally.rows if tally.limit < 1 else tally.limit)
+        if tally.skipped > allowed:
+            raise BadInputError(f"too many bad rows: {tally.describe()}. Its max_bad_rows allows {allowed:,}")
+        if tally.rows == tally.skipped:
+            raise BadInputError(
+                f"{tally.table}: no row is left, since all are bad or outside the window on time"
+            )
