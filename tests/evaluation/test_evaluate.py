@@ -15,7 +15,7 @@ from graphquilt.cli import app
 from graphquilt.errors import BadInputError
 from graphquilt.tools.evaluation.scores import MEANINGS, evaluate
 from graphquilt.tools.synth import Recipe, write_graph
-from tests.published_runs import publish, random_nodes, unit
+from tests.published_runs import degree_of, publish, random_nodes, unit
 
 REFEREE = Path(__file__).parents[2] / "benchmarks/referee/score.py"
 
@@ -85,14 +85,12 @@ def test_tight_rings_are_recovered_whole(tmp_path, graph):
 
 
 def test_quality_by_degree_shows_which_nodes_are_badly_placed(tmp_path, graph):
-    degrees = {}
-    for row in rows(graph, "edges"):
-        for end in ((row["src_type"], row["src"]), (row["dst_type"], row["dst"])):
-            degrees[end] = degrees.get(end, 0) + 1
     good, bad = planted(graph, signal=1), planted(graph, signal=0)
+    first = 0
     for name, (ids, vectors) in good.items():
-        few = np.array([degrees.get((name, one), 0) <= 5 for one in ids])
+        few = degree_of(first + np.arange(len(ids))) <= 5
         vectors[few] = bad[name][1][few]
+        first += len(ids)
     bands = {band.degree: band for band in scored(tmp_path, graph, good).by_degree}
     assert sum(band.share for band in bands.values()) == pytest.approx(1, abs=1e-3)
     assert bands["3-5"].community < 0.1
@@ -109,7 +107,9 @@ def test_truth_alone_with_string_ids_is_enough(tmp_path):
     publish(tmp_path, {"node": (ids, np.eye(128, dtype=np.float32)[labels["community"]])})
     printed = CliRunner().invoke(app, ["evaluate", str(tmp_path), f"--home={tmp_path}", "--json"]).stdout
     scores = {"community": 1, "link": 1, "seam_label": 1}
-    assert json.loads(printed) == {"run_id": "night-1", "scores": scores, "by_degree": [], "rings": []}
+    found = json.loads(printed)
+    assert {band["community"] for band in found.pop("by_degree")} <= {1, None}
+    assert found == {"run_id": "night-1", "scores": scores, "rings": []}
 
 
 def test_the_truth_of_another_graph_is_refused(tmp_path, graph):

@@ -113,7 +113,7 @@ def test_a_stored_graph_never_changes_but_can_be_removed(graph, blobs, catalog):
 def test_parts_generated_into_storage_make_the_folders_graph_once_all_are_there(
     graph, blobs, catalog, monkeypatch
 ):
-    monkeypatch.setattr(synth_edges, "EDGES_PER_SHARD", 1000)
+    monkeypatch.setattr(synth_edges, "EDGES_PER_CHUNK", 1000)
     graphs, recipe = StoredGraphs(catalog, blobs), Recipe(edges=5000, night=9)
     for index in (2, 0, 0):
         store_part(graphs, "store://g", recipe, index, 3)

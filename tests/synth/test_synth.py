@@ -152,7 +152,7 @@ def test_every_rank_has_one_holder_on_every_night():
 @pytest.mark.parametrize("night", [0, 9])
 def test_the_recipe_alone_decides_the_graph(tmp_path, monkeypatch, night):
     whole = Graph(tmp_path / "whole", edges=8000, night=night)
-    monkeypatch.setattr(synth_edges, "EDGES_PER_SHARD", 1000)
+    monkeypatch.setattr(synth_edges, "EDGES_PER_CHUNK", 1000)
     assert sorted(Graph(tmp_path / "sharded", edges=8000, night=night).edges) == sorted(whole.edges)
     assert Graph(tmp_path / "reseeded", edges=8000, night=night, seed=1).edges != whole.edges
     write_graph(tmp_path / "serial", Recipe(edges=8000, night=night), threads=1)

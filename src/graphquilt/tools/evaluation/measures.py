@@ -1,10 +1,14 @@
-"""The measures of quality. Each takes arrays whose rows are shuffled, and gives every trial's outcome."""
+"""The measures of quality. Each gives every trial's outcome.
+
+Nodes are rows of `vectors`, and are listed in a random order.
+"""
 
 from typing import Final
 
 import numpy as np
 
 from graphquilt.kernels.columns import F32, F64, I32, I64, Mask
+from graphquilt.kernels.grouping import paired
 from graphquilt.kernels.linalg import row_dots, unit
 
 NEGATIVES: Final = 100
@@ -16,27 +20,24 @@ _TIE: Final = 1e-6
 """A tie counts as a loss, so vectors that have collapsed to one point earn nothing."""
 
 
-def classified(vectors: F32, labels: I64) -> tuple[I64, Mask]:
-    """Compute each class's centroid from half of the rows, and classify the other half by the nearest one.
+def classified(vectors: F32, nodes: I32, labels: I64) -> tuple[I32, Mask]:
+    """Compute each class's centroid from half of the nodes, and classify the other half by the nearest one.
 
-    Returns the rows that were classified, and whether each was given its true class.
+    Returns the nodes that were classified, and whether each was given its true class.
     """
     rows = np.flatnonzero(labels >= 0)
-    examples = rows[: len(rows) // 2]
-    trials = rows[len(rows) // 2 :]
+    examples, trials = np.split(rows, [len(rows) // 2])
     classes, class_of, sizes = np.unique(labels[examples], return_inverse=True, return_counts=True)
     sums = np.zeros((len(classes), vectors.shape[1]), np.float32)
-    np.add.at(sums, class_of, vectors[examples])
+    np.add.at(sums, class_of, vectors[nodes[examples]])
     classes = classes[sizes >= _FEWEST_EXAMPLES]
     centroids = unit(sums[sizes >= _FEWEST_EXAMPLES])
     trials = trials[np.isin(labels[trials], classes)]
-    right = np.zeros(len(trials), bool)
+    nearest = np.empty_like(trials)
     for start in range(0, len(trials), _TRIALS_AT_ONCE):
-        some = trials[start : start + _TRIALS_AT_ONCE]
-        right[start : start + _TRIALS_AT_ONCE] = (
-            classes[(vectors[some] @ centroids.T).argmax(1)] == labels[some]
-        )
-    return trials, right
+        some = slice(start, start + _TRIALS_AT_ONCE)
+        nearest[some] = (vectors[nodes[trials[some]]] @ centroids.T).argmax(1)
+    return nodes[trials], classes[nearest] == labels[trials]
 
 
 def reciprocal_ranks(vectors: F32, sources: I32, targets: I32, kinds: I64) -> F64:
@@ -57,13 +58,30 @@ def reciprocal_ranks(vectors: F32, sources: I32, targets: I32, kinds: I64) -> F6
     return 1 / ranks
 
 
-def nearer(vectors: F32, nodes: I32, positives: I32, negatives: I32) -> Mask:
+def fine_link(vectors: F32, sources: I32, targets: I32, kinds: I64, communities: I64) -> Mask:
+    """Whether each edge beats the target of another of its kind, in its own target's community."""
+    negatives = targets[_next_in_group(paired(kinds, communities + 1))]
+    valid: Mask = (communities >= 0) & (negatives != targets)
+    return _nearer(vectors, sources, positives=targets, negatives=negatives)[valid]
+
+
+def seam_label(vectors: F32, owners: I32, nodes: I32, labels: I64) -> Mask:
+    """Whether each node is nearer to its own label than to another, in a pair from other partitions."""
+    positives = nodes[_next_in_group(labels)]
+    negatives = nodes[::-1]
+    valid: Mask = (
+        (labels != labels[::-1]) & (owners[positives] != owners[nodes]) & (owners[negatives] != owners[nodes])
+    )
+    return _nearer(vectors, nodes, positives=positives, negatives=negatives)[valid]
+
+
+def _nearer(vectors: F32, nodes: I32, positives: I32, negatives: I32) -> Mask:
     """Whether each node is nearer to its positive than to its negative."""
     own = vectors[nodes]
     return row_dots(own, vectors[positives]) > row_dots(own, vectors[negatives]) + _TIE
 
 
-def next_in_group(groups: I64) -> I64:
+def _next_in_group(groups: I64) -> I64:
     """For each row, the next row of its group. The last gets the first, so a lone row gets itself."""
     order = np.argsort(groups, kind="stable")
     _, starts, sizes = np.unique(groups[order], return_index=True, return_counts=True)

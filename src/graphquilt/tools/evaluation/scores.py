@@ -1,21 +1,20 @@
 """Score a run against a graph's truth. It looks up samples, so its memory does not grow with the graph."""
 
 import os
-from dataclasses import dataclass
-from itertools import pairwise
+from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, Final
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
+import pyarrow.dataset as ds
 from numpy.typing import NDArray
 
 from graphquilt.errors import BadInputError
-from graphquilt.kernels.columns import F32, I32, I64, Mask
-from graphquilt.kernels.grouping import paired
 from graphquilt.kernels.keys import Keys
 from graphquilt.published import lookup
+from graphquilt.published.scan import BiasFormula
 from graphquilt.reader import Run
 from graphquilt.settings import Frozen
 from graphquilt.tools.evaluation import measures
@@ -64,140 +63,84 @@ class Evaluation(Frozen):
     rings: list[RingScore]
 
 
-@dataclass(frozen=True)
-class Sample:
-    """Some labelled nodes and held-out edges. Nodes are given as rows of `keys`, which are distinct."""
-
-    keys: Keys
-    vectors: F32
-    partitions: I32
-    labelled: I32
-    labels: dict[str, I64]
-    sources: I32
-    targets: I32
-    kinds: I64
-    """Two edges are of the same kind if they have the same relation and the same type of target."""
-
-
 def evaluate(run: Run, graph: str | os.PathLike[str]) -> Evaluation:
+    # Sample some labelled nodes and held-out edges. From here on, a node is a row of `keys`.
     truth = Truth(Path(graph), run.manifest.type_names)
-    sample = _draw_sample(run, truth)
-    vectors = sample.vectors[sample.labelled]
-    classified = {level: measures.classified(vectors, labels) for level, labels in sample.labels.items()}
-    ranks = measures.reciprocal_ranks(
-        sample.vectors, sources=sample.sources, targets=sample.targets, kinds=sample.kinds
+    labelled = truth.sample("labels", NODE_SAMPLE, where=ds.field("community") >= 0)
+    held_out = truth.sample("heldout", EDGE_SAMPLE)
+    mentions = Keys.joined(
+        [
+            truth.keys(labelled),
+            truth.keys(held_out, "src_type", "src"),
+            truth.keys(held_out, "dst_type", "dst"),
+        ]
     )
-    outcomes: dict[str, NDArray[Any]] = {level: right for level, (_, right) in classified.items()}
-    outcomes |= {
-        "link": ranks,
-        "fine_link": _fine_link(sample, truth.communities(sample.keys)),
-        "seam_link": ranks[sample.partitions[sample.sources] != sample.partitions[sample.targets]],
-        "seam_label": _seam_label(sample),
-    }
-    bands = []
-    if (degrees := truth.degrees(sample.keys)) is not None:
-        trials, right = classified["community"]
-        bands = _by_degree(
-            node_degrees=degrees[sample.labelled[trials]],
-            right=right,
-            source_degrees=degrees[sample.sources],
-            ranks=ranks,
-        )
-    return Evaluation(
-        run_id=run.id,
-        scores={name: mean for name, each in outcomes.items() if (mean := _mean(each)) is not None},
-        by_degree=bands,
-        rings=[] if (rings := truth.rings()) is None else _rings(run, rings),
-    )
-
-
-def _draw_sample(run: Run, truth: Truth) -> Sample:
-    labelled = truth.labelled(NODE_SAMPLE)
-    held_out = truth.held_out(EDGE_SAMPLE)
-    mentions = Keys.joined([truth.keys(labelled), truth.ends(held_out)])
-    firsts, nodes = mentions.distinct()
+    firsts, rows = mentions.distinct()
     keys = mentions.take(firsts)
-    located = lookup.find(run.blobs, run.manifest, keys)
+    nodes, sources, targets = np.split(rows, [len(labelled), len(labelled) + len(held_out)])
+
+    located = lookup.find(run.blobs, run.manifest, keys, BiasFormula.of(run.manifest, relation=None))
     if missing := np.count_nonzero(located.rows < 0):
         raise BadInputError(
             f"run {run.id} lacks {missing:,} of {len(keys):,} nodes in the truth: is it of this graph?"
         )
-    sources, targets = np.split(nodes[len(labelled) :], 2)
+    vectors = located.vectors(run.blobs, run.manifest.vector_tables)
+    owners = located.partitions
+
+    labels = integers(labelled["community"])
+    trials, right = measures.classified(vectors, nodes, labels)
+    outcomes: dict[str, NDArray[Any]] = {"community": right}
+    if "department" in labelled.column_names:
+        departments = integers(labelled["department"])
+        _, outcomes["department"] = measures.classified(vectors, nodes, departments)
+        if (departments >= 0).any():
+            labels = departments  # The seams need coarse labels, since fine classes seldom span partitions.
+
+    # Two edges are of the same kind if they have the same relation and the same type of target.
     _, relations = encoded(held_out["relation"])
-    levels = [level for level in ("community", "department") if level in labelled.column_names]
-    return Sample(
-        keys=keys,
-        vectors=located.vectors(run.blobs, run.manifest.vector_tables),
-        partitions=located.partitions,
-        labelled=nodes[: len(labelled)],
-        labels={level: integers(labelled[level]) for level in levels},
-        sources=sources,
-        targets=targets,
-        kinds=relations.astype(np.int64) * len(run.types) + keys.types[targets],
-    )
+    kinds = relations.astype(np.int64) * len(run.types) + keys.types[targets]
+    ranks = measures.reciprocal_ranks(vectors, sources, targets, kinds)
+    communities = truth.communities(keys, held_out["dst"])[targets]
+    outcomes |= {
+        "link": ranks,
+        "fine_link": measures.fine_link(vectors, sources, targets, kinds, communities),
+        "seam_link": ranks[owners[sources] != owners[targets]],
+        "seam_label": measures.seam_label(vectors, owners, nodes[labels >= 0], labels[labels >= 0]),
+    }
 
-
-def _fine_link(sample: Sample, communities: I64) -> Mask:
-    community = communities[sample.targets]
-    negatives = sample.targets[measures.next_in_group(paired(sample.kinds, community + 1))]
-    valid = (community >= 0) & (negatives != sample.targets)
-    return measures.nearer(
-        sample.vectors, sample.sources[valid], positives=sample.targets[valid], negatives=negatives[valid]
-    )
-
-
-def _seam_label(sample: Sample) -> Mask:
-    """This uses the coarsest labels that are known, since finer classes seldom span partitions."""
-    departments = sample.labels.get("department", np.empty(0, np.int64))
-    labels = departments if (departments >= 0).any() else sample.labels["community"]
-    nodes = sample.labelled[labels >= 0]
-    labels = labels[labels >= 0]
-    positives = nodes[measures.next_in_group(labels)]
-    negatives = nodes[::-1]
-    owner = sample.partitions
-    valid = (labels != labels[::-1]) & (owner[positives] != owner[nodes]) & (owner[negatives] != owner[nodes])
-    return measures.nearer(
-        sample.vectors, nodes[valid], positives=positives[valid], negatives=negatives[valid]
-    )
-
-
-def _by_degree(node_degrees: I64, right: Mask, source_degrees: I64, ranks: NDArray[Any]) -> list[DegreeBand]:
+    band_of = np.digitize(located.degrees, list(DEGREE_BANDS.values()))
     bands = []
-    for name, (least, beyond) in zip(DEGREE_BANDS, pairwise([*DEGREE_BANDS.values(), np.inf]), strict=True):
-        nodes = (least <= node_degrees) & (node_degrees < beyond)
-        edges = (least <= source_degrees) & (source_degrees < beyond)
-        if nodes.any() or edges.any():
+    for band, name in enumerate(DEGREE_BANDS, start=1):
+        in_band = band_of[trials] == band
+        link = _mean(ranks[band_of[sources] == band])
+        if in_band.any() or link is not None:
             bands.append(
-                DegreeBand(
-                    degree=name,
-                    share=_mean(nodes) or 0,
-                    community=_mean(right[nodes]),
-                    link=_mean(ranks[edges]),
-                )
+                DegreeBand(degree=name, share=_mean(in_band) or 0, community=_mean(right[in_band]), link=link)
             )
-    return bands
+    rings = truth.rings()
+    return Evaluation(
+        run_id=run.id,
+        scores={name: mean for name, each in outcomes.items() if (mean := _mean(each)) is not None},
+        by_degree=bands,
+        rings=list(_ring_scores(run, rings)) if rings else [],
+    )
 
 
-def _rings(run: Run, rings: pa.Table) -> list[RingScore]:
-    found = []
+def _ring_scores(run: Run, rings: pa.Table) -> Iterator[RingScore]:
     types, _ = encoded(rings["type"])
     for name in sorted(types):
-        members = rings.filter(pc.equal(rings["type"].cast(pa.string()), name))
-        ids = members["id"].to_pylist()
-        ring = integers(members["ring"])
-        ring_of = dict(zip(ids, ring.tolist(), strict=True))
-        _, position, sizes = np.unique(ring, return_inverse=True, return_counts=True)
-        findable = (sizes[position] - 1).clip(max=RING_NEIGHBOURS)
-        tried = np.random.default_rng(0).permutation(np.flatnonzero(findable))[:RING_SAMPLE]
-        if not len(tried):
-            continue
-        vectors = run.vectors(name, [ids[at] for at in tried])
+        members = rings.filter(ds.field("type") == name).to_pydict()
+        ring_of = dict(zip(members["id"], members["ring"], strict=True))
+        sizes = Counter(members["ring"])
+        tried = [id for id, ring in ring_of.items() if sizes[ring] > 1]
+        np.random.default_rng(0).shuffle(tried)
         recalls = []
-        for at, near in zip(tried, run.nearest(vectors, name, RING_NEIGHBOURS + 1, exact=True), strict=True):
-            others = [other.id for other in near if other.id != ids[at]][:RING_NEIGHBOURS]
-            recalls.append(sum(ring_of.get(other) == ring[at] for other in others) / findable[at])
-        found.append(RingScore(type=name, members=len(tried), recall=round(float(np.mean(recalls)), 4)))
-    return found
+        found = run.similar(name, tried[:RING_SAMPLE], k=RING_NEIGHBOURS, exact=True)
+        for id, nearest in zip(found.sources, found, strict=True):
+            fellows = sum(ring_of.get(other.id) == ring_of[id] for other in nearest)
+            recalls.append(fellows / min(sizes[ring_of[id]] - 1, RING_NEIGHBOURS))
+        if (recall := _mean(np.array(recalls))) is not None:
+            yield RingScore(type=name, members=len(recalls), recall=recall)
 
 
 def _mean(outcomes: NDArray[Any]) -> float | None:

@@ -1,9 +1,9 @@
 """One self-contained page about a run, whether it is still going or has ended in any way."""
 
 import os
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
-from typing import NamedTuple
 
 import jinja2
 
@@ -17,17 +17,6 @@ from graphquilt.runs.status import status
 from graphquilt.tools.evaluation.scores import MEANINGS, RING_MEANING, evaluate
 
 _MOST_INCIDENTS = 200
-
-
-class _Count(NamedTuple):
-    what: str
-    before: int
-    now: int
-
-
-class _Comparison(NamedTuple):
-    run_id: str
-    counts: list[_Count]
 
 
 def report(home: str | os.PathLike[str], run_id: str | None = None, truth: str | None = None) -> str:
@@ -73,20 +62,19 @@ def _scored(nights: Mapping[str, Recall | None]) -> dict[str, Recall]:
     return {run_id: score for run_id, score in nights.items() if score and score.edges}
 
 
-def _compare(ledger: Ledger, run: RunRecord) -> _Comparison | None:
+def _compare(ledger: Ledger, run: RunRecord) -> dict[str, object] | None:
     """Compare the run with the one that it replaced or would have replaced, if that is still kept."""
     other_id = run.compared_with or run.continues
     if other_id is None or (other := ledger.stored(other_id)) is None:
         return None
     ours, theirs = promotion.comparison(ledger, run, other.record)
-    counts = [_Count("rows of edges", theirs.edge_rows, ours.edge_rows)]
+    counts = [("rows of edges", theirs.edge_rows, ours.edge_rows)]
     if theirs.census and ours.census:
-        nodes = ("nodes", theirs.census.nodes, ours.census.nodes)
-        edges = ("edges", theirs.census.edges, ours.census.edges)
-        for unit, before, now in (nodes, edges):
-            names = sorted({*before, *now})
-            counts += [_Count(f"{name} {unit}", before.get(name, 0), now.get(name, 0)) for name in names]
-    return _Comparison(other.record.id, counts)
+        for unit in ("nodes", "edges"):
+            before = Counter(getattr(theirs.census, unit))
+            now = Counter(getattr(ours.census, unit))
+            counts += [(f"{name} {unit}", before[name], now[name]) for name in sorted({*before, *now})]
+    return {"run_id": other_id, "counts": counts}
 
 
 def _retries(history: Sequence[HistoryEntry]) -> list[HistoryEntry]:

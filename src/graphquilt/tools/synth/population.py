@@ -102,12 +102,11 @@ class Population:
 
     def ids(self, slots: Ints) -> Ints:
         """Return the ids of tonight's nodes. They do not reveal the communities, and are never reused."""
-        arrived = self._last_night(slots, "arrival", drift.TURNOVER[self.type])
-        return _shuffled(slots, self.slots) + arrived * self.slots
+        return _shuffled(slots, self.slots) + self._arrival(slots) * self.slots
 
     def history(self, slots: Ints) -> History:
         """Only shoppers move. Drawing a slot to imitate keeps the communities at their expected sizes."""
-        arrived = self._last_night(slots, "arrival", drift.TURNOVER[self.type])
+        arrived = self._arrival(slots)
         moved = np.zeros_like(slots)
         taste_slots = slots.copy()
         if self.type != "shopper":
@@ -126,6 +125,9 @@ class Population:
         size = np.diff(self.starts)[community]
         taste_slots[near] = first + self._random(slots[near]).fork("move", night[near]).below("slot", size)
         return History(arrived, moved, taste_slots)
+
+    def _arrival(self, slots: Ints) -> Ints:
+        return self._last_night(slots, "arrival", drift.TURNOVER[self.type])
 
     def _random(self, slots: Ints) -> KeyedRandom:
         return KeyedRandom.of(self.recipe.seed, f"{self.type} seat", slots)
@@ -162,7 +164,7 @@ class Market:
             extras = int(type_ == recipe.hub_type and self.hub_edges > 0)
             if type_ == self.hub_neighbour_type and recipe.hub_distinct:
                 extras = max(self.hub_edges - int(members.sum()), 0)
-            starts = np.concatenate([[0], np.cumsum(members)])
+            starts = np.append(0, np.cumsum(members))
             self.populations[type_] = Population(recipe, type_, starts, self.rings, extras)
 
     def __getitem__(self, type_: NodeType) -> Population:

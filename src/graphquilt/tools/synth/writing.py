@@ -16,13 +16,13 @@ from graphquilt.inputs.files import FileKind, SourceFile
 from graphquilt.inputs.stored import Copy, Part, StoredFile, StoredGraphs
 from graphquilt.inputs.values import repeated
 from graphquilt.paths import local_path
-from graphquilt.tools.synth.edges import Edges, Shard, draw, shards
+from graphquilt.tools.synth.edges import Chunk, chunks, draw, table_of
 from graphquilt.tools.synth.population import RING_SLOTS, Market
 from graphquilt.tools.synth.recipe import Recipe
 
 ROWS_PER_GROUP = 250_000
 MOST_THREADS = 16
-"""Each thread holds one shard in memory, so this bounds the generator's memory."""
+"""Each thread holds one chunk in memory, so this bounds the generator's memory."""
 _EXPECTED_OUT = "a generated graph goes to a local folder or to store://NAME"
 
 Save: TypeAlias = Callable[[FileKind, str, memoryview], object]
@@ -66,19 +66,18 @@ def store_part(
         files: list[StoredFile] = []
 
         def save(holds: FileKind, name: str, data: memoryview) -> None:
-            found = SourceFile.of_bytes(f"{holds}/{name}", holds, data)
-            files.extend(copy([found]))
+            files.extend(copy([SourceFile.of_bytes(f"{holds}/{name}", holds, data)]))
 
-        own = shards(market)[index::of]
+        own = chunks(market)[index::of]
         with _pool(threads) as pool:
-            counts.extend(pool.map(lambda shard: _generate(market, shard, save).written, own))
+            counts.extend(pool.map(lambda chunk: _generate(market, chunk, save).written, own))
         return sorted(files, key=lambda kept: kept.file.name)
 
     graphs.add_part(url, Part(index=index, of=of, origin=recipe.model_dump_json()), generate)
     return _total(counts)
 
 
-class _ShardResult(NamedTuple):
+class _ChunkResult(NamedTuple):
     written: Written
     labels: pa.Table
     held_out: pa.Table
@@ -90,9 +89,9 @@ def _write(root: Path, recipe: Recipe, threads: int | None, save: Save | None) -
     truth.mkdir(parents=True, exist_ok=True)
     counts = []
     held_out = []
-    schema = _labels(market, Shard(index=0, of=2**62)).schema  # This shard has one node of each type.
+    schema = _labels(market, Chunk(number=0, of=2**62)).schema  # This chunk has one node of each type.
     with _pool(threads) as pool, pq.ParquetWriter(truth / "labels.parquet", schema) as labels:
-        for made in pool.map(lambda shard: _generate(market, shard, save), shards(market)):
+        for made in pool.map(lambda chunk: _generate(market, chunk, save), chunks(market)):
             labels.write_table(made.labels)
             counts.append(made.written)
             held_out.append(made.held_out)
@@ -109,15 +108,14 @@ def _total(counts: Sequence[Written]) -> Written:
     return Written(sum(count.nodes for count in counts), sum(count.edges for count in counts))
 
 
-def _generate(market: Market, shard: Shard, save: Save | None) -> _ShardResult:
-    kept, held_out = draw(market, shard)
-    labels = _labels(market, shard)
+def _generate(market: Market, chunk: Chunk, save: Save | None) -> _ChunkResult:
+    kept, held_out = draw(market, chunk)
+    labels = _labels(market, chunk)
     if save:
-        name = f"part-{shard.index:05}.parquet"
-        save("edges", name, _encode(_edge_table(kept, market.recipe)))
+        name = f"part-{chunk.number:05}.parquet"
+        save("edges", name, _encode(kept))
         save("nodes", name, _encode(labels.select(["type", "id"])))
-    written = Written(len(labels), sum(len(edges.src) for edges in kept))
-    return _ShardResult(written, labels, _edge_table(held_out, recipe=None))
+    return _ChunkResult(Written(len(labels), len(kept)), labels, held_out)
 
 
 def _encode(table: pa.Table) -> memoryview:
@@ -134,36 +132,10 @@ def _encode(table: pa.Table) -> memoryview:
     return memoryview(sink.getvalue()).cast("B")
 
 
-def _concatenated(tables: Sequence[pa.Table]) -> pa.Table:
-    """Give each column one dictionary, because Parquet's writer stops encoding one that changes."""
-    return pa.concat_tables(tables).unify_dictionaries()
-
-
-def _edge_table(batches: Sequence[Edges], recipe: Recipe | None) -> pa.Table:
-    """The recipe says which of the optional columns to write."""
-
-    def table(edges: Edges) -> pa.Table:
-        rows = len(edges.src)
-        columns = {
-            "src_type": repeated(edges.source.type, rows),
-            "src": edges.source.ids(edges.src),
-            "relation": repeated(edges.relation, rows),
-            "dst_type": repeated(edges.target.type, rows),
-            "dst": edges.target.ids(edges.dst),
-        }
-        if recipe and recipe.weights:
-            columns["weight"] = edges.weight
-        if recipe and recipe.times:
-            columns["time"] = edges.times(recipe.seed)
-        return pa.table(columns)
-
-    return _concatenated([table(edges) for edges in batches])
-
-
-def _labels(market: Market, shard: Shard) -> pa.Table:
-    tables = []
+def _labels(market: Market, chunk: Chunk) -> pa.Table:
+    batches = []
     for population in market.populations.values():
-        slots = shard.share(population.slots)
+        slots = chunk.share(population.slots)
         history = population.history(slots)
         community = population.community(history.taste_slots).astype(np.int32)
         columns = {
@@ -174,15 +146,15 @@ def _labels(market: Market, shard: Shard) -> pa.Table:
         }
         if market.recipe.night:
             columns |= {"arrived": history.arrived.astype(np.int32), "moved": history.moved.astype(np.int32)}
-        tables.append(pa.table(columns))
-    return _concatenated(tables)
+        batches.append(pa.record_batch(columns))
+    return table_of(batches)
 
 
 def _rings(market: Market) -> pa.Table:
-    tables = []
+    batches = []
     for population in market.populations.values():
         slots = np.arange(population.members, population.first_extra)
         ring = np.repeat(np.arange(market.rings, dtype=np.int32), RING_SLOTS[population.type])
         types = repeated(population.type, len(slots))
-        tables.append(pa.table({"type": types, "id": population.ids(slots), "ring": ring}))
-    return _concatenated(tables)
+        batches.append(pa.record_batch({"type": types, "id": population.ids(slots), "ring": ring}))
+    return table_of(batches)
