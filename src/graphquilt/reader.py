@@ -10,6 +10,7 @@ import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
+from itertools import compress
 from typing import Any, NamedTuple, Self, overload
 
 import numpy as np
@@ -152,13 +153,12 @@ class Run:
             degrees=located.degrees,
         )
 
-    def _locate(self, type: str, ids: Ids, formula: BiasFormula | None) -> tuple[Mask, lookup.Located]:
+    def _locate(self, type: str, ids: list[Any], formula: BiasFormula | None) -> tuple[Mask, lookup.Located]:
         """Whether each id is known, and where those that are lie."""
         asked = id_array(self.kind(type), ids)
-        known = asked.is_valid().to_numpy(zero_copy_only=False, writable=True)
-        asked = asked.drop_null()
-        types = np.full(len(asked), self.manifest.type_names.index(type), np.int32)
-        located = lookup.find(self._lookup_blobs, self.manifest, Keys.of(types, asked), formula)
+        known = np.array(asked.is_valid())
+        types = np.full(known.sum(), self.manifest.type_names.index(type), np.int32)
+        located = lookup.find(self._lookup_blobs, self.manifest, Keys.of(types, asked.drop_null()), formula)
         there = located.rows >= 0
         known[known.copy()] = there
         return known, lookup.Located._make(column[there] for column in located)
@@ -166,8 +166,8 @@ class Run:
     def _locate_all(self, type: str, ids: Ids, formula: BiasFormula | None = None) -> lookup.Located:
         ids = listed(ids)
         known, located = self._locate(type, ids, formula)
-        if len(missing := np.flatnonzero(~known)):
-            raise unknown(self.id, self.kind(type), ids[int(missing[0])], len(missing))
+        if not known.all():
+            raise unknown(self.id, self.kind(type), list(compress(ids, ~known)))
         return located
 
     def scan(self, type: str | None = None, relation: str | None = None) -> Iterator[pa.RecordBatch]:
@@ -196,12 +196,12 @@ class Run:
         from graphquilt.runs.exporting.client import ExportClient
 
         self._formula(relation)  # An unknown relation or type is refused before the place is touched.
-        chosen = [self.kind(name) for name in types]
+        chosen = {self.kind(name).name for name in types}
         options = ExportOptions(
             place=place_named(out, self.id),
             format=format,
             precision=precision,
-            types=tuple(kind.name for kind in self.manifest.types if kind in chosen),
+            types=tuple(name for name in self.types if name in chosen),
             relation=relation,
         )
         pin = self._open_pin()
@@ -351,10 +351,10 @@ class Run:
 
     def _candidates(self, kind: NodeType, ids: Ids, formula: BiasFormula) -> Candidates:
         """Those of these nodes that the run has."""
-        distinct = id_array(kind, plain_ids(kind, ids)).unique()
+        distinct = list(dict.fromkeys(plain_ids(kind, ids)))
         known, located = self._locate(kind.name, distinct, formula)
         return Candidates(
-            ids=distinct.filter(known).to_numpy(zero_copy_only=False),
+            ids=np.array(distinct, object)[known],
             codes=located.codes(self.blobs, self.manifest.vector_tables),
             biases=located.biases,
             degrees=located.degrees,

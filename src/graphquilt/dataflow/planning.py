@@ -10,7 +10,7 @@ import itertools
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from functools import reduce
+from functools import partial, reduce
 from types import UnionType
 from typing import (
     Any,
@@ -103,8 +103,7 @@ class StepFunction(Generic[P, R]):
         self.per = per
         self.threaded = threaded
         self.__doc__ = function.__doc__
-        _task, *parameters = inspect.signature(function).parameters.values()
-        self._signature = inspect.Signature(parameters)
+        self._signature = inspect.signature(partial(function, None))  # The task is not the plan's to pass.
         returns = _choices(get_type_hints(function, include_extras=True)["return"])
         [self.result] = (kind for kind in returns if kind not in (Refused, Replan))
         self.may_replan = Replan in returns

@@ -7,19 +7,20 @@ import io
 import math
 import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path, PurePosixPath
-from typing import TYPE_CHECKING, Literal, NamedTuple, TypeAlias, TypeVar
+from typing import TYPE_CHECKING, Literal, NamedTuple, TypeAlias
 
 import xxhash
+from obstore import exceptions
 from pydantic import Field
 
 from graphquilt.errors import BadInputError, UnavailableError
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.object_stores import is_object_url, locate
 
 if TYPE_CHECKING:
@@ -28,8 +29,6 @@ if TYPE_CHECKING:
 SECTION_BYTES = 1 << 18
 """A copy of a file is cut into sections this long, so a reader fetches little more than it needs."""
 BLOB_BYTES = 64 * SECTION_BYTES
-THREADS = 12
-"""Listing and copying mostly wait for disks and sockets, so this does not depend on the number of cores."""
 
 PARQUET_SUFFIXES = (".parquet", ".pq", ".parq")
 TEXT_SUFFIXES = (".csv", ".tsv", ".txt", ".edges", ".edgelist")
@@ -41,8 +40,6 @@ ReadRange: TypeAlias = Callable[[int, int], memoryview]
 """A function that returns the bytes `start:stop` of one file. `stop` must not lie past the file's end."""
 Put: TypeAlias = Callable[[Sequence[memoryview]], BlobRef]
 FileKind: TypeAlias = Literal["edges", "nodes"]
-T = TypeVar("T")
-R = TypeVar("R")
 
 
 class Extent(NamedTuple):
@@ -149,12 +146,6 @@ def is_text(name: str) -> bool:
     return format_suffix(name) in TEXT_SUFFIXES
 
 
-def in_threads(work: Callable[[T], R], items: Sequence[T]) -> list[R]:
-    """Return the results in order. The first failure is raised, and work not yet begun is dropped."""
-    with ThreadPoolExecutor(THREADS) as pool:
-        return list(pool.map(work, items))
-
-
 def open_file(location: str, name: str, holds: FileKind) -> SourceFile:
     if not is_object_url(location):
         return open_local(Path(location.removeprefix("file:")), name, holds)
@@ -199,8 +190,6 @@ def _read_object(url: str, etag: str, start: int, stop: int) -> memoryview:
 @contextmanager
 def bucket_errors(url: str) -> Iterator[None]:
     """Tell a mistake from an outage."""
-    from obstore import exceptions  # Most runs read no bucket, and need not load the library.
-
     try:
         yield
     except exceptions.PreconditionError as error:
@@ -295,7 +284,7 @@ def copy_files(files: Sequence[SourceFile], put: Put | None) -> list[InputFile]:
     hashes = [xxhash.xxh3_128() for _ in files]
     extents: list[list[Extent]] = [[] for _ in files]
     contents = _pack_into_blobs(files)
-    for ranges, (digests, blob) in zip(contents, in_threads(copy, contents), strict=True):
+    for ranges, (digests, blob) in zip(contents, in_parallel(copy, contents), strict=True):
         section = 0
         for (file, start, stop), digest in zip(ranges, digests, strict=True):
             hashes[file].update(digest)

@@ -27,7 +27,6 @@ from graphquilt.inputs.files import (
     Put,
     SourceFile,
     copy_files,
-    in_threads,
     is_text,
     span_of,
 )
@@ -37,6 +36,7 @@ from graphquilt.inputs.table_formats import memory_file
 from graphquilt.inputs.tables import Graph, location, tables_of
 from graphquilt.settings import InputSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.catalog import Catalog
 
 SAMPLED_SPLITS = 32
@@ -175,7 +175,7 @@ def _bind(tables: Sequence[_FoundTable]) -> list[_BoundFile]:
     shapes: dict[object, schema.Shape] = {}
     filled = []
     for table in tables:
-        all_metadata = in_threads(partial(_read_metadata, settings=table.settings), table.files)
+        all_metadata = in_parallel(partial(_read_metadata, settings=table.settings), table.files)
         if not any(metadata.rows for metadata in all_metadata):
             files = f"{len(table.files)} file(s), such as {table.files[0].name}"
             raise BadInputError(f"{table.name}: no rows in any of its {files}")
@@ -201,7 +201,7 @@ def _apply_windows(files: list[_BoundFile]) -> list[_BoundFile]:
         table = windowed[0].table
         advice = schema.how_to_name(table.settings, "time")
         raise BadInputError(f"{table.name}: a window needs a column of times; say {advice}")
-    kept = [file for file in in_threads(_within_window, files) if file.metadata.rows]
+    kept = [file for file in in_parallel(_within_window, files) if file.metadata.rows]
     tables_left = {file.table for file in kept}
     for file in windowed:
         if file.table not in tables_left:
@@ -253,7 +253,7 @@ def _rows_outside_window(blobs: Blobs, splits: Sequence[Split]) -> int:
     sample = windowed[:: math.ceil(len(windowed) / SAMPLED_SPLITS)]
     excerpts = [excerpt for some in sample for excerpt in some]
     sampled_rows = sum(excerpt.rows for excerpt in excerpts)
-    inside = in_threads(lambda excerpt: read_excerpt(blobs, excerpt).tally.rows, excerpts)
+    inside = in_parallel(lambda excerpt: read_excerpt(blobs, excerpt).tally.rows, excerpts)
     outside = sampled_rows - sum(inside)
     if len(sample) < len(windowed):
         # Sorted rows may hide a window between two sampled splits, and too few partitions would not fit.

@@ -14,13 +14,13 @@ from graphquilt.inputs.files import (
     SourceFile,
     bucket_errors,
     format_suffix,
-    in_threads,
     open_file,
     open_local,
     open_object,
 )
 from graphquilt.inputs.table_formats import delta_files, iceberg_files
 from graphquilt.paths import local_path
+from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.object_stores import is_object_url, locate
 
 
@@ -40,7 +40,7 @@ def find_files(source: str, holds: FileKind = "edges", version: int | None = Non
     for file in files:
         if file.size == 0:
             raise BadInputError(f"{file.name}: the file is empty (0 bytes)")
-    return in_threads(text.decompressed, sorted(files, key=lambda file: file.name))
+    return in_parallel(text.decompressed, sorted(files, key=lambda file: file.name))
 
 
 def _find(source: str, holds: FileKind, version: int | None) -> list[SourceFile]:

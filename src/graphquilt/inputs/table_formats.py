@@ -17,9 +17,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphquilt.errors import BadInputError, UsageError
-from graphquilt.inputs.files import FileKind, SourceFile, in_threads, open_file
+from graphquilt.inputs.files import FileKind, SourceFile, open_file
 from graphquilt.inputs.schema import as_bad_input
 from graphquilt.settings import InputColumn, InputSettings
+from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.object_stores import is_object_url
 
 _DELTA_ID = "delta.columnMapping.id"
@@ -106,7 +107,7 @@ def _open_logged(
         file = open_file(location, name, holds)
         return replace(file, constants=constants[location], names_by_id=names_by_id, version=version)
 
-    return in_threads(open_logged, list(constants))
+    return in_parallel(open_logged, constants)
 
 
 def memory_file(given: Any, name: str, holds: FileKind, settings: InputSettings) -> SourceFile:

@@ -17,7 +17,6 @@ from graphquilt.errors import BadInputError
 from graphquilt.inputs.files import (
     CODECS,
     Block,
-    FileKind,
     Metadata,
     RangeFile,
     ReadRange,
@@ -47,7 +46,9 @@ class _Layout(NamedTuple):
     """The offset of the first row of data."""
 
 
-def _layout(name: str, holds: FileKind, head: bytes, settings: InputSettings) -> _Layout:
+def _layout(file: SourceFile, settings: InputSettings) -> _Layout:
+    name = file.name
+    head = bytes(file.read(0, min(file.size, LONGEST_LINE)))
     preamble = _PREAMBLE.match(head)
     start = preamble.end() if preamble else 0
     line = head[start:].partition(b"\n")[0]
@@ -58,7 +59,7 @@ def _layout(name: str, holds: FileKind, head: bytes, settings: InputSettings) ->
             fields = next(csv.reader([first_line], delimiter=delimiter))
         except csv.Error as error:
             raise ValueError(f"its first line is not CSV: {error}") from error
-    if _is_header(name, holds, fields, settings):
+    if _is_header(file, fields, settings):
         if len(set(fields)) < len(fields):
             raise BadInputError(f"{name}: a column's name is repeated in {', '.join(fields)}")
         return _Layout(delimiter, fields, first_line.encode(), start + len(line) + 1)
@@ -73,8 +74,7 @@ def _layout(name: str, holds: FileKind, head: bytes, settings: InputSettings) ->
 def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
     """Scan the whole file, and cut it into blocks of whole lines."""
     name = file.name
-    head = bytes(file.read(0, min(file.size, LONGEST_LINE)))
-    delimiter, columns, header, start = _layout(name, file.holds, head, settings)
+    delimiter, columns, header, start = _layout(file, settings)
     blocks = []
     integers = set(columns)
     while start < file.size:
@@ -106,21 +106,21 @@ def _delimiter(name: str, first_line: str) -> str:
     return by_suffix or next((mark for mark in "\t, " if mark in first_line), ",")
 
 
-def _is_header(name: str, holds: FileKind, fields: Sequence[str], settings: InputSettings) -> bool:
+def _is_header(file: SourceFile, fields: Sequence[str], settings: InputSettings) -> bool:
     """A wrong guess would drop an edge or invent one, so a doubtful first line is an error."""
     if settings.csv_header is not None:
         return settings.csv_header
-    ids = [settings.columns.get(column, column) for column in ENDS[holds]]
+    ids = [settings.columns.get(column, column) for column in ENDS[file.holds]]
     by_position = [field for position, field in enumerate(fields, 1) if str(position) in ids]
     if all(map(_NUMBER.fullmatch, by_position if all(map(str.isdigit, ids)) else fields)):
         return False
     if any(column in fields for column in ids if not column.isdigit()):
         return True
-    if_header = how_to_name(settings, next(iter(ENDS[holds])))
+    if_header = how_to_name(settings, next(iter(ENDS[file.holds])))
     if_data = settings.advice(flag="--no-csv-header", key="csv_header=False")
     raise BadInputError(
-        f"{name}: column '{ids[0]}' is not in the first line ({', '.join(fields)}). If that is a header, "
-        f"say {if_header}; if it is data, say {if_data}"
+        f"{file.name}: column '{ids[0]}' is not in the first line ({', '.join(fields)}). "
+        f"If that is a header, say {if_header}; if it is data, say {if_data}"
     )
 
 

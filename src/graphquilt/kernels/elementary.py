@@ -5,6 +5,7 @@ multiplication and division, which every processor rounds alike. They are good t
 """
 
 import math
+from functools import partial
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -45,16 +46,14 @@ def _apply(values: F64, logarithm: bool) -> None:
         values[i] = log_of(values[i]) if logarithm else exp_of(values[i])
 
 
-def log(values: ArrayLike) -> F64:
+def _elementwise(values: ArrayLike, logarithm: bool) -> F64:
     result = np.array(values, np.float64, order="C")
-    _apply(result.reshape(-1), logarithm=True)
+    _apply(result.reshape(-1), logarithm)
     return result
 
 
-def exp(values: ArrayLike) -> F64:
-    result = np.array(values, np.float64, order="C")
-    _apply(result.reshape(-1), logarithm=False)
-    return result
+log = partial(_elementwise, logarithm=True)
+exp = partial(_elementwise, logarithm=False)
 
 
 def power(bases: ArrayLike, exponents: ArrayLike) -> F64:

@@ -7,13 +7,14 @@ So a lookup reads one bucket of keys and one row of vectors, and nobody needs a 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
-from typing import Any, NamedTuple, Self
+from typing import Annotated, Any, NamedTuple, Self
 
 import numpy as np
 from pydantic import Field, JsonValue, model_validator
 
+from graphquilt.dataflow.transport import Shuffle, pack_sections, unpack_sections
 from graphquilt.kernels import bitpack
-from graphquilt.kernels.columns import F32, I32, I64, U8
+from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, RaggedBy
 from graphquilt.kernels.grouping import bounds_of, group, inverse, ranges
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
@@ -49,6 +50,10 @@ class Shard(Frozen):
     popularity: BlobRef | None = None
     """Like `degrees`, with each edge weighed by its age: see `recency.popularity`."""
 
+    @property
+    def buckets(self) -> list[tuple["Shard", int]]:
+        return [(self, bucket) for bucket in range(self.degrees.count)]
+
 
 class Outline(Frozen):
     """What the next night needs of a `Manifest`, besides its shards."""
@@ -67,9 +72,9 @@ class Manifest(Frozen):
     """Names every blob of a run."""
 
     types: tuple[NodeType, ...]
-    """`Keys.types` are places in this list."""
+    """`Keys.types` are positions in this list."""
     relations: tuple[str, ...]
-    """`Degrees.relations` are places in this list."""
+    """`Degrees.relations` are positions in this list."""
     ranking: Ranking
     shards: tuple[Shard, ...]
     partition_count: int
@@ -179,15 +184,24 @@ class NodeRows(NamedTuple):
     degrees: Degrees
 
 
+class _BiasedDegrees(Columns):
+    """What a bucket of `Shard.degrees` holds."""
+
+    base_bias: F32
+    relation_counts: I64
+    relations: Annotated[I32, RaggedBy("relation_counts")]
+    edge_counts: Annotated[I64, RaggedBy("relation_counts")]
+
+
 class ShardBlobs(NamedTuple):
     keys: BlobRef
     vectors: BlobRef
     degrees: BlobRef
 
 
-def write_shard(blobs: Blobs, space: str, place: int, nodes: NodeRows, buckets: I32) -> ShardBlobs:
+def write_shard(blobs: Blobs, space: str, shard: int, nodes: NodeRows, buckets: I32) -> ShardBlobs:
     """Write the nodes in the order of their `buckets`, which come from `buckets_of`."""
-    order, bounds = group(buckets, bucket_count(len(buckets)))
+    order, bounds = _by_bucket(buckets)
     keys = nodes.keys.take(order)
     entries = bitpack.pack(
         [
@@ -201,40 +215,34 @@ def write_shard(blobs: Blobs, space: str, place: int, nodes: NodeRows, buckets: 
     texts = np.split(keys.text, bounds_of(keys.lengths)[bounds[1:-1]])
     sections = [part for pair in zip(entries, texts, strict=True) for part in pair]
     return ShardBlobs(
-        keys=blobs.put_sections(space, sections, place),
-        vectors=blobs.put_table(space, nodes.codes.take(order, axis=0), place),
-        degrees=write_degrees(blobs, space, place, nodes.base_bias, nodes.degrees, buckets),
+        keys=blobs.put_sections(space, sections, shard),
+        vectors=blobs.put_table(space, nodes.codes.take(order, axis=0), shard),
+        degrees=write_degrees(blobs, space, shard, nodes.base_bias, nodes.degrees, buckets),
     )
 
 
 def published_rows(buckets: I32) -> I32:
     """The row that `write_shard` gives each node."""
-    order, _ = group(buckets, bucket_count(len(buckets)))
+    order, _ = _by_bucket(buckets)
     return inverse(order)
 
 
 def write_degrees(
-    blobs: Blobs, space: str, place: int, base_bias: F32, degrees: Degrees, buckets: I32
+    blobs: Blobs, space: str, shard: int, base_bias: F32, degrees: Degrees, buckets: I32
 ) -> BlobRef:
-    order, bounds = group(buckets, bucket_count(len(buckets)))
-    degrees = degrees.take(order)
-    entry_bounds = bounds_of(degrees.relation_counts)[bounds]
-    sections = bitpack.pack(
-        [
-            (base_bias[order].view(np.int32), bounds),
-            (degrees.relation_counts, bounds),
-            (degrees.relations, entry_bounds),
-            (degrees.edge_counts, entry_bounds),
-        ]
-    )
-    return blobs.put_sections(space, sections, place)
+    order, bounds = _by_bucket(buckets)
+    rows = _BiasedDegrees(base_bias=base_bias[order], **vars(degrees.take(order)))
+    return blobs.put_sections(space, pack_sections(Shuffle(rows, bounds)), shard)
 
 
 def read_degrees(blobs: Blobs, wanted: Sequence[tuple[BlobRef, int]]) -> tuple[F32, Degrees]:
     """The base biases and the degrees of the nodes in these buckets, in the order of `read_buckets`."""
-    packed = bitpack.Unpacker(blobs.read_sections(wanted))
-    base_bias = packed.next(np.int32).view(np.float32)
-    return base_bias, Degrees(packed.next(np.int64), packed.next(np.int32), packed.next(np.int64))
+    rows = unpack_sections(_BiasedDegrees, blobs.read_sections(wanted)).rows
+    return rows.base_bias, Degrees(rows.relation_counts, rows.relations, rows.edge_counts)
+
+
+def _by_bucket(buckets: I32) -> tuple[I32, I64]:
+    return group(buckets, bucket_count(len(buckets)))
 
 
 def bucket_count(nodes: int) -> int:
@@ -260,7 +268,7 @@ def read_buckets(blobs: Blobs, wanted: Sequence[tuple[Shard, int]]) -> Entries:
 
 def read_shard(blobs: Blobs, shard: Shard) -> Entries:
     """Every entry, in the order of the shard's vectors."""
-    return read_buckets(blobs, [(shard, bucket) for bucket in range(shard.keys.count // 2)])
+    return read_buckets(blobs, shard.buckets)
 
 
 def published_vectors(codes: U8) -> F32:

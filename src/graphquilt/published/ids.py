@@ -1,4 +1,4 @@
-"""Turning the ids that callers pass into Arrow arrays. Text is not coerced: 17 never matches "17"."""
+"""Checking the ids that callers pass. Text is not coerced: 17 never matches "17"."""
 
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import islice
@@ -15,42 +15,30 @@ Ids: TypeAlias = Iterable[Any]
 """A list, a NumPy or Arrow array, or any other iterable of ids."""
 
 
-def arrow_type(kind: NodeType) -> pa.DataType:
-    return pa.large_string() if kind.textual else pa.int64()
-
-
-def id_array(kind: NodeType, ids: Ids) -> pa.Array:
-    """An id that no node of this type could have becomes a null."""
-    if isinstance(ids, np.ndarray) and ids.ndim == 1 and ids.dtype.kind == "i":
-        ids = pa.array(ids)
-    if isinstance(ids, pa.Array):
-        fitting = (pa.string(), pa.large_string()) if kind.textual else (pa.int64(), pa.int32())
-        if ids.type in fitting:
-            return ids.cast(arrow_type(kind))
-        ids = ids.to_pylist()
-    fit = _text if kind.textual else _integer
-    return pa.array([fit(one) for one in ids], arrow_type(kind))
-
-
-def listed(ids: Ids) -> Any:
-    """Put the ids in a container that can be indexed by position and read more than once."""
+def listed(ids: Any) -> list[Any]:
+    """The ids as Python's own values."""
     if isinstance(ids, str | bytes) or not isinstance(ids, Iterable):
         raise UsageError(f"expected a list of ids, found {ids!r}; for a single node, pass [{ids!r}]")
     if hasattr(ids, "columns"):  # Iterating over it would give the columns, or their names.
         raise UsageError("expected one column, found a table")
     if isinstance(ids, pa.ChunkedArray):
-        return ids.combine_chunks()
-    return ids if isinstance(ids, np.ndarray | pa.Array) else list(ids)
+        ids = ids.combine_chunks()
+    return list(ids.tolist() if hasattr(ids, "tolist") else ids)
+
+
+def id_array(kind: NodeType, ids: list[Any]) -> pa.Array:
+    """An id that no node of this type could have becomes a null."""
+    if kind.textual:
+        return pa.array(map(_text, ids), pa.large_string())
+    return pa.array(map(_integer, ids), pa.int64())
 
 
 def plain_ids(kind: NodeType, ids: Ids) -> list[Id]:
-    """The ids as Python's own values, without the missing ones, which are None or NaN.
+    """The ids without the missing ones, which are None or NaN.
 
     One of the wrong kind is refused, since it would match nothing.
     """
     given = listed(ids)
-    if isinstance(given, pa.Array):
-        given = given.drop_null()
     array = id_array(kind, given)
     for position in np.flatnonzero(array.is_null()):
         wrong = given[position]
@@ -80,16 +68,12 @@ def lists_for(kind: NodeType, sources: Sequence[Id], lists: Any) -> list[Ids]:
     return in_order
 
 
-def unknown(run_id: str, kind: NodeType, first: object, count: int) -> UnknownNodeError:
-    """The error for `count` unknown ids. It names the first, and says if that is the wrong kind of id."""
-    if isinstance(first, pa.Scalar):
-        first = first.as_py()
-    elif isinstance(first, np.generic):
-        first = first.item()
-    message = f"run {run_id} has no {kind.name} with id {first!r}"
-    if count > 1:
-        message += f", nor {count - 1:,} more of those asked for"
-    if (_text if kind.textual else _integer)(first) is None:
+def unknown(run_id: str, kind: NodeType, ids: list[Any]) -> UnknownNodeError:
+    """The error names the first of these ids, and says if that is the wrong kind of id."""
+    message = f"run {run_id} has no {kind.name} with id {ids[0]!r}"
+    if len(ids) > 1:
+        message += f", nor {len(ids) - 1:,} more of those asked for"
+    if id_array(kind, ids[:1]).null_count:
         message += f"; its ids are {_kind_of_id(kind)}"
     return UnknownNodeError(message)
 
@@ -100,11 +84,9 @@ def _kind_of_id(kind: NodeType) -> str:
 
 def _integer(one: object) -> int | None:
     # With one value missing, pandas holds integers as floats. A large one may have lost digits.
-    if isinstance(one, float) and one.is_integer() and abs(one) < 2**53:
-        return int(one)
-    if isinstance(one, int | np.integer) and not isinstance(one, bool) and -(2**63) <= int(one) < 2**63:
-        return int(one)
-    return None
+    if isinstance(one, np.integer) or (isinstance(one, float) and one.is_integer() and abs(one) < 2**53):
+        one = int(one)
+    return one if type(one) is int and -(2**63) <= one < 2**63 else None
 
 
 def _text(one: object) -> bytes | None:

@@ -1,6 +1,6 @@
 """Choosing and reading the cells of the search index. Its format is in `published.cells`."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable
 from functools import cached_property
 from typing import Final
 
@@ -38,13 +38,11 @@ class TypeIndex:
         self._directory = unpack_sections(Directory, sections).rows
         self._cache: dict[int, Candidates] = {}
         self._cached_nodes = 0
+        self._most_cached: float = _CACHED_NODES
 
-    def everything(self) -> Iterator[Candidates]:
+    def everything(self) -> Iterable[Candidates]:
         """All the nodes, a block at a time. A small type is one block, which stays in memory."""
-        if self._kind.nodes <= SMALL_TYPE:
-            yield from self._in_memory
-        else:
-            yield from map(self._read, self._blocks())
+        return self._in_memory if self._kind.nodes <= SMALL_TYPE else map(self._read, self._blocks())
 
     def near(self, query: F32, results: int, *, with_bias: bool) -> Candidates:
         """The nodes of the most promising cells, which very likely include the query's best results."""
@@ -55,18 +53,16 @@ class TypeIndex:
         sizes = self._directory.sizes
         enough = max(FEWEST_CANDIDATES, FEWEST_CELLS * sizes.mean(), CANDIDATES_PER_RESULT * results)
         count = np.searchsorted(np.cumsum(sizes[order]), enough) + 1
-        return Candidates.joined(self._cached(np.sort(order[:count]).tolist()))
+        return Candidates.joined(self._cached(np.sort(order[:count])))
 
     def preload(self) -> None:
         """Keep every cell in memory, however many there are."""
         if self._kind.nodes <= SMALL_TYPE:
-            list(self.everything())
-            return
-        cache: dict[int, Candidates] = {}
-        for block in self._blocks():
-            cache |= self._read_each(block)
-        self._cache = cache
-        self._cached_nodes = 0
+            self.everything()
+        else:
+            self._most_cached = np.inf
+            for block in self._blocks():
+                self._cached(block)
 
     @cached_property
     def _in_memory(self) -> list[Candidates]:
@@ -77,20 +73,17 @@ class TypeIndex:
         blocks = bounds_of(self._directory.sizes)[:-1] // SMALL_TYPE
         return [np.flatnonzero(blocks == block) for block in np.unique(blocks)]
 
-    def _cached(self, cells: list[int]) -> list[Candidates]:
-        if self._cached_nodes > _CACHED_NODES:
+    def _cached(self, cells: I64) -> list[Candidates]:
+        if self._cached_nodes > self._most_cached:
             self._cache = {}
             self._cached_nodes = 0
         cache = self._cache  # Another thread may replace it meanwhile.
-        if missing := [cell for cell in cells if cell not in cache]:
-            cache |= self._read_each(np.array(missing))
-            self._cached_nodes += self._directory.sizes[missing].sum()
-        return [cache[cell] for cell in cells]
-
-    def _read_each(self, cells: I64) -> dict[int, Candidates]:
-        nodes = self._read(cells)
-        bounds = bounds_of(self._directory.sizes[cells]).tolist()
-        return {cell: nodes.slice(bounds[at], bounds[at + 1]) for at, cell in enumerate(cells.tolist())}
+        if missing := [cell for cell in cells.tolist() if cell not in cache]:
+            nodes = self._read(np.array(missing))
+            bounds = bounds_of(self._directory.sizes[missing]).tolist()
+            cache.update(zip(missing, map(nodes.slice, bounds, bounds[1:]), strict=True))
+            self._cached_nodes += bounds[-1]
+        return [cache[cell] for cell in cells.tolist()]
 
     def _read(self, cells: I64) -> Candidates:
         parts = [self._parts[partition] for partition in self._directory.partitions[cells].tolist()]

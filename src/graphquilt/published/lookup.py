@@ -5,16 +5,21 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphquilt.kernels.columns import F32, I32, I64, U8
-from graphquilt.kernels.grouping import paired
+from graphquilt.dataflow.transport import Lookup
+from graphquilt.kernels.columns import F32, I32, I64, U8, Columns
+from graphquilt.kernels.grouping import distinct, paired
 from graphquilt.kernels.keys import Keys
-from graphquilt.kernels.quantization import WIDTH_8
+from graphquilt.kernels.quantization import Codes8
 from graphquilt.published.format import Manifest, published_vectors, read_buckets
 from graphquilt.published.scan import BiasFormula
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 _BUCKETS_AT_ONCE = 4096
 """These hold about a million keys, which bounds a lookup's memory however many nodes it asks for."""
+
+
+class _Vectors(Columns):
+    codes: Codes8
 
 
 class Located(NamedTuple):
@@ -32,13 +37,11 @@ class Located(NamedTuple):
 
     def codes(self, blobs: Blobs, tables: Sequence[BlobRef]) -> U8:
         """Read these nodes' rows of the shards' tables, in one round trip and each only once."""
-        if not len(self.rows):
-            return np.empty((0, WIDTH_8), np.uint8)
-        _, firsts, row_of = np.unique(paired(self.shards, self.rows), return_index=True, return_inverse=True)
-        shards, starts = np.unique(self.shards[firsts], return_index=True)
-        parts = np.split(self.rows[firsts].astype(np.uint32), starts[1:])
-        wanted = [(tables[shard], rows) for shard, rows in zip(shards, parts, strict=True)]
-        return blobs.gather_rows(wanted).take(row_of, axis=0)
+        firsts, row_of = distinct(paired(self.shards, self.rows))
+        found = Lookup(blobs, tables, _Vectors).gather(
+            self.shards[firsts].astype(np.int32), self.rows[firsts]
+        )
+        return found.codes[row_of]
 
 
 def find(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | None = None) -> Located:
@@ -49,14 +52,14 @@ def find(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | No
     located = Located(
         shards=shards,
         rows=np.full(len(keys), -1, np.int32),
-        partitions=np.full(len(keys), -1, np.int32),
+        partitions=np.zeros(len(keys), np.int32),
         biases=np.zeros(len(keys), np.float32),
         degrees=np.zeros(len(keys), np.int64),
     )
     for start in range(0, len(wanted), _BUCKETS_AT_ONCE):
         some = wanted[start : start + _BUCKETS_AT_ONCE]
         entries = read_buckets(blobs, some)
-        asked = np.flatnonzero((start <= bucket_of) & (bucket_of < start + len(some)))
+        asked = np.flatnonzero(bucket_of // _BUCKETS_AT_ONCE == start // _BUCKETS_AT_ONCE)
         hits = entries.keys.find(keys.take(asked))
         asked = asked[hits >= 0]
         hits = hits[hits >= 0]

@@ -6,7 +6,7 @@ from typing import NamedTuple, Self
 import numpy as np
 import pyarrow as pa
 
-from graphquilt.errors import UsageError
+from graphquilt.errors import UsageError, brief
 from graphquilt.kernels.columns import F32, I64
 from graphquilt.method.bias import bias
 from graphquilt.method.recency import POPULARITY_STEPS
@@ -22,7 +22,6 @@ from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 BATCH_ROWS = 32_768
-_MOST_NAMES_IN_AN_ERROR = 20
 
 
 class BiasFormula(NamedTuple):
@@ -35,16 +34,14 @@ class BiasFormula(NamedTuple):
     @classmethod
     def of(cls, contents: Manifest, relation: str | None) -> Self:
         if relation is not None and relation not in contents.relations:
-            names = ", ".join(map(repr, contents.relations[:_MOST_NAMES_IN_AN_ERROR])) or "none"
-            more = " and more" if len(contents.relations) > _MOST_NAMES_IN_AN_ERROR else ""
-            raise UsageError(f"the run has no edges of the relation {relation!r}; it has {names}{more}")
+            names = brief(", ".join(map(repr, contents.relations))) or "none"
+            raise UsageError(f"the run has no edges of the relation {relation!r}; it has {names}")
         code = None if relation is None else contents.relations.index(relation)
         return cls(contents.ranking.temperature_of(relation), code)
 
     def read(self, blobs: Blobs, buckets: Sequence[tuple[Shard, int]]) -> tuple[F32, I64]:
         """The bias and the degree of every node in these buckets."""
-        sections = [(shard.degrees, bucket) for shard, bucket in buckets]
-        base_bias, by_relation = read_degrees(blobs, sections)
+        base_bias, by_relation = read_degrees(blobs, [(shard.degrees, bucket) for shard, bucket in buckets])
         degrees = by_relation.of(self.relation)
         popularity = POPULARITY_STEPS * degrees
         if recent := [(shard.popularity, bucket) for shard, bucket in buckets if shard.popularity]:
@@ -73,8 +70,7 @@ def batches(
 ) -> Iterator[tuple[NodeType, pa.RecordBatch]]:
     """Yield the shard's nodes of these types, given by number, in batches that each hold one type."""
     entries = read_shard(blobs, shard)
-    buckets = [(shard, bucket) for bucket in range(shard.keys.count // 2)]
-    biases, degrees = formula.read(blobs, buckets)
+    biases, degrees = formula.read(blobs, shard.buckets)
     for number, kind in types.items():
         members = np.flatnonzero(entries.keys.types == number)
         fields = schema(textual=kind.textual, has_queries=shard.queries is not None)

@@ -248,8 +248,8 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
             sampled_times=[time for split in splits for time in split.sampled_times],
         ),
     )
-    type_counts, type_codes = _codes(labels.types, [[use.name for use in split.types] for split in splits])
-    relation_counts, relation_codes = _codes(
+    type_counts, type_codes = codes_in(labels.types, [[use.name for use in split.types] for split in splits])
+    relation_counts, relation_codes = codes_in(
         labels.relations_with_edges, [list(split.relations) for split in splits]
     )
     codes = LabelCodes(
@@ -258,7 +258,7 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
     return Listed(labels, codes)
 
 
-def _codes(names: Iterable[str], names_by_split: list[list[str]]) -> tuple[I64, I32]:
+def codes_in(names: Iterable[str], names_by_split: list[list[str]]) -> tuple[I64, I32]:
     """How many names each split has, and the position of each of those in `names`."""
     code_of = {name: code for code, name in enumerate(names)}
     codes = [code_of.get(name, -1) for some in names_by_split for name in some]

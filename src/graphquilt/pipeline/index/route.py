@@ -12,7 +12,7 @@ from graphquilt.method.arcs import sample_hubs
 from graphquilt.method.recency import ages_of
 from graphquilt.method.weights import Tempering
 from graphquilt.pipeline.index.holdout import Edges, EdgeSample, SampledEdges, SplitGraph, hold_out
-from graphquilt.pipeline.index.parse import Labels, SplitEdges, SplitLabels
+from graphquilt.pipeline.index.parse import Labels, SplitEdges, SplitLabels, codes_in
 from graphquilt.pipeline.layout import layout
 
 
@@ -82,8 +82,7 @@ def split_graph(edges: SplitEdges, replies: Shuffle[Replies], own: SplitLabels, 
     """The split's edges, in the whole graph's handles and codes."""
     shards = len(replies.bounds) - 1
     shard_of_key = np.arange(shards).repeat(np.diff(replies.bounds))
-    code_of = {name: code for code, name in enumerate(labels.relations_with_edges)}
-    codes = np.array([code_of.get(name, -1) for name in own.relations], np.int32)
+    _, codes = codes_in(labels.relations_with_edges, [list(own.relations)])
     return SplitGraph(
         nodes=handles.in_shard(replies.rows.local_handles, shard_of_key, shards),
         sources=edges.sources,

@@ -3,7 +3,7 @@
 options    what the user asks for
 formats    which files an export has, and the bytes of each
 places     folders and buckets, and the claim that gives one to a single export
-tasks      the three steps of an export: claim the place, write the files, and mark it complete
+tasks      the three phases of an export: claim the place, write the files, and mark it complete
 
 `graphquilt.runs.exporting` decides when an export is written, and by whom.
 """

@@ -56,17 +56,14 @@ class File(Frozen):
 
     def chunks(self, blobs: Blobs) -> Iterator[bytes]:
         """The file's bytes, a batch of nodes at a time."""
-        match self.content:
-            case "table":
-                return _table(blobs, self)
-            case "vector" | "query":
-                return _vector_array(blobs, self)
-            case "words":
-                return _word_vectors(blobs, self)
-            case "biases of words":
-                return _word_biases(blobs, self)
-            case "id" | "bias" | "degree":
-                return _column_array(blobs, self)
+        writers = {
+            "table": _table,
+            "vector": _vector_array,
+            "query": _vector_array,
+            "words": _word_vectors,
+            "biases of words": _word_biases,
+        }
+        return writers.get(self.content, _column_array)(blobs, self)
 
 
 def chosen_types(contents: Manifest, claim: Claim) -> dict[int, NodeType]:

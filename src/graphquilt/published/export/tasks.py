@@ -1,6 +1,6 @@
-"""An export in three steps: claim the place, write the files, and mark it complete.
+"""An export in three phases: claim the place, write the files, and mark it complete.
 
-Each step is made of tasks, which any machine that sees the place can perform. A task may be repeated, raced
+Each phase is made of tasks, which any machine that sees the place can perform. A task may be repeated, raced
 or run late without harm, so to resume an export is to start it again.
 """
 

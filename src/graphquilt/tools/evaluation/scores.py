@@ -18,7 +18,7 @@ from graphquilt.published.scan import BiasFormula
 from graphquilt.reader import Run
 from graphquilt.settings import Frozen
 from graphquilt.tools.evaluation import measures
-from graphquilt.tools.evaluation.truth import Truth, encoded, integers
+from graphquilt.tools.evaluation.truth import Truth, integers
 
 NODE_SAMPLE: Final = 400_000
 EDGE_SAMPLE: Final = 100_000
@@ -97,8 +97,8 @@ def evaluate(run: Run, graph: str | os.PathLike[str]) -> Evaluation:
             labels = departments  # The seams need coarse labels, since fine classes seldom span partitions.
 
     # Two edges are of the same kind if they have the same relation and the same type of target.
-    _, relations = encoded(held_out["relation"])
-    kinds = relations.astype(np.int64) * len(run.types) + keys.types[targets]
+    relations = held_out["relation"].combine_chunks().dictionary_encode().indices
+    kinds = np.array(relations, np.int64) * len(run.types) + keys.types[targets]
     ranks = measures.reciprocal_ranks(vectors, sources, targets, kinds)
     communities = truth.communities(keys, held_out["dst"])[targets]
     outcomes |= {
@@ -127,8 +127,7 @@ def evaluate(run: Run, graph: str | os.PathLike[str]) -> Evaluation:
 
 
 def _ring_scores(run: Run, rings: pa.Table) -> Iterator[RingScore]:
-    types, _ = encoded(rings["type"])
-    for name in sorted(types):
+    for name in sorted(rings["type"].unique().to_pylist()):
         members = rings.filter(ds.field("type") == name).to_pydict()
         ring_of = dict(zip(members["id"], members["ring"], strict=True))
         sizes = Counter(members["ring"])

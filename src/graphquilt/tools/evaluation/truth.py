@@ -11,12 +11,12 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.dataset as ds
 
 from graphquilt.errors import BadInputError
-from graphquilt.inputs import values
 from graphquilt.inputs.schema import as_bad_input
-from graphquilt.kernels.columns import I32, I64
+from graphquilt.kernels.columns import I64
 from graphquilt.kernels.keys import Keys
 from graphquilt.paths import local_path
 
@@ -58,15 +58,14 @@ class Truth:
         return communities
 
     def keys(self, table: pa.Table, type_column: str = "type", id_column: str = "id") -> Keys:
-        names, codes = encoded(table[type_column])
-        if unknown := sorted(set(names) - set(self._type_names)):
-            raise BadInputError(
-                f"{self._folder} is not of this run's graph, which has no type {unknown[0]!r}"
-            )
-        types = np.array([self._type_names.index(name) for name in names], np.int32)[codes]
+        names = table[type_column].cast(pa.string())
+        types = pc.index_in(names, pa.array(self._type_names))
+        if types.null_count:
+            unknown = names.filter(types.is_null())[0]
+            raise BadInputError(f"{self._folder} is not of this run's graph, which has no type '{unknown}'")
         ids = table[id_column]
         ids = ids.cast(pa.int64() if pa.types.is_integer(ids.type) else pa.large_string())
-        return Keys.of(types, ids.combine_chunks())
+        return Keys.of(np.array(types), ids.combine_chunks())
 
     @contextmanager
     def _opened(self, name: str) -> Iterator[ds.Dataset]:
@@ -85,9 +84,3 @@ class Truth:
 
 def integers(column: pa.ChunkedArray) -> I64:
     return np.asarray(column.cast(pa.int64()).fill_null(-1))
-
-
-def encoded(column: pa.ChunkedArray) -> tuple[list[str], I32]:
-    """The names that occur in a column of labels, and each row's position among them."""
-    labels = values.finished(values.usable("type", column, integer_ids=False, unit=None))
-    return labels.dictionary.to_pylist(), labels.indices.to_numpy()
