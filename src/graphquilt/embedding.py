@@ -55,13 +55,14 @@ def carried_out(
     with ExitStack() as stack:
         ledger = Ledger(stack.enter_context(closing(home.catalog())))
         blobs = stack.enter_context(closing(home.blobs()))
+        if home.log_file:
+            stack.enter_context(logs.diverted_to(home.log_file))
         embedded = None
         if not home.cluster:  # This comes first, so that the pipeline loads there and here at the same time.
             embedded = Embedded(home, ledger, blobs, say, scheduler=scheduler, workers=workers)
             stack.callback(embedded.close)
+            embedded.start_workers(request.run_id)
         load_pipeline()
-        if home.log_file:
-            stack.enter_context(logs.diverted_to(home.log_file))
 
         if embedded:  # An interrupted run may hold the space that our snapshot needs.
             fail_abandoned(ledger, own_id=request.run_id)

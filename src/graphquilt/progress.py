@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from datetime import timedelta
+from functools import cache
 from typing import Final, NamedTuple
 
 from rich.console import Console
@@ -25,14 +26,10 @@ QUIET_SECONDS: Final = 5.0
 
 
 class _View(NamedTuple):
-    stages: list[StageStatus]
-    waiting_for: str | None
-    seconds_left: float | None
-    concerns: Sequence[str]
-
-    @property
-    def time_left(self) -> str:
-        return f"about {timedelta(seconds=round(self.seconds_left))} left" if self.seconds_left else ""
+    stages: Sequence[StageStatus] = ()
+    warnings: Sequence[str] = ()
+    waiting_for: str | None = None
+    time_left: str = ""
 
 
 def say(message: str) -> None:
@@ -72,43 +69,46 @@ def warning(concern: str) -> str:
 
 
 def _watch(ledger: Ledger, run: RunRecord, show: Callable[[_View], None], stop: threading.Event) -> None:
-    view = _View(stages=[], waiting_for=None, seconds_left=None, concerns=())
+    view = _View()
     earlier = None
     quiet_until = time.monotonic() + QUIET_SECONDS
     while True:
-        last = stop.is_set()
+        is_last = stop.is_set()
         try:
             if earlier is None:
                 current = ledger.current()
                 earlier = ledger.progress(current) if current else Progress()
+            # This is asked first, or a run that ended meanwhile would seem to be waiting in the queue.
+            queued = why_queued(ledger, run) if time.monotonic() > quiet_until else None
             run = ledger.run(run.id)
-            last = last or run.state != "running"
-            view = _look(ledger, run, None if last else earlier)
-            if not last and time.monotonic() > quiet_until:
-                view = view._replace(waiting_for=why_queued(ledger, run) or view.waiting_for)
+            view = _look(ledger, run, earlier, queued)
         except UnavailableError as error:
             view = view._replace(waiting_for=str(error))
         except UsageError:
             return  # The run has ended, and retention has already taken it.
         show(view)
-        if last:
+        if is_last or run.state != "running":
             return
         stop.wait(POLL_SECONDS)
 
 
-def _look(ledger: Ledger, run: RunRecord, earlier: Progress | None) -> _View:
-    """Read the run's progress. The time left is judged by the `earlier` run, and is omitted without one."""
+def _look(ledger: Ledger, run: RunRecord, earlier: Progress, queued: str | None) -> _View:
+    """The time left is judged by the `earlier` run."""
     progress = ledger.progress(run)
+    with_tasks = [stage for stage in stages(run, progress) if stage.tasks]
+    if run.state != "running":
+        return _View(with_tasks)
+    seconds = seconds_left(progress, earlier)
     return _View(
-        stages=[stage for stage in stages(run, progress) if stage.tasks],
-        waiting_for=progress.waiting_for if run.state == "running" else None,
-        seconds_left=seconds_left(progress, earlier) if earlier else None,
-        concerns=concerns(ledger, run) if run.state == "running" else (),
+        stages=with_tasks,
+        warnings=[warning(concern) for concern in concerns(ledger, run)],
+        waiting_for=queued or progress.waiting_for,
+        time_left=f"about {timedelta(seconds=round(seconds))} left" if seconds else "",
     )
 
 
 def _bars(view: _View) -> Table:
-    caption = "\n".join([*map(warning, view.concerns), view.waiting_for or view.time_left])
+    caption = "\n".join([*view.warnings, view.waiting_for or view.time_left])
     table = Table(box=None, show_header=False, caption=Text(caption))
     for stage in view.stages:
         bar = ProgressBar(stage.tasks, stage.done, width=36)
@@ -121,7 +121,7 @@ class _Lines:
 
     def __init__(self) -> None:
         self._ended: set[str] = set()
-        self._warned: set[str] = set()
+        self._say_once = cache(say)
         self._waiting_for: str | None = None
         self._quiet_until = 0.0
 
@@ -131,14 +131,10 @@ class _Lines:
                 self._ended.add(stage.name)
                 cost = f"{stage.tasks:>6} task(s) {stage.seconds:8.1f} s {stage.cpu_seconds:9.1f} CPU s"
                 say(f"{stage.name:<9}{cost}   {view.time_left}".rstrip())
-        for concern in view.concerns:
-            if concern not in self._warned:
-                self._warned.add(concern)
-                say(warning(concern))
-        if view.waiting_for is None:
-            self._waiting_for = None
-            self._quiet_until = 0.0
-        elif view.waiting_for != self._waiting_for and time.monotonic() >= self._quiet_until:
+        for line in view.warnings:
+            self._say_once(line)
+        if view.waiting_for != self._waiting_for and time.monotonic() >= self._quiet_until:
             self._waiting_for = view.waiting_for
-            self._quiet_until = time.monotonic() + QUIET_SECONDS
-            say(view.waiting_for)
+            if view.waiting_for:
+                self._quiet_until = time.monotonic() + QUIET_SECONDS
+                say(view.waiting_for)

@@ -1,6 +1,6 @@
 import pytest
 
-from graphquilt.cli.input_options import input_settings
+from graphquilt.cli.options import input_settings
 from graphquilt.errors import UsageError
 from graphquilt.settings import InputSettings
 

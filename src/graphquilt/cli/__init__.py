@@ -7,22 +7,12 @@ import atexit
 import gc
 import os
 import sys
+from collections.abc import Callable
 from typing import Annotated
 
 import typer
 
-from graphquilt.cli import (
-    adopt,
-    capacity,
-    cluster_commands,
-    demo,
-    evaluate,
-    export,
-    graphs,
-    report,
-    run_commands,
-    search,
-)
+from graphquilt.cli import cluster, graphs, reading, runs, tools
 from graphquilt.errors import GraphquiltError, UsageError
 
 _BAD_PATH = FileNotFoundError, FileExistsError, NotADirectoryError, IsADirectoryError, PermissionError
@@ -50,27 +40,17 @@ def _options(
     """Typer takes the options that come before a command from here."""
 
 
-app.command()(demo.demo)
-app.command()(capacity.plan)
-app.command()(run_commands.run)
-app.command()(run_commands.status)
-app.command()(run_commands.runs)
-app.command()(run_commands.metrics)
-app.command()(run_commands.cancel)
-app.command()(run_commands.promote)
-app.command()(run_commands.rollback)
-app.command()(run_commands.verify)
-app.command()(adopt.adopt)
-app.command()(export.export)
-app.command()(search.recommend)
-app.command()(search.similar)
-app.command()(evaluate.evaluate)
-app.command()(report.report)
-app.command()(graphs.synth)
-app.command()(graphs.upload)
-app.command()(graphs.graphs)
-app.command()(cluster_commands.node)
-app.add_typer(cluster_commands.app, name="cluster")
+_COMMANDS: dict[str, list[Callable[..., None]]] = {
+    "Runs": [runs.run, runs.status, runs.runs, runs.cancel, runs.promote, runs.rollback, runs.verify],
+    "Reading": [reading.export, reading.recommend, reading.similar],
+    "Graphs": [graphs.synth, graphs.upload, graphs.graphs],
+    "Tools": [tools.demo, tools.plan, tools.evaluate, tools.report],
+    "Operating": [cluster.node, runs.metrics, runs.adopt],
+}
+for panel, commands in _COMMANDS.items():
+    for command in commands:
+        app.command(rich_help_panel=panel)(command)
+app.add_typer(cluster.app, name="cluster", rich_help_panel="Operating")
 
 
 def main() -> None:

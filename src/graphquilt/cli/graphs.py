@@ -1,17 +1,16 @@
-"""Commands that make and keep input graphs."""
+"""The commands that make and keep input graphs."""
 
 import re
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from typing import TYPE_CHECKING, Annotated
 
-from pydantic import ValidationError
-from typer import Argument, Option
+from typer import Argument, Option, echo
 
-from graphquilt.cli.options import HomeOption
+from graphquilt.cli.options import HomeOption, OptionalHome, open_ledger
 from graphquilt.errors import BadInputError, UsageError
 from graphquilt.home import Home
-from graphquilt.settings import describe_mistakes
+from graphquilt.settings import validated
 
 if TYPE_CHECKING:
     from graphquilt.inputs.stored import StoredGraphs
@@ -32,10 +31,7 @@ def synth(
     only_truth: Annotated[
         bool, Option("--only-truth", help="Write truth/ alone, for a stored graph.")
     ] = False,
-    home: Annotated[
-        str | None,
-        Option(envvar="GRAPHQUILT_HOME", help="With store://NAME: the installation to store it in."),
-    ] = None,
+    home: OptionalHome = None,
     part: Annotated[str, Option(help="With store://NAME: make only part I/N, counting from 0.")] = "0/1",
     threads: Annotated[int | None, Option(min=1)] = None,
 ) -> None:
@@ -43,36 +39,33 @@ def synth(
     from graphquilt.inputs.stored import is_stored
     from graphquilt.tools.synth import Recipe, store_part, write_graph, write_truth
 
-    try:
-        recipe = Recipe.model_validate(
-            {
-                "edges": edges,
-                "seed": seed,
-                "night": night,
-                "rings": rings,
-                "weights": weights,
-                "times": times,
-                "hub_share": hub_share,
-                "hub_type": hub_type,
-                "hub_end": hub_end,
-                "hub_distinct": hub_distinct,
-            }
-        )
-    except ValidationError as error:
-        raise UsageError(describe_mistakes(error)) from error
+    recipe = validated(
+        Recipe,
+        {
+            "edges": edges,
+            "seed": seed,
+            "night": night,
+            "rings": rings,
+            "weights": weights,
+            "times": times,
+            "hub_share": hub_share,
+            "hub_type": hub_type,
+            "hub_end": hub_end,
+            "hub_distinct": hub_distinct,
+        },
+    )
 
     index, of = _parse_part(part)
-    installation = Home(home) if home else None
     if not is_stored(out):
         if of > 1:
             raise UsageError("--part is for store://NAME; a folder is written whole")
         written = (write_truth if only_truth else write_graph)(out, recipe, threads)
-    elif installation is None or only_truth:
+    elif not home or only_truth:
         raise UsageError(f"{out} needs --home, and holds no truth")
     else:
-        with _stored_graphs(installation) as stored:
+        with _stored_graphs(home) as stored:
             written = store_part(stored, out, recipe, index=index, of=of, threads=threads)
-    print(f"{out}: {written.nodes:,} nodes, {written.edges:,} edges" + (f" in part {part}" if of > 1 else ""))
+    echo(f"{out}: {written.nodes:,} nodes, {written.edges:,} edges" + (f" in part {part}" if of > 1 else ""))
 
 
 def upload(
@@ -81,9 +74,9 @@ def upload(
     home: HomeOption,
 ) -> None:
     """Copy a graph into storage, so that runs of store://NAME start at once."""
-    with _stored_graphs(Home(home)) as stored:
+    with _stored_graphs(home) as stored:
         stored.upload(graph, url)
-        print(_describe(stored, url))
+        echo(_describe(stored, url))
 
 
 def graphs(
@@ -91,23 +84,17 @@ def graphs(
     remove: Annotated[str | None, Option(metavar="store://NAME", help="First remove this one.")] = None,
 ) -> None:
     """List the stored graphs, or remove one."""
-    with _stored_graphs(Home(home)) as stored:
+    with _stored_graphs(home) as stored:
         if remove:
-            _refuse_if_in_use(Home(home), remove)
+            with open_ledger(home) as ledger:
+                for run in ledger.runs():
+                    if run.is_resumable and run.spec.snapshot.source == remove:
+                        raise UsageError(
+                            f"run {run.id} ({run.state}) still needs {remove}: finish or cancel it"
+                        )
             stored.remove(remove)
         for url in stored.urls():
-            print(_describe(stored, url))
-
-
-def _refuse_if_in_use(home: Home, url: str) -> None:
-    from graphquilt.runs.ledger import Ledger
-
-    with closing(home.catalog()) as catalog:
-        for run in Ledger(catalog).runs():
-            if run.is_resumable and run.spec.snapshot.source == url:
-                raise UsageError(
-                    f"run {run.id} ({run.state}) still needs {url}: finish it or cancel it first"
-                )
+            echo(_describe(stored, url))
 
 
 def _describe(stored: "StoredGraphs", url: str) -> str:

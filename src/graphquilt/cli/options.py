@@ -1,19 +1,66 @@
-"""Options that several commands share."""
+"""What several commands share."""
 
-from pathlib import Path
-from typing import Annotated
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager
+from typing import TYPE_CHECKING, Annotated, Any
 
-import typer
+from typer import Option
 
+from graphquilt.errors import UsageError
+from graphquilt.home import Home
 from graphquilt.published.export.options import Precision
+from graphquilt.settings import InputSettings, validated
 
-HomeOption = Annotated[
-    str, typer.Option("--home", envvar="GRAPHQUILT_HOME", help="A folder, or an s3:// URL.")
-]
-ClusterHomeOption = Annotated[
-    Path, typer.Option("--home", envvar="GRAPHQUILT_HOME", help="The cluster's folder.")
-]
-JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
-PrecisionOption = Annotated[Precision, typer.Option(help="Of the exported vectors.")]
-RunOption = Annotated[str | None, typer.Option("--run", "--run-id", help="By default, the current run.")]
-RelationOption = Annotated[str | None, typer.Option(help="Export biases and degrees for this relation only.")]
+if TYPE_CHECKING:
+    from graphquilt.runs.ledger import Ledger
+
+_HOME = Option(
+    "--home", envvar="GRAPHQUILT_HOME", parser=Home, metavar="HOME", help="A folder or an s3:// URL."
+)
+HomeOption = Annotated[Home, _HOME]
+OptionalHome = Annotated[Home | None, _HOME]
+JsonOption = Annotated[bool, Option("--json", help="Print JSON.")]
+PrecisionOption = Annotated[Precision, Option(help="Of the exported vectors.")]
+RunOption = Annotated[str | None, Option("--run", "--run-id", help="By default, the current run.")]
+RelationOption = Annotated[str | None, Option(help="Export biases and degrees for this relation only.")]
+
+
+@contextmanager
+def open_ledger(home: Home) -> Iterator["Ledger"]:
+    from graphquilt.runs.ledger import Ledger
+
+    with closing(home.existing_catalog()) as catalog:
+        yield Ledger(catalog)
+
+
+def _flag(*names: str, metavar: str | None = None, says: str) -> Any:
+    return Option(*names, metavar=metavar, help=says, rich_help_panel="Input")
+
+
+Columns = Annotated[list[str] | None, _flag(metavar="src=NAME", says="What the files call it, if anything.")]
+Defaults = Annotated[list[str] | None, _flag(metavar="src_type=TYPE", says="For files that lack the column.")]
+Since = Annotated[str | None, _flag(metavar="TIME", says="Leave out earlier edges, as in 2027-01-05.")]
+Until = Annotated[str | None, _flag(metavar="TIME", says="Leave out edges at this time or later.")]
+TimeUnit = Annotated[str | None, _flag(metavar="s|ms|us|ns", says="For times that are numbers since 1970.")]
+MaxBadRows = Annotated[float | None, _flag(metavar="N", says="Skip so many bad rows; below 1, a share.")]
+CsvIds = Annotated[str | None, _flag(metavar="auto|int|string", says="What the ids in text files are.")]
+CsvHeader = Annotated[bool | None, _flag("--csv-header/--no-csv-header", says="Whether text has a header.")]
+CsvDelimiter = Annotated[str | None, _flag(says="The character between fields.")]
+
+
+def input_settings(
+    configured: InputSettings, columns: Sequence[str] | None, defaults: Sequence[str] | None, **flags: object
+) -> InputSettings:
+    """The home's settings, overridden by the flags that were given."""
+    chosen = configured.model_dump()
+    chosen.update({name: value for name, value in flags.items() if value is not None})
+    chosen["columns"] |= dict(_assignment("--column", text) for text in columns or ())
+    chosen["defaults"] |= dict(_assignment("--default", text) for text in defaults or ())
+    return validated(InputSettings, chosen)
+
+
+def _assignment(flag: str, text: str) -> tuple[str, str]:
+    column, equals, value = text.partition("=")
+    if not equals or (flag == "--default" and not value):
+        raise UsageError(f"{flag} {text}: expected COLUMN=VALUE")
+    return column, value

@@ -1,4 +1,4 @@
-"""Printing a run's status, and tables."""
+"""Prints a run's status, and tables."""
 
 import sys
 from collections.abc import Mapping, Sequence
@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 from rich.console import Console
 from rich.table import Table
 from rich.text import Text
+from typer import echo
 
 from graphquilt.pipeline.facts import Holdout
 from graphquilt.progress import warning
@@ -16,27 +17,27 @@ from graphquilt.runs.status import RunStatus
 def print_status(status: RunStatus) -> None:
     saved = sum(partition.saved for partition in status.partitions)
     errors = [p.alignment_error for p in status.partitions if p.alignment_error is not None]
-    print(f"run {status.run_id}: {status.state}" + (f" ({status.reason})" if status.reason else ""))
+    echo(f"run {status.run_id}: {status.state}" + (f" ({status.reason})" if status.reason else ""))
     if status.state == "running":
         for concern in status.concerns:
-            print(warning(concern))
+            echo(warning(concern))
     if status.digest:
-        print(f"{status.nodes:,} nodes, {status.edges:,} edges, digest {status.digest}")
+        echo(f"{status.nodes:,} nodes, {status.edges:,} edges, digest {status.digest}")
     for line in status.census.skipped if status.census else ():
-        print(line)
+        echo(line)
     if status.holdout:
-        print(_describe_holdout(status.holdout))
+        echo(_describe_holdout(status.holdout))
         if (newest := status.holdout.newest) and newest.edges:
-            print(
+            echo(
                 f"Recall@20 on {newest.edges:,} of the newest edges: {newest.recall:.3f} "
                 f"(standard error {newest.standard_error:.3f}), "
                 f"and {newest.popular_recall:.3f} by recent best sellers"
             )
     for export in status.exports:
-        print(_describe_export(export))
+        echo(_describe_export(export))
     allowed = status.settings.max_alignment_error
     worst = f"; worst alignment error {max(errors):.3f} of {allowed} allowed" if errors else ""
-    print(f"{saved} of {len(status.partitions)} partition(s) saved{worst}\n")
+    echo(f"{saved} of {len(status.partitions)} partition(s) saved{worst}\n")
     rows = [
         {"stage": s.name, "tasks": f"{s.done}/{s.tasks}", "seconds": s.seconds, "cpu_seconds": s.cpu_seconds}
         for s in status.stages
@@ -45,7 +46,7 @@ def print_status(status: RunStatus) -> None:
     print_table(rows)
     for stage in status.stages:
         if stage.note:
-            print(f"\n{stage.name}: {stage.note}")
+            echo(f"\n{stage.name}: {stage.note}")
 
 
 def _describe_holdout(holdout: Holdout) -> str:

@@ -73,7 +73,7 @@ def main() -> None:
         from graphquilt.storage.node import serve
         from graphquilt.storage.wire import listen
 
-        tls = home.credentials.server_context(admit_readers=True)
+        tls = home.credentials.server_context()
         cores = None if "store" in node.roles else node.slots
         listener = listen(node.listen, node.port_of(Port.STORE))
         state.waiting_for = None

@@ -54,7 +54,7 @@ def supervise(home: Home, name: str, data_dir: Path) -> None:
     wire.allow_many_sockets()
 
     supervisor = Supervisor(home, node, data_dir)
-    endpoint = _Endpoint(supervisor, home.credentials.server_context(admit_readers=True))
+    endpoint = _Endpoint(supervisor, home.credentials.server_context())
     for role in node.services:
         threading.Thread(target=supervisor.keep_running, args=[role], name=role, daemon=True).start()
     endpoint.serve_forever(poll_interval=3600)

@@ -3,9 +3,9 @@
 import os
 import socket
 import time
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, contextmanager
-from functools import partial
+from collections.abc import Callable, Collection
+from contextlib import ExitStack, closing, suppress
+from functools import cache, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Final, TypeAlias
 
@@ -19,7 +19,7 @@ from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.permits import Permits
 from graphquilt.driver.upkeep import REPAIR_SECONDS, Jobs, Repairer
-from graphquilt.engines import STARTING, Engine
+from graphquilt.engines import STARTING, Engine, Machine
 from graphquilt.engines.local import LocalEngine
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
 from graphquilt.errors import UnavailableError, UsageError
@@ -63,31 +63,47 @@ class Embedded:
         self._ledger = ledger
         self._blobs = blobs
         self._say = say
+        self._say_once = cache(say)
         self._scheduler = scheduler
-        self._workers = workers
+        self._workers = workers or 0
         self._processes = None if scheduler else TaskProcesses(Workplace(name="local", home=home.location))
+        self._turn = ExitStack()
+        """Undoes all that belongs to this process's term."""
+        self._fleet: Fleet | None = None
+        self._rested: set[str] = set()
+
+    def start_workers(self, run_id: str) -> None:
+        """Have a scheduler's workers load graphquilt while we do, unless another process is using them."""
+        term = None
+        with suppress(UnavailableError):
+            if self._scheduler and not self._ledger.stored(run_id):
+                term = self._campaign()
+        if term:
+            self._fleet = self._begin_turn(term)
 
     def carry_out(self, run: RunRecord) -> None:
         """Return once the run and its export have ended, whether this process drove it or another did.
 
         Processes that share a home take turns, by the same election that a cluster uses.
         """
-        has_told = False
+        rows = run.spec.snapshot.edge_rows + run.spec.snapshot.node_rows
+        self._workers = self._workers or min(usable_cores(), max(2, rows // ROWS_PER_WORKER))
         while patiently(partial(self._has_work, run)):
-            if (term := patiently(self._campaign)) is None:
-                if not has_told:
-                    self._say("waiting for another `graphquilt run` on this home")
-                has_told = True
+            if not self._fleet and (term := patiently(self._campaign)):
+                self._fleet = self._begin_turn(term)
+            if not self._fleet:
+                self._say_once("waiting for another `graphquilt run` on this home")
                 time.sleep(POLL_SECONDS)
                 continue
             try:
-                self._lead(run, term)
+                with self._turn:
+                    self._lead(run, self._fleet)
             except DeposedError:
                 self._say("this process was paused or cut off, and lost its turn; it will wait for another")
-            finally:
-                term.lease.release()
+            self._fleet = None
 
     def close(self) -> None:
+        self._turn.close()
         if self._processes:
             self._processes.close()
 
@@ -99,24 +115,41 @@ class Embedded:
         name = f"{os.getpid()}@{_pid_namespace()}"
         return election.campaign(catalog, name, "", seconds=LEASE_SECONDS, is_dead=_has_exited)
 
-    def _lead(self, run: RunRecord, term: Term) -> None:
-        ledger, fence = self._ledger, term.fence
-        with self._fleet(run, term) as fleet:
-            if (run := patiently(partial(ledger.run, run.id))).state == "running":
-                patiently(partial(retention.make_room, ledger, fleet.blobs))
-                self._drive(run, fleet)
-            patiently(partial(retention.fail_abandoned, ledger, own_id=run.id))
-            if patiently(Exports(ledger).due):
-                from graphquilt.published.export.tasks import (
-                    in_threads,  # It loads the compiler, which is slow.
-                )
+    def _begin_turn(self, term: Term) -> Fleet:
+        self._turn.callback(term.lease.release)
+        blobs = self._blobs
+        engine: Engine
+        if self._processes:
+            engine = LocalEngine(self._processes, self._workers)
+        else:
+            invitation = patiently(partial(invite, self._home))
+            blobs = guest_blobs(invitation, here=None, catalog_identity=self._home.catalog_identity)
+            self._turn.callback(blobs.close)
+            engine = _connect(self._scheduler, invitation, term)
+        self._turn.callback(engine.close)
+        return Fleet(engine, self._ledger, blobs, Permits(self._home), term, Health())
 
-                perform_all = partial(chores.export, fleet) if self._scheduler else in_threads(fleet.blobs)
-                patiently(partial(end_due, ledger, fleet.blobs, perform_all, fence))
-            try:
-                retention.clean_up(ledger, fleet.blobs, fence, keep_runs=self._home.config.keep_runs)
-            except UnavailableError as error:
-                self._say(f"the next run will finish the cleaning up: {error}")
+    def _lead(self, run: RunRecord, fleet: Fleet) -> None:
+        ledger = self._ledger
+        fence = fleet.term.fence
+        if self._scheduler:
+            jobs = self._turn.enter_context(closing(Jobs()))
+            jobs.repeat(lambda: self._name_unfit_workers(fleet), PING_SECONDS / 5)
+            jobs.repeat(fleet.note_stores, PING_SECONDS / 2)
+            _wait_for_workers(fleet)
+        if (run := patiently(partial(ledger.run, run.id))).state == "running":
+            patiently(partial(retention.make_room, ledger, fleet.blobs))
+            self._drive(run, fleet)
+        patiently(partial(retention.fail_abandoned, ledger, own_id=run.id))
+        if patiently(Exports(ledger).due):
+            from graphquilt.published.export.tasks import in_threads  # It loads the compiler, which is slow.
+
+            perform_all = partial(chores.export, fleet) if self._scheduler else in_threads(fleet.blobs)
+            patiently(partial(end_due, ledger, fleet.blobs, perform_all, fence))
+        try:
+            retention.clean_up(ledger, fleet.blobs, fence, keep_runs=self._home.config.keep_runs)
+        except UnavailableError as error:
+            self._say(f"the next run will finish the cleaning up: {error}")
 
     def _drive(self, run: RunRecord, fleet: Fleet) -> None:
         driver = Driver(run, fleet)
@@ -129,75 +162,39 @@ class Embedded:
                 jobs.repeat(Repairer(fleet, lasting=list, passing=scratch).repair, REPAIR_SECONDS, share=0.5)
             driver.drive()
 
-    @contextmanager
-    def _fleet(self, run: RunRecord, term: Term) -> Iterator[Fleet]:
-        with ExitStack() as stack:
-            blobs = self._blobs
-            engine: Engine
-            if self._processes:
-                engine = LocalEngine(self._processes, self._workers or _default_workers(run))
-            else:
-                invitation = patiently(partial(invite, self._home))
-                blobs = guest_blobs(invitation, here=None, catalog_identity=self._home.catalog_identity)
-                stack.callback(blobs.close)
-                engine = _connect(self._scheduler, invitation, term)
-            stack.callback(engine.close)
-            fleet = Fleet(engine, self._ledger, blobs, Permits(self._home), term, Health())
-            if self._scheduler:
-                lookout = _Lookout(fleet, self._say)
-                jobs = stack.enter_context(closing(Jobs()))
-                jobs.repeat(lookout.name_unfit_workers, PING_SECONDS / 5)
-                jobs.repeat(fleet.note_stores, PING_SECONDS / 2)
-                lookout.wait_for_workers()
-            yield fleet
-
-
-class _Lookout:
-    """Tells the user of the workers that cannot take part. Nobody has `cluster status` to ask."""
-
-    def __init__(self, fleet: Fleet, say: Callable[[str], None]) -> None:
-        self._fleet = fleet
-        self._say = say
-        self._said: set[str] = set()
-
-    def wait_for_workers(self) -> None:
-        """Give those that are loading a little time. If there are none, the driver waits, and says so."""
-        began = first_ready = time.monotonic()
-        while time.monotonic() < first_ready + GATHER_SECONDS:
-            self._fleet.check_term()
-            machines = self._fleet.engine.machines().values()
-            is_ready = any(machine.code_version for machine in machines)
-            if is_ready and not any(machine.problem == STARTING for machine in machines):
-                return
-            if not is_ready and time.monotonic() < began + GATHER_SECONDS:
-                first_ready = time.monotonic()
-            time.sleep(POLL_SECONDS / 5)
-
-    def name_unfit_workers(self) -> None:
-        fleet = self._fleet
+    def _name_unfit_workers(self, fleet: Fleet) -> None:
+        """On someone else's cluster, the user has no `cluster status` to ask."""
         machines = fleet.engine.machines()
         for name, machine in machines.items():
-            if machine.problem and machine.problem != STARTING:
-                self._say_once(f"{name} cannot take part: {machine.problem}")
-            elif machine.code_version not in ("", fleet.code_version):
-                versions = f"its code version is {machine.code_version}, and ours is {fleet.code_version}"
-                self._say_once(f"{name} cannot take part: {versions}")
+            problem = machine.problem
+            if not problem and machine.code_version != fleet.code_version:
+                problem = f"its code version is {machine.code_version}, and ours is {fleet.code_version}"
+            if problem not in ("", STARTING):
+                self._say_once(f"warning: {name} cannot take part: {problem}")
         for name in fleet.blobs.unreachable(PING_SECONDS):
             there = fleet.engine.machines().get(name)
             if there and there.store_url and there == machines.get(name):
-                advice = "Open that port to the other workers and the driver, or see `ports` under [scratch]"
                 self._say_once(
-                    f"{name} serves scratch at {there.store_url}, which cannot be reached. {advice}"
+                    f"warning: {name} serves scratch at {there.store_url}, which cannot be reached. "
+                    "Open that port to the other workers and the driver, or see `ports` under [scratch]"
                 )
-        for name in fleet.health.failing():
-            if f"{name} is rested" not in self._said:
-                self._said.add(f"{name} is rested")
-                self._say(f"warning: {name} keeps failing, and is rested: {fleet.health.failing().get(name)}")
+        for name, reason in fleet.health.failing().items():
+            if name not in self._rested:
+                self._rested.add(name)
+                self._say(f"warning: {name} keeps failing, and is rested: {reason}")
 
-    def _say_once(self, message: str) -> None:
-        if message not in self._said:
-            self._said.add(message)
-            self._say(f"warning: {message}")
+
+def _wait_for_workers(fleet: Fleet) -> None:
+    """Give those that are loading a little time. If there are none, the driver waits, and says so."""
+
+    def wait_until(condition: Callable[[Collection[Machine]], bool]) -> None:
+        give_up = time.monotonic() + GATHER_SECONDS
+        while time.monotonic() < give_up and not condition(fleet.engine.machines().values()):
+            fleet.check_term()
+            time.sleep(POLL_SECONDS / 5)
+
+    wait_until(lambda machines: any(machine.code_version for machine in machines))
+    wait_until(lambda machines: all(machine.problem != STARTING for machine in machines))
 
 
 def _connect(scheduler: "Scheduler | None", invitation: Invitation, term: Term) -> Engine:
@@ -217,11 +214,6 @@ def _connect(scheduler: "Scheduler | None", invitation: Invitation, term: Term) 
         engine.close()
         raise UnavailableError(f"no Dask scheduler answers at {scheduler}{problems}")
     return engine
-
-
-def _default_workers(run: RunRecord) -> int:
-    rows = run.spec.snapshot.edge_rows + run.spec.snapshot.node_rows
-    return min(usable_cores(), max(2, rows // ROWS_PER_WORKER))
 
 
 def _pid_namespace() -> str:

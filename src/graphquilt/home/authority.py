@@ -1,14 +1,21 @@
 """Makes and renews a cluster's credentials."""
 
 import secrets
+from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
 from ipaddress import ip_address
 from pathlib import Path
 from typing import NamedTuple
 
 from cryptography import x509
-from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import (
+    Encoding,
+    NoEncryption,
+    PrivateFormat,
+    load_pem_private_key,
+)
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from graphquilt.home.credentials import Credentials
@@ -21,25 +28,20 @@ _CLIENT = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH])
 _CLIENT_AND_SERVER = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH, ExtendedKeyUsageOID.SERVER_AUTH])
 
 
-class _Keys(NamedTuple):
-    ca: ec.EllipticCurvePrivateKey
-    node: ec.EllipticCurvePrivateKey
-    reader: ec.EllipticCurvePrivateKey
+_Key = ec.EllipticCurvePrivateKey
 
 
 class _Identity(NamedTuple):
     certificate: x509.Certificate
-    key: ec.EllipticCurvePrivateKey
+    key: _Key
 
     @property
     def pem(self) -> bytes:
-        return self.certificate.public_bytes(serialization.Encoding.PEM)
+        return self.certificate.public_bytes(Encoding.PEM)
 
     @property
     def key_pem(self) -> bytes:
-        return self.key.private_bytes(
-            serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-        )
+        return self.key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
 
     def write(self, certificate: Path, key: Path) -> None:
         replace_file(certificate, self.pem)
@@ -50,36 +52,31 @@ def create_credentials(credentials: Credentials) -> None:
     """Create the nodes' credentials, with the readers' in a subfolder."""
     credentials.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     credentials.reader.folder.mkdir(mode=0o700, exist_ok=True)
-    _certify(credentials, _Keys(_new_key(), _new_key(), _new_key()), earlier_reader_cas=[])
+    _certify(credentials, key_for=lambda _: _new_key(), earlier_reader_cas=b"")
 
 
 def renew_credentials(credentials: Credentials) -> None:
     """Issue new certificates for the same keys, so that old and new credentials trust each other."""
     credentials.require_node()
     _, *reader_cas = x509.load_pem_x509_certificates(credentials.ca_with_readers.read_bytes())
-    keys = _Keys(
-        ca=_read_key(credentials.ca_key),
-        node=_read_key(credentials.key),
-        reader=_read_key(credentials.reader.key),
-    )
-    _certify(credentials, keys, [ca for ca in reader_cas if ca.not_valid_after_utc > datetime.now(UTC)])
+    _certify(credentials, _read_key, b"".join(ca.public_bytes(Encoding.PEM) for ca in reader_cas))
 
 
-def _certify(credentials: Credentials, keys: _Keys, earlier_reader_cas: list[x509.Certificate]) -> None:
+def _certify(credentials: Credentials, key_for: Callable[[Path], _Key], earlier_reader_cas: bytes) -> None:
     authority = x509.BasicConstraints(ca=True, path_length=0)
-    node_ca = _issue(f"{WRITER}-ca", keys.ca, None, authority)
+    node_ca = _issue(f"{WRITER}-ca", key_for(credentials.ca_key), None, authority)
     # The readers' CA key is thrown away, so nobody can use it to certify a node. Its name is random because
     # TLS finds a CA by name, and earlier readers' CAs stay trusted.
     reader_ca = _issue(f"{READER}-ca-{secrets.token_hex(4)}", _new_key(), None, authority)
-    earlier = b"".join(ca.public_bytes(serialization.Encoding.PEM) for ca in earlier_reader_cas)
-    replace_file(credentials.ca_with_readers, node_ca.pem + reader_ca.pem + earlier)
+    replace_file(credentials.ca_with_readers, node_ca.pem + reader_ca.pem + earlier_reader_cas)
 
     reader = credentials.reader
-    _issue(READER, keys.reader, reader_ca, _CLIENT).write(reader.cert, reader.key)
+    _issue(READER, key_for(reader.key), reader_ca, _CLIENT).write(reader.cert, reader.key)
     replace_file(reader.ca, node_ca.pem)
 
     name = x509.SubjectAlternativeName([x509.DNSName(WRITER)])  # For clients that insist on checking one.
-    _issue(WRITER, keys.node, node_ca, _CLIENT_AND_SERVER, name).write(credentials.cert, credentials.key)
+    node = _issue(WRITER, key_for(credentials.key), node_ca, _CLIENT_AND_SERVER, name)
+    node.write(credentials.cert, credentials.key)
     # This is written last, because its date is the one that is reported as the expiry.
     node_ca.write(credentials.ca, credentials.ca_key)
 
@@ -103,19 +100,19 @@ def self_signed() -> tuple[str, str]:
     return identity.pem.decode(), identity.key_pem.decode()
 
 
-def _new_key() -> ec.EllipticCurvePrivateKey:
+def _new_key() -> _Key:
     return ec.generate_private_key(ec.SECP256R1())
 
 
-def _read_key(path: Path) -> ec.EllipticCurvePrivateKey:
-    key = serialization.load_pem_private_key(path.read_bytes(), password=None)
-    assert isinstance(key, ec.EllipticCurvePrivateKey)
+def _read_key(path: Path) -> _Key:
+    key = load_pem_private_key(path.read_bytes(), password=None)
+    assert isinstance(key, _Key)
     return key
 
 
 def _issue(
     common_name: str,
-    key: ec.EllipticCurvePrivateKey,
+    key: _Key,
     issuer: _Identity | None,
     *extensions: x509.ExtensionType,
 ) -> _Identity:

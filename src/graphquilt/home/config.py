@@ -4,10 +4,9 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated
 
-from pydantic import Field, ValidationError, field_validator
+from pydantic import Field, field_validator
 
-from graphquilt.errors import UsageError
-from graphquilt.settings import CheckSettings, Frozen, InputSettings, RunSettings, Seconds, describe_mistakes
+from graphquilt.settings import CheckSettings, Frozen, InputSettings, RunSettings, Seconds, validated
 
 _Port = Annotated[int, Field(ge=0, le=65_535)]
 _RETIRED = ("checkpoint_pairs", "refresh_nights", "start", "stitches")
@@ -52,13 +51,7 @@ class Config(Frozen):
         return {name: value for name, value in given.items() if name not in _RETIRED}
 
     def deadline_seconds(self, flag: str | None) -> float | None:
-        try:
-            return self.deadline if flag is None else Config.model_validate({"deadline": flag}).deadline
-        except ValidationError as error:
-            raise UsageError(describe_mistakes(error)) from error
+        return self.deadline if flag is None else validated(Config, {"deadline": flag}).deadline
 
     def run_settings(self, flags: Mapping[str, object]) -> RunSettings:
-        try:
-            return RunSettings.model_validate({**self.run.model_dump(), **flags}, extra="forbid")
-        except ValidationError as error:
-            raise UsageError(describe_mistakes(error)) from error
+        return validated(RunSettings, {**self.run.model_dump(), **flags})

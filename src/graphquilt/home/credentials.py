@@ -48,8 +48,9 @@ class Credentials:
             trusted=self.ca.read_bytes(), certificate=self.cert.read_bytes(), key=self.key.read_bytes()
         )
 
-    def server_context(self, *, admit_readers: bool) -> ssl.SSLContext:
-        return self._context(ssl.PROTOCOL_TLS_SERVER, self.ca_with_readers if admit_readers else self.ca)
+    def server_context(self) -> ssl.SSLContext:
+        """For the ports that serve both nodes and readers."""
+        return self._context(ssl.PROTOCOL_TLS_SERVER, self.ca_with_readers)
 
     def _context(self, protocol: int, trusted: Path) -> ssl.SSLContext:
         context = ssl.SSLContext(protocol)

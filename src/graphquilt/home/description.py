@@ -9,11 +9,9 @@ name = "m[3-599]"
 roles = ["store", "worker"]
 """
 
-import json
 import re
 from collections import Counter
 from enum import IntEnum
-from functools import cached_property
 from typing import Final, Literal, Self
 
 from pydantic import Field, field_validator, model_validator
@@ -84,33 +82,14 @@ class ClusterDescription(Frozen):
             raise ValueError("expected at least one coordinator and one worker")
         return self
 
-    @cached_property
-    def _by_name(self) -> dict[str, Node]:
-        return {node.name: node for node in self.nodes}
-
     def node(self, name: str) -> Node:
-        if name not in self._by_name:
-            raise UsageError(f"the cluster has no node named {name!r}")
-        return self._by_name[name]
+        for node in self.nodes:
+            if node.name == name:
+                return node
+        raise UsageError(f"the cluster has no node named {name!r}")
 
     def having(self, role: Role) -> list[Node]:
         return [node for node in self.nodes if role in node.roles]
-
-    def to_toml(self) -> str:
-        """Write the description, with one entry for each run of nodes that differ only by a number."""
-        groups: list[tuple[list[str], dict[str, object]]] = []
-        for node in self.nodes:
-            implied = {"name", "host"} if node.host == node.name else {"name"}
-            fields = node.model_dump(exclude=implied, exclude_defaults=True)
-            if groups and groups[-1][1] == fields and _successor(groups[-1][0][-1]) == node.name:
-                groups[-1][0].append(node.name)
-            else:
-                groups.append(([node.name], fields))
-        entries = ({"name": _abbreviate(names), **fields} for names, fields in groups)
-        return "\n".join(
-            "[[nodes]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in entry.items())
-            for entry in entries
-        )
 
 
 def expand(pattern: str) -> list[str]:
@@ -121,7 +100,7 @@ def expand(pattern: str) -> list[str]:
         return [pattern]
     first, last = match.groups()
     if int(last) < int(first):
-        raise ValueError(f"the range in {pattern!r} runs backwards")
+        raise UsageError(f"the range in {pattern!r} runs backwards")
     return [
         pattern[: match.start()] + str(number).zfill(len(first)) + rest
         for number in range(int(first), int(last) + 1)
@@ -137,19 +116,3 @@ def _expand_entry(entry: object) -> list[object]:
     if len(names) != len(hosts):
         raise ValueError(f"{entry['name']!r} has {len(names)} names and {len(hosts)} hosts")
     return [{**entry, "name": name, "host": host} for name, host in zip(names, hosts, strict=True)]
-
-
-def _split_number(name: str) -> tuple[str, str, str]:
-    """Split a name around its first number, as in m17.example.com, or around the last in an IP address."""
-    match = re.fullmatch(r"([\d.]*\.)(\d+)()", name) or re.fullmatch(r"(\D*)(\d+)(.*)", name)
-    return (match[1], match[2], match[3]) if match else (name, "", "")
-
-
-def _successor(name: str) -> str | None:
-    head, digits, tail = _split_number(name)
-    return head + str(int(digits) + 1).zfill(len(digits)) + tail if digits else None
-
-
-def _abbreviate(names: list[str]) -> str:
-    head, first, tail = _split_number(names[0])
-    return f"{head}[{first}-{_split_number(names[-1])[1]}]{tail}" if len(names) > 1 else names[0]

@@ -66,7 +66,6 @@ class Invitation(Frozen):
 
 
 def invite(home: Home) -> Invitation:
-
     certificate, key = self_signed()
     return Invitation(
         home=home.location,
@@ -135,7 +134,6 @@ def guest_blobs(
     invitation: Invitation, *, here: OwnDisk | None, catalog_identity: Callable[[], str]
 ) -> Blobs:
     """`here` is the disk of this task's worker, or None on the driver."""
-
     home = Home(invitation.home)
     stores = ReplicatedBlobs({}, invitation.keys(), lambda: invitation.catalog, here=here)
     return GuestBlobs(

@@ -1,30 +1,25 @@
 """Turns a folder into the home of a cluster, or of one of its readers."""
 
+import json
 import shutil
-from collections.abc import Iterable, Mapping
-
-from pydantic import ValidationError
 
 from graphquilt.errors import UsageError
 from graphquilt.home import ClusterDescription, Home
 from graphquilt.home.authority import create_credentials
-from graphquilt.settings import describe_mistakes
+from graphquilt.settings import validated
 from graphquilt.storage.durable import replace_file
 
 
-def create_cluster(home: Home, nodes: Iterable[Mapping[str, object]]) -> None:
+def create_cluster(home: Home, nodes: list[dict[str, object]]) -> None:
     """Write a new cluster's credentials and description. `nodes` are entries as in cluster.toml."""
-    try:
-        description = ClusterDescription.model_validate({"nodes": list(nodes)})
-    except ValidationError as error:
-        raise UsageError(describe_mistakes(error)) from error
+    description = validated(ClusterDescription, {"nodes": nodes})
     _require_unused(home)
     create_credentials(home.credentials)
     replace_file(
         home.founding_token, b"This cluster may start its first catalog. The file is then removed.\n"
     )
     # This is written last, and atomically, because it is this file that makes the folder a cluster.
-    replace_file(home.description_file, description.to_toml().encode())
+    replace_file(home.description_file, "\n".join(map(_as_toml, nodes)).encode())
     home.cluster = description
 
 
@@ -36,6 +31,11 @@ def create_reader(home: Home, reader: Home) -> None:
     _require_unused(reader)
     shutil.copytree(home.credentials.reader.folder, reader.credentials.folder)
     shutil.copyfile(home.description_file, reader.description_file)
+
+
+def _as_toml(entry: dict[str, object]) -> str:
+    lines = [f"{key} = {json.dumps(value)}\n" for key, value in entry.items() if value is not None]
+    return "[[nodes]]\n" + "".join(lines)
 
 
 def _require_unused(home: Home) -> None:

@@ -170,7 +170,7 @@ def why_queued(ledger: Ledger, run: RunRecord) -> str | None:
         if entry := ledger.catalog.get(progress_key(queued)):
             written[entry.revision] = queued.id
     if not written:
-        return "waiting for a coordinator to take it up"
+        return "waiting for its driver and the workers to start"
     if (driven := written[max(written)]) != run.id:
         return f"waiting for run {driven} to end; `graphquilt cancel {driven}` would end it now"
     return None

@@ -1,4 +1,4 @@
-"""The commands `recommend` and `similar`."""
+"""The commands that read a run: `export`, `recommend` and `similar`."""
 
 import json
 import re
@@ -6,50 +6,56 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
-import typer
+from typer import Argument, Option, echo
 
 import graphquilt
-from graphquilt.cli.input_options import Columns, input_settings
-from graphquilt.cli.options import HomeOption, JsonOption, RunOption
+from graphquilt.cli.options import (
+    Columns,
+    HomeOption,
+    JsonOption,
+    PrecisionOption,
+    RelationOption,
+    RunOption,
+    input_settings,
+)
 from graphquilt.errors import UsageError
+from graphquilt.published.export.options import Format, place_named
 from graphquilt.settings import InputSettings
 
 if TYPE_CHECKING:
     from graphquilt.published.format import NodeType
     from graphquilt.published.search import Rankings
 
-TypeArgument = Annotated[str, typer.Argument(help="The type of the nodes that are asked about.")]
+TypeArgument = Annotated[str, Argument(help="The type of the nodes that are asked about.")]
 IdsArgument = Annotated[
-    list[str], typer.Argument(metavar="ID...", help="Their ids. If one is negative, put -- before the type.")
+    list[str], Argument(metavar="ID...", help="Their ids. If one is negative, put -- before the type.")
 ]
-CountOption = Annotated[int, typer.Option("-k", min=1, help="How many nodes to list for each.")]
-ExactOption = Annotated[bool, typer.Option("--exact", help="Scan a large type instead of using the index.")]
+CountOption = Annotated[int, Option("-k", min=1, help="How many nodes to list for each.")]
+ExactOption = Annotated[bool, Option("--exact", help="Scan a large type instead of using the index.")]
 
 
 def recommend(
     type: TypeArgument,
     ids: IdsArgument,
-    among: Annotated[str, typer.Option(help="The type to recommend.")],
+    among: Annotated[str, Option(help="The type to recommend.")],
     home: HomeOption,
     k: CountOption = 10,
-    relation: Annotated[
-        str | None, typer.Option(help="The kind of edge to predict. By default, any.")
-    ] = None,
+    relation: Annotated[str | None, Option(help="The kind of edge to predict. By default, any.")] = None,
     exclude: Annotated[
-        list[str] | None, typer.Option(metavar="ID", help="Never recommend this. It may be repeated.")
+        list[str] | None, Option(metavar="ID", help="Never recommend this. It may be repeated.")
     ] = None,
     exclude_edges: Annotated[
         Path | None,
-        typer.Option(help="A CSV or Parquet file of edges, such as orders, not to recommend again."),
+        Option(help="A CSV or Parquet file of edges, such as orders, not to recommend again."),
     ] = None,
     column: Columns = None,
-    only: Annotated[Path | None, typer.Option(help="A file of the allowed ids, one on a line.")] = None,
+    only: Annotated[Path | None, Option(help="A file of the allowed ids, one on a line.")] = None,
     exact: ExactOption = False,
     run_id: RunOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """List what each node is most likely to have an edge to next."""
-    with graphquilt.open(home, run_id) as run:
+    with graphquilt.open(home.location, run_id) as run:
         targets = run.kind(among)
         excluded = {source: list(exclude or []) for source in ids}
         if exclude_edges:
@@ -81,14 +87,14 @@ def similar(
     type: TypeArgument,
     ids: IdsArgument,
     home: HomeOption,
-    among: Annotated[str | None, typer.Option(help="The type to search. By default, their own.")] = None,
+    among: Annotated[str | None, Option(help="The type to search. By default, their own.")] = None,
     k: CountOption = 10,
     exact: ExactOption = False,
     run_id: RunOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """List the nodes that are most like each node, however popular they are."""
-    with graphquilt.open(home, run_id) as run:
+    with graphquilt.open(home.location, run_id) as run:
         rankings = run.similar(type, _parsed(run.kind(type), ids), among=among, k=k, exact=exact)
     _print(rankings, as_json=as_json)
 
@@ -111,7 +117,7 @@ def _edges_from(path: Path, sources: Sequence[str], settings: InputSettings) -> 
         wanted = dataset.field(src).cast(pa.string()).isin(sources)
         edges = table.to_table(columns=[src, dst], filter=wanted).drop_null().cast(pa.schema(as_text))
     if not len(edges):
-        typer.echo(f"warning: no row of {path} has one of these ids as its {src!r}", err=True)
+        echo(f"warning: no row of {path} has one of these ids as its {src!r}", err=True)
     return zip(edges[src].to_pylist(), edges[dst].to_pylist(), strict=True)
 
 
@@ -124,7 +130,31 @@ def _parsed(kind: "NodeType", texts: Sequence[str]) -> list[int | str]:
 def _print(rankings: "Rankings", *, as_json: bool) -> None:
     rows = rankings.to_arrow().to_pylist()
     if as_json:
-        typer.echo(json.dumps(rows))
+        echo(json.dumps(rows))
         return
     for row in rows:
-        typer.echo(f"{row['source']}\t{row['score']:.4f}\t{row['type']}\t{row['id']}")
+        echo(f"{row['source']}\t{row['score']:.4f}\t{row['type']}\t{row['id']}")
+
+
+def export(
+    out: Annotated[
+        str, Argument(help="A folder or an s3:// URL that is new or empty. {run} is the run's ID.")
+    ],
+    home: HomeOption,
+    run_id: RunOption = None,
+    types: Annotated[
+        list[str] | None, Option("--type", help="Export only this type. It may be repeated.")
+    ] = None,
+    relation: RelationOption = None,
+    format: Annotated[Format, Option(help="The kind of files to write.")] = "parquet",
+    precision: PrecisionOption = "float32",
+    here: Annotated[bool, Option("--here", help="Write from this machine, not the fleet.")] = False,
+) -> None:
+    """Write a run's vectors, biases and degrees as files."""
+    from graphquilt.progress import say
+
+    with graphquilt.open(home.location, run_id) as run:
+        written = run.export(
+            out, types=types or (), relation=relation, format=format, precision=precision, here=here, say=say
+        )
+    echo(f"exported {written:,} vectors of run {run.id} to {place_named(out, run.id)}")

@@ -1,0 +1,147 @@
+"""`graphquilt cluster ...` and `graphquilt node`."""
+
+from collections import defaultdict
+from itertools import groupby
+from pathlib import Path
+from typing import Annotated
+
+from typer import Argument, Option, Typer, echo
+
+from graphquilt import logs
+from graphquilt.cli.options import JsonOption
+from graphquilt.home import Home
+from graphquilt.home.description import DEFAULT_PORT, expand
+from graphquilt.paths import local_path
+
+app = Typer(help="Describe, start, inspect and stop a cluster.", no_args_is_help=True)
+
+
+def _folder(given: str) -> Home:
+    return Home(local_path(given, "a cluster's home must be a folder"))
+
+
+FolderOption = Annotated[Home, Option(envvar="GRAPHQUILT_HOME", parser=_folder, help="The cluster's folder.")]
+
+
+@app.command()
+def init(
+    home: FolderOption,
+    catalog: Annotated[str, Option(help="Three or five hosts, such as 'm[0-2]' or 'a,b,c'.")],
+    stores: Annotated[str, Option(help="The hosts that keep data.")],
+    workers: Annotated[str, Option(help="The hosts that compute.")],
+    coordinators: Annotated[str | None, Option(help="By default, the catalog's hosts.")] = None,
+    slots: Annotated[int | None, Option(help="Tasks at once on a worker; by default one a core.")] = None,
+    port: Annotated[int, Option(help="The first of the seven ports of each machine.")] = DEFAULT_PORT,
+) -> None:
+    """Write the description and credentials of a cluster of real machines. A host may have several roles."""
+    from graphquilt.home.setup import create_cluster
+
+    patterns = {
+        "catalog": catalog,
+        "coordinator": coordinators or catalog,
+        "store": stores,
+        "worker": workers,
+    }
+    roles = defaultdict(list)
+    for role, pattern in patterns.items():
+        for host in dict.fromkeys(expand(pattern)):
+            roles[host].append(role)
+    as_typed = {",".join(expand(pattern)): pattern for pattern in patterns.values()}
+    entries: list[dict[str, object]] = []
+    for own, hosts in groupby(roles, key=roles.get):
+        names = ",".join(hosts)
+        entries.append({"name": as_typed.get(names, names), "roles": own, "port": port, "slots": slots})
+    create_cluster(home, entries)
+    echo(f"Described {len(roles)} machines. Copy {home.location} to each, and there run:")
+    echo(f"  graphquilt node --home {home.location} --name HOST")
+
+
+@app.command()
+def found(home: FolderOption) -> None:
+    """Start a new catalog, with no runs, on running members whose disks are all empty."""
+    from graphquilt.cluster.membership import starting
+
+    starting.found(home)
+    echo("A new catalog is running. If the stores held an earlier one's data, run `graphquilt adopt`.")
+
+
+@app.command()
+def resume(home: FolderOption) -> None:
+    """Restart the catalog without the members that do not answer. Whatever only they know is lost."""
+    from graphquilt.cluster.membership import starting
+
+    starting.resume(home)
+    echo("The catalog has a quorum.")
+
+
+@app.command()
+def renew(home: FolderOption) -> None:
+    """Give this home's credentials ten more years. Old and new ones work together until the old expire."""
+    from graphquilt.home.authority import renew_credentials
+
+    credentials = home.credentials
+    renew_credentials(credentials)
+    echo(f"They now last until {credentials.expiry():%Y-%m-%d}. Copy {credentials.folder} to every machine,")
+    echo("and restart those one at a time. After that, hand out new homes from `cluster reader`.")
+
+
+@app.command()
+def reader(out: Annotated[Path, Argument(help="A new folder.")], home: FolderOption) -> None:
+    """Write a home for a team that reads vectors: its credentials cannot write or run code."""
+    from graphquilt.home.setup import create_reader
+
+    create_reader(home, Home(out))
+    echo(f"Wrote a reader's home to {out}")
+
+
+@app.command()
+def up(
+    home: FolderOption,
+    workers: Annotated[int | None, Option(min=1, help="In a new cluster, 4 by default.")] = None,
+    stores: Annotated[int | None, Option(min=2, help="In a new cluster, 3 by default.")] = None,
+) -> None:
+    """Start a cluster on this machine, or restart those of its nodes that are down."""
+    from graphquilt.cluster import local
+
+    local.create(home, workers, stores)
+    paused = local.up(home)
+    total = len(home.require_cluster().nodes)
+    echo(f"{total} nodes are up." + (f" Paused, and left so: {', '.join(paused)}." if paused else ""))
+
+
+@app.command()
+def down(home: FolderOption) -> None:
+    """Stop the cluster's nodes on this machine. Their data stays."""
+    from graphquilt.cluster import local
+
+    local.down(home)
+
+
+@app.command()
+def status(home: FolderOption, as_json: JsonOption = False) -> None:
+    """Show which nodes are up, what they wait for, and which coordinator leads."""
+    from graphquilt.cluster.health import cluster_status
+
+    cluster = cluster_status(home)
+    if as_json:
+        echo(cluster.model_dump_json(indent=2))
+        return
+    name_width = max(len(node.name) for node in cluster.nodes)
+    roles_width = max(len(",".join(node.roles)) for node in cluster.nodes)
+    for node in cluster.nodes:
+        echo(f"{node.name:{name_width}}  {','.join(node.roles):{roles_width}}  {node.summary()}")
+    for warning in cluster.warnings:
+        echo(f"warning: {warning}")
+
+
+def node(
+    home: FolderOption,
+    name: Annotated[str, Option(help="This machine's name in cluster.toml.")],
+    data_dir: Annotated[Path | None, Option(help="For its state; by default HOME/nodes/NAME.")] = None,
+) -> None:
+    """Run this machine's roles, and restart any that ends."""
+    from graphquilt.cluster.supervisor import supervise
+
+    state = local_path(data_dir or home.data_dir(name), "--data-dir must be a local folder")
+    logs.configure(node=name)
+    supervise(home, name, state.resolve())

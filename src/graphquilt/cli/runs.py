@@ -1,0 +1,313 @@
+"""The commands that make runs and look after them."""
+
+import json
+import time
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+from typer import Argument, Exit, Option, echo
+
+from graphquilt.cli import options
+from graphquilt.cli.options import (
+    HomeOption,
+    JsonOption,
+    PrecisionOption,
+    RelationOption,
+    RunOption,
+    open_ledger,
+)
+from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UsageError
+from graphquilt.home import Home
+from graphquilt.published.export.options import ExportOptions, Precision, place_named
+
+if TYPE_CHECKING:
+    from graphquilt.runs.exporting.records import ExportStatus
+    from graphquilt.runs.records import RunRecord
+
+PROBLEMS_LISTED = 20
+
+RunArgument = Annotated[str, Argument(metavar="RUN", help="The run's ID.")]
+
+
+def run(
+    graph: Annotated[str, Argument(help="A file, a folder, a URL, or a .toml file of tables.")],
+    home: HomeOption,
+    run_id: Annotated[
+        str | None, Option("--run-id", "--run", help="Repeat an ID to resume or rejoin its run.")
+    ] = None,
+    partitions: Annotated[int | None, Option(help="By default, chosen from the graph's size.")] = None,
+    seed: Annotated[int | None, Option(help="Seeds every random choice.")] = None,
+    max_alignment_error: Annotated[float | None, Option(help="The gate's threshold.")] = None,
+    as_of: Annotated[str | None, Option(help="Reckon the ages of edges from this date.")] = None,
+    fresh: Annotated[bool, Option("--fresh", help="Ignore the previous run.")] = False,
+    incremental: Annotated[
+        bool, Option("--incremental", help="Train only new and changed nodes, as a quick refresh.")
+    ] = False,
+    no_promote: Annotated[bool, Option("--no-promote", help="Hold it until `promote`.")] = False,
+    deadline: Annotated[str | None, Option(help="Fail it after so long, such as 6h or 90m.")] = None,
+    export: Annotated[
+        str | None, Option(help="Also write Parquet to this new folder or URL. {run} is the run's ID.")
+    ] = None,
+    precision: PrecisionOption = "float32",
+    relation: RelationOption = None,
+    scheduler: Annotated[
+        str | None, Option(help="Do the work on this Dask scheduler, or on ray://ADDRESS.")
+    ] = None,
+    workers: Annotated[int | None, Option(min=1, help="Embedded only; by default one a core.")] = None,
+    column: options.Columns = None,
+    default: options.Defaults = None,
+    since: options.Since = None,
+    until: options.Until = None,
+    time_unit: options.TimeUnit = None,
+    max_bad_rows: options.MaxBadRows = None,
+    csv_ids: options.CsvIds = None,
+    csv_header: options.CsvHeader = None,
+    csv_delimiter: options.CsvDelimiter = None,
+) -> None:
+    """Give every node of a graph a vector, and publish them."""
+    from graphquilt.embedding import carried_out
+    from graphquilt.runs.submission import Request, new_run_id
+
+    reading = options.input_settings(
+        home.config.input,
+        columns=column,
+        defaults=default,
+        since=since,
+        until=until,
+        time_unit=time_unit,
+        max_bad_rows=max_bad_rows,
+        csv_ids=csv_ids,
+        csv_header=csv_header,
+        csv_delimiter=csv_delimiter,
+    )
+    home.config = home.config.model_copy(update={"input": reading})
+    flags = {
+        "partitions": partitions,
+        "seed": seed,
+        "max_alignment_error": max_alignment_error,
+        "as_of": as_of,
+    }
+    request = Request(
+        source=graph,
+        run_id=new_run_id() if run_id is None else run_id,
+        overrides={name: value for name, value in flags.items() if value is not None},
+        fresh=fresh,
+        incremental=incremental,
+        promote=not no_promote,
+        deadline=home.config.deadline_seconds(deadline),
+    )
+    exporting = _export_options(export, request.run_id, precision=precision, relation=relation)
+    with carried_out(request, home, scheduler=scheduler, workers=workers, export=exporting) as outcome:
+        _announce(outcome.record, outcome.current, home)
+        if exported := outcome.wait_for_export():
+            _announce_export(exported, is_published=outcome.record.state == "published")
+    if outcome.record.exit_code:
+        raise Exit(outcome.record.exit_code)
+
+
+def status(
+    home: HomeOption,
+    run_id: RunOption = None,
+    as_json: JsonOption = False,
+    watch: Annotated[bool, Option("--watch", help="Follow the run under way until it ends.")] = False,
+) -> None:
+    """Show how a run stands, by stage."""
+    from graphquilt.cli.status import print_status
+    from graphquilt.progress import showing_progress
+    from graphquilt.runs.status import chosen_run, status
+
+    with open_ledger(home) as ledger:
+        if watch:
+            under_way = [] if run_id else ledger.queue()
+            record = under_way[0] if under_way else chosen_run(ledger, run_id)
+            run_id = record.id
+            with showing_progress(ledger, record) as watcher:
+                watcher.join()
+        found = status(ledger, run_id)
+    if as_json:
+        echo(found.model_dump_json(indent=2))
+    else:
+        print_status(found)
+
+
+def runs(home: HomeOption, as_json: JsonOption = False) -> None:
+    """List the runs, oldest first."""
+    from graphquilt.cli.status import print_table
+    from graphquilt.runs.status import elapsed
+
+    with open_ledger(home) as ledger:
+        records = ledger.runs()
+        current = ledger.current()
+        seconds = {record.id: elapsed(record, ledger.progress(record)) for record in records}
+    rows = [
+        {
+            "run_id": record.id,
+            "state": record.state,
+            "current": current is not None and record.id == current.id,
+            "started": time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(record.snapshot_cost.started)),
+            "seconds": round(seconds[record.id], 1),
+            "nodes": record.facts.nodes if record.facts else None,
+            "continues": record.builds_on,
+        }
+        for record in records
+    ]
+    if as_json:
+        echo(json.dumps({"runs": rows}, indent=2))
+    elif rows:
+        print_table(rows)
+    else:
+        echo("there is no run yet")
+
+
+def metrics(home: HomeOption) -> None:
+    """Print Prometheus metrics about the runs, for a textfile collector or a Pushgateway."""
+    from prometheus_client import generate_latest
+
+    from graphquilt.runs.metrics import RunMetrics
+
+    with open_ledger(home) as ledger:
+        run_metrics = RunMetrics(ledger)
+        run_metrics.refresh()
+    echo(generate_latest(run_metrics), nl=False)
+
+
+def cancel(run_id: RunArgument, home: HomeOption) -> None:
+    """End a run that is queued, under way or failed. Its tasks stop, and all its blobs are freed."""
+    from graphquilt.runs.retention import free_cancelled
+
+    with open_ledger(home) as ledger, closing(home.blobs()) as blobs:
+        record = None if ledger.cancel_submission(run_id) else ledger.cancel(run_id)
+        echo(f"run {run_id} is cancelled")
+        if record is None:
+            return  # Its client stops at its next check, and retention frees what it had copied.
+        try:
+            free_cancelled(ledger, blobs, record)
+        except UnavailableError as error:
+            echo(f"a coordinator will free the rest of its blobs later: {error}", err=True)
+
+
+def promote(run_id: RunArgument, home: HomeOption) -> None:
+    """Make a held run the current one, atomically, and export it if `run` was given --export."""
+    from graphquilt.progress import say
+    from graphquilt.runs.exporting.client import ExportClient
+
+    with open_ledger(home) as ledger, closing(home.blobs()) as blobs, ExitStack() as stack:
+        before = ledger.current()
+        ledger.promote(run_id)
+        echo(f"run {run_id} is current")
+        if before and before.order > ledger.run(run_id).order:
+            undo = f"`graphquilt rollback {before.id}` undoes this"
+            echo(f"warning: it replaced run {before.id}, which is newer; {undo}", err=True)
+        exports = ExportClient(ledger, blobs, say, has_fleet=home.cluster is not None)
+        if export := exports.request_with(ledger.run(run_id), None):
+            stack.callback(ledger.hold(run_id).release)
+            _announce_export(exports.wait(export), is_published=True)
+
+
+def rollback(
+    home: HomeOption,
+    run_id: Annotated[str | None, Argument(help="By default, the one that was current before.")] = None,
+) -> None:
+    """Make an earlier run the current one, atomically."""
+    with open_ledger(home) as ledger:
+        run_id = run_id or ledger.before_current().id
+        ledger.roll_back(run_id)
+        echo(f"run {run_id} is current")
+        for under_way in ledger.queue():
+            echo(f"run {under_way.id} goes on, and will be held; `graphquilt cancel` would end it")
+
+
+def verify(home: HomeOption, run_id: RunOption = None) -> None:
+    """Read every copy of a run's blobs. Exits 0 only if all are sound."""
+    from graphquilt.progress import say
+    from graphquilt.runs import copies
+    from graphquilt.runs.status import chosen_run
+
+    with open_ledger(home) as ledger, closing(home.blobs()) as blobs, ExitStack() as stack:
+        record = chosen_run(ledger, run_id)
+        with suppress(AccessDeniedError):
+            stack.callback(ledger.hold(record.id).release)
+        absent = copies.absent_stores(blobs, say)
+        refs, problems = copies.verify(ledger, blobs, record, absent)
+        each = "one copy" if blobs.copies == 1 else f"{blobs.copies} copies"
+    for problem in problems[:PROBLEMS_LISTED]:
+        echo(problem)
+    uncounted = f", not counting any on {', '.join(absent)}, which gave no answer" if absent else ""
+    if problems:
+        found = f"{len(problems):,} problem(s) with the copies of its {len(refs):,} blobs"
+        raise GraphquiltError(f"run {record.id} is not sound: {found}{uncounted}")
+    found = f"{len(refs):,} blobs, {sum(ref.size for ref in refs) / 1e6:,.1f} MB, {each} of each"
+    echo(f"run {record.id} ({record.state}) is sound: {found}{uncounted}")
+
+
+def _announce(record: "RunRecord", current: "RunRecord | None", home: Home) -> None:
+    if record.facts is None:
+        echo(f"error: run {record.id} {record.state}: {record.reason}", err=True)
+        return
+    facts = record.facts
+    echo(f"{record.state} run {record.id}: {facts.nodes:,} nodes, digest {facts.digest[:16]}")
+    if record.state == "published" and current and current.id != record.id:
+        echo(f"run {record.id} is no longer current: readers get run {current.id}")
+        echo(f"To return to it: graphquilt rollback {record.id} --home {home.location}", err=True)
+    if record.restarted:
+        echo(f"run {record.id} was {record.restarted}")
+    if record.state == "held":
+        echo(f"To make it current: graphquilt promote {record.id} --home {home.location}", err=True)
+        echo(f"run {record.id} was {record.reason}", err=True)
+
+
+def adopt(
+    home: HomeOption,
+    delete_unknown: Annotated[
+        bool, Option("--delete-unknown", help="Also delete, for good, what the catalog does not know.")
+    ] = False,
+) -> None:
+    """Start over: give the stores to this home's catalog, after the one that they belonged to was lost."""
+    from graphquilt.runs.ledger import Ledger
+    from graphquilt.runs.retention import sweeper, unknown_spaces
+
+    if not (home.exists() or Path(home.location).is_dir()):
+        raise UsageError(f"there is no home at {home.location}")
+    with closing(home.catalog(start_over=True)) as catalog, closing(home.blobs()) as blobs:
+        missed = blobs.adopt()
+        sweep = sweeper(Ledger(catalog), blobs)
+        unknown = unknown_spaces(Ledger(catalog), blobs)
+        for space in unknown if delete_unknown else ():
+            sweep(space, ())
+    if unknown:
+        fate = "were deleted" if delete_unknown else "are kept, and `--delete-unknown` would delete them"
+        echo(f"{len(unknown)} space(s) that this catalog does not know {fate}: {', '.join(unknown[:3])}, ...")
+    if missed:
+        raise UnavailableError(f"no answer came from {', '.join(missed)}: repeat this when they are back")
+    echo("The stores belong to this catalog.")
+
+
+def _export_options(
+    out: str | None, run_id: str, *, precision: Precision, relation: str | None
+) -> ExportOptions | None:
+    """The options of a run's own export. A place that cannot take it is refused now, before any work."""
+    if out is None:
+        if precision != "float32" or relation is not None:
+            raise UsageError("--precision and --relation are those of an export, so they need --export")
+        return None
+    from graphquilt.published.export import places
+
+    options = ExportOptions(place=place_named(out, run_id), precision=precision, relation=relation)
+    try:
+        places.prepare(options, run_id)
+    except UnavailableError as error:
+        echo(f"warning: {error}. The run goes ahead, and its export will be tried after it", err=True)
+    return options
+
+
+def _announce_export(export: "ExportStatus", *, is_published: bool) -> None:
+    """Say how a run's own export ended. It is an error if the run is published and the export is not."""
+    from graphquilt.runs.exporting.client import require_complete
+
+    place = export.options.place
+    if is_published:
+        require_complete(export, f"the run is published, but not exported to {place}")
+        echo(f"exported {export.vectors:,} vectors to {place}")
+    else:
+        echo(f"nothing was exported to {place}, because {export.reason}", err=True)
