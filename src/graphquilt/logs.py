@@ -14,18 +14,17 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 from datetime import UTC, datetime
 from pathlib import Path
-from types import MappingProxyType
 
 LEVEL_VARIABLE = "GRAPHQUILT_LOG_LEVEL"
 
-_context: ContextVar[Mapping[str, object]] = ContextVar("context", default=MappingProxyType({}))
+_context: ContextVar[Mapping[str, object]] = ContextVar("context")
 _STANDARD_FIELDS = {*vars(logging.makeLogRecord({})), "message", "asctime"}
 
 
 @contextmanager
 def context(**fields: object) -> Iterator[None]:
     """Add these fields to every line that this thread or coroutine logs inside the block."""
-    token = _context.set({**_context.get(), **fields})
+    token = _context.set({**_context.get({}), **fields})
     try:
         yield
     finally:
@@ -72,7 +71,7 @@ class _JsonLines(logging.Formatter):
             "logger": record.name,
             "message": record.getMessage(),
             **self._fields,
-            **_context.get(),
+            **_context.get({}),
             **{name: value for name, value in vars(record).items() if name not in _STANDARD_FIELDS},
         }
         if record.exc_info:

@@ -120,16 +120,14 @@ def down(home: FolderOption) -> None:
 @app.command()
 def status(home: FolderOption, as_json: JsonOption = False) -> None:
     """Show which nodes are up, what they wait for, and which coordinator leads."""
+    from graphquilt.cli.status import print_table
     from graphquilt.cluster.health import cluster_status
 
     cluster = cluster_status(home)
     if as_json:
         echo(cluster.model_dump_json(indent=2))
         return
-    name_width = max(len(node.name) for node in cluster.nodes)
-    roles_width = max(len(",".join(node.roles)) for node in cluster.nodes)
-    for node in cluster.nodes:
-        echo(f"{node.name:{name_width}}  {','.join(node.roles):{roles_width}}  {node.summary()}")
+    print_table([{"node": n.name, "roles": ",".join(n.roles), "state": n.summary()} for n in cluster.nodes])
     for warning in cluster.warnings:
         echo(f"warning: {warning}")
 

@@ -8,7 +8,7 @@ from rich.table import Table
 from rich.text import Text
 from typer import echo
 
-from graphquilt.pipeline.facts import Holdout
+from graphquilt.pipeline.facts import Recall
 from graphquilt.progress import warning
 from graphquilt.runs.exporting.records import ExportStatus
 from graphquilt.runs.status import RunStatus
@@ -25,14 +25,11 @@ def print_status(status: RunStatus) -> None:
         echo(f"{status.nodes:,} nodes, {status.edges:,} edges, digest {status.digest}")
     for line in status.census.skipped if status.census else ():
         echo(line)
-    if status.holdout:
-        echo(_describe_holdout(status.holdout))
-        if (newest := status.holdout.newest) and newest.edges:
-            echo(
-                f"Recall@20 on {newest.edges:,} of the newest edges: {newest.recall:.3f} "
-                f"(standard error {newest.standard_error:.3f}), "
-                f"and {newest.popular_recall:.3f} by recent best sellers"
-            )
+    if holdout := status.holdout:
+        if not holdout.edges:
+            echo(f"not scored on held-out edges: {holdout.note}")
+        _print_recall(holdout, edges="held-out edges", rival="popularity alone")
+        _print_recall(holdout.newest, edges="of the newest edges", rival="recent best sellers")
     for export in status.exports:
         echo(_describe_export(export))
     allowed = status.settings.max_alignment_error
@@ -49,13 +46,10 @@ def print_status(status: RunStatus) -> None:
             echo(f"\n{stage.name}: {stage.note}")
 
 
-def _describe_holdout(holdout: Holdout) -> str:
-    if not holdout.edges:
-        return f"not scored on held-out edges: {holdout.note}"
-    return (
-        f"Recall@20 on {holdout.edges:,} held-out edges: {holdout.recall:.3f} "
-        f"(standard error {holdout.standard_error:.3f}), and {holdout.popular_recall:.3f} by popularity alone"
-    )
+def _print_recall(score: Recall | None, *, edges: str, rival: str) -> None:
+    if score and score.edges:
+        ours = f"{score.recall:.3f} (standard error {score.standard_error:.3f})"
+        echo(f"Recall@20 on {score.edges:,} {edges}: {ours}, and {score.popular_recall:.3f} by {rival}")
 
 
 def _describe_export(export: ExportStatus) -> str:

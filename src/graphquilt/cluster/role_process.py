@@ -17,7 +17,7 @@ from prometheus_client import REGISTRY, Metric
 from graphquilt import logs
 from graphquilt.cluster import processes
 from graphquilt.cluster.reports import RoleState
-from graphquilt.home import DATA_DIR_VARIABLE, Home, Port, Role
+from graphquilt.home import DATA_DIR_VARIABLE, Home, Node, Port, Role
 
 log = logging.getLogger(__name__)
 
@@ -25,9 +25,9 @@ _TIMEOUT_SECONDS: Final = 0.4
 
 
 class RoleProcess:
-    def __init__(self, home: Home, name: str, role: Role, data_dir: Path) -> None:
+    def __init__(self, home: Home, node: Node, role: Role, data_dir: Path) -> None:
         self._role = role
-        self._command = [sys.executable, "-m", __name__, role, home.location, name]
+        self._command = [sys.executable, "-m", __name__, role, home.location, node.name]
         self._environment = os.environ | {DATA_DIR_VARIABLE: str(data_dir)}
         self._pipe, _ = Pipe()
         self._asking = threading.Lock()

@@ -13,7 +13,7 @@ from http.server import BaseHTTPRequestHandler
 from importlib.metadata import version
 from pathlib import Path
 from socketserver import ThreadingTCPServer
-from typing import Any, Final
+from typing import Final
 
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, PROCESS_COLLECTOR, Metric, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
@@ -28,11 +28,10 @@ from graphquilt.cluster.role_process import RoleProcess
 from graphquilt.errors import GraphquiltError
 from graphquilt.home import Home, Node, Port, Role
 from graphquilt.storage import wire
-from graphquilt.storage.ownership import Stamp, WrongOwnerError
+from graphquilt.storage.ownership import Stamp
 
 log = logging.getLogger(__name__)
 
-_IDLE_SECONDS: Final = 30
 _MAX_REQUEST_BYTES: Final = 1 << 14
 _FIXED_PORTS: Final = {
     "catalog": [Port.CATALOG, Port.CATALOG_PEER_A, Port.CATALOG_PEER_B],
@@ -54,7 +53,14 @@ def supervise(home: Home, name: str, data_dir: Path) -> None:
     wire.allow_many_sockets()
 
     supervisor = Supervisor(home, node, data_dir)
-    endpoint = _Endpoint(supervisor, home.credentials.server_context())
+    try:
+        endpoint = _Endpoint((node.listen, node.port), _Handler)
+    except OSError as error:
+        raise GraphquiltError(f"{name} cannot listen on port {node.port}: {error}") from error
+    endpoint.supervisor = supervisor
+    # Each handshake is left to its request's thread, so that a silent caller holds up nobody.
+    tls = home.credentials.server_context()
+    endpoint.socket = tls.wrap_socket(endpoint.socket, server_side=True, do_handshake_on_connect=False)
     for role in node.services:
         threading.Thread(target=supervisor.keep_running, args=[role], name=role, daemon=True).start()
     endpoint.serve_forever(poll_interval=3600)
@@ -62,7 +68,7 @@ def supervise(home: Home, name: str, data_dir: Path) -> None:
 
 class Supervisor:
     def __init__(self, home: Home, node: Node, data_dir: Path) -> None:
-        self.node = node
+        self._node = node
         self._data_dir = data_dir
         self._stamp = Stamp(data_dir / "store", node.name)
         self._witness = Witness(home.require_cluster(), data_dir)
@@ -73,11 +79,12 @@ class Supervisor:
         """Why each role could not be started at the last try."""
         self._member = Member(home, node, data_dir / "catalog") if "catalog" in node.roles else None
         self._gateway = Gateway(home, node)
-        self._roles: dict[Role, Member | RoleProcess] = {
-            role: RoleProcess(home, node.name, role, data_dir) for role in node.services
+        self._roles = {
+            role: self._member
+            if role == "catalog" and self._member
+            else RoleProcess(home, node, role, data_dir)
+            for role in node.services
         }
-        if self._member:
-            self._roles["catalog"] = self._member
 
     def keep_running(self, role: Role) -> None:
         for _ in processes.attempts():
@@ -102,7 +109,7 @@ class Supervisor:
             heartbeats = self._witness.counts()
             owner = self._stamp.owner()
         return NodeReport(
-            name=self.node.name,
+            name=self._node.name,
             pgid=os.getpgrp(),
             data_dir=str(self._data_dir),
             version=self._version,
@@ -146,7 +153,7 @@ class Supervisor:
             return self._gateway.forward(path, body)
         if not is_from_node:
             return HTTPStatus.FORBIDDEN, b"this needs a node's certificate"
-        if addressee != self.node.name:
+        if addressee != self._node.name:
             return HTTPStatus.MISDIRECTED_REQUEST, b"this address leads to another node"
         try:
             if route == HEARTBEAT_PATH:
@@ -160,40 +167,22 @@ class Supervisor:
         return HTTPStatus.OK, b""
 
     def _find_obstacle(self, role: Role) -> str | None:
-        for port in map(self.node.port_of, _FIXED_PORTS[role]):
-            if processes.is_taken(self.node.listen, port):
+        for port in map(self._node.port_of, _FIXED_PORTS[role]):
+            if processes.is_taken(self._node.listen, port):
                 return f"port {port}, which another program has taken"
-        try:
-            if role == "store":
-                with suppress(OSError):
-                    self._stamp.check()
-        except WrongOwnerError as error:
-            return f"a disk of its own: {error}"
+        with suppress(OSError):
+            if role == "store" and (owner := self._stamp.owner()) and owner.store != self._node.name:
+                return f"a disk of its own: {self._data_dir} is the disk of {owner.store}"
         return None
 
 
 class _Endpoint(ThreadingTCPServer):
     """The HTTPS server for metrics, the node's report, catalog heartbeats and the readers' gateway."""
 
+    supervisor: Supervisor
     allow_reuse_address = True
     daemon_threads = True
     request_queue_size = 1024
-
-    def __init__(self, supervisor: Supervisor, tls: ssl.SSLContext) -> None:
-        self.supervisor = supervisor
-        self._tls = tls
-        node = supervisor.node
-        address = node.listen, node.port
-        try:
-            super().__init__(address, _Handler)
-        except OSError as error:
-            raise GraphquiltError(f"{node.name} cannot listen on {address}: {error}") from error
-
-    def finish_request(self, request: Any, client_address: Any) -> None:
-        # The handshake happens here, in the request's thread, so that a silent caller holds up nobody.
-        request.settimeout(_IDLE_SECONDS)
-        with suppress(OSError), self._tls.wrap_socket(request, server_side=True) as secured:
-            _Handler(secured, client_address, self)
 
 
 class _Handler(BaseHTTPRequestHandler):
@@ -201,6 +190,11 @@ class _Handler(BaseHTTPRequestHandler):
     connection: ssl.SSLSocket
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
+    timeout = 30
+
+    def handle(self) -> None:
+        with suppress(OSError):  # The caller is a stranger, or has gone.
+            super().handle()
 
     def do_GET(self) -> None:
         supervisor = self.server.supervisor

@@ -12,9 +12,9 @@ roles = ["store", "worker"]
 import re
 from collections import Counter
 from enum import IntEnum
-from typing import Final, Literal, Self
+from typing import Annotated, Final, Literal, Self
 
-from pydantic import Field, field_validator, model_validator
+from pydantic import BeforeValidator, Field, model_validator
 
 from graphquilt.errors import UsageError
 from graphquilt.settings import Frozen
@@ -59,15 +59,38 @@ class Node(Frozen):
         return f"{scheme}://{self.host}:{self.port_of(service)}"
 
 
-class ClusterDescription(Frozen):
-    nodes: tuple[Node, ...]
+def expand(pattern: str) -> list[str]:
+    """`a,m[08-10]` gives a, m08, m09 and m10."""
+    if "," in pattern:
+        return [name for part in pattern.split(",") for name in expand(part.strip())]
+    if not (match := _RANGE.search(pattern)):
+        return [pattern]
+    first, last = match.groups()
+    if int(last) < int(first):
+        raise UsageError(f"the range in {pattern!r} runs backwards")
+    return [
+        pattern[: match.start()] + str(number).zfill(len(first)) + rest
+        for number in range(int(first), int(last) + 1)
+        for rest in expand(pattern[match.end() :])
+    ]
 
-    @field_validator("nodes", mode="before")
-    @classmethod
-    def _expand_ranges(cls, entries: object) -> object:
-        if not isinstance(entries, list):
-            return entries
-        return [node for entry in entries for node in _expand_entry(entry)]
+
+def _expand_entries(entries: object) -> list[object]:
+    """One entry for each machine. Whatever has the wrong shape is left for the validation to name."""
+    nodes: list[object] = []
+    for entry in entries if isinstance(entries, list) else [entries]:
+        if not isinstance(entry, dict) or not isinstance(entry.get("name"), str):
+            return [entry]
+        names = expand(entry["name"])
+        hosts = expand(str(entry.get("host", entry["name"])))
+        if len(names) != len(hosts):
+            raise ValueError(f"{entry['name']!r} has {len(names)} names and {len(hosts)} hosts")
+        nodes += [entry | {"name": name, "host": host} for name, host in zip(names, hosts, strict=True)]
+    return nodes
+
+
+class ClusterDescription(Frozen):
+    nodes: Annotated[tuple[Node, ...], BeforeValidator(_expand_entries)]
 
     @model_validator(mode="after")
     def _can_keep_the_promises(self) -> Self:
@@ -90,29 +113,3 @@ class ClusterDescription(Frozen):
 
     def having(self, role: Role) -> list[Node]:
         return [node for node in self.nodes if role in node.roles]
-
-
-def expand(pattern: str) -> list[str]:
-    """`a,m[08-10]` gives a, m08, m09 and m10."""
-    if "," in pattern:
-        return [name for part in pattern.split(",") for name in expand(part.strip())]
-    if not (match := _RANGE.search(pattern)):
-        return [pattern]
-    first, last = match.groups()
-    if int(last) < int(first):
-        raise UsageError(f"the range in {pattern!r} runs backwards")
-    return [
-        pattern[: match.start()] + str(number).zfill(len(first)) + rest
-        for number in range(int(first), int(last) + 1)
-        for rest in expand(pattern[match.end() :])
-    ]
-
-
-def _expand_entry(entry: object) -> list[object]:
-    if not isinstance(entry, dict) or not isinstance(entry.get("name"), str):
-        return [entry]
-    names = expand(entry["name"])
-    hosts = expand(str(entry.get("host", entry["name"])))
-    if len(names) != len(hosts):
-        raise ValueError(f"{entry['name']!r} has {len(names)} names and {len(hosts)} hosts")
-    return [{**entry, "name": name, "host": host} for name, host in zip(names, hosts, strict=True)]

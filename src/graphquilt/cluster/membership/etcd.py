@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any, Final, NamedTuple
 
 import httpx
+from pydantic import AliasPath, BaseModel, Field
 
 from graphquilt.cluster.membership.member_disk import SLOTS
 from graphquilt.errors import UnavailableError, UsageError
@@ -78,14 +79,14 @@ def etcd_command(
     return [find_etcd(), *(f"--{flag}={value}" for flag, value in flags.items())]
 
 
-class Identity(NamedTuple):
+class Identity(BaseModel):
     """An entry in etcd's list of members."""
 
-    id: str
-    node: str
+    id: str = Field(alias="ID")
+    node: str = Field("", alias="name")
     """The node's name, which is empty until the member has started for the first time."""
-    peer_url: str
-    is_learner: bool
+    peer_url: str = Field(validation_alias=AliasPath("peerURLs", 0))
+    is_learner: bool = Field(False, alias="isLearner")
 
 
 class Status(NamedTuple):
@@ -173,12 +174,4 @@ class Admin:
 
 
 def _identities(answer: dict[str, Any]) -> list[Identity]:
-    return [
-        Identity(
-            id=member["ID"],
-            node=member.get("name", ""),
-            peer_url=member["peerURLs"][0],
-            is_learner=member.get("isLearner", False),
-        )
-        for member in answer["members"]
-    ]
+    return [Identity.model_validate(member) for member in answer["members"]]

@@ -14,7 +14,7 @@ from graphquilt.cluster import processes, reports
 from graphquilt.cluster.membership.etcd import Admin, Identity, etcd_command, find_etcd
 from graphquilt.cluster.membership.member_disk import SLOTS, Count, MemberDisk
 from graphquilt.cluster.membership.starting import OTHERS, Start, Starter
-from graphquilt.cluster.membership.witnesses import HeartbeatSender
+from graphquilt.cluster.membership.witnesses import sending_heartbeats
 from graphquilt.cluster.reports import RoleState
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UnavailableError
@@ -27,8 +27,7 @@ _ELECTION_SECONDS = 3.0
 """Two healthy members elect a leader within this time, so we wait this long before assuming they cannot."""
 _TIMEOUT_SECONDS = 2.0
 _POLL_SECONDS = 0.05
-_WATCH_SECONDS = 1.0
-_ALARM_SECONDS = 5.0
+_ALARM_SECONDS = 5
 
 _CATCHING_UP = "its copy to catch up"
 _ROOM = "room: its data fills the quota, so raise catalog_quota_mib"
@@ -46,7 +45,6 @@ class Member:
         self._http = reports.client(home, _TIMEOUT_SECONDS)
         self._me = Admin(self._http, node)
         self.starter = Starter(home, node, self.disk)
-        self._heartbeats = HeartbeatSender(node.name, self.disk, self.starter.witnesses, self._http)
         self._state = RoleState()
 
     def run(self) -> None:
@@ -160,7 +158,7 @@ class Member:
         with suppress(OSError):  # In a read-only home the token stays, but the witnesses stop its use.
             self._home.founding_token.unlink()
             sync_folder(self._home.path)
-        with self._heartbeats.sending(slot):
+        with sending_heartbeats(self._node.name, self.disk, slot, self.starter.witnesses, self._http):
             self._await_quorum(etcd)
             self._serve(etcd)
 
@@ -177,14 +175,12 @@ class Member:
         self._state.waiting_for = None
         log.info("the catalog member is ready")
         quota = self._home.config.catalog_quota_mib << 20
-        due = 0.0
-        for _ in self._while_sound(etcd, _WATCH_SECONDS):
-            if time.monotonic() > due:
+        for second, _ in enumerate(self._while_sound(etcd, pause=1)):
+            if second % _ALARM_SECONDS == 0:
                 with suppress(UnavailableError):
                     self._state.waiting_for = None if self._me.make_room(quota) else _ROOM
                 with suppress(UnavailableError):
                     self._state.note_unreachable(self._me.unreachable_peers())
-                due = time.monotonic() + _ALARM_SECONDS
 
     def _while_sound(self, etcd: Process, pause: float) -> Iterator[None]:
         for _ in _while_running(etcd, pause):

@@ -61,52 +61,41 @@ class Witness:
         return Heartbeat(member=heartbeat.member, count=count)
 
 
-class HeartbeatSender:
-    """Writes each count to the member's own disk before it tells the witnesses."""
+@contextmanager
+def sending_heartbeats(
+    name: str, disk: MemberDisk, slot: str, witnesses: Sequence[Node], http: httpx.Client
+) -> Iterator[None]:
+    """Inside the block, write each count to the member's own disk, and then tell it to the witnesses."""
+    confirmed: dict[Node, int] = {}
+    stop = threading.Event()
 
-    def __init__(self, name: str, disk: MemberDisk, witnesses: Sequence[Node], http: httpx.Client) -> None:
-        self._name = name
-        self._disk = disk
-        self._witnesses = witnesses
-        self._http = http
-        self._heard: dict[str, int] = {}
-        """The highest count that each witness has confirmed."""
+    def tell(node: Node, count: int) -> None:
+        url = f"{node.url(Port.SUPERVISOR)}{HEARTBEAT_PATH}/{node.name}"
+        with suppress(httpx.HTTPError):
+            reply = http.post(url, content=Heartbeat(member=name, count=count).model_dump_json())
+            confirmed[node] = Heartbeat.model_validate_json(reply.raise_for_status().content).count
 
-    @contextmanager
-    def sending(self, slot: str) -> Iterator[None]:
-        stop = threading.Event()
-        thread = threading.Thread(target=self._send_until, args=(slot, stop), name="heartbeat", daemon=True)
-        thread.start()
+    def beat(count: int) -> None:
+        calls: dict[Node, Future[None]] = {}
+        while not stop.is_set():
+            heard = list(confirmed.values())
+            listening = sum(last >= count - _SLACK for last in heard)
+            # A witness may remember a higher count, from a disk that this member had before.
+            count = max([count, *heard]) + 1
+            try:
+                disk.record(slot, Count(count, witnessed=listening >= majority_of(len(witnesses))))
+            except OSError as error:
+                log.warning("cannot record a heartbeat: %s", error)
+            else:
+                for node in witnesses:
+                    if node not in calls or calls[node].done():
+                        calls[node] = pool.submit(tell, node, count)
+            stop.wait(_HEARTBEAT_SECONDS)
+
+    with ThreadPoolExecutor(1 + len(witnesses)) as pool:
+        beating = pool.submit(beat, disk.count(slot).heartbeats)
         try:
             yield
         finally:
             stop.set()
-            thread.join()
-
-    def _send_until(self, slot: str, stop: threading.Event) -> None:
-        count = self._disk.count(slot).heartbeats
-        calls: dict[Node, Future[None]] = {}
-        self._heard = {}
-        with ThreadPoolExecutor(len(self._witnesses)) as pool:
-            while not stop.is_set():
-                heard = list(self._heard.copy().values())
-                listening = sum(last >= count - _SLACK for last in heard)
-                # A witness may remember a higher count, from a disk that this member had before.
-                count = max([count, *heard]) + 1
-                try:
-                    self._disk.record(slot, Count(count, listening >= majority_of(len(self._witnesses))))
-                except OSError as error:
-                    log.warning("cannot record a heartbeat: %s", error)
-                else:
-                    for node in self._witnesses:
-                        if node not in calls or calls[node].done():
-                            calls[node] = pool.submit(self._tell, node, count)
-                stop.wait(_HEARTBEAT_SECONDS)
-
-    def _tell(self, node: Node, count: int) -> None:
-        with suppress(httpx.HTTPError):
-            reply = self._http.post(
-                f"{node.url(Port.SUPERVISOR)}{HEARTBEAT_PATH}/{node.name}",
-                content=Heartbeat(member=self._name, count=count).model_dump_json(),
-            )
-            self._heard[node.name] = Heartbeat.model_validate_json(reply.raise_for_status().content).count
+            beating.result()
