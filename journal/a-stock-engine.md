@@ -62,7 +62,7 @@ A bucket was timed against our storage nodes on 300 M edges, alternately, at c20
 | A gateway and a volume on each worker | 11 | 113.4, 116.5 | 89.5, 97.5 | 1.23 |
 
 With the store on one machine, publishing took 37 s instead of 10. Spread out, it took 17. The second row flatters the bucket a little: a worker
-had been lost, and our storage nodes had its copies to repair. A run on a bucket also spends 16 to 20 s outside its stages, against 6. We have not looked into that.
+had been lost, and our storage nodes had its copies to repair. A run on a bucket also spends 16 to 20 s outside its stages, against 6. See [below](#a-slow-start-on-a-bucket).
 
 On one quiet machine, `benchmarks nightly --edges 20e6 --seed 41 --partitions 32 --cores 8` took 17.6, 16.4 and 18.6 s at 2985486, and 25.2, 27.3 and 25.4 s at 3e593df,
 with 1.45 times the CPU. Five of the eight added seconds are the stitch's. Both commits miss the floor of .710 for `link` on that seed, with .709 and .705.
@@ -76,6 +76,25 @@ with 1.45 times the CPU. Five of the eight added seconds are the stitch's. Both 
   [review](tests-after-the-new-engine.md) found this, and no fault test had. Calls now carry their driver's token.
 - Idle slots were first given to races, while other tasks still stood in a busy machine's queue. Queued calls now go first.
 - A fleet of 600 was tried only against a stand-in for the engine. There the search for stragglers took 0.42 s a look, and now takes 0.011.
+
+## A slow start on a bucket
+
+We guessed at the bucket's requests, but a timeline showed something else. Our own nodes have the pipeline loaded before a run comes. On someone else's
+cluster the command loaded it, took the snapshot and won the election, and only then did the workers begin to load it. A new run now takes its turn
+first, if nobody has it, so that all load at once. The price is that a second command on that home waits during the first one's snapshot too.
+
+Seconds until the driver begins, in four alternating nights on one machine, with a core for the command, two workers, and 20 ms added to each request:
+
+| | | | | |
+|---|---|---|---|---|
+| One after the other | 5.0 | 6.0 | 6.6 | 7.4 |
+| At once | 4.3 | 4.3 | 3.9 | 4.3 |
+
+This was not timed on real machines. What remains is one loading of the pipeline, and retention, which a cluster of ours does after the command has
+returned. It makes about 26 requests for each kept run, one after another: 1.2 s on the first of those nights, and 3.2 s on the fourth.
+
+"Waiting for a coordinator" had two causes. It was the wording for a run whose workers were still loading. And the display read the run and then the queue,
+so a run that ended in between seemed not to have been taken up.
 
 ## What is left behind
 

@@ -199,3 +199,13 @@ def test_the_real_pipeline_gives_the_same_bits_through_a_client_and_the_workers_
         assert any("graphquilt.export" in task["key"][0] for task in stream.data)
         assert pq.read_table(tmp_path / "out").num_rows == nodes
         assert_nothing_is_left(dask)
+
+
+def test_workers_load_while_the_command_does_and_bad_input_leaves_nothing(cli, dask, tmp_path, monkeypatch):
+    def wait_for_the_workers():
+        eventually(lambda: all(psutil.Process(dask.processes[name].pid).children() for name in WORKERS))
+
+    monkeypatch.setattr("graphquilt.embedding.load_pipeline", wait_for_the_workers)
+    with pytest.raises(graphquilt.UsageError):
+        graphquilt.embed(tmp_path / "missing.csv", cli.home.location, scheduler=dask.address)
+    assert_nothing_is_left(dask)
