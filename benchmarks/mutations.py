@@ -44,7 +44,7 @@ MUTATIONS = {
         tests="method/test_training.py",
     ),
     "no popularity in the bias": Mutation(
-        before="log(1 + popularity / POPULARITY_STEPS)",
+        before="log(1 + popularity / POPULARITY_SCALE)",
         after="0",
         tests="pipeline/test_degrees.py",
     ),

@@ -15,7 +15,7 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.quantization import decode, encode, normalise
 from graphquilt.method.bias import TEMPERATURE, Ranking
 from graphquilt.method.degrees import Degrees
-from graphquilt.method.recency import POPULARITY_STEPS
+from graphquilt.method.recency import POPULARITY_SCALE
 from graphquilt.pipeline.facts import RunFacts
 from graphquilt.published.cells import CellNodes, Directory, write_cells, write_directory
 from graphquilt.published.format import (
@@ -74,7 +74,7 @@ def _degrees(places) -> Degrees:
 def _index(blobs, space, keys, vectors, type_count):
     places = np.arange(len(keys))
     degrees = _degrees(places)
-    popularity = Degrees(degrees.relation_counts, degrees.relations, POPULARITY_STEPS * degrees.edge_counts)
+    popularity = Degrees(degrees.relation_counts, degrees.relations, POPULARITY_SCALE * degrees.edge_counts)
     codes = encode(vectors)
     normalise(codes)
     nodes = CellNodes.of(keys, codes, base_bias_of(places), degrees, popularity)

@@ -1,31 +1,49 @@
 import numpy as np
+import pytest
 
-from graphquilt.method.bias import choose
+from graphquilt.method.bias import TEMPERATURES, Ranking, choose, usual_temperature
+from graphquilt.method.recency import POPULARITY_SCALE
 
 
-def chosen(*groups, usual, expected=None):
-    return choose(groups, usual, usual if expected is None else expected, standard_errors=1.5)
+def chosen(gains, usual):
+    return choose(gains, voters=np.arange(len(gains)), usual=usual)
 
 
 def test_the_usual_ranking_stays_unless_another_is_surely_better():
     rng = np.random.default_rng(0)
     luck = [chosen(rng.random((300, 8)), usual=6) for _ in range(100)]
-    assert luck.count(6) > 80
+    assert luck.count(6) > 90
     assert chosen(rng.random((300, 8)) + 0.3 * (np.arange(8) == 2), usual=6) == 2
 
 
-def test_a_small_gain_moves_the_choice_only_a_little():
-    gains = np.tile(1 + 0.03 * np.arange(8), (1000, 1))
-    assert chosen(gains, usual=0) == 1
-    assert chosen(gains, usual=1, expected=0) == 1
-
-
-def test_a_large_group_cannot_outvote_a_small_one():
-    many = np.tile(1 + 0.3 * np.arange(8), (1000, 1))
-    assert chosen(many, many[:50], usual=3) == 7
-    assert chosen(many, many[:50, ::-1], usual=3) == 3
-
-
-def test_a_few_sources_decide_nothing():
+def test_a_few_sources_decide_nothing_however_many_edges_they_have():
     assert chosen(np.empty((0, 8)), usual=6) == 6
-    assert chosen(np.tile(np.arange(8.0), (2, 1)), usual=3) == 3
+    gains = np.tile(np.arange(8.0), (1000, 1))
+    assert choose(gains, voters=np.arange(1000) % 2, usual=3) == 3
+
+
+@pytest.mark.parametrize(
+    ("trained_at", "top_cosine", "edges", "expected"),
+    [(0.13, 0.7, 1000, 0.12), (0.08, 0.7, 1000, 0.075), (0.13, 0.99, 1000, 0.03), (0.13, 0.99, 20, 0.12)],
+)
+def test_the_bias_starts_cold_only_where_many_edges_show_that_targets_crowd_close(
+    trained_at, top_cosine, edges, expected
+):
+    cosines = np.linspace(0.6 * top_cosine, top_cosine, edges, dtype=np.float32)
+    assert TEMPERATURES[usual_temperature(trained_at, cosines)] == expected
+
+
+@pytest.mark.parametrize("edges", [10**8, 4 * 10**10])
+@pytest.mark.parametrize("relation", ["bought", None])
+def test_a_cold_bias_offers_a_few_best_sellers_in_a_graph_of_any_size(edges, relation):
+    """A twentieth of the edges go by fame. A shopper's twentieth best product is near, and has 100 edges."""
+    shares = 0.05 / 15 / np.arange(1, 10_001)
+    degrees = np.append(100, edges * shares).astype(np.int64)
+    ranking = Ranking(temperature=TEMPERATURES[0], edges_by_relation={"bought": edges})
+    near, *famous = ranking.biases(
+        relation,
+        popularity=POPULARITY_SCALE * degrees,
+        degrees=degrees,
+        base_bias=np.zeros(10_001, np.float32),
+    )
+    assert 1 <= np.count_nonzero(np.array(famous) > 0.87 + near) <= 3

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from graphquilt.method.arcs import MOST_ARCS
-from graphquilt.method.bias import TEMPERATURE, bias
-from graphquilt.method.recency import POPULARITY_STEPS
+from graphquilt.method.bias import TEMPERATURE, Ranking
+from graphquilt.method.recency import POPULARITY_SCALE
 from graphquilt.published.format import read_degrees
 from support.shapes import communities, edge_table, node_table
 from tests.pipeline.embedding import embed, keys_of
@@ -50,6 +50,7 @@ def test_the_digest_covers_the_degrees(tmp_path):
 
 def test_the_bias_follows_its_formula():
     degrees, base_bias = np.array([0, 1, 30_000_000, 2**40]), np.array([0, -0.5, 0.25, 0], np.float32)
-    assert bias(POPULARITY_STEPS * degrees, base_bias, TEMPERATURE) == pytest.approx(
-        TEMPERATURE * np.log1p(degrees) + base_bias, abs=1e-6
+    biases = Ranking(temperature=TEMPERATURE).biases(
+        None, popularity=POPULARITY_SCALE * degrees, degrees=degrees, base_bias=base_bias
     )
+    assert biases == pytest.approx(TEMPERATURE * np.log1p(degrees) + base_bias, abs=1e-6)

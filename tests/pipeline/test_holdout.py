@@ -6,9 +6,9 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from graphquilt.method import handles
-from graphquilt.method.bias import TEMPERATURE, bias
-from graphquilt.method.recency import POPULARITY_STEPS
+from graphquilt.method import handles, tuning
+from graphquilt.method.bias import TEMPERATURE, TEMPERATURES
+from graphquilt.method.recency import POPULARITY_SCALE
 from graphquilt.pipeline.facts import Holdout
 from graphquilt.pipeline.index.holdout import Unseen, fits
 from graphquilt.published.format import Manifest, read_degrees
@@ -162,7 +162,9 @@ def test_the_sample_is_a_small_share_of_a_small_graph_and_a_fixed_number_of_a_la
     assert len(scored_edges(fewer)) == pytest.approx(100, rel=0.3)
 
 
-def test_the_scores_are_those_of_ranking_every_node_in_one_process(tmp_path):
+@pytest.mark.parametrize("lifts_best_sellers", [False, True])
+def test_the_scores_are_those_of_ranking_every_node_in_one_process(tmp_path, monkeypatch, lifts_best_sellers):
+    monkeypatch.setattr(tuning, "TOO_COLD_FOR_BEST_SELLERS", float(lifts_best_sellers))
     done = embed(tmp_path, *tangle(), shards=4, partitions=4, holdout_share=0.1)
     published, asked = done.published(), scored_edges(done)
     keys = keys_of(published)
@@ -181,8 +183,9 @@ def test_the_scores_are_those_of_ranking_every_node_in_one_process(tmp_path):
         rivals, row, popularity = types == target[0], row_of[target], degrees[relation]
         rivals[[row_of[source], row, *known[source, relation]]] = False
         cosines = np.einsum("ij,j", published.vectors, published.vectors[row_of[source]])
-        temperature = published.manifest.ranking.temperature_of(relation)
-        scores = cosines + bias(POPULARITY_STEPS * popularity, base_bias, temperature)
+        scores = cosines + published.manifest.ranking.biases(
+            relation, popularity=POPULARITY_SCALE * popularity, degrees=popularity, base_bias=base_bias
+        )
         better = scores >= scores[row] - 1e-5, popularity >= popularity[row], popularity > popularity[row]
         answers[source, relation].append([beats[rivals].sum() < 20 for beats in better])
 
@@ -214,6 +217,30 @@ def test_each_relation_is_given_the_temperature_that_suits_it(tmp_path):
     fitted = holdout(done).temperatures
     assert fitted == done.published().manifest.ranking.temperature_by_relation
     assert fitted["toured"] > TEMPERATURE >= fitted["chose"]
+
+
+@pytest.mark.parametrize(("best", "is_followed"), [(0.03, False), (0.17, True)])
+def test_the_sample_may_warm_the_bias_but_never_cool_it(tmp_path, monkeypatch, best, is_followed):
+    """Where sources copy one another, the sample is sure of a cold bias that fails on truly new edges."""
+    ranks = np.where(np.append(TEMPERATURES, 0) == best, 0, 30)
+    monkeypatch.setattr("graphquilt.pipeline.publish.scoring.count_better", lambda **_: ranks)
+    done = embed(tmp_path, table(noise(edges=6000)), partitions=2, holdout_share=0.1)
+    assert (holdout(done).temperatures["chose"] == best) == is_followed
+
+
+def test_a_cold_bias_is_given_up_where_its_best_sellers_do_harm(tmp_path, monkeypatch):
+    """Shoppers keep to one aisle. No product is a best seller, but some signs are, each in its own aisle."""
+    # Only in a graph of millions of nodes do targets crowd close enough.
+    monkeypatch.setattr(tuning, "SHARE_OF_ROOM", 0.1)
+    rng = np.random.default_rng(0)
+    shoppers = np.arange(6000).repeat(8)
+    products = shoppers // 20 * 30 + rng.integers(0, 30, len(shoppers))
+    readers = np.arange(6000).repeat(2)
+    signs = readers // 60 * 8 + (8 * rng.random(len(readers)) ** 4).astype(np.int64)
+    tables = table(np.stack([shoppers, products])), table(np.stack([readers, signs]), "read", target="sign")
+    done = embed(tmp_path, *tables, partitions=2, holdout_share=0.1)
+    assert holdout(done).temperatures["chose"] < tuning.TOO_COLD_FOR_BEST_SELLERS
+    assert holdout(done).temperatures["read"] > tuning.TOO_COLD_FOR_BEST_SELLERS
 
 
 def test_noise_scores_no_better_than_popularity_fresh_or_after_many_nights(nights):

@@ -1,7 +1,7 @@
 """What the times of edges change: how popular a target is now, and what a source is looking for now.
 
-An edge's *age* is kept in one byte, as the number of a step on a ladder that has eight steps to the octave.
-So the many edges of a best seller fall into a few counts, and a fresh edge is still dated to the minute.
+An edge's *age* is kept in one byte, on a logarithmic scale with eight levels to the octave. So the many edges
+of a best seller fall into a few counts, and a fresh edge is still dated to the minute.
 """
 
 import numpy as np
@@ -21,8 +21,8 @@ SECONDS = np.append(0, np.rint(60 * power(2, np.arange(255) / 8))).astype(np.int
 NEVER = -1
 """The age that takes an edge out of every count, since it is below every cutoff."""
 
-POPULARITY_STEPS = 256
-"""Popularity is a whole number of these fractions, so its sums do not depend on their order."""
+POPULARITY_SCALE = 256
+"""Popularity is multiplied by this and kept as a whole number, so its sums do not depend on their order."""
 _OLDEST_IN_VIEW = 4 * tuning.ATTENTION_DAYS * DAY
 """An edge that came this long before its source's last one weighs too little to be worth fetching."""
 
@@ -38,51 +38,42 @@ def _decay(seconds: I64, half_life_days: float) -> F64:
 
 
 def popularity(
-    degrees: I64, rows: I32, ages: I32, counts: I64, half_life_days: float, cutoff: int = 0
+    degrees: I64, rows: I32 | I64, ages: I32, counts: I64, half_life_days: float, cutoff: int = 0
 ) -> I64:
-    """The degrees in `POPULARITY_STEPS`, with each dated edge weighed by its age.
+    """The degrees times `POPULARITY_SCALE`, with each dated edge weighed by its age as of the cutoff.
 
-    Of the edges that degrees[rows[i]] counts, counts[i] have the age ages[i]. A `cutoff` turns the clock back
-    to that age, so that younger edges have not happened yet.
+    Of the edges that degrees[rows[i]] counts, counts[i] have the age ages[i]. None is below the cutoff.
 
     A new product has had only days in which to sell. So the edges after a node's first are scaled up, to what
     they would be if it had always sold at that rate.
     """
-    new_edge = tuning.NEW_EDGE * POPULARITY_STEPS
-    weight_at = np.rint(new_edge * _decay(SECONDS[cutoff:] - SECONDS[cutoff], half_life_days))
-    # Step 0 is that of the edges that have not happened.
-    weight_at = np.append(0, weight_at)
-    steps = (ages - cutoff + 1).clip(min=0)
-    oldest = np.zeros(len(degrees), np.int32)
-    np.maximum.at(oldest, rows, steps)
-    first = weight_at[oldest]
-    later = np.bincount(rows, counts * weight_at[steps], len(degrees)) - first
+    new_edge = tuning.NEW_EDGE * POPULARITY_SCALE
+    weights = np.rint(new_edge * _decay(SECONDS[cutoff:] - SECONDS[cutoff], half_life_days))[ages - cutoff]
+    dated = np.bincount(rows, counts * weights, len(degrees))
+    first = dated.astype(np.float64)
+    np.minimum.at(first, rows, weights)
+    later = (dated - first) / (1 - tuning.HEAD_START * first / new_edge)
     undated = degrees - np.bincount(rows, counts, len(degrees))
-    weighed = POPULARITY_STEPS * undated + first + later / (1 - tuning.HEAD_START * first / new_edge)
-    return np.asarray(np.rint(weighed), np.int64)
+    return np.asarray(np.rint(POPULARITY_SCALE * undated + first + later), np.int64)
 
 
 def latest(sources: I32, ages: I32) -> I32:
-    """The rows of each source's youngest edges, in order of source and then of age."""
+    """The rows of each source's youngest edges that are in view, in order of source and then of age."""
     by_age, _ = group(ages, len(SECONDS))
-    sources = sources[by_age]
-    by_source, bounds = group(sources, int(sources.max(initial=0)) + 1)
-    places = np.arange(len(sources)) - bounds[sources[by_source]]
-    return by_age[by_source[places < tuning.LATEST_EDGES]]
+    by_source, bounds = group(sources[by_age], int(sources.max(initial=0)) + 1)
+    rows = by_age[by_source]
+    firsts = bounds[sources[rows]]
+    seconds = SECONDS[ages[rows]]
+    in_view = seconds - seconds[firsts] <= _OLDEST_IN_VIEW
+    return rows[in_view & (np.arange(len(rows)) - firsts < tuning.LATEST_EDGES)]
 
 
-def attention(sources: I32, ages: I32) -> F32:
-    """Each edge's share of its source's query, for edges in the order of `latest`. Old ones get none."""
-    firsts = np.searchsorted(sources, sources)
-    gaps = SECONDS[ages] - SECONDS[ages[firsts]]
-    weights = np.where(gaps <= _OLDEST_IN_VIEW, _decay(gaps, tuning.ATTENTION_DAYS), 0)
-    return (weights / np.bincount(firsts, weights)[firsts]).astype(np.float32)
-
-
-def queries(vectors: F32, sources: I32, shares: F32, table: I8, targets: I32) -> F32:
-    """Each vector turned towards the mean of its latest targets, which are rows of `table`.
+def queries(vectors: F32, sources: I32 | I64, ages: I32, table: I8, targets: I32) -> F32:
+    """Each vector turned towards the mean of its `latest` targets, which are rows of `table`.
 
     The mean of targets that disagree is short, and so turns the vector little.
     """
     bounds = np.searchsorted(sources, np.arange(len(vectors) + 1))
-    return unit(vectors + fixed_point.weighted_sums(table, bounds, targets, shares))
+    weights = _decay(SECONDS[ages] - SECONDS[ages[bounds[sources]]], tuning.ATTENTION_DAYS)
+    shares = weights / np.bincount(sources, weights)[sources]
+    return unit(vectors + fixed_point.weighted_sums(table, bounds, targets, shares.astype(np.float32)))

@@ -187,10 +187,14 @@ ATTENTION_DAYS = 4
 """The half-life of an edge in its source's query. Anything from 2 to 7 measured the same."""
 TRUST_IN_RECENT = 1.15
 """Recent popularity says more than a degree does. Two real logs did best with so many times the weight."""
-TEMPERATURE_STANDARD_ERRORS = 1.5
-HALF_LIFE_STANDARD_ERRORS = 2.5
-"""A fitted choice must lead by this much, so that a small sample's luck does not decide. The half-life needs
-more, because it gets a new sample, and so a new chance to be wrong, on every night."""
-FIT_DOUBT = 0.01
-"""A choice that is n places from the expected one must also gain n² times this share. The sample
-leans towards the sources with most of the edges, so a long move for a small gain may harm all the others."""
+SHARE_OF_ROOM = 1 / 3
+"""The bias starts no warmer than this share of 1 - the cosine that a quarter of the held-out edges reach."""
+FEWEST_COSINES = 50
+"""With fewer held-out edges, that cosine is too uncertain, and a bias that did harm might go unnoticed."""
+TOO_COLD_FOR_BEST_SELLERS = 0.05
+"""Below this temperature, no popularity can lift a target that is far from the source into its first 20."""
+SHARE_OF_A_BEST_SELLER = 1 / 400
+"""So a target with this share of the edges is given a whole cosine more, and a lesser one in proportion.
+That offers one or two best sellers to everyone, whatever the graph's size."""
+STANDARD_ERRORS = 2.5
+"""A fitted choice must lead the usual one by this much, since every night is a new chance to be wrong."""

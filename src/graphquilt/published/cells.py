@@ -16,8 +16,9 @@ from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Ragged, Ragge
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.quantization import Codes8
 from graphquilt.method import cells
-from graphquilt.method.bias import Ranking, bias
+from graphquilt.method.bias import Ranking
 from graphquilt.method.degrees import Degrees
+from graphquilt.published.scan import BiasFormula
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 _RANKINGS: Final = 16
@@ -65,8 +66,13 @@ class CellNodes(Columns):
     def popularity(self) -> Degrees:
         return Degrees(self.relation_counts, self.relations, self.popularity_counts)
 
-    def biases(self, temperature: float, relation: int | None) -> F32:
-        return bias(self.popularity.of(relation), self.base_bias, temperature)
+    def biases(self, formula: BiasFormula) -> F32:
+        return formula.ranking.biases(
+            formula.name,
+            popularity=self.popularity.of(formula.relation),
+            degrees=self.degrees.of(formula.relation),
+            base_bias=self.base_bias,
+        )
 
     def take(self, rows: I32 | I64) -> Self:
         return self.of(
@@ -99,7 +105,7 @@ def write_cells(
     blobs: Blobs, space: str, partition: int, nodes: CellNodes, ranking: Ranking, relations: Sequence[str]
 ) -> tuple[BlobRef, Directory]:
     """Divide a partition's nodes into cells. Returns their blob, and their rows of the directory."""
-    overall = nodes.biases(ranking.temperature, relation=None)
+    overall = nodes.biases(BiasFormula(ranking, name=None, relation=None))
     vectors = quantization.decode(nodes.codes)
     order, bounds = cells.divide(nodes.types, vectors, overall)
     nodes = nodes.take(order)
@@ -107,7 +113,7 @@ def write_cells(
     top_biases = np.zeros((len(firsts), _RANKINGS), np.float32)
     top_biases[:, 0] = np.maximum.reduceat(overall[order], firsts)
     for relation, name in enumerate(relations[: _RANKINGS - 1]):
-        biases = nodes.biases(ranking.temperature_of(name), relation)
+        biases = nodes.biases(BiasFormula(ranking, name, relation))
         top_biases[:, relation + 1] = np.maximum.reduceat(biases, firsts)
     directory = Directory(
         types=nodes.types[firsts],

@@ -92,6 +92,6 @@ class TypeIndex:
         return Candidates(
             ids=nodes.keys.ids(textual=self._kind.textual).to_numpy(zero_copy_only=False),
             codes=nodes.codes,
-            biases=nodes.biases(self._formula.temperature, self._formula.relation),
+            biases=nodes.biases(self._formula),
             degrees=nodes.degrees.of(self._formula.relation),
         )

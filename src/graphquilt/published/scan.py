@@ -8,8 +8,8 @@ import pyarrow as pa
 
 from graphquilt.errors import UsageError, brief
 from graphquilt.kernels.columns import F32, I64
-from graphquilt.method.bias import bias
-from graphquilt.method.recency import POPULARITY_STEPS
+from graphquilt.method.bias import Ranking
+from graphquilt.method.recency import POPULARITY_SCALE
 from graphquilt.published.format import (
     Manifest,
     NodeType,
@@ -27,9 +27,10 @@ BATCH_ROWS = 32_768
 class BiasFormula(NamedTuple):
     """Says which bias a reader wants. Biases are not stored, but computed when they are read."""
 
-    temperature: float
+    ranking: Ranking
+    name: str | None
     relation: int | None
-    """A position in the manifest's list of relations, or None for all relations together."""
+    """The name's position in the manifest's list of relations. Both are None for all relations together."""
 
     @classmethod
     def of(cls, contents: Manifest, relation: str | None) -> Self:
@@ -37,17 +38,18 @@ class BiasFormula(NamedTuple):
             names = brief(", ".join(map(repr, contents.relations))) or "none"
             raise UsageError(f"the run has no edges of the relation {relation!r}; it has {names}")
         code = None if relation is None else contents.relations.index(relation)
-        return cls(contents.ranking.temperature_of(relation), code)
+        return cls(contents.ranking, relation, code)
 
     def read(self, blobs: Blobs, buckets: Sequence[tuple[Shard, int]]) -> tuple[F32, I64]:
         """The bias and the degree of every node in these buckets."""
         base_bias, by_relation = read_degrees(blobs, [(shard.degrees, bucket) for shard, bucket in buckets])
         degrees = by_relation.of(self.relation)
-        popularity = POPULARITY_STEPS * degrees
+        popularity = POPULARITY_SCALE * degrees
         if recent := [(shard.popularity, bucket) for shard, bucket in buckets if shard.popularity]:
             _, by_relation = read_degrees(blobs, recent)
             popularity = by_relation.of(self.relation)
-        return bias(popularity, base_bias, self.temperature), degrees
+        biases = self.ranking.biases(self.name, popularity=popularity, degrees=degrees, base_bias=base_bias)
+        return biases, degrees
 
 
 def schema(*, textual: bool, has_queries: bool) -> pa.Schema:

@@ -33,14 +33,10 @@ from graphquilt.storage.blobs import BlobRef, Blobs
 _TICKETS = 1 << 63
 _ONE_FITS_IN = 3
 """A third of the held-out edges fit the bias. The others give the score, so the fit cannot flatter it."""
+_HELD_OUT_FOR_EACH_SCORED = _ONE_FITS_IN / (_ONE_FITS_IN - 1)
 _NEWEST_SHARE = 0.02
 _MOST_DRAWN = 0.2
 """The share of the nodes that may be drawn. Only a small graph needs so many to give enough test edges."""
-
-
-def _with_those_that_fit(scored: float) -> float:
-    """How many edges to hold out, so that this many are left for the score once the fit has had its part."""
-    return scored * _ONE_FITS_IN / (_ONE_FITS_IN - 1)
 
 
 def fits(tickets: I64) -> Mask:
@@ -51,7 +47,7 @@ def fits(tickets: I64) -> Mask:
 def threshold(spec: RunSpec) -> int:
     """Pairs with a lower ticket are sampled. As a graph grows, its sample is a part of the earlier one."""
     share = min(spec.settings.holdout_share, spec.settings.holdout_edges / max(spec.snapshot.edge_rows, 1))
-    return int(_with_those_that_fit(share) * _TICKETS)
+    return int(_HELD_OUT_FOR_EACH_SCORED * share * _TICKETS)
 
 
 class EdgeSample(Columns):
@@ -94,18 +90,16 @@ class TestEdges(Edges):
 
     tickets: I64
     """Edges that share a ticket were chosen together."""
-
-
-class SampledEdges(TestEdges):
     held_out: Mask
+    """An edge that was sampled but could not be spared is listed only so that `Unseen` knows of it."""
     repeats: I64
     """How many rows of the input each stands for."""
 
     def merged(self) -> Self:
         """The distinct edges, in order of ticket."""
         identities = np.stack([self.tickets, self.sources, self.relations, self.targets], axis=1)
-        _, firsts, places = np.unique(identities, axis=0, return_index=True, return_inverse=True)
-        repeats = np.bincount(places, self.repeats, len(firsts)).astype(np.int64)
+        _, firsts, rows = np.unique(identities, axis=0, return_index=True, return_inverse=True)
+        repeats = np.bincount(rows, self.repeats, len(firsts)).astype(np.int64)
         return replace(self.take(firsts), repeats=repeats)
 
 
@@ -118,45 +112,45 @@ class SplitGraph(NamedTuple):
     relations: I32
     targets: I32
 
-    def edges(self, rows: I32 | I64) -> Edges:
-        return Edges(
+    def test_edges(self, rows: I32 | I64, tickets: I64, held_out: Mask) -> TestEdges:
+        """There is a ticket for each of the rows, and `held_out` is of all the edges."""
+        edges = TestEdges(
             sources=handles.numbers(self.nodes[self.sources[rows]]),
             relations=self.relations[rows],
             targets=handles.numbers(self.nodes[self.targets[rows]]),
+            tickets=tickets,
+            held_out=held_out[rows],
+            repeats=np.ones(len(rows), np.int64),
         )
+        return edges.merged()
 
     def known(self, tested: Mask, seen: Mask, shards: int) -> Shuffle[Edges]:
         """The `seen` edges of the `tested` nodes, whose targets must not compete with a test edge's.
 
         Each goes to its target's shard, so even a hub's are spread over the fleet.
         """
-        forward = self.edges(np.flatnonzero(take(tested, self.sources) & seen))
+        forward = take(tested, self.sources) & seen
         # Between two nodes of one type, an edge is known from either end.
-        rows = np.flatnonzero(take(tested, self.targets) & seen)
-        alike = handles.types(self.nodes[self.sources[rows]]) == handles.types(self.nodes[self.targets[rows]])
-        backward = self.edges(rows[alike])
+        types = handles.types(self.nodes)
+        backward = (
+            take(tested, self.targets) & seen & (take(types, self.sources) == take(types, self.targets))
+        )
+        numbers = handles.numbers(self.nodes)
         known = Edges(
-            sources=np.append(forward.sources, backward.targets),
-            relations=np.append(forward.relations, backward.relations),
-            targets=np.append(forward.targets, backward.sources),
+            sources=numbers[np.append(self.sources[forward], self.targets[backward])],
+            relations=np.append(self.relations[forward], self.relations[backward]),
+            targets=numbers[np.append(self.targets[forward], self.sources[backward])],
         )
         receivers, _ = locate(known.targets, shards)
         return Shuffle.by(known, receivers, shards)
 
 
-def hold_out(graph: SplitGraph, sample: EdgeSample, can_spare: Mask) -> tuple[SampledEdges, Mask]:
-    """Decide on one split's random sample. Also returns which of all its edges are not held out."""
+def hold_out(graph: SplitGraph, sample: EdgeSample, can_spare: Mask) -> Mask:
+    """Which of a split's edges the random sample keeps out of training."""
     rows = sample.edge_rows
-    held_out = can_spare[graph.sources[rows]] & can_spare[graph.targets[rows]]
-    kept = np.ones(len(graph.sources), np.bool_)
-    kept[rows[held_out]] = False
-    sampled = SampledEdges(
-        **vars(graph.edges(rows)),
-        tickets=sample.tickets,
-        held_out=held_out,
-        repeats=np.ones(len(rows), np.int64),
-    )
-    return sampled.merged(), kept
+    held_out = np.zeros(len(graph.sources), np.bool_)
+    held_out[rows] = can_spare[graph.sources[rows]] & can_spare[graph.targets[rows]]
+    return held_out
 
 
 class Unseen(NamedTuple):
@@ -172,7 +166,7 @@ class Unseen(NamedTuple):
     """The lower tickets that were trained on all the same, because a node had no other edge."""
 
     @classmethod
-    def tonight(cls, task: Task, sampled: SampledEdges) -> Self:
+    def tonight(cls, task: Task, sampled: TestEdges) -> Self:
         """If the last run's record is lost, any edge may have been trained on."""
         lowest = threshold(task.spec)
         exceptions = sampled.tickets[~sampled.held_out]
@@ -219,7 +213,7 @@ class Period(Frozen):
             since = _before_the_newest(times[times != UNDATED])
         # One more than were seen, so that a rare kind of edge is not taken for none at all.
         newest_edges = task.spec.snapshot.edge_rows * ((times > since).sum() + 1) / (len(times) + 1)
-        wanted = _with_those_that_fit(settings.holdout_edges) if settings.holdout_share else 0
+        wanted = _HELD_OUT_FOR_EACH_SCORED * settings.holdout_edges if settings.holdout_share else 0
         return cls(
             latest=latest,
             now=now,

@@ -11,7 +11,7 @@ from graphquilt.method import handles
 from graphquilt.method.arcs import sample_hubs
 from graphquilt.method.recency import ages_of
 from graphquilt.method.weights import Tempering
-from graphquilt.pipeline.index.holdout import Edges, EdgeSample, SampledEdges, SplitGraph, hold_out
+from graphquilt.pipeline.index.holdout import Edges, EdgeSample, SplitGraph, TestEdges, hold_out
 from graphquilt.pipeline.index.parse import Labels, SplitEdges, SplitLabels, codes_in
 from graphquilt.pipeline.layout import layout
 
@@ -37,7 +37,7 @@ class RoutedArcs(Columns):
 
 class Routed(Outputs):
     arcs: Shuffle[RoutedArcs]
-    sampled: SampledEdges
+    sampled: TestEdges
     known: Shuffle[Edges]
 
 
@@ -56,7 +56,9 @@ def route(
     """
     shards = layout(task.spec).shards
     graph = split_graph(edges, replies, own, labels)
-    sampled, trained = hold_out(graph, sample, replies.rows.can_spare)
+    held_out = hold_out(graph, sample, replies.rows.can_spare)
+    sampled = graph.test_edges(sample.edge_rows, sample.tickets, held_out)
+    trained = ~held_out
     known = graph.known(tested=replies.rows.can_spare, seen=trained, shards=shards)
     if task.spec.snapshot.has_times:
         ages = ages_of(edges.times, labels.period.now)

@@ -3,6 +3,8 @@
 Training knows nothing of time. `method.recency` has the formulas, and `scoring` fits the half-life.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from graphquilt.dataflow import Kept, Lookup, Outputs, Shuffle, Task, step
@@ -41,10 +43,6 @@ class LatestEdges(Columns):
     ages: I32
     targets: I64
 
-    def trimmed(self, cutoff: int) -> "LatestEdges":
-        """Only those that a query can use, either now or as of the cutoff."""
-        return self.take(recency.latest(2 * self.source_ranks + (self.ages >= cutoff), self.ages))
-
 
 class Dated(Outputs):
     counts: Shuffle[EdgeCounts]
@@ -70,26 +68,27 @@ def date_edges(
     ends = np.append(graph.sources[dated], graph.targets[dated])
     relations = np.tile(graph.relations[dated], 2)
     end_ages = np.tile(ages[dated], 2)
-    firsts, places = distinct(with_relation(ends, relations) * len(recency.SECONDS) + end_ages)
+    firsts, rows = distinct(with_relation(ends, relations) * len(recency.SECONDS) + end_ages)
     counts = EdgeCounts(
         numbers=numbers[ends[firsts]],
         relations=relations[firsts],
         ages=end_ages[firsts],
-        counts=np.bincount(places),
+        counts=np.bincount(rows),
     )
 
-    # The split's own rows stand in for the ranks while it trims, since its sources are of many shards.
-    latest = LatestEdges(graph.sources, ages, numbers[graph.targets]).take(dated).trimmed(period.cutoff)
-    sources = latest.source_ranks
-    latest = LatestEdges(rank_of[sources], latest.ages, latest.targets)
+    # Queries are made for now and as of the cutoff, so a source needs its latest edges on each side of it.
+    sides = 2 * graph.sources[dated] + (ages[dated] >= period.cutoff)
+    in_view = dated[recency.latest(sides, ages[dated])]
+    sources = graph.sources[in_view]
+    latest = LatestEdges(rank_of[sources], ages[in_view], targets=numbers[graph.targets[in_view]])
 
     drawn = period.drawn(graph)
     held_out = period.holds_out(graph, ages, replies.rows.established)
-    newest = graph.edges(np.flatnonzero(held_out & drawn[graph.sources]))
+    newest = np.flatnonzero(held_out & drawn[graph.sources])
     return Dated(
         counts=Shuffle.by(counts, shard_of[ends[firsts]], shards),
         latest=Shuffle.by(latest, shard_of[sources], shards),
-        newest=TestEdges(**vars(newest), tickets=period.tickets(newest.sources)),
+        newest=graph.test_edges(newest, period.tickets(numbers[graph.sources[newest]]), held_out),
         known=graph.known(tested=drawn, seen=~held_out, shards=shards),
     )
 
@@ -97,23 +96,19 @@ def date_edges(
 class Timeline(Outputs):
     counts: EdgeCounts
     latest: LatestEdges
-
-
-@step("index", per="shard")
-def collect_ages(
-    task: Task, counts: Shuffle[EdgeCounts], latest: Shuffle[LatestEdges], labels: Labels
-) -> Timeline:
-    """Join what the splits sent. Three later steps read it, and go faster if it is in order of node."""
-    _, ranks = locate(counts.rows.numbers, layout(task.spec).shards)
-    order, _ = group(ranks, int(ranks.max(initial=0)) + 1)
-    return Timeline(counts.rows.take(order), latest.rows.trimmed(labels.period.cutoff))
+    shared: Lookup[CoarseVectors]
+    """A copy of the shard's vectors in scratch, where other shards can gather single rows cheaply."""
 
 
 @step("publish", per="shard")
-def share_vectors(task: Task, listing: Listing, vectors: BlobRef) -> Lookup[CoarseVectors]:
-    """Copy the shard's vectors to scratch, where other shards can gather single rows cheaply."""
-    codes = listing.read_codes(task.blobs, vectors, np.arange(len(listing.types)))
-    return Lookup.write(task, CoarseVectors(quantization.coarsen_codes(codes)))
+def collect_ages(
+    task: Task, counts: Shuffle[EdgeCounts], latest: Shuffle[LatestEdges], listing: Listing, vectors: BlobRef
+) -> Timeline:
+    """Join what the splits sent. Three later steps read the counts, and go faster in order of node."""
+    _, ranks = locate(counts.rows.numbers, layout(task.spec).shards)
+    order, _ = group(ranks, len(listing.types))
+    coarse = quantization.coarsen_codes(listing.read_codes(task.blobs, vectors))
+    return Timeline(counts.rows.take(order), latest.rows, shared=Lookup.write(task, CoarseVectors(coarse)))
 
 
 def make_queries(
@@ -122,8 +117,6 @@ def make_queries(
     """The queries of a shard's nodes with these ascending ranks and these vectors, as of the cutoff."""
     latest = latest.where(np.isin(latest.source_ranks, ranks) & (latest.ages >= cutoff))
     latest = latest.take(recency.latest(latest.source_ranks, latest.ages))
-    shares = recency.attention(latest.source_ranks, latest.ages)
-    latest = latest.where(shares > 0)
 
     firsts, targets = distinct(latest.targets)
     parts, rows = locate(latest.targets[firsts], len(shared.parts))
@@ -132,9 +125,9 @@ def make_queries(
         table, np.arange(len(firsts), dtype=np.int32), shared.gather(parts, rows).codes
     )
 
-    sources = np.searchsorted(ranks, latest.source_ranks).astype(np.int32)
+    sources = np.searchsorted(ranks, latest.source_ranks)
     turned = recency.queries(
-        published_vectors(codes), sources=sources, shares=shares[shares > 0], table=table, targets=targets
+        published_vectors(codes), sources, ages=latest.ages, table=table, targets=targets
     )
     # A node with no dated edge of its own keeps exactly its vector.
     queries = codes.copy()
@@ -145,6 +138,8 @@ def make_queries(
 class Recent(Outputs):
     queries: Kept[BlobRef]
     popularity: Kept[BlobRef]
+    weighed: Degrees
+    """The same popularity in order of rank, for the search index."""
 
 
 @step("publish", per="shard")
@@ -160,25 +155,25 @@ def publish_recent(
 ) -> Recent:
     """Write the shard's queries, and its nodes' popularity by relation. Both count held-out edges too."""
     ranks = np.arange(len(listing.types), dtype=np.int32)
-    codes = listing.read_codes(task.blobs, vectors, ranks)
+    codes = listing.read_codes(task.blobs, vectors)
     for first in range(0, len(ranks), _QUERIES_AT_ONCE):
         some = slice(first, first + _QUERIES_AT_ONCE)
         codes[some] = make_queries(codes[some], ranks[some], latest, shared, cutoff=0)
 
     entries = with_relation(ranks.repeat(degrees.relation_counts), degrees.relations)
     _, counted = locate(counts.numbers, len(shared.parts))
-    rows = np.searchsorted(entries, with_relation(counted, counts.relations)).astype(np.int32)
-    weighed = recency.popularity(
+    popularity = recency.popularity(
         degrees.edge_counts,
-        rows=rows,
+        rows=np.searchsorted(entries, with_relation(counted, counts.relations)),
         ages=counts.ages,
         counts=counts.counts,
         half_life_days=ranking.half_life_days,
     )
-    popularity = Degrees(degrees.relation_counts, degrees.relations, weighed)
+    weighed = replace(degrees, edge_counts=popularity)
     return Recent(
         queries=task.blobs.put_table(task.space, codes[inverse(published_rows(listing.buckets))], task.index),
         popularity=write_degrees(
-            task.blobs, task.space, task.index, listing.base_bias, popularity, listing.buckets
+            task.blobs, task.space, task.index, listing.base_bias, weighed, listing.buckets
         ),
+        weighed=weighed,
     )

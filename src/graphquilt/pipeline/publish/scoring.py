@@ -10,7 +10,9 @@ ones make a second, which chooses the half-life. It sees popularity and queries 
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections import Counter
+from collections.abc import Sequence
+from functools import cache
 from typing import Annotated, NamedTuple
 
 import numpy as np
@@ -23,13 +25,13 @@ from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.kernels.ranking import Exclusions, count_better
 from graphquilt.method import recency, tuning
-from graphquilt.method.bias import HALF_LIVES, TEMPERATURES, Ranking, bias, choose, nearest
+from graphquilt.method.bias import HALF_LIVES, TEMPERATURES, Ranking, choose, usual_temperature
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import CoarseVectors, locate
 from graphquilt.pipeline.facts import Forecast, Holdout, Recall
 from graphquilt.pipeline.history import last_run
-from graphquilt.pipeline.index.holdout import Edges, SampledEdges, TestEdges, Unseen, fits
-from graphquilt.pipeline.index.parse import Labels, with_relation
+from graphquilt.pipeline.index.holdout import Edges, TestEdges, Unseen, fits
+from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.recent import EdgeCounts, LatestEdges, make_queries
 from graphquilt.pipeline.publish.shards import Listing
@@ -46,16 +48,14 @@ _COSINE_WEIGHTS = np.array([1] * len(TEMPERATURES) + [0], np.float32)
 _COLUMNS = Width(len(_COSINE_WEIGHTS))
 _MOST_RELATIONS = 32
 """Each relation has biases of its own, and so costs a pass over the nodes. The largest ones are tested."""
-_MOST_NEWEST_OF_A_SOURCE = 32
-"""Otherwise a robot that was drawn would fill the exam."""
-_DEGREE_OF_A_REGULAR = 16
-_FEWEST_OF_A_GROUP = 30
+_NEWEST_OF_A_SOURCE = 32
+"""A source with more is asked about roughly so many. Otherwise a robot would fill the exam."""
 _DEGREE_BANDS = {"1-3": 1, "4-15": 4, "16-63": 16, "64-255": 64, "256-4095": 256, "4096+": 4096}
 
 
 class Exam(Frozen):
     rankings: list[Ranking]
-    cutoff: int
+    cutoff: int = 0
     """Edges whose age is below this one count for nothing."""
 
 
@@ -76,21 +76,16 @@ class RandomExam(Outputs):
 
 
 @step("index", per="run")
-def set_random_exam(task: Task, sampled: SampledEdges, labels: Labels) -> RandomExam:
+def set_random_exam(task: Task, sampled: TestEdges, labels: Labels) -> RandomExam:
     """Choose the held-out edges that no earlier night has seen. The fit can do with the others too."""
     sampled = sampled.merged()
     unseen = Unseen.tonight(task, sampled)
     held_out = sampled.where(sampled.held_out)
     usable = unseen.includes(held_out.tickets) | fits(held_out.tickets)
-    edges = TestEdges(
-        sources=held_out.sources,
-        relations=held_out.relations,
-        targets=held_out.targets,
-        tickets=held_out.tickets,
-    )
+    tested = _tested_relations(labels)
     return RandomExam(
-        exam=Exam(rankings=[Ranking(temperature=each) for each in TEMPERATURES], cutoff=0),
-        edges=edges.where(usable & _is_tested(edges.relations, labels)),
+        exam=Exam(rankings=[Ranking(temperature=each, edges_by_relation=tested) for each in TEMPERATURES]),
+        edges=held_out.where(usable & _is_tested(held_out, labels)),
         held_out=EdgeCounts(
             numbers=np.append(held_out.sources, held_out.targets),
             relations=np.tile(held_out.relations, 2),
@@ -110,22 +105,23 @@ class NewestExam(Outputs):
 @step("publish", per="run")
 def set_newest_exam(task: Task, newest: TestEdges, ranking: Ranking, labels: Labels) -> NewestExam:
     """Choose some distinct edges of each drawn source, and try each half-life at the fitted temperatures."""
-    newest = newest.where(_is_tested(newest.relations, labels))
-    shuffled = hashes(derive("test edges"), newest.targets + newest.tickets)
-    identities = np.stack([newest.sources, shuffled, newest.relations, newest.targets], axis=1)
-    _, firsts = np.unique(identities, axis=0, return_index=True)
-    newest = newest.take(firsts)
-    places = np.arange(len(newest.sources)) - np.searchsorted(newest.sources, newest.sources)
+    newest = newest.where(_is_tested(newest, labels)).merged()
+    _, rows, sizes = np.unique(newest.sources, return_inverse=True, return_counts=True)
+    lots = hashes(derive("test edges"), newest.targets ^ newest.tickets) % sizes[rows]
     rankings = [ranking.following_time(labels.dated_relations, days) for days in HALF_LIVES]
     return NewestExam(
         exam=Exam(rankings=rankings, cutoff=labels.period.cutoff),
-        edges=newest.where(places < _MOST_NEWEST_OF_A_SOURCE),
+        edges=newest.where(lots < _NEWEST_OF_A_SOURCE),
     )
 
 
-def _is_tested(relations: I32, labels: Labels) -> Mask:
-    sizes = np.array([labels.relations[name].count for name in labels.relations_with_edges], np.int64)
-    return np.isin(relations, np.argsort(-sizes, kind="stable")[:_MOST_RELATIONS])
+def _tested_relations(labels: Labels) -> dict[str, int]:
+    edges = Counter({name: labels.relations[name].count for name in labels.relations_with_edges})
+    return dict(edges.most_common(_MOST_RELATIONS))
+
+
+def _is_tested(edges: Edges, labels: Labels) -> Mask:
+    return np.isin(labels.relations_with_edges, list(_tested_relations(labels)))[edges.relations]
 
 
 class _Shard(NamedTuple):
@@ -141,41 +137,43 @@ class _Shard(NamedTuple):
     def find(self, numbers: I64, among: I32) -> I32:
         """The position of each of these nodes among the shard's nodes of these ranks, or -1."""
         shards, ranks = locate(numbers, layout(self.task.spec).shards)
-        positions = np.full(len(self.listing.types), -1, np.int32)
+        positions = np.full(len(self.listing.types) + 1, -1, np.int32)
         positions[among] = np.arange(len(among))
-        here = shards == self.task.index
-        found = np.full(len(numbers), -1, np.int32)
-        found[here] = positions[ranks[here]]
-        return found
+        return positions[np.where(shards == self.task.index, ranks, -1)]
 
     def biases(self, ranks: I32, relation: int) -> F32:
         """A row for each of these distinct nodes, with the columns of the exam."""
-        counts = self.counts.where(self.counts.relations == relation)
-        rows = self.find(counts.numbers, among=ranks)
-        counts = counts.where(rows >= 0)
-        rows = rows[rows >= 0]
+        rows = self.find(self.counts.numbers, among=ranks)
+        theirs = (rows >= 0) & (self.counts.relations == relation)
+        is_past = self.counts.ages >= self.exam.cutoff
         degrees = self.degrees.take(ranks).of(relation)
+        np.subtract.at(degrees, rows[theirs & ~is_past], self.counts.counts[theirs & ~is_past])
+        past = self.counts.where(theirs & is_past)
+        rows = rows[theirs & is_past]
 
+        @cache
         def popularity(half_life_days: float) -> I64:
             return recency.popularity(
                 degrees,
                 rows=rows,
-                ages=counts.ages,
-                counts=counts.counts,
+                ages=past.ages,
+                counts=past.counts,
                 half_life_days=half_life_days,
                 cutoff=self.exam.cutoff,
             )
 
-        name = self.labels.relations_with_edges[relation]
-        base_bias = self.listing.base_bias[ranks]
         columns = [
-            bias(popularity(ranking.half_life_days), base_bias, ranking.temperature_of(name))
+            ranking.biases(
+                self.labels.relations_with_edges[relation],
+                popularity=popularity(ranking.half_life_days),
+                degrees=degrees,
+                base_bias=self.listing.base_bias[ranks],
+            )
             for ranking in self.exam.rankings
         ]
         # Many nodes are equally popular, so a random fraction breaks their ties.
         fractions = hashes(derive("ties", self.task.index), ranks.astype(np.int64)) / 2**63
-        columns.append((popularity(tuning.HALF_LIFE_DAYS) + fractions).astype(np.float32))
-        return np.stack(columns, axis=1)
+        return np.stack([*columns, popularity(tuning.HALF_LIFE_DAYS) + fractions], axis=1, dtype=np.float32)
 
 
 class Ends(Columns):
@@ -188,12 +186,7 @@ class Ends(Columns):
     degrees: I64
     biases: Annotated[F32, _COLUMNS]
     codes: Codes8
-    """A target's vector, or a source's query."""
-
-    def sources_and_targets(self) -> tuple["Ends", "Ends"]:
-        """Given the ends from all shards. Both are in the order of the test edges."""
-        sources, targets = inverse(self.slots).reshape(2, -1)
-        return self.take(sources), self.take(targets)
+    queries: Codes8
 
 
 @step("publish", per="shard")
@@ -209,26 +202,64 @@ def describe_ends(
     latest: LatestEdges | None = None,
     shared: Lookup[CoarseVectors] | None = None,
 ) -> Ends:
-    """Tell the other shards of the ends that lie in this one. Without `latest`, a query is the vector."""
+    """Describe the ends that lie in this shard. Without `latest`, a query is the vector."""
     shard = _Shard(task, exam, labels, listing, degrees, counts)
     shards, ranks = locate(np.append(edges.sources, edges.targets), layout(task.spec).shards)
     slots = np.flatnonzero(shards == task.index)
-    ranks, rows = np.unique(ranks[slots], return_inverse=True)
+    ranks = ranks[slots]
+    nodes, rows = np.unique(ranks, return_inverse=True)
 
-    codes = listing.read_codes(task.blobs, vectors, ranks)
-    queries = make_queries(codes, ranks, latest, shared, exam.cutoff) if latest and shared else codes
-    is_source = slots < len(edges.sources)
+    codes = listing.read_codes(task.blobs, vectors, nodes)
+    queries = make_queries(codes, nodes, latest, shared, exam.cutoff) if latest and shared else codes
     relations = np.tile(edges.relations, 2)[slots]
     biases = np.empty((len(slots), _COLUMNS.values), np.float32)
-    for relation in np.unique(relations).tolist():
-        biases[relations == relation] = shard.biases(ranks, relation)[rows[relations == relation]]
+    for relation in np.unique(relations):
+        some = relations == relation
+        biases[some] = shard.biases(nodes, relation)[rows[some]]
     return Ends(
         slots=slots,
-        types=listing.types[ranks[rows]],
-        partitions=listing.partitions[ranks[rows]],
-        degrees=degrees.take(ranks[rows]).of(),
+        types=listing.types[ranks],
+        partitions=listing.partitions[ranks],
+        degrees=degrees.take(ranks).of(),
         biases=biases,
-        codes=np.where(is_source[:, None], queries[rows], codes[rows]),
+        codes=codes[rows],
+        queries=queries[rows],
+    )
+
+
+class Questions(Edges):
+    """The test edges, with all that is needed to rank their targets and to judge the result."""
+
+    tickets: I64
+    queries: Codes8
+    cosines: F32
+    scores: Annotated[F32, _COLUMNS]
+    """Those that a rival must beat."""
+    target_types: I32
+    source_degrees: I64
+    target_degrees: I64
+    across: Mask
+
+
+@step("publish", per="run")
+def pose_questions(_: Task, edges: TestEdges, ends: Ends) -> Questions:
+    """Put the ends together, so that no shard has to hear from every other."""
+    source_rows, target_rows = inverse(ends.slots).reshape(2, -1)
+    sources = ends.take(source_rows)
+    targets = ends.take(target_rows)
+    cosines = row_dots(published_vectors(sources.queries), published_vectors(targets.codes))
+    return Questions(
+        sources=edges.sources,
+        relations=edges.relations,
+        targets=edges.targets,
+        tickets=edges.tickets,
+        queries=sources.queries,
+        cosines=cosines,
+        scores=cosines[:, None] * _COSINE_WEIGHTS + targets.biases,
+        target_types=targets.types,
+        source_degrees=sources.degrees,
+        target_degrees=targets.degrees,
+        across=sources.partitions != targets.partitions,
     )
 
 
@@ -245,8 +276,7 @@ class Rivals(Columns):
 def rank_targets(
     task: Task,
     exam: Exam,
-    edges: TestEdges,
-    ends: Ends,
+    questions: Questions,
     known: Shuffle[Edges],
     labels: Labels,
     listing: Listing,
@@ -256,22 +286,19 @@ def rank_targets(
 ) -> Rivals:
     """Count the shard's nodes that beat each target. The vectors of other types, often most, are not read."""
     shard = _Shard(task, exam, labels, listing, degrees, counts)
-    sources, targets = ends.sources_and_targets()
-    queries = published_vectors(sources.codes)
-    cosines = row_dots(queries, published_vectors(targets.codes))
-    scores = cosines[:, None] * _COSINE_WEIGHTS + targets.biases
-    found = Rivals(np.zeros(scores.shape, np.uint8), np.zeros(len(scores), np.bool_))
-    for kind in np.intersect1d(targets.types, listing.types).tolist():
+    found = Rivals(np.zeros_like(questions.scores, np.uint8), np.zeros_like(questions.across))
+    for kind in np.intersect1d(questions.target_types, listing.types):
         ranks = np.flatnonzero(listing.types == kind).astype(np.int32)
         codes = listing.read_codes(task.blobs, vectors, ranks)
-        for relation in np.unique(edges.relations[targets.types == kind]).tolist():
-            some = np.flatnonzero((targets.types == kind) & (edges.relations == relation))
-            theirs = known.rows.where(known.rows.relations == relation)
-            excluded = _exclusions(shard, ranks, edges.take(some), theirs)
+        of_kind = questions.target_types == kind
+        for relation in np.unique(questions.relations[of_kind]):
+            some = of_kind & (questions.relations == relation)
+            asked = questions.where(some)
+            excluded = _exclusions(shard, ranks, asked, known.rows.where(known.rows.relations == relation))
             found.repeated[some] = excluded.has_target()
             found.better[some] = count_better(
-                queries=queries[some],
-                target_scores=scores[some],
+                queries=published_vectors(asked.queries),
+                target_scores=asked.scores,
                 codes=codes,
                 biases=shard.biases(ranks, relation),
                 cosine_weights=_COSINE_WEIGHTS,
@@ -281,86 +308,62 @@ def rank_targets(
     return found
 
 
-def _exclusions(shard: _Shard, ranks: I32, edges: TestEdges, known: Edges) -> Exclusions:
+def _exclusions(shard: _Shard, ranks: I32, asked: Edges, known: Edges) -> Exclusions:
     """A source is offered neither itself nor its known targets. All these edges have one relation."""
-    sources, list_of_edge = np.unique(edges.sources, return_inverse=True)
-    theirs = np.isin(known.sources, sources)
-    lists = np.searchsorted(sources, np.append(known.sources[theirs], sources))
-    rows = shard.find(np.append(known.targets[theirs], sources), among=ranks)
+    _, lists = np.unique(np.append(asked.sources, known.sources), return_inverse=True)
+    rows = shard.find(np.append(asked.sources, known.targets), among=ranks)
     return Exclusions(
-        list_of_query=list_of_edge,
+        list_of_query=lists[: len(asked.sources)],
         lists=lists[rows >= 0],
         rows=rows[rows >= 0],
-        target_rows=shard.find(edges.targets, among=ranks),
+        target_rows=shard.find(asked.targets, among=ranks),
     )
 
 
-class _Answers(Columns):
-    """For each test edge, how many nodes of the whole graph beat its target."""
+class _Answers:
+    """For each question, how many nodes of the whole graph beat its target. `some` selects questions."""
 
-    tickets: I64
-    relations: I32
-    voters: I64
-    """Recall is a mean over sources, so the edges of one source, relation and type of target share a vote."""
-    better: Annotated[I64, _COLUMNS]
-    source_degrees: I64
-    target_degrees: I64
-    across: Mask
-
-    @staticmethod
-    def of(task: Task, edges: TestEdges, ends: Ends, rivals: Rivals) -> "_Answers":
+    def __init__(self, task: Task, questions: Questions, rivals: Rivals) -> None:
         shards = layout(task.spec).shards
-        sources, targets = ends.sources_and_targets()
-        voters = np.stack([with_relation(edges.sources, edges.relations), targets.types], axis=1)
-        answers = _Answers(
-            tickets=edges.tickets,
-            relations=edges.relations,
-            voters=np.unique(voters, axis=0, return_inverse=True)[1],
-            better=rivals.better.reshape(shards, len(edges.sources), _COLUMNS.values).sum(
-                axis=0, dtype=np.int64
-            ),
-            source_degrees=sources.degrees,
-            target_degrees=targets.degrees,
-            across=sources.partitions != targets.partitions,
-        )
-        return answers.where(rivals.repeated.reshape(shards, len(edges.sources)).sum(axis=0) == 0)
+        fair = ~rivals.repeated.reshape(shards, -1).any(axis=0)
+        self.fitting = fair & fits(questions.tickets)
+        self.scored = fair & ~self.fitting
+        self.better = rivals.better.reshape(shards, -1, _COLUMNS.values).sum(axis=0)
+        self.tickets = questions.tickets
+        # Recall is a mean over sources, so the edges of one source, relation and type of target share a vote.
+        voters = np.stack([questions.sources, questions.relations, questions.target_types], axis=1)
+        _, self.voters = np.unique(voters, axis=0, return_inverse=True)
 
-    def by(self, names: Sequence[str], groups: I32 | I64) -> Iterator[tuple[str, "_Answers"]]:
-        return ((names[group], self.where(groups == group)) for group in np.unique(groups).tolist())
+    def _votes(self, some: Mask) -> F64:
+        return 1 / np.bincount(self.voters[some])[self.voters[some]]
 
-    def _votes(self) -> F64:
-        return 1 / np.bincount(self.voters).take(self.voters)
+    def best_column(self, some: Mask, usual: int, first: int = 0) -> int:
+        """The best ranking among those from the column `first` on."""
+        credits = (1 - self.better[some, first:-1] / _DEEPEST).clip(min=0)
+        return first + choose(credits * self._votes(some)[:, None], self.voters[some], usual - first)
 
-    def _gains(self) -> F64:
-        """A row for each voter, with the credit that each ranking earns."""
-        credits = (1 - self.better[:, :-1] / _DEEPEST).clip(min=0) * self._votes()[:, None]
-        voters, rows = np.unique(self.voters, return_inverse=True)
-        gains = np.zeros((len(voters), credits.shape[1]))
-        np.add.at(gains, rows, credits)
-        return gains
-
-    def best_column(self, usual: int, expected: int, standard_errors: float) -> int:
-        """Regular and casual sources may want different rankings, and neither may outvote the other."""
-        regular = self.source_degrees >= _DEGREE_OF_A_REGULAR
-        groups = [self.where(regular)._gains(), self.where(~regular)._gains()]
-        if min(map(len, groups)) < _FEWEST_OF_A_GROUP:
-            groups = [self._gains()]
-        return choose(groups, usual, expected, standard_errors)
-
-    def recall(self, column_of_relation: I64) -> Recall:
-        if not len(self.tickets):
+    def recall(self, some: Mask, columns: I64) -> Recall:
+        """Each question is judged by its own column."""
+        if not some.any():
             return Recall(edges=0)
-        hits = self.better[np.arange(len(self.tickets)), column_of_relation[self.relations]] < TOP
-        weights = self._votes() / math.fsum(self._votes())
+        hits = self.better[some, columns[some]] < TOP
+        weights = self._votes(some) / math.fsum(self._votes(some))
         recall = math.fsum(weights[hits])
         # Tickets were drawn independently, but the edges of one ticket tend to have one answer.
-        errors = np.bincount(np.unique(self.tickets, return_inverse=True)[1], weights * (hits - recall))
+        _, draws = np.unique(self.tickets[some], return_inverse=True)
+        errors = np.bincount(draws, weights * (hits - recall))
         return Recall(
             edges=len(hits),
             recall=round(recall, 5),
-            popular_recall=round(math.fsum(weights[self.better[:, -1] < TOP]), 5),
+            popular_recall=round(math.fsum(weights[self.better[some, -1] < TOP]), 5),
             standard_error=round(math.sqrt(math.fsum(errors * errors)), 5),
         )
+
+    def recall_by(self, names: Sequence[str], groups: I32 | I64 | Mask, columns: I64) -> dict[str, Recall]:
+        return {
+            names[group]: self.recall(self.scored & (groups == group), columns)
+            for group in np.unique(groups[self.scored]).tolist()
+        }
 
 
 class Scored(Outputs):
@@ -371,44 +374,47 @@ class Scored(Outputs):
 @step("publish", per="run")
 def score(
     task: Task,
-    edges: TestEdges,
-    ends: Ends,
+    questions: Questions,
     rivals: Rivals,
     size: SampleSize,
     labels: Labels,
     proposals: Proposals | None,
 ) -> Scored:
-    """Fit the temperature of all relations together, and from there each one's own. Then score them."""
+    """Fit a temperature for each relation, and one for all together. Then score the relations' own."""
+    answers = _Answers(task, questions, rivals)
+
+    def fit(some: Mask) -> int:
+        # The sample may only make the bias warmer. Sources that copy one another give a held-out edge away to
+        # the cosine, and the sample then wants less of the bias than truly new edges would.
+        usual = usual_temperature(agreed_temperature(task, proposals), questions.cosines[some])
+        return answers.best_column(some, usual=usual, first=usual)
+
     names = labels.relations_with_edges
-    answers = _Answers.of(task, edges, ends, rivals)
-    fitting = answers.where(fits(answers.tickets))
-    trained_at = agreed_temperature(task, proposals)
-    expected = nearest(TEMPERATURES, tuning.USUAL_SHARE_OF_TEMPERATURE * trained_at)
-    errors = tuning.TEMPERATURE_STANDARD_ERRORS
-    overall = fitting.best_column(usual=expected, expected=expected, standard_errors=errors)
-    columns = np.full(len(names), overall)
-    by_relation = {}
-    for name, some in fitting.by(names, fitting.relations):
-        column = some.best_column(usual=overall, expected=expected, standard_errors=errors)
-        columns[names.index(name)] = column
-        by_relation[name] = TEMPERATURES[column]
-    ranking = Ranking(temperature=TEMPERATURES[overall], temperature_by_relation=by_relation)
+    tested = _tested_relations(labels)
+    columns = np.zeros_like(questions.tickets)
+    temperatures = {}
+    for name in sorted(tested):
+        its = questions.relations == names.index(name)
+        column = fit(answers.fitting & its)
+        columns[its] = column
+        temperatures[name] = TEMPERATURES[column]
+    ranking = Ranking(
+        temperature=TEMPERATURES[fit(answers.fitting)],
+        temperature_by_relation=temperatures,
+        edges_by_relation=tested,
+    )
 
-    scored = answers.where(~fits(answers.tickets))
-
-    def breakdown(names: Sequence[str], groups: I32 | I64) -> dict[str, Recall]:
-        return {name: some.recall(columns) for name, some in scored.by(names, groups)}
-
-    least_degrees = list(_DEGREE_BANDS.values())[1:]
+    bands = list(_DEGREE_BANDS)
+    limits = list(_DEGREE_BANDS.values())[1:]
     holdout = Holdout(
-        **scored.recall(columns).model_dump(),
+        **answers.recall(answers.scored, columns).model_dump(),
         **size.model_dump(),
-        note=None if len(scored.tickets) else _why_unscored(task, size),
-        temperatures=by_relation,
-        by_relation=breakdown(names, scored.relations),
-        by_source_degree=breakdown(list(_DEGREE_BANDS), np.digitize(scored.source_degrees, least_degrees)),
-        by_target_degree=breakdown(list(_DEGREE_BANDS), np.digitize(scored.target_degrees, least_degrees)),
-        by_seam=breakdown(["within", "across"], scored.across.astype(np.int32)),
+        note=None if answers.scored.any() else _why_unscored(task, size),
+        temperatures=temperatures,
+        by_relation=answers.recall_by(names, questions.relations, columns),
+        by_source_degree=answers.recall_by(bands, np.digitize(questions.source_degrees, limits), columns),
+        by_target_degree=answers.recall_by(bands, np.digitize(questions.target_degrees, limits), columns),
+        by_seam=answers.recall_by(["within", "across"], questions.across, columns),
     )
     return Scored(ranking, holdout)
 
@@ -425,27 +431,20 @@ def _why_unscored(task: Task, size: SampleSize) -> str:
 
 @step("publish", per="run")
 def score_newest(
-    task: Task, exam: Exam, edges: TestEdges, ends: Ends, rivals: Rivals, holdout: Holdout, labels: Labels
+    task: Task, exam: Exam, questions: Questions, rivals: Rivals, holdout: Holdout, labels: Labels
 ) -> Scored:
     """Fit the half-life, and add the score of the newest edges to that of the random sample.
 
     One night's edges are a small sample, so the half-life stays as it was unless they show a better one.
     """
-    names = labels.relations_with_edges
-    answers = _Answers.of(task, edges, ends, rivals)
+    answers = _Answers(task, questions, rivals)
     before = last_run(task).ranking.half_life_days if task.spec.continues else tuning.HALF_LIFE_DAYS
-    fitting = answers.where(fits(answers.tickets))
-    column = fitting.best_column(
-        usual=nearest(HALF_LIVES, before),
-        expected=nearest(HALF_LIVES, tuning.HALF_LIFE_DAYS),
-        standard_errors=tuning.HALF_LIFE_STANDARD_ERRORS,
-    )
-    columns = np.full(len(names), column)
-    scored = answers.where(~fits(answers.tickets))
+    column = answers.best_column(answers.fitting, usual=HALF_LIVES.index(before))
+    columns = np.full_like(questions.tickets, column)
     newest = Forecast(
-        **scored.recall(columns).model_dump(),
-        days=round(recency.SECONDS[exam.cutoff] / recency.DAY, 3) if len(scored.tickets) else None,
+        **answers.recall(answers.scored, columns).model_dump(),
+        days=round(recency.SECONDS[exam.cutoff] / recency.DAY, 3) if answers.scored.any() else None,
         half_life_days=HALF_LIVES[column],
-        by_relation={name: some.recall(columns) for name, some in scored.by(names, scored.relations)},
+        by_relation=answers.recall_by(labels.relations_with_edges, questions.relations, columns),
     )
     return Scored(exam.rankings[column], holdout.model_copy(update={"newest": newest}))

@@ -9,7 +9,7 @@ import numpy as np
 from graphquilt.dataflow import Facts, Kept, Lookup, Outputs, Refused, Task, step
 from graphquilt.errors import BrokenPromiseError
 from graphquilt.kernels import quantization
-from graphquilt.kernels.columns import F32, I32, I64, U8, Columns
+from graphquilt.kernels.columns import F32, I32, U8, Columns
 from graphquilt.kernels.grouping import inverse
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import row_dots
@@ -22,6 +22,7 @@ from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.inspection import ProbeCounts
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
+from graphquilt.published.cells import Directory, write_directory
 from graphquilt.published.format import (
     Manifest,
     NodeRows,
@@ -36,6 +37,7 @@ from graphquilt.published.format import (
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 
+_ALL = slice(None)
 _DRIFT_SAMPLE = 256
 """The most nodes of one type that a shard compares with last night's."""
 _FEWEST_NODES_FOR_DRIFT = 10
@@ -63,7 +65,7 @@ class Listing(Columns):
     buckets: I32
     base_bias: F32
 
-    def read_codes(self, blobs: Blobs, vectors: BlobRef, ranks: I32 | I64) -> U8:
+    def read_codes(self, blobs: Blobs, vectors: BlobRef, ranks: I32 | slice = _ALL) -> U8:
         rows = published_rows(self.buckets)[ranks]
         return Lookup(blobs, [vectors], Vectors).gather(np.zeros_like(rows), rows).codes
 
@@ -137,6 +139,7 @@ def _compare_with_last_night(task: Task, nodes: NodeRows, history: History, labe
 
 class Concluded(Outputs):
     manifest: Kept[BlobRef]
+    directory: Kept[BlobRef]
     facts: RunFacts
 
 
@@ -151,7 +154,7 @@ def write_manifest(
     popularity: Sequence[BlobRef] | None,
     ranking: Ranking,
     cells: Sequence[BlobRef],
-    directory: BlobRef,
+    directory: Directory,
     likeness: Likeness,
     trained: PartitionFacts,
     census: Census,
@@ -169,6 +172,7 @@ def write_manifest(
         raise BrokenPromiseError(f"the graph has {nodes} nodes, but the counts of vectors are {counts}")
     if reason := inspected.reason_to_refuse(task):
         return Refused(Facts(), reason)
+    listed = write_directory(task.blobs, task.space, directory, type_count=len(labels.types))
     manifest = Manifest(
         types=tuple(
             NodeType(name=name, textual=textual, nodes=census.nodes[name])
@@ -190,7 +194,7 @@ def write_manifest(
         partition_count=layout(task.spec).partitions,
         night=night_number(task),
         cells=tuple(cells),
-        directory=directory,
+        directory=listed,
         training_temperature=agreed_temperature(task, proposals),
         unseen=unseen,
         latest=labels.period.latest,
@@ -214,4 +218,4 @@ def write_manifest(
         census=census,
         holdout=holdout,
     )
-    return Concluded(manifest=manifest.write(task.blobs, task.space), facts=facts)
+    return Concluded(manifest=manifest.write(task.blobs, task.space), directory=listed, facts=facts)
