@@ -113,7 +113,7 @@ def test_lost_copies_are_repaired_and_too_few_stores_are_waited_for(cli, cluster
 
 def test_workers_make_the_copies_of_a_large_repair(cli, cluster, monkeypatch):
     monkeypatch.setattr(chores, "BYTES_PER_REPAIR", 1)
-    monkeypatch.setattr(chores, "REPAIR_SECONDS", 120)
+    monkeypatch.setattr(chores, "SHARED_REPAIR_SECONDS", 120)
     processes = TaskProcesses(Workplace(name="worker-0", home=cli.home.location))
     with closing(cli.home.blobs()) as blobs, closing(processes), closing(LocalEngine(processes, 1)) as engine:
         refs = [blobs.put_sections("mine", [b"precious"], place) for place in range(6)]

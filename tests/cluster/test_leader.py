@@ -15,17 +15,17 @@ from graphquilt.driver import driver
 from graphquilt.driver.blame import Health
 from graphquilt.driver.election import DeposedError, campaign
 from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.loop import Jobs
 from graphquilt.driver.recorder import Recorder
 from graphquilt.driver.requests import TaskRequest
 from graphquilt.driver.schedule import Schedule
-from graphquilt.driver.upkeep import Jobs
 from graphquilt.engines import Machine, Report
 from graphquilt.runs.ledger import Ledger, queue_key, run_key
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.runs.records import HistoryEntry
 from graphquilt.storage.folder import FolderBlobs
 from graphquilt.storage.sqlite import SqliteCatalog
-from tests.driver.fakes import FakeStorage, MemoryBlobs, toy_run
+from tests.driver.fakes import MemoryBlobs, toy_run
 from tests.driver.simulation import Simulation
 from tests.local_cluster import eventually
 from tests.runs.commands import toy_environment
@@ -115,25 +115,26 @@ def test_a_new_leader_continues_the_timeline_without_reading_the_history(ledger,
 
 
 def test_a_restart_that_is_interrupted_leaves_receipts_that_nobody_resumes_from(ledger, elect, monkeypatch):
+    monkeypatch.setenv(PIPELINE_VARIABLE, "tests.runs.toy")
     run, simulation = queue(ledger, 1), Simulation(0, faults=0)
     simulation.run()
     first = Recorder(ledger, run, elect().fence)
     first.write([*simulation.catalog.values()], [], None)
     elect()
     with pytest.raises(DeposedError):
-        first.restart(run.spec, "next", 1, "for a test")
+        first.restart(run.spec, "next", "for a test")
     assert ledger.run(run.id) == run
     assert len(ledger.receipts(run)) == len(simulation.catalog)
 
     second = Recorder(ledger, run, elect().fence)
     with monkeypatch.context() as patch, pytest.raises(InterruptedError):
         patch.setattr(ledger.catalog, "delete_prefix", Mock(side_effect=InterruptedError))
-        second.restart(run.spec, "next", 1, "for a test")
+        second.restart(run.spec, "next", "for a test")
     second.write([*simulation.catalog.values()], [], None)  # As a commit that arrives late would.
     assert ledger.receipts(run)
     assert not ledger.receipts(ledger.run(run.id))
 
-    restarted = second.restart(run.spec, "next", 1, "for a test")
+    restarted = second.restart(run.spec, "next", "for a test")
     assert (restarted.restarts, restarted.code_version) == (1, "next")
     assert restarted.restarted.endswith("for a test")
     assert not ledger.catalog.scan("receipts/") | ledger.catalog.scan("scratch-receipts/")
@@ -167,7 +168,7 @@ def test_a_partition_may_no_longer_be_started_by_the_time_that_its_receipt_is_wr
 
     def write(self, receipts, history, progress):
         *_, unsaved = permits.post.call_args.args
-        saved = [r.task.number for r in receipts if r.task.step == "train" and not r.result.unfinished]
+        saved = [r.task.number for r in receipts if r.task.step == "train"]
         were_permitted.extend(number in unsaved for number in saved)
         if were_permitted:
             raise DeposedError
@@ -175,12 +176,9 @@ def test_a_partition_may_no_longer_be_started_by_the_time_that_its_receipt_is_wr
     run, simulation, permits, were_permitted = queue(ledger, 1), Simulation(0, faults=0), Mock(), []
     monkeypatch.setenv(PIPELINE_VARIABLE, "tests.runs.toy")
     monkeypatch.setattr(Recorder, "write", write)
-    monkeypatch.setattr(driver, "_Storage", lambda *_: FakeStorage(simulation.blobs, patience=0))
     engine = Saving(machines=lambda: {"a": Machine(1, "toy")})
     with pytest.raises(DeposedError):
-        driver.Driver(
-            run, Fleet(engine, ledger, Mock(delete=lambda _: ()), permits, elect(), Health())
-        ).drive()
+        driver.Driver(run, Fleet(engine, ledger, simulation.blobs, permits, elect(), Health())).drive()
     assert set(were_permitted) == {False}
 
 

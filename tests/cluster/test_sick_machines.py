@@ -14,7 +14,7 @@ import pytest
 
 from graphquilt.cluster import local
 from graphquilt.cluster.health import cluster_status
-from graphquilt.driver.election import campaign
+from graphquilt.driver.election import DeposedError, campaign
 from graphquilt.driver.executor import Executor
 from graphquilt.driver.permits import Permits
 from graphquilt.driver.requests import OUTCOME, TaskRequest
@@ -23,6 +23,7 @@ from graphquilt.engines.hangs import HangDetector, HungError, Sample
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
 from graphquilt.errors import LONGEST_MESSAGE, UnavailableError
 from graphquilt.home import Home
+from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import TaskId
 from graphquilt.storage import connections
 from graphquilt.storage.formats import seal_sections
@@ -58,7 +59,7 @@ def watch(samples):
 
 def request(step):
     run = toy_run(MemoryBlobs(), 1)
-    inputs = {"every": {}, "step_indexes": {}, "own": {}, "last_segment": None}
+    inputs = {"every": {}, "step_indexes": {}, "own": {}}
     about = {
         "run_id": run.id,
         "code_version": "toy",
@@ -130,8 +131,9 @@ def test_a_task_process_that_wakes_to_an_old_request_does_not_start_the_partitio
     with closing(home.catalog()) as catalog:
         old, new = (campaign(catalog, name, "", seconds=600, is_dead=bool) for name in ("old", "new"))
         for work_space, unsaved in [("run-1", [0]), ("run-0", [1])]:
-            assert Permits(home).post(catalog, new.fence, work_space, unsaved)
-            assert not Permits(home).post(catalog, old.fence, "run-0", [0, 1])
+            Permits(home).post(Ledger(catalog), new.fence, work_space, unsaved)
+            with pytest.raises(DeposedError):
+                Permits(home).post(Ledger(catalog), old.fence, "run-0", [0, 1])
             assert "permit" in OUTCOME.validate_json(executor.answer(request("train"))).message
         assert Permits(home).allow("run-0", 1)
         old.lease.release()

@@ -7,7 +7,7 @@ from graphquilt.driver.requests import TaskFailure, TaskSuccess
 from graphquilt.driver.schedule import Schedule
 from graphquilt.errors import GraphquiltError
 from graphquilt.storage.blobs import BlobRef
-from tests.driver.fakes import COST, Agenda, FakeEngine, FakeLoop, FakeStorage, MemoryBlobs, toy_run
+from tests.driver.fakes import COST, Agenda, FakeEngine, FakeLoop, MemoryBlobs, toy_fleet, toy_run
 
 PATIENCE = 60
 
@@ -21,26 +21,18 @@ def ref(step, number=0):
 
 
 class Bench:
-    def __init__(self, *plan, workers=(("a", 1), ("b", 1)), health=None, receipts=(), homes=()):
-        self.recorded = []
+    def __init__(self, *plan, workers=(("a", 1), ("b", 1)), health=None, receipts=(), roster=()):
         self.lost = set()
         """The blobs that an audit will not find."""
         self.health = health or Health(len(workers))
         self.agenda = Agenda()
         self.loop = FakeLoop(self.agenda)
         self.engine = FakeEngine()
-        self.blobs = MemoryBlobs()
-        self.storage = FakeStorage(self.blobs, PATIENCE, homes)
-        self.storage.lost = lambda refs: [ref for ref in refs if ref in self.lost]
-        self.schedule = Schedule(
-            toy_run(self.blobs, 1),
-            plan,
-            engine=self.engine,
-            loop=self.loop,
-            storage=self.storage,
-            health=self.health,
-            record=self.recorded.append,
-        )
+        self.blobs = MemoryBlobs(roster)
+        self.blobs.lost = lambda refs: [ref for ref in refs if ref in self.lost]
+        fleet = toy_fleet(self.engine, self.blobs, self.health)
+        self.schedule = Schedule(toy_run(self.blobs, 1), plan, fleet, self.loop)
+        self.schedule._overdue_seconds = PATIENCE
         self.schedule.resume(receipts)
         for worker in workers:
             self.engine.join(*worker)
@@ -69,8 +61,9 @@ class Bench:
         except GraphquiltError as error:
             self.schedule.end = End.by(error)
 
-    def all(self, kind):
-        return [item for item in self.recorded if isinstance(item, kind)]
+    @property
+    def receipts(self):
+        return self.schedule.receipts
 
     def running(self):
         return list(self.engine.running.values())

@@ -5,22 +5,30 @@ import heapq
 import itertools
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
+from unittest.mock import Mock
 
 from graphquilt.dataflow.tasks import RunSpec
+from graphquilt.driver.blame import Health
+from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.requests import TaskRequest
-from graphquilt.driver.step_indexes import write_step_index
 from graphquilt.engines import Call, Machine, Report
 from graphquilt.errors import BlobLostError
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.runs.records import Cost, RunRecord
 from graphquilt.settings import RunSettings
-from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.blobs import BlobRef, Blobs
 
 COST = Cost(started=1, seconds=1, cpu_seconds=1)
 
 
-class MemoryBlobs:
-    def __init__(self) -> None:
+class MemoryBlobs(Blobs):
+    nodes = ("store",)
+    copies = 2
+
+    def __init__(self, roster: Sequence[str] = ()) -> None:
+        self.roster = roster
+        self.copies_found = 2
+        self.deep_repairs: list[list[BlobRef]] = []
         self.data: dict[BlobRef, Sequence[bytes]] = {}
         self.away: set[BlobRef] = set()
 
@@ -37,6 +45,25 @@ class MemoryBlobs:
 
     def lost(self, refs: Sequence[BlobRef]) -> list[BlobRef]:
         return [ref for ref in refs if ref not in self.data or ref in self.away]
+
+    def roster_of(self, space):
+        return self.roster
+
+    def audit(self, refs, *, deep, quick=False):
+        lost = self.lost(refs)
+        return [0 if ref in lost else self.copies_found for ref in refs]
+
+    def repair(self, refs, *, deep):
+        if deep:
+            self.deep_repairs.append(refs)
+        return self.lost(refs)
+
+
+def toy_fleet(engine, blobs: MemoryBlobs, health: Health) -> Fleet:
+    fleet = Fleet(engine, Mock(), blobs, Mock(), Mock(), health)
+    fleet.code_version = "toy"
+    fleet.catalog = ""
+    return fleet
 
 
 def toy_run(blobs: MemoryBlobs, partitions: int) -> RunRecord:
@@ -91,40 +118,6 @@ class FakeLoop:
 
     def later(self, job, then, *, after=0):
         self._agenda.after(after + self._delay(), lambda: self.is_closed or then(job()))
-
-
-class FakeStorage:
-    catalog = ""
-
-    def __init__(self, blobs: MemoryBlobs, patience: float, homes: Sequence[str] = ()) -> None:
-        self.patience = patience
-        self.lost = blobs.lost
-        self.short_of_copies = 0
-        self.audits: list[list[BlobRef]] = []
-        self.copy_checks: list[list[BlobRef]] = []
-        self._blobs = blobs
-        self._homes = homes
-
-    def directions(self):
-        return ""
-
-    def roster_of(self, space):
-        return self._homes
-
-    def write_step_index(self, step, results, outputs):
-        return write_step_index(self._blobs, "run-0-step_indexes", results, outputs)
-
-    def find_lost(self, suspects, stored):
-        self.audits.append(suspects)
-        return self.lost(suspects)
-
-    def plan_without(self, missed, *, overdue):
-        return None
-
-    def ensure_copies(self, refs):
-        self.copy_checks.append(refs)
-        lost = self.lost(refs)
-        return lost, self.short_of_copies + len(lost)
 
 
 class Start(NamedTuple):

@@ -11,14 +11,13 @@ from functools import partial
 
 from graphquilt.dataflow.tasks import Task
 from graphquilt.driver.blame import Health
-from graphquilt.driver.recorder import End, Free
-from graphquilt.driver.requests import Outcome, TaskFailure, TaskRequest, TaskSuccess
+from graphquilt.driver.recorder import End
+from graphquilt.driver.requests import Outcome, TaskFailure, TaskRequest, TaskSuccess, read_step_index
 from graphquilt.driver.schedule import Schedule
-from graphquilt.driver.step_indexes import read_step_index
 from graphquilt.errors import BlobLostError
 from graphquilt.runs.records import Receipt, TaskId
 from graphquilt.storage.blobs import BlobRef
-from tests.driver.fakes import COST, Agenda, FakeEngine, FakeLoop, FakeStorage, MemoryBlobs, Start, toy_run
+from tests.driver.fakes import COST, Agenda, FakeEngine, FakeLoop, MemoryBlobs, Start, toy_fleet, toy_run
 from tests.runs import toy
 
 PATIENCE = 900
@@ -41,6 +40,7 @@ class Simulation:
         self._after = self.agenda.after
         self._engine = FakeEngine(self._start)
         self._slots = {f"w{n}": self.random.randint(1, 3) for n in range(self.random.randint(2, 6))}
+        self.blobs.roster = sorted(self._slots)
         self._down: set[str] = set()
         self._paused_until = dict.fromkeys(self._slots, 0.0)
         self._slowness = dict.fromkeys(self._slots, 1.0)
@@ -67,13 +67,13 @@ class Simulation:
             while self.agenda.has_due():
                 self.agenda.take_next()
             self.schedule.advance()
-        self._write(len(self._unwritten))
+        self._write(len(self.schedule.receipts))
         return self.schedule.end
 
     def _tick(self) -> None:
         self._after(TICK, self._tick)
         # A group commit may be cut short, and a deletion may land long after its driver is gone.
-        self._write(self.random.randint(0, len(self._unwritten)))
+        self._write(self.random.randint(0, len(self.schedule.receipts)))
         # An engine moves the calls that are not pinned to whichever machine it likes.
         if (
             movable := [s for s in self._engine.queued.values() if not s.call.is_pinned]
@@ -82,13 +82,13 @@ class Simulation:
 
     def _write(self, count: int) -> None:
         for _ in range(count):
-            item = self._unwritten.pop(0)
-            if isinstance(item, Receipt):
-                assert item.task not in self.catalog, "a receipt was written twice"
-                assert self._has_inputs(item.task), f"{item.task} has a receipt before its inputs do"
-                self.catalog[item.task] = item
-            else:
-                self._after(self.random.uniform(0, 3), partial(self._delete, item.refs))
+            receipt = self.schedule.receipts.pop(0)
+            assert receipt.task not in self.catalog, "a receipt was written twice"
+            assert self._has_inputs(receipt.task), f"{receipt.task} has a receipt before its inputs do"
+            self.catalog[receipt.task] = receipt
+        if not self.schedule.receipts:
+            self._after(self.random.uniform(0, 3), partial(self._delete, self.schedule.unneeded))
+            self.schedule.unneeded = []
 
     def _delete(self, refs: Sequence[BlobRef]) -> None:
         for ref in refs:
@@ -98,18 +98,11 @@ class Simulation:
         step = self.plan[task.step]
         inputs = {(name, task.number) for name, _ in step.reads_own}
         inputs |= {(name, number) for name, _ in step.reads_all for number in range(self.plan[name].tasks)}
-        finished = {done.task[:2] for done in self.catalog.values() if not done.result.unfinished}
-        return inputs <= finished and (
-            not task.segment or task._replace(segment=task.segment - 1) in self.catalog
-        )
-
-    def _is_saved(self, task: TaskId) -> bool:
-        segments = (self.catalog.get(task._replace(segment=segment)) for segment in range(toy.SEGMENTS))
-        return task.step == "train" and any(segment and not segment.result.unfinished for segment in segments)
+        return inputs <= {done[:2] for done in self.catalog}
 
     def _start(self, start: Start) -> None:
         task = start.request.task
-        assert not self._is_saved(task), f"{task} was saved, and is started again"
+        assert not (task.step == "train" and task in self.catalog), f"{task} was saved, and is started again"
         self.starts[task] += 1
         self._after(
             self.random.uniform(0.5, 0.9) * self._slowness[start.worker], partial(self._finish, start)
@@ -139,7 +132,6 @@ class Simulation:
                 space=request.space,
                 every=every,
                 own=request.own,
-                last_segment=request.last_segment,
             )
             return TaskSuccess(result=self.plan[request.task.step].work(task), cost=COST)
         except BlobLostError as error:
@@ -152,17 +144,9 @@ class Simulation:
         self._loop.is_closed = True
         self._engine.queued.clear()
         self._engine.running.clear()
-        self._unwritten: list[Receipt | Free] = []
         self._loop = FakeLoop(self.agenda, partial(self.random.uniform, 0, 0.5))
-        self.schedule = Schedule(
-            self.record,
-            [*self.plan.values()],
-            engine=self._engine,
-            loop=self._loop,
-            storage=FakeStorage(self.blobs, PATIENCE, sorted(self._slots)),
-            health=Health(len(self._slots)),
-            record=lambda item: isinstance(item, Receipt | Free) and self._unwritten.append(item),
-        )
+        fleet = toy_fleet(self._engine, self.blobs, Health(len(self._slots)))
+        self.schedule = Schedule(self.record, [*self.plan.values()], fleet, self._loop)
         self.schedule.resume(list(self.catalog.values()))
 
     def _crash(self) -> None:

@@ -78,13 +78,13 @@ def test_at_most_half_of_the_workers_are_avoided_at_once():
 def test_nobody_is_blamed_when_all_are_equally_slow():
     bench = play(Bench(step("x", 3), workers=fleet("abcdef")), lambda start: False, seconds=200)
     assert len(bench.starts) > 3
-    assert not bench.health.with_strikes()
+    assert not bench.health.strikes
 
 
 def test_bad_input_is_blamed_once_other_machines_agree():
     bench = play(Bench(step("x", 1), workers=fleet("abcdefgh")), lambda start: True, "usage")
     assert bench.end == End("failed", "oh dear (on a, b, c, d)", 2)
-    assert not bench.health.with_strikes()
+    assert not bench.health.strikes
 
 
 def test_bad_input_is_not_retried_where_there_is_one_machine():
@@ -103,7 +103,7 @@ def test_the_first_worker_to_join_a_leader_cannot_fail_the_run_alone():
 def test_an_outage_of_storage_is_held_against_no_worker():
     bench = Bench(step("x", 30), workers=fleet("abc"))
     play(bench, lambda start: bench.now < 60, "unavailable", seconds=1)
-    assert not bench.health.with_strikes()
+    assert not bench.health.strikes
 
 
 def test_crashes_of_machines_are_not_held_against_a_task_as_its_own_are():
@@ -153,7 +153,7 @@ def test_a_worker_that_was_only_the_first_to_meet_bad_input_is_not_named():
 
 def test_a_broken_invariant_ends_the_run_once_other_machines_agree():
     bench = play(Bench(step("x", 1), workers=fleet("abcdef")), lambda start: True, "broken promise")
-    assert bench.end == End("failed", "task x/0/0: oh dear (on a, b, c, d)", 1)
+    assert bench.end == End("failed", "task x/0: oh dear (on a, b, c, d)", 1)
 
 
 def play_missing(bench, misses, seconds):

@@ -6,7 +6,7 @@ import pytest
 
 from graphquilt.driver import chores
 from graphquilt.driver.executor import Executor
-from graphquilt.driver.requests import Share, TaskFailure
+from graphquilt.driver.requests import RepairRequest, TaskFailure
 from graphquilt.engines import Machine, Report
 from graphquilt.published.export import tasks
 from graphquilt.published.export.places import OutOfReachError
@@ -60,16 +60,17 @@ def test_each_blob_of_a_large_repair_goes_to_one_worker_and_a_small_one_needs_no
 
 
 def test_the_leader_checks_every_blob_whatever_becomes_of_the_workers(tmp_path, monkeypatch):
-    monkeypatch.setattr(chores, "REPAIR_SECONDS", 0)
+    monkeypatch.setattr(chores, "SHARED_REPAIR_SECONDS", 0)
     for workers in (Workers(tmp_path), Workers(tmp_path, "dies", "hangs")):
         assert repaired_by_leader(workers, large_blobs(4)) == large_blobs(4)
 
 
 def exported_by(workers, monkeypatch):
-    monkeypatch.setattr(tasks, "ExportTask", Share)
-    monkeypatch.setattr(tasks, "perform", lambda blobs, task: tasks.Written(bytes=len(task.refs)))
+    monkeypatch.setattr(tasks, "ExportTask", RepairRequest)
+    monkeypatch.setattr(tasks, "perform", lambda blobs, task: tasks.Written(bytes=len(task.repair)))
     fleet = Mock(engine=workers, code_version="toy", catalog="", directions="")
-    return [written.bytes for written in chores.export(fleet, [Share(refs=large_blobs(n)) for n in range(6)])]
+    stand_ins = [RepairRequest(repair=large_blobs(n)) for n in range(6)]
+    return [written.bytes for written in chores.export(fleet, stand_ins)]
 
 
 @pytest.mark.parametrize("unfit", ["hangs", "blind", "dies"])

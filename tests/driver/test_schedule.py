@@ -1,14 +1,11 @@
 """The schedule's behaviour, with each race written out in order."""
 
-import pytest
-
 from graphquilt.dataflow.tasks import Output
 from graphquilt.driver import dispatcher
-from graphquilt.driver.recorder import Free
-from graphquilt.driver.schedule import FREED_WITHIN_SECONDS
-from graphquilt.driver.step_indexes import read_step_index
+from graphquilt.driver.requests import read_step_index
 from graphquilt.engines import Report
-from graphquilt.runs.records import GIVE_UP_SECONDS, Receipt, TaskId
+from graphquilt.runs.patience import GIVE_UP_SECONDS
+from graphquilt.runs.records import TaskId
 from graphquilt.storage.blobs import is_scratch
 from tests.driver.bench import PATIENCE, Bench, ref, step
 from tests.driver.fakes import COST
@@ -23,11 +20,11 @@ def workers_tried(bench):
 def test_a_task_that_reads_its_own_number_does_not_wait_for_the_whole_step():
     bench = Bench(step("x", 2), step("y", 2, reads_own=(Output("x", "out"),)))
     bench.finish(bench.latest("x", 1))
-    assert bench.started()[-1] == "y/1/0"
+    assert bench.started()[-1] == "y/1"
 
 
 def test_a_single_task_goes_before_a_wide_step():
-    assert Bench(step("wide", 5), step("one", 1), workers=[("a", 1)]).started() == ["one/0/0"]
+    assert Bench(step("wide", 5), step("one", 1), workers=[("a", 1)]).started() == ["one/0"]
 
 
 def test_a_wide_step_is_read_through_its_step_index():
@@ -54,23 +51,13 @@ def test_scratch_is_freed_after_the_receipt_of_its_last_reader():
     bench = Bench(step("x", 1), step("y", 2, reads_all=(Output("x", "out"),), keeps=("out",)))
     bench.finish(bench.latest("x"))
     bench.finish(bench.latest("y", 0))
-    assert not bench.all(Free)
+    assert not bench.schedule.unneeded
     bench.finish(bench.latest("y", 1))
-    assert [type(item) for item in bench.recorded[-2:]] == [Receipt, Free]
-    assert bench.all(Free) == [Free([ref("x")])]
-
-
-def test_a_crash_loses_one_segment_at_most():
-    bench = Bench(step("x", 1))
-    bench.finish(bench.latest("x"), unfinished=True, facts={"at": 1})
-    bench.engine.leave(bench.latest("x").worker)
-    bench.wait(1)
-    assert bench.started() == ["x/0/0", "x/0/1", "x/0/1"]
-    assert bench.latest("x").request.last_segment.facts == {"at": 1}
+    assert bench.schedule.unneeded == [ref("x")]
 
 
 def test_the_tasks_of_a_silent_worker_start_elsewhere_and_its_store_is_avoided():
-    bench = Bench(step("x", 3), homes="ab")
+    bench = Bench(step("x", 3), roster="ab")
     del bench.engine.listed["a"]
     bench.wait(1)
     assert [start.worker for start in bench.engine.killed] == ["a"]
@@ -86,8 +73,8 @@ def test_a_call_that_the_engine_has_lost_is_sent_again_and_blames_nobody():
     del bench.engine.running[start.call.id]
     start.listener(Report(start.call.id, "lost", text="the scheduler was lost"))
     bench.wait(1)
-    assert bench.started() == ["x/0/0"] * 2
-    assert not bench.health.with_strikes()
+    assert bench.started() == ["x/0"] * 2
+    assert not bench.health.strikes
 
 
 def test_a_straggler_is_raced_once_and_has_one_receipt():
@@ -95,10 +82,10 @@ def test_a_straggler_is_raced_once_and_has_one_receipt():
     slow = bench.latest("x", 1)
     bench.finish(bench.latest("x", 0))
     bench.wait(10)
-    assert bench.started().count("x/1/0") == 2
+    assert bench.started().count("x/1") == 2
     bench.finish(bench.latest("x", 1))
     bench.finish(slow)
-    assert [receipt.task for receipt in bench.all(Receipt)] == [TaskId("x", 0), TaskId("x", 1)]
+    assert [receipt.task for receipt in bench.receipts] == [TaskId("x", 0), TaskId("x", 1)]
 
 
 def test_a_lone_task_is_raced_sooner_the_more_machines_wait_for_it():
@@ -112,7 +99,7 @@ def test_a_lone_task_is_raced_sooner_the_more_machines_wait_for_it():
 
 def test_a_machine_that_keeps_losing_races_is_rested_and_gets_another_chance():
     bench = Bench(
-        *(step(f"x{n}", 2, reads_all=(Output(f"x{n - 1}"),) if n else ()) for n in range(50)), homes="ab"
+        *(step(f"x{n}", 2, reads_all=(Output(f"x{n - 1}"),) if n else ()) for n in range(50)), roster="ab"
     )
     while not bench.health.failing():
         for start in bench.running():
@@ -140,7 +127,8 @@ def test_a_duplicate_with_another_result_fails_the_run():
     bench.finish(first)
     bench.finish(second, facts={"differs": True})
     assert bench.end.state == "failed"
-    assert "x/0/0 differs between a and b" in bench.end.reason
+    assert bench.end.reason.startswith("task x/0 gave ")
+    assert "and then on b" in bench.end.reason
 
 
 def test_a_run_says_what_it_waits_for():
@@ -159,29 +147,43 @@ def test_lost_scratch_is_remade_back_through_freed_inputs():
     bench.finish(bench.latest("y"))
     bench.lost = {ref("y")}
     bench.fail(bench.latest("z"), "lost", ref("y"))
-    assert bench.storage.audits == [[ref("y")]]
+    assert bench.blobs.deep_repairs == [[ref("y")]]
     for name in "xy":
         bench.wait(1)
         bench.finish(bench.latest(name))
     bench.wait(1)
-    assert bench.started()[3:] == ["x/0/0", "y/0/0", "z/0/0"]
-    assert len(bench.all(Receipt)) == 2
+    assert bench.started()[3:] == ["x/0", "y/0", "z/0"]
+    assert len(bench.receipts) == 2
 
 
 def test_queued_tasks_whose_input_is_lost_wait_until_it_is_remade():
     bench = Bench(step("x", 1), step("y", 20, reads_all=(Output("x", "out"),)), workers=[("a", 1)])
     bench.finish(bench.latest("x"))
     bench.lost = {ref("x")}
-    while bench.started().count("x/0/0") == 1:
+    while bench.started().count("x/0") == 1:
         bench.fail(bench.running()[0], "lost", ref("x"))
     assert len(bench.starts) <= 4
+
+
+def test_a_task_that_is_withdrawn_for_a_lost_input_still_counts_as_in_trouble():
+    """Otherwise a blob that is lost again each time that it is remade would keep the run going for ever."""
+    bench = Bench(*CHAIN)
+    bench.lost = {ref("x")}
+    while not bench.end:
+        for start in bench.running():
+            if start.request.task.step == "x":
+                bench.finish(start)
+            else:
+                bench.fail(start, "lost", ref("x"))
+        bench.wait(10)
+    assert bench.end.reason.startswith("gave up after 60 minutes")
 
 
 def test_a_saved_partition_is_waited_for_until_patience_ends():
     bench = Bench(step("train", 1, keeps=("out",)), step("z", 1, reads_all=(Output("train", "out"),)))
     bench.finish(bench.latest("train"))
     bench.lost = {ref("train")}
-    while bench.started().count("train/0/0") == 1:
+    while bench.started().count("train/0") == 1:
         bench.fail(bench.latest("z"), "lost", ref("train"))
         bench.wait(5)
     assert bench.now > PATIENCE
@@ -189,13 +191,12 @@ def test_a_saved_partition_is_waited_for_until_patience_ends():
 
 def test_nothing_is_published_while_a_kept_blob_lacks_a_copy():
     bench = Bench(step("x", 1, keeps=("out",)))
-    bench.storage.short_of_copies = 1
+    bench.blobs.copies_found = 1
     bench.finish(bench.latest("x"))
     bench.wait(1)
     assert not bench.end
     assert "storage" in bench.schedule.waiting_for
-    assert bench.storage.copy_checks == [[ref("x")]] * 2
-    bench.storage.short_of_copies = 0
+    bench.blobs.copies_found = 2
     bench.wait(1)
     assert bench.end.state == "published"
 
@@ -225,7 +226,7 @@ def test_a_task_that_is_merely_long_is_left_to_finish():
     bench.wait(2 * GIVE_UP_SECONDS)
     assert workers_tried(bench) == list("abc")
     assert not (bench.end or bench.engine.killed)
-    assert bench.schedule.waiting_for == "waiting for task x/0/0, which has run for 120 minutes on a, b, c"
+    assert bench.schedule.waiting_for == "waiting for task x/0, which has run for 120 minutes on a, b, c"
 
 
 def test_attempts_that_never_end_are_killed_once_a_third_has_finished():
@@ -233,7 +234,7 @@ def test_attempts_that_never_end_are_killed_once_a_third_has_finished():
     bench.wait(120)
     first, second, third = bench.starts
     bench.finish(third)
-    bench.wait(2 * dispatcher.UNWANTED_SECONDS)
+    bench.wait(2 * dispatcher.LOSER_SECONDS)
     assert bench.engine.killed == [first, second]
 
 
@@ -241,7 +242,7 @@ def test_a_receipt_is_dated_by_the_coordinators_clock():
     bench = Bench(step("x", 1))
     bench.wait(5)
     bench.finish(bench.latest("x"), cost=COST.model_copy(update={"started": 7200.0, "seconds": 2.0}))
-    assert bench.all(Receipt)[0].cost.started == 3
+    assert bench.receipts[0].cost.started == 3
 
 
 def test_workers_of_another_code_version_get_no_tasks_and_the_run_says_so():
@@ -276,7 +277,7 @@ def test_retries_that_fail_slowly_are_still_reported_and_given_up():
 
 def test_each_saved_partition_that_goes_missing_is_waited_for_in_full():
     bench = Bench(step("train", 8, keeps=("out",)), workers=[("a", 8)])
-    bench.storage.short_of_copies = 1
+    bench.blobs.copies_found = 1
     for start in bench.running():
         bench.finish(start)
     for number in range(8):
@@ -285,8 +286,8 @@ def test_each_saved_partition_that_goes_missing_is_waited_for_in_full():
     assert len(bench.starts) == 8
 
 
-def test_a_task_goes_to_its_home_and_is_moved_only_to_a_worker_with_nothing_of_its_own():
-    bench = Bench(step("work", 6), homes=("b", "a"))
+def test_a_task_goes_to_its_preferred_machine_and_is_moved_only_to_a_worker_with_nothing_of_its_own():
+    bench = Bench(step("work", 6), roster=("b", "a"))
     assert not any(start.call.is_pinned for start in bench.engine.submitted)
     for number in (1, 3, 5):
         bench.wait(1)
@@ -305,12 +306,11 @@ def test_only_steps_that_keep_nothing_and_train_no_partition_write_scratch():
 def test_what_has_a_receipt_is_not_started_again_and_gets_no_second():
     first = Bench(*CHAIN)
     first.finish(first.latest("x"))
-    second = Bench(*CHAIN, receipts=first.all(Receipt))
-    assert (second.started(), second.all(Receipt)) == (["y/0/0"], [])
+    second = Bench(*CHAIN, receipts=first.receipts)
+    assert (second.started(), second.receipts) == (["y/0"], [])
 
 
-@pytest.mark.parametrize(("seconds", "freed"), [(0, ["x", "y"]), (2 * FREED_WITHIN_SECONDS, ["y"])])
-def test_only_recent_scratch_is_freed_a_second_time_and_any_is_remade_when_needed(seconds, freed):
+def test_a_new_driver_remakes_scratch_that_the_last_one_freed():
     plan = (
         *CHAIN,
         step("z", 1, reads_all=(Output("y", "out"),)),
@@ -319,10 +319,8 @@ def test_only_recent_scratch_is_freed_a_second_time_and_any_is_remade_when_neede
     first = Bench(*plan, workers=[("a", 1)])
     first.finish(first.latest("x"))
     first.finish(first.latest("y"))
-    first.wait(seconds)
     first.finish(first.latest("z"))
-    second = Bench(*plan, receipts=first.all(Receipt))
-    assert second.all(Free) == [Free([ref(name)]) for name in freed]
+    second = Bench(*plan, receipts=first.receipts)
     second.lost = {ref("z")}
     second.fail(second.latest("w"), "lost", ref("z"))
-    assert second.started()[-1] == "x/0/0"
+    assert second.started()[-1] == "x/0"

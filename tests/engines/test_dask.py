@@ -14,7 +14,7 @@ import graphquilt
 from graphquilt.home import DATA_DIR_VARIABLE, Home
 from tests.engines.stock_dask import StockDask
 from tests.local_cluster import eventually
-from tests.runs.calm_run import DIGEST, TRAIN_SEGMENTS, train_starts
+from tests.runs.calm_run import DIGEST, PARTITIONS, train_starts
 from tests.runs.commands import Commands, toy_environment
 
 WORKERS = ("pod/7f9c4 abcde", "b", "c")
@@ -52,7 +52,7 @@ def start(dask, workers=WORKERS):
 
 def run_until_saved(cli, dask):
     driver = cli.start_run("a", "--scheduler", dask.address)
-    eventually(lambda: driver.poll() is not None or len(cli.receipted("a", "train")) == TRAIN_SEGMENTS)
+    eventually(lambda: driver.poll() is not None or len(cli.receipted("a", "train")) == PARTITIONS)
     return driver
 
 

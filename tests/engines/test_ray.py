@@ -16,7 +16,7 @@ import pytest
 
 from graphquilt.home import DATA_DIR_VARIABLE, Home
 from tests.local_cluster import eventually
-from tests.runs.calm_run import DIGEST, TRAIN_SEGMENTS, train_starts
+from tests.runs.calm_run import DIGEST, PARTITIONS, train_starts
 from tests.runs.commands import Commands, toy_environment
 
 pytestmark = pytest.mark.integration
@@ -90,7 +90,7 @@ def test_a_run_leaves_nothing(cli, ray, tmp_path, through):
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
 def test_a_lost_node_and_a_killed_driver_cost_only_time(cli, ray, tmp_path, fault):
     driver = cli.start_run("a", "--scheduler", f"ray://{ray.head}")
-    eventually(lambda: len(cli.receipted("a", "train")) == TRAIN_SEGMENTS)
+    eventually(lambda: len(cli.receipted("a", "train")) == PARTITIONS)
     starts = train_starts(cli)
     ray.signal(ray.nodes[1], fault)
     if fault == signal.SIGKILL:
@@ -105,7 +105,7 @@ def test_a_lost_node_and_a_killed_driver_cost_only_time(cli, ray, tmp_path, faul
 
 def test_a_paused_driver_keeps_no_cpu_from_a_second(cli, ray, tmp_path):
     first = cli.start_run("a", "--scheduler", f"ray://{ray.head}")
-    eventually(lambda: len(cli.receipted("a", "train")) == TRAIN_SEGMENTS)
+    eventually(lambda: len(cli.receipted("a", "train")) == PARTITIONS)
     starts = train_starts(cli)
     first.send_signal(signal.SIGSTOP)
     (tmp_path / "go").touch()

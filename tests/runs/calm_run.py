@@ -5,13 +5,13 @@ from tests.local_cluster import eventually
 from tests.runs.commands import Commands
 
 DIGEST = Simulation(0, faults=0).run().manifest.facts["digest"]
-TRAIN_SEGMENTS = 20
+PARTITIONS = 10
 
 
 def run_until_saved(cli: Commands):
     """Start the run "a", and return its client once every partition is saved."""
     client = cli.start_run("a")
-    eventually(lambda: len(cli.receipted("a", "train")) == TRAIN_SEGMENTS)
+    eventually(lambda: len(cli.receipted("a", "train")) == PARTITIONS)
     return client
 
 

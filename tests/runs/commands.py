@@ -68,4 +68,4 @@ class Commands:
         """How often each task was started, according to the workers' own logs."""
         files = self.home.path.glob("nodes/*/task-starts.jsonl")
         lines = [json.loads(line) for file in files for line in file.read_text().splitlines()]
-        return Counter(TaskId(s["step"], s["number"], s["segment"]) for s in lines if s["run"] == run_id)
+        return Counter(TaskId(s["step"], s["number"]) for s in lines if s["run"] == run_id)

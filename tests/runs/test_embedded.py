@@ -8,7 +8,7 @@ import pytest
 
 from graphquilt.runs.ledger import Ledger
 from tests.local_cluster import eventually
-from tests.runs.calm_run import DIGEST, TRAIN_SEGMENTS
+from tests.runs.calm_run import DIGEST, PARTITIONS
 from tests.runs.commands import Commands
 
 KILLED = -signal.SIGKILL
@@ -21,7 +21,7 @@ def cli(tmp_path):
 
 def stop_before_stitching(cli, run_id):
     process = cli.start_run(run_id, TOY_STITCH_AFTER=cli.graph.with_name("go"))
-    eventually(lambda: len(cli.receipted(run_id, "train")) == TRAIN_SEGMENTS)
+    eventually(lambda: len(cli.receipted(run_id, "train")) == PARTITIONS)
     return process
 
 

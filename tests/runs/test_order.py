@@ -4,15 +4,13 @@ from contextlib import suppress
 
 import pytest
 
-from graphquilt.driver.recorder import End
-from graphquilt.driver.watchdog import Watchdog
+from graphquilt.driver.recorder import Deadlines, End
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.pipeline.facts import Census, Holdout, Recall
 from graphquilt.runs.metrics import RunMetrics
 from graphquilt.runs.status import status
 from graphquilt.storage.holds import space_key
-from tests.runs import toy
 from tests.runs.nights import FULL, HALF
 from tests.runs.test_catalog_races import before_next_commit
 
@@ -179,13 +177,13 @@ def test_a_queued_run_names_the_run_that_it_waits_for(nights):
 
 def test_a_deadline_adds_up_across_leaders_whatever_their_clocks_read(nights):
     def lead(*readings):
-        watchdog = Watchdog(nights.ledger, nights.fence, iter(readings).__next__)
+        deadlines = Deadlines(nights.ledger, nights.fence, iter(readings).__next__)
         for _ in readings[1:]:
-            watchdog.keep_time()
+            deadlines.keep_time()
 
     nights.submit("unbounded")
     nights.submit("mon", deadline=100)
-    deposed = Watchdog(nights.ledger, nights.fence, iter([0, 1e6]).__next__)
+    deposed = Deadlines(nights.ledger, nights.fence, iter([0, 1e6]).__next__)
     lead(5000, 5030, 5060)
     nights.elect()
     deposed.keep_time()
@@ -270,7 +268,7 @@ def test_a_queued_run_continues_the_night_that_was_published_while_it_waited(nig
     tue = nights.submit("tue")
     wed = nights.submit("wed")
     nights.complete(tue)
-    wed = nights.writer(wed).continue_current(toy)
+    wed = nights.writer(wed).continue_current()
     assert (wed.continues, wed.spec.previous) == ("tue", nights.ledger.run("tue").manifest)
 
 

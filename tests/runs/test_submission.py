@@ -6,12 +6,11 @@ import pytest
 
 from graphquilt.errors import GraphquiltError, UnavailableError, UnreadableRecordError, UsageError
 from graphquilt.home import Config
-from graphquilt.runs import submission
+from graphquilt.runs import patience, submission
 from graphquilt.runs.copies import Inventory
 from graphquilt.runs.ledger import history_prefix, run_key
 from graphquilt.runs.retention import unknown_spaces
 from graphquilt.runs.submission import Request, Submitter
-from tests.runs import toy
 from tests.runs.nights import FULL, HALF
 
 
@@ -99,7 +98,7 @@ def test_a_run_under_way_does_not_undo_the_promotion_of_unrelated_vectors(nights
     tonight = nights.submit("tonight")
     nights.report(tonight, "parse", {})
     nights.ledger.promote("new")
-    assert nights.writer(tonight).continue_current(toy).continues == "old"
+    assert nights.writer(tonight).continue_current().continues == "old"
     assert nights.complete(tonight) == "held"
     assert "their vectors are unrelated" in nights.ledger.run("tonight").reason
 
@@ -109,7 +108,7 @@ def test_a_run_that_was_queued_behind_unrelated_vectors_continues_them(nights, b
     nights.publish(*before)
     new, queued = nights.submit("new", fresh=bool(before)), nights.submit("queued")
     nights.complete(new)
-    queued = nights.writer(queued).continue_current(toy)
+    queued = nights.writer(queued).continue_current()
     assert (queued.continues, queued.spec.previous) == ("new", nights.ledger.run("new").manifest)
     assert nights.complete(queued) == "published"
 
@@ -130,7 +129,7 @@ def silent_input(monkeypatch):
         raise UnavailableError("waiting for s3://graphs")
 
     monkeypatch.setattr(submission, "take_snapshot", take_snapshot)
-    monkeypatch.setattr(submission, "RETRY_SECONDS", 0.01)
+    monkeypatch.setattr(patience, "RETRY_SECONDS", 0.01)
     return moves.append
 
 

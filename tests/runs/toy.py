@@ -18,7 +18,6 @@ from graphquilt.pipeline.facts import Census, PartitionFacts, RunFacts
 from graphquilt.storage.blobs import BlobRef
 
 CODE_VERSION = os.environ.get("TOY_VERSION", "toy")
-SEGMENTS = 3
 STUCK_SEED = 13
 
 
@@ -108,16 +107,12 @@ def _pack(task: Task) -> Result:
 
 
 def _train(task: Task) -> Result:
-    """Odd partitions take several segments."""
-    segment = task.last_segment.facts["work"] if task.last_segment else 0
-    inputs = [task.own["pack"].blobs["out"], *_all_of(task, "frame")]
-    out = _mix(task, "train", inputs + ([task.last_segment.blobs["out"]] if task.last_segment else []))
-    facts = PartitionFacts(nodes=5, edges=9, anchors=3, held_out_anchors=1, work=segment + 1, errors=(0.25,))
+    out = _mix(task, "train", [task.own["pack"].blobs["out"], *_all_of(task, "frame")])
+    facts = PartitionFacts(nodes=5, edges=9, anchors=3, held_out_anchors=1, work=1, errors=(0.25,))
     refused = task.spec.settings.max_alignment_error < 0.25
     return Result(
         blobs={"out": out},
         facts=facts.model_dump(mode="json"),
-        unfinished=task.index % 2 == 1 and segment + 1 < SEGMENTS and not refused,
         refusal=f"partition {task.index} has error 0.25" if refused else None,
     )
 

@@ -17,11 +17,12 @@ from graphquilt.cluster import dask_setup, processes, reports
 from graphquilt.cluster.reports import RoleState
 from graphquilt.driver import chores, election
 from graphquilt.driver.blame import Health
+from graphquilt.driver.chores import REPAIR_SECONDS, Repairer
 from graphquilt.driver.driver import Driver
 from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.loop import Jobs
 from graphquilt.driver.permits import Permits
-from graphquilt.driver.upkeep import REPAIR_SECONDS, Jobs, Repairer
 from graphquilt.engines.task_processes import TaskProcesses
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port

@@ -76,8 +76,6 @@ class Result(Frozen):
     blobs: dict[str, BlobRef] = Field(default_factory=dict)
     facts: dict[str, Any] = Field(default_factory=dict)
     """The task's `Facts`, as JSON."""
-    unfinished: bool = False
-    """The task has saved a checkpoint, and continues in another *segment* that is given this result."""
     refusal: str | None = None
     """Why the run must be refused."""
     replan: Replan | None = None
@@ -96,8 +94,6 @@ class Task:
     """By step name: the result of every task of each step in `Step.reads_all`."""
     own: Mapping[str, Result]
     """By step name: the result of the task with this index in each step in `Step.reads_own`."""
-    last_segment: Result | None = None
-    """The result of the task's previous segment, if it has had one."""
     threads: int = 1
     """How many cores it may use. The result must not depend on this."""
 

@@ -5,14 +5,13 @@ Meanwhile each failure is a *strike* against its machine, which a success at the
 with several strikes is *rested*: it gets no tasks for a while, and others use its store last.
 """
 
+import math
 from collections import Counter
-from collections.abc import Collection
 from dataclasses import dataclass, field
 from typing import Final
 
-from graphquilt.driver.requests import TaskFailure
-from graphquilt.errors import BrokenPromiseError, GraphquiltError, UsageError, brief
-from graphquilt.published.export.places import OutOfReachError
+from graphquilt.driver.requests import ERRORS, TaskFailure
+from graphquilt.errors import GraphquiltError, brief
 from graphquilt.runs.records import TaskId
 
 MACHINES_TO_TRY: Final = 4
@@ -22,6 +21,7 @@ MAX_CRASHES: Final = 4
 """How often a task's own process may crash before the run fails."""
 MAX_MACHINES_LOST: Final = 20
 """How many machines may die while running one task. More cannot be bad luck, so the task is the cause."""
+LONGEST_RETRY_SECONDS: Final = 5.0
 STRIKES_TO_REST: Final = 3
 FIRST_REST_SECONDS: Final = 30.0
 LONGEST_REST_SECONDS: Final = 600.0
@@ -35,7 +35,7 @@ class _Strikes:
     """The step of each failure, or None if it had nothing to do with the step."""
     reason: str = ""
     rests: int = 0
-    rest_ends: float = float("-inf")
+    rest_ends: float = -math.inf
 
 
 class Health:
@@ -44,10 +44,10 @@ class Health:
     def __init__(self, machines: int = 1) -> None:
         self.machines = machines
         """How many machines the installation is known to have, whether they are up or not."""
-        self._strikes: dict[str, _Strikes] = {}
+        self.strikes: dict[str, _Strikes] = {}
 
     def strike(self, machine: str, step: str | None, reason: str, now: float) -> None:
-        strikes = self._strikes.setdefault(machine, _Strikes())
+        strikes = self.strikes.setdefault(machine, _Strikes())
         strikes.steps = [*strikes.steps, step][-STRIKES_TO_REST:]
         strikes.reason = brief(reason)[:_REASON_CHARACTERS]
         if len(strikes.steps) == STRIKES_TO_REST and strikes.rest_ends <= now:
@@ -56,21 +56,18 @@ class Health:
             strikes.rests += 1
 
     def clear(self, machine: str, step: str) -> None:
-        if strikes := self._strikes.get(machine):
+        if strikes := self.strikes.get(machine):
             strikes.steps = [other for other in strikes.steps if other not in (step, None)]
             if not strikes.steps:
-                del self._strikes[machine]
-
-    def with_strikes(self) -> Collection[str]:
-        return self._strikes.keys()
+                del self.strikes[machine]
 
     def resting(self, now: float) -> list[str]:
-        return [machine for machine, strikes in self._strikes.items() if strikes.rest_ends > now]
+        return [machine for machine, strikes in self.strikes.items() if strikes.rest_ends > now]
 
     def failing(self) -> dict[str, str]:
         """Each machine that was rested and has not yet recovered, with its latest failure."""
         # It is copied first, because a background job calls this from another thread.
-        return {machine: strikes.reason for machine, strikes in self._strikes.copy().items() if strikes.rests}
+        return {machine: strikes.reason for machine, strikes in self.strikes.copy().items() if strikes.rests}
 
 
 @dataclass
@@ -89,20 +86,32 @@ class Trouble:
     recovered_after: float = 0
     """A retry that runs for this many seconds has got well past the point at which the last one failed."""
 
+    def add(self, task: TaskId, machine: str, failure: TaskFailure, seconds: float) -> None:
+        """Take in an attempt that failed after so many seconds."""
+        self.tries += 1
+        if failure.is_outage:
+            prefix = "" if failure.message.startswith("waiting") else "waiting for storage: "
+            self.recovered_after = 2 * seconds + LONGEST_RETRY_SECONDS
+        else:
+            prefix = f"waiting for a worker to retry task {task}, which failed on {machine}: "
+            self.recovered_after = 0
+            self.errors[machine] = failure
+            self.crashes += failure.kind in ("crash", "broken promise")
+        self.waiting_for = prefix + failure.message
+
+    @property
+    def pause(self) -> float:
+        """The seconds to wait before the next try."""
+        return min(0.05 * 2.0 ** min(self.tries, 10), LONGEST_RETRY_SECONDS)
+
     def verdict(self, task: TaskId, *, name_machines: bool) -> GraphquiltError | None:
         """The error that most of the machines reported, or else that the task keeps crashing."""
         where = f" (on {', '.join(self.errors)})" if name_machines else ""
-        kinds = Counter(error.kind for error in self.errors.values())
-        messages = {error.kind: error.message for error in self.errors.values()}
-        if 2 * kinds["usage"] > kinds.total():
-            return UsageError(messages["usage"] + where)
-        if 2 * kinds["out of reach"] > kinds.total():
-            return OutOfReachError(messages["out of reach"] + where)
-        if 2 * kinds["broken promise"] > kinds.total():
-            return BrokenPromiseError(f"task {task}: {messages['broken promise']}{where}")
-        if self.crashes >= MAX_CRASHES or not self.crashes:
-            *_, latest = self.errors.values()
-            return GraphquiltError(
-                f"task {task} failed {self.crashes or self.tries} times{where}: {latest.message}"
-            )
-        return None
+        [(kind, count)] = Counter(error.kind for error in self.errors.values()).most_common(1)
+        *_, message = (error.message for error in self.errors.values() if error.kind == kind)
+        if kind != "crash" and 2 * count > len(self.errors):
+            subject = f"task {task}: " if kind == "broken promise" else ""
+            return ERRORS[kind](subject + message + where)
+        if 0 < self.crashes < MAX_CRASHES:
+            return None
+        return GraphquiltError(f"task {task} failed {self.crashes or self.tries} times{where}: {message}")

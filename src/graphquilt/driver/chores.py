@@ -1,20 +1,22 @@
 """Exports and repairs. Their tasks go through a dispatcher as a run's do, but need no receipts."""
 
 import math
-from collections.abc import Sequence
+import random
+import time
+from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from typing import TYPE_CHECKING, Final
 
+from graphquilt.dataflow.tasks import Result
 from graphquilt.driver.blame import Health
-from graphquilt.driver.dispatcher import Attempt, Dispatcher
+from graphquilt.driver.dispatcher import Assignment, Dispatcher
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Loop
-from graphquilt.driver.requests import Chore, ChoreRequest, Share, TaskFailure, TaskSuccess
-from graphquilt.engines import Machine
+from graphquilt.driver.requests import ExportRequest, Outcome, RepairRequest, Request, TaskSuccess
 from graphquilt.errors import GraphquiltError, UnavailableError
-from graphquilt.runs.exporting.exporter import PATIENCE_SECONDS
-from graphquilt.runs.records import HistoryEntry, TaskId
-from graphquilt.settings import Frozen
+from graphquilt.runs.copies import short_of_copies
+from graphquilt.runs.patience import PATIENCE_SECONDS
+from graphquilt.runs.records import TaskId
 from graphquilt.storage.blobs import BlobRef
 
 if TYPE_CHECKING:
@@ -23,15 +25,20 @@ if TYPE_CHECKING:
 BYTES_PER_REPAIR: Final = 64 << 20
 """A smaller share of a repair is not worth a task."""
 MOST_REPAIRS: Final = 64
-REPAIR_SECONDS: Final = 60.0
+SHARED_REPAIR_SECONDS: Final = 60.0
 """How long the workers get for a repair, before the driver does whatever is left."""
+REPAIR_SECONDS: Final = 3.0
+"""How often to look for blobs that are short of copies."""
+SPOT_CHECK_BLOBS: Final = 100
+FULL_CHECK_SHARE: Final = 0.01
+"""The share of a core to spend on checking every blob, when the samples have shown nothing wrong."""
 
 
 def export(fleet: Fleet, tasks: "Sequence[ExportTask]") -> "list[Written]":
     from graphquilt.published.export.tasks import Written  # It loads the compiler, which is slow.
 
-    successes = _Chores(fleet, "export", tasks).perform(seconds=math.inf)
-    return [Written.model_validate(success.result.facts) for success in successes]
+    requests = [ExportRequest(export=task.model_dump_json()) for task in tasks]
+    return [Written.model_validate(result.facts) for result in _perform(fleet, "export", requests)]
 
 
 def repair(fleet: Fleet, refs: list[BlobRef]) -> list[BlobRef]:
@@ -43,66 +50,80 @@ def repair(fleet: Fleet, refs: list[BlobRef]) -> list[BlobRef]:
     count = min(len(refs), MOST_REPAIRS, math.ceil(sum(ref.size for ref in refs) / BYTES_PER_REPAIR))
     if count > 1 and fleet.engine.machines():
         by_size = sorted(refs, key=lambda ref: ref.size)
-        shares = [Share(refs=by_size[number::count]) for number in range(count)]
+        shares = [RepairRequest(repair=by_size[number::count]) for number in range(count)]
         with suppress(GraphquiltError):
-            _Chores(fleet, "repair", shares).perform(seconds=REPAIR_SECONDS)
+            _perform(fleet, "repair", shares, seconds=SHARED_REPAIR_SECONDS)
     return fleet.blobs.repair(refs, deep=False)
 
 
-class _Chores:
-    def __init__(self, fleet: Fleet, kind: Chore, tasks: Sequence[Frozen]) -> None:
+def _perform(
+    fleet: Fleet, chore: str, requests: Sequence[Request], seconds: float = math.inf
+) -> list[Result]:
+    """Have every request answered, within so many seconds."""
+    results: dict[int, Result] = {}
+    loop = Loop()
+    began = last_well = loop.now()
+
+    def on_outcome(task: TaskId, _: str, outcome: Outcome) -> None:
+        nonlocal last_well
+        if isinstance(outcome, TaskSuccess):
+            results[task.number] = outcome.result
+            last_well = loop.now()
+
+    unstarted = list(enumerate(requests))
+    # A machine that cannot see an export's place is not sick, so these strikes are kept apart.
+    with closing(Dispatcher(fleet, loop, Health(), on_outcome)) as dispatcher:
+        while len(results) < len(requests):
+            fleet.check_term()
+            dispatcher.advance()
+            while unstarted and dispatcher.machines:
+                number, request = unstarted.pop()
+                dispatcher.start(Assignment(TaskId(chore, number), request, len(requests)), is_urgent=True)
+            dispatcher.submit()
+            loop.turn()
+            if dispatcher.machines and not dispatcher.is_troubled:
+                last_well = loop.now()
+            if loop.now() > min(began + seconds, last_well + PATIENCE_SECONDS):
+                raise UnavailableError(f"gave up {dispatcher.obstacle() or 'waiting for the workers'}")
+    return [results[number] for number in range(len(requests))]
+
+
+class Repairer:
+    """Copies again the blobs that are short of copies. It asks what the stores have, and reads no data."""
+
+    def __init__(
+        self, fleet: Fleet, *, lasting: Callable[[], list[BlobRef]], passing: Callable[[], list[BlobRef]]
+    ) -> None:
+        """`lasting` lists the blobs that are slow to list, and `passing` those of the run under way."""
         self._fleet = fleet
-        self._kind = kind
-        self._tasks = tasks
-        self._successes: dict[int, TaskSuccess] = {}
+        self._list_lasting = lasting
+        self._passing = passing
+        self._lasting: list[BlobRef] = []
+        self._full_check_due = 0.0
+        self.lost = 0
+        """How many blobs had no copy at the last full check."""
 
-    def perform(self, seconds: float) -> list[TaskSuccess]:
-        # A machine that cannot see an export's place is not sick, so these strikes are kept apart.
-        fleet, loop = self._fleet, Loop()
-        dispatcher = self._dispatcher = Dispatcher(self, fleet.engine, loop, Health(), fleet.code_version)
-        unstarted = list(range(len(self._tasks)))
-        began = last_well = loop.now()
-        with closing(loop), closing(dispatcher):
-            while len(self._successes) < len(self._tasks):
-                fleet.check_term()
-                dispatcher.advance()
-                while unstarted and dispatcher.machines:
-                    number = unstarted.pop()
-                    dispatcher.start(TaskId(self._kind, number), home=None, is_urgent=True)
-                dispatcher.submit()
-                done = len(self._successes)
-                loop.turn()
-                obstacle = dispatcher.obstacle()
-                if done < len(self._successes) or not (obstacle or dispatcher.is_troubled):
-                    last_well = loop.now()
-                if loop.now() - began > seconds or loop.now() - last_well > PATIENCE_SECONDS:
-                    raise UnavailableError(f"gave up {obstacle or 'waiting for the workers'}")
-        return [self._successes[number] for number in range(len(self._tasks))]
+    def wanted(self) -> list[BlobRef]:
+        """Every blob that must have all its copies, listed afresh."""
+        self._lasting = self._list_lasting()
+        return self._lasting + self._passing()
 
-    def tasks_in(self, step: str) -> int:
-        return len(self._tasks)
+    def repair(self) -> None:
+        if time.monotonic() < self._full_check_due and self._passes_spot_check():
+            return
+        began = time.thread_time()
+        # A thorough audit would ask every store about each of the thousands that are freed meanwhile.
+        short = short_of_copies(self._fleet.blobs, list(set(self.wanted())), quick=True)
+        lost = set(repair(self._fleet, self._still_wanted(short)))
+        self._full_check_due = time.monotonic() + (time.thread_time() - began) / FULL_CHECK_SHARE
+        self.lost = len(lost.intersection(self.wanted())) if lost else 0
 
-    def is_due(self, task: TaskId) -> bool:
-        return task.number not in self._successes
+    def _passes_spot_check(self) -> bool:
+        """A lost store shows even in a small sample."""
+        refs = self._lasting + self._passing()
+        sample = random.sample(refs, min(len(refs), SPOT_CHECK_BLOBS))
+        return not self._still_wanted(short_of_copies(self._fleet.blobs, sample))
 
-    is_ready = is_due
-
-    def request(self, task: TaskId, machine: Machine) -> str:
-        request = ChoreRequest(
-            code_version=self._fleet.code_version,
-            catalog=self._fleet.catalog,
-            directions=self._fleet.directions,
-            avoid=self._dispatcher.avoided,
-            chore=self._kind,
-            task=self._tasks[task.number].model_dump_json(),
-        )
-        return request.model_dump_json()
-
-    def succeeded(self, attempt: Attempt, success: TaskSuccess) -> None:
-        self._successes[attempt.task.number] = success
-
-    def missed_blobs(self, attempt: Attempt, failure: TaskFailure) -> None:
-        """A chore cannot remake them, and only waits."""
-
-    def record(self, entry: HistoryEntry) -> None:
-        """Chores have no history."""
+    def _still_wanted(self, refs: list[BlobRef]) -> list[BlobRef]:
+        """Most blobs that seem to lack copies were simply freed while we looked."""
+        return list(set(refs).intersection(self._lasting + self._passing())) if refs else []

@@ -14,11 +14,12 @@ import psutil
 from graphquilt.cores import usable_cores
 from graphquilt.driver import chores, election
 from graphquilt.driver.blame import Health
+from graphquilt.driver.chores import REPAIR_SECONDS, Repairer
 from graphquilt.driver.driver import Driver
 from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.loop import Jobs
 from graphquilt.driver.permits import Permits
-from graphquilt.driver.upkeep import REPAIR_SECONDS, Jobs, Repairer
 from graphquilt.engines import STARTING, Engine, Machine
 from graphquilt.engines.local import LocalEngine
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
@@ -26,9 +27,10 @@ from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.home.guest import Invitation, guest_blobs, invite
 from graphquilt.runs import retention
-from graphquilt.runs.exporting.exporter import end_due, patiently
+from graphquilt.runs.exporting.exporter import end_due
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.patience import patiently
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
 

@@ -16,16 +16,15 @@ from graphquilt.driver.attempt_log import AttemptLog
 from graphquilt.driver.permits import Permits
 from graphquilt.driver.requests import (
     REQUEST,
-    ChoreRequest,
-    Outcome,
-    Share,
+    AnyRequest,
+    ExportRequest,
+    RepairRequest,
     TaskFailure,
     TaskRequest,
     TaskSuccess,
+    read_step_index,
 )
-from graphquilt.driver.step_indexes import read_step_index
-from graphquilt.errors import BlobLostError, BrokenPromiseError, UnavailableError, UsageError, describe
-from graphquilt.published.export.places import OutOfReachError
+from graphquilt.errors import BrokenPromiseError, UnavailableError
 from graphquilt.runs.pipeline_loader import Pipeline
 from graphquilt.runs.records import PARTITION_STEP, Cost
 from graphquilt.storage.blobs import Blobs, is_scratch
@@ -52,34 +51,25 @@ class Executor:
     def answer(self, request: bytes) -> bytes:
         """Take a request as JSON and return an outcome as JSON, whatever goes wrong."""
         try:
-            outcome = self._outcome(REQUEST.validate_json(request)).model_dump_json().encode()
-            if len(outcome) > LONGEST_OUTCOME_BYTES:
+            answer = self._measure(REQUEST.validate_json(request)).model_dump_json().encode()
+            if len(answer) > LONGEST_OUTCOME_BYTES:
                 raise ValueError(
-                    f"its result has {len(outcome):,} bytes, and may have {LONGEST_OUTCOME_BYTES:,}"
+                    f"its result has {len(answer):,} bytes, and may have {LONGEST_OUTCOME_BYTES:,}"
                 )
         except Exception as error:
-            log.exception("task failed")
-            return TaskFailure(kind="crash", message=describe(error)).model_dump_json().encode()
-        return outcome
+            failure = TaskFailure.of(error)
+            if failure.kind == "crash":
+                log.exception("task failed")
+            return failure.model_dump_json().encode()
+        return answer
 
-    def _outcome(self, request: TaskRequest | ChoreRequest) -> Outcome:
+    def _measure(self, request: AnyRequest) -> TaskSuccess:
         started = time.time()
         began = time.monotonic()
         cpu = time.process_time()
         with suppress(OSError):
             Path("/proc/self/clear_refs").write_text("5")  # Resets the peak of resident memory.
-        try:
-            result = self._perform(request, started)
-        except OutOfReachError as error:
-            return TaskFailure(kind="out of reach", message=str(error))
-        except UsageError as error:
-            return TaskFailure(kind="usage", message=str(error))
-        except BrokenPromiseError as error:
-            return TaskFailure(kind="broken promise", message=str(error))
-        except UnavailableError as error:
-            return TaskFailure(kind="unavailable", message=str(error))
-        except BlobLostError as error:
-            return TaskFailure(kind="lost", message=str(error), digests=error.digests)
+        result = self._perform(request, started)
         crash_point("before-reporting")
         cost = Cost(
             started=round(started, 4),
@@ -89,7 +79,7 @@ class Executor:
         )
         return TaskSuccess(result=result, cost=cost)
 
-    def _perform(self, request: TaskRequest | ChoreRequest, started: float) -> Result:
+    def _perform(self, request: AnyRequest, started: float) -> Result:
         if (version := str(self._pipeline.CODE_VERSION)) != request.code_version:
             raise UnavailableError(
                 f"waiting for a worker with code version {request.code_version}, not {version}"
@@ -97,8 +87,14 @@ class Executor:
         self.catalog = request.catalog
         self._blobs.follow(request.directions)
         self._blobs.avoid(request.avoid)
-        if isinstance(request, ChoreRequest):
-            return self._do_chore(request)
+        if isinstance(request, RepairRequest):
+            self._blobs.repair(request.repair, deep=False)
+            return Result()
+        if isinstance(request, ExportRequest):
+            from graphquilt.published.export import tasks  # Most processes never need it.
+
+            written = tasks.perform(self._blobs, tasks.ExportTask.model_validate_json(request.export))
+            return Result(facts=written.model_dump())
         # The start was timed before this check, so a pause between the two cannot log a late one.
         task = request.task
         if task.step == PARTITION_STEP and not self._permits.allow(request.work_space, task.number):
@@ -106,22 +102,6 @@ class Executor:
                 f"waiting for the driver to permit the training of partition {task.number}"
             )
         return self._run(request, started)
-
-    def _do_chore(self, request: ChoreRequest) -> Result:
-        if request.chore == "repair":
-            self._blobs.repair(Share.model_validate_json(request.task).refs, deep=False)
-            return Result()
-        from graphquilt.published.export import tasks  # Most processes never need it.
-
-        written = tasks.perform(self._blobs, tasks.ExportTask.model_validate_json(request.task))
-        return Result(facts=written.model_dump())
-
-    def _indexed_results(self, step: Step, request: TaskRequest) -> dict[str, list[Result]]:
-        """The results of the large steps that this step reads in full."""
-        return {
-            source: self._step_index(ref, tuple(blob for name, blob in step.reads_all if name == source))
-            for source, ref in request.step_indexes.items()
-        }
 
     def _run(self, request: TaskRequest, started: float) -> Result:
         if request.spec != self._spec:
@@ -132,14 +112,17 @@ class Executor:
             logs.context(run=request.run_id, stage=step.stage, task=str(request.task)),
             self._log.attempt(request, started),
         ):
+            every = dict(request.every)
+            for source, ref in request.step_indexes.items():
+                outputs = tuple(output for name, output in step.reads_all if name == source)
+                every[source] = self._step_index(ref, outputs)
             task = Task(
                 spec=request.spec,
                 index=request.task.number,
                 blobs=self._blobs,
                 space=request.space,
-                every=request.every | self._indexed_results(step, request),
+                every=every,
                 own=request.own,
-                last_segment=request.last_segment,
                 threads=min(request.threads, usable_cores()),  # Slots may outnumber cores.
             )
             result = step.work(task)

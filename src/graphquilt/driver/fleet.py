@@ -52,6 +52,6 @@ class Fleet:
     def roster_of(self, space: str) -> Sequence[str]:
         """The machines that hold this space's blobs, in order. This may wait for the home."""
         self.note_stores()
-        homes = self.blobs.roster_of(space)
+        roster = self.blobs.roster_of(space)
         self.note_stores()  # The directions now include the space.
-        return homes
+        return roster

@@ -1,6 +1,7 @@
-"""The driver makes every decision on one thread, and leaves all that may block to background jobs.
+"""The driver's threads. It makes every decision on one of them, and leaves all that may block to *jobs*.
 
-The schedule and the dispatcher meet time and threads only here, so a test can replay any race in order.
+A `Loop` has the jobs of one schedule, and their errors end it. The schedule and the dispatcher meet time and
+threads only there, so a test can replay any race in order. `Jobs` has those that go on beside the runs.
 """
 
 import logging
@@ -13,13 +14,16 @@ from contextvars import copy_context
 from functools import partial
 from typing import Final, TypeVar
 
-from graphquilt.errors import UnavailableError
+from graphquilt.driver.election import DeposedError
+from graphquilt.errors import GraphquiltError, UnavailableError
+from graphquilt.runs.patience import RETRY_SECONDS
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 TICK_SECONDS: Final = 0.1
-RETRY_SECONDS: Final = 0.5
+LONGEST_PAUSE_SECONDS: Final = 2 * 3600.0
+"""The longest pause between two rounds of a job, however long the job took."""
 
 
 class Loop:
@@ -71,9 +75,49 @@ class Loop:
 
         threading.Thread(target=copy_context().run, args=[work], daemon=True).start()
 
+    def repeat(self, job: Callable[[], object], seconds: Callable[[], float]) -> None:
+        """Run a job again and again. `seconds` gives the pause before each time."""
+        self.later(job, lambda _: self.repeat(job, seconds), after=seconds())
+
     def close(self) -> None:
         """Jobs that are under way may finish, and no other is begun or repeated."""
         self._closed.set()
+
+
+class Jobs:
+    """Repeats each job in a thread of its own, until this is closed. No error ends a job."""
+
+    def __init__(self) -> None:
+        self._wakeups: dict[Callable[[], object], threading.Event] = {}
+        self._closed = False
+
+    def repeat(self, job: Callable[[], object], seconds: float, *, share: float = 1) -> None:
+        """Run the job every so many `seconds`, but for no more than a `share` of the time."""
+        self._wakeups[job] = threading.Event()
+        threading.Thread(target=self._repeat, args=[job, seconds, share], daemon=True).start()
+
+    def hasten(self, job: Callable[[], object]) -> None:
+        self._wakeups[job].set()
+
+    def close(self) -> None:
+        self._closed = True
+        for wakeup in self._wakeups.values():
+            wakeup.set()
+
+    def _repeat(self, job: Callable[[], object], seconds: float, share: float) -> None:
+        wakeup = self._wakeups[job]
+        while not self._closed:
+            began = time.monotonic()
+            try:
+                job()
+            except (GraphquiltError, DeposedError) as error:
+                log.warning("background job postponed", extra={"job": job.__name__, "reason": str(error)})
+                began = time.monotonic()
+            except Exception:  # The next leader would meet this error too, so it must not end our term.
+                log.exception("background job failed", extra={"job": job.__name__})
+            busy = time.monotonic() - began
+            wakeup.wait(min(max(seconds, busy / share - busy), LONGEST_PAUSE_SECONDS))
+            wakeup.clear()
 
 
 def _raise(error: Exception) -> None:

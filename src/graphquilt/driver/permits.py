@@ -10,8 +10,9 @@ from collections.abc import Collection
 from functools import cached_property
 from typing import Final
 
+from graphquilt.driver.election import DeposedError
 from graphquilt.home import Home
-from graphquilt.runs.ledger import LEADER, UNSAVED
+from graphquilt.runs.ledger import LEADER, UNSAVED, Ledger
 from graphquilt.settings import Frozen
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import Catalog
@@ -42,21 +43,22 @@ class Permits:
         unsaved = _Unsaved.model_validate_json(posted)
         return unsaved.work_space == work_space and bool(int(unsaved.partitions, 16) >> partition & 1)
 
-    def post(self, catalog: Catalog, fence: int, work_space: str, partitions: Collection[int]) -> bool:
-        """In the driver: replace the list. Returns False, and has no effect, if another driver leads."""
+    def post(self, ledger: Ledger, fence: int, work_space: str, partitions: Collection[int]) -> None:
+        """In the driver: replace the list. This has no effect if another driver leads."""
         bits = sum(1 << partition for partition in partitions)
         value = _Unsaved(work_space=work_space, partitions=f"{bits:x}").model_dump_json().encode()
         if self._files is None:
-            return catalog.commit(expect={LEADER: fence}, put={UNSAVED: value}) is not None
+            if ledger.catalog.commit(expect={LEADER: fence}, put={UNSAVED: value}) is None:
+                raise DeposedError
+            return
         # Files that are there while we still lead are not a later driver's, so they may go.
         earlier = self._files.list(_FOLDER)
-        if (leader := catalog.get(LEADER)) is None or leader.revision != fence:
-            return False
+        if not ledger.is_leader(fence):
+            raise DeposedError
         name = f"{fence:016}-{next(self._numbers):09}"
         self._files.put(f"{_FOLDER}/{name}", value)
         if stale := [f"{_FOLDER}/{other}" for other in earlier if other != name]:
             self._files.delete(stale)
-        return True
 
     def _read(self) -> bytes | None:
         if self._files is None:

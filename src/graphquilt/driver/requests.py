@@ -1,34 +1,61 @@
 """The messages between the driver and a task process: a request goes out, and an outcome comes back.
 
-A task may need the results of every task of an earlier step. If that step is large, the driver stores its
-results in a blob, called the *step index*, so that a request need only name that blob.
+A task may need the results of every task of an earlier step. If that step is large, the driver stores them in
+a *step index*, so that a request need only name that blob. Every task process fetches it at the same moment.
+So it is split into pages, which spreads it over many stores, and a page has a section for each output.
 """
 
-from typing import Annotated, Final, Literal, TypeAlias
+import zlib
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Annotated, Any, Final, Literal, TypeAlias
 
 from pydantic import BeforeValidator, TypeAdapter, ValidationError
+from pydantic_core import from_json, to_json
 
 from graphquilt.dataflow.tasks import Result, RunSpec
 from graphquilt.engines import Report
-from graphquilt.errors import brief, describe
+from graphquilt.errors import (
+    BlobLostError,
+    BrokenPromiseError,
+    GraphquiltError,
+    UnavailableError,
+    UsageError,
+    brief,
+    describe,
+)
+from graphquilt.published.export.places import OutOfReachError
 from graphquilt.runs.records import Cost, TaskId
 from graphquilt.settings import Frozen
-from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.blobs import BlobRef, Blobs
 
-Chore: TypeAlias = Literal["export", "repair"]
+RESULTS_PER_PAGE: Final = 512
+_PAGES_AT_ONCE: Final = 16
+
+FailureKind: TypeAlias = Literal["out of reach", "usage", "broken promise", "unavailable", "lost", "crash"]
+ERRORS: Final[Mapping[FailureKind, type[GraphquiltError]]] = {
+    "out of reach": OutOfReachError,
+    "usage": UsageError,
+    "broken promise": BrokenPromiseError,
+    "unavailable": UnavailableError,
+}
+"""The errors that travel as a kind and a message, and can be made again from those."""
 
 
-class _Request(Frozen):
-    code_version: str
+class Request(Frozen):
+    """What every request says. The dispatcher fills this in for each attempt."""
+
+    code_version: str = ""
     catalog: str = ""
     """The catalog's identity, which stores demand of writers. Thousands of tasks need not ask the catalog."""
     directions: str = ""
     """How to find the stores of workers that come and go."""
     avoid: tuple[str, ...] = ()
-    """The machines that are slow or have gone, whose stores it should use only if it must."""
+    """The machines that are resting or have gone, whose stores it should use only if it must."""
+    threads: int = 1
 
 
-class TaskRequest(_Request):
+class TaskRequest(Request):
     """Asks for one attempt at a task of a run. Its size does not grow with the size of the run."""
 
     run_id: str
@@ -41,20 +68,15 @@ class TaskRequest(_Request):
     step_indexes: dict[str, BlobRef]
     """The step indexes of the large ones."""
     own: dict[str, Result]
-    last_segment: Result | None
-    threads: int
 
 
-class ChoreRequest(_Request):
-    chore: Chore
-    task: str
-    """An `ExportTask` or a `Share`, as JSON."""
+class ExportRequest(Request):
+    export: str
+    """An `ExportTask`, as JSON."""
 
 
-class Share(Frozen):
-    """One worker's part of a repair."""
-
-    refs: list[BlobRef]
+class RepairRequest(Request):
+    repair: list[BlobRef]
 
 
 class TaskSuccess(Frozen):
@@ -65,14 +87,27 @@ class TaskSuccess(Frozen):
 class TaskFailure(Frozen):
     """Why an attempt gave no result. The `kind` decides what the dispatcher does about it."""
 
-    kind: Literal["usage", "out of reach", "broken promise", "unavailable", "lost", "crash"]
+    kind: FailureKind
     message: Annotated[str, BeforeValidator(brief)]
     digests: tuple[str, ...] = ()
     """The blobs that could not be read."""
 
+    @classmethod
+    def of(cls, error: Exception) -> "TaskFailure":
+        if isinstance(error, BlobLostError):
+            return cls(kind="lost", message=str(error), digests=error.digests)
+        kinds = (kind for kind in ERRORS if isinstance(error, ERRORS[kind]))
+        return cls(kind=next(kinds, "crash"), message=describe(error))
 
+    @property
+    def is_outage(self) -> bool:
+        """Whether it says only that something could not be reached, and nothing about the task."""
+        return self.kind in ("unavailable", "lost")
+
+
+AnyRequest: TypeAlias = TaskRequest | ExportRequest | RepairRequest
 Outcome: TypeAlias = TaskSuccess | TaskFailure
-REQUEST: Final = TypeAdapter[TaskRequest | ChoreRequest](TaskRequest | ChoreRequest)
+REQUEST: Final = TypeAdapter[AnyRequest](AnyRequest)
 OUTCOME: Final = TypeAdapter[Outcome](Outcome)
 
 
@@ -86,3 +121,50 @@ def read_outcome(report: Report) -> Outcome:
         return OUTCOME.validate_json(report.text)
     except ValidationError as error:
         return TaskFailure(kind="crash", message=f"its answer cannot be read: {describe(error)}")
+
+
+class _Contents(Frozen):
+    """The last section of the first page of a step index."""
+
+    outputs: Sequence[str | None]
+    """The output in each section of a page. None stands for the facts."""
+    other_pages: list[BlobRef]
+
+
+def write_step_index(
+    blobs: Blobs, space: str, results: Sequence[Result], outputs: Sequence[str | None]
+) -> BlobRef:
+    """Store these outputs of a step's results, and return the blob of the first page."""
+
+    def sections(page: int) -> list[bytes]:
+        some = results[page * RESULTS_PER_PAGE : (page + 1) * RESULTS_PER_PAGE]
+        columns = ([r.facts if name is None else r.blobs.get(name) for r in some] for name in outputs)
+        return [zlib.compress(to_json(column), 1) for column in columns]
+
+    pages = range(1, -(-len(results) // RESULTS_PER_PAGE))
+    with ThreadPoolExecutor(_PAGES_AT_ONCE) as pool:
+        others = list(pool.map(lambda page: blobs.put_sections(space, sections(page), page), pages))
+    contents = _Contents(outputs=outputs, other_pages=others)
+    return blobs.put_sections(space, [*sections(0), contents.model_dump_json().encode()])
+
+
+def read_step_index(blobs: Blobs, step_index: BlobRef, outputs: Sequence[str | None]) -> list[Result]:
+    """The step's results, with nothing in them but these outputs."""
+    [last_section] = blobs.read_sections([(step_index, step_index.count - 1)])
+    contents = _Contents.model_validate_json(bytes(last_section))
+    pages = [step_index, *contents.other_pages]
+    wanted = [(page, contents.outputs.index(name)) for name in outputs for page in pages]
+    try:
+        sections = blobs.read_sections(wanted)
+    except BlobLostError as error:  # The driver knows only the first page, and writes them all again.
+        raise BlobLostError([step_index.digest]) from error
+    columns = [
+        [value for section in sections[at : at + len(pages)] for value in from_json(zlib.decompress(section))]
+        for at in range(0, len(sections), len(pages))
+    ]
+    return [_result(dict(zip(outputs, row, strict=True))) for row in zip(*columns, strict=True)]
+
+
+def _result(values: dict[str | None, Any]) -> Result:
+    blobs = {name: ref for name, ref in values.items() if name and ref}
+    return Result(blobs=blobs, facts=values.get(None, {}))

@@ -1,8 +1,10 @@
-"""Checks that the blobs which must last have all their copies."""
+"""Checks that blobs have all their copies, and finds out what is lost."""
 
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from typing import Final, NamedTuple
 
+from graphquilt.dataflow.tasks import Replan
 from graphquilt.errors import BlobLostError
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.inputs.stored import StoredGraphs
@@ -12,6 +14,8 @@ from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
 
 SHORT_PING_SECONDS: Final = 1.0
 LONG_PING_SECONDS: Final = 10.0
+_MOST_LOST_BLOBS: Final = 2000
+"""The catalog could not hold a much longer list."""
 
 
 class Verdict(NamedTuple):
@@ -60,6 +64,33 @@ def find_lost(blobs: Blobs, suspects: list[BlobRef], stored: Callable[[], list[B
     return lost
 
 
+def plan_without_lost_blobs(
+    run: RunRecord, ledger: Ledger, blobs: Blobs, missed: Collection[str], *, overdue: bool
+) -> Replan | None:
+    """A replan if some of the `missed` digests are of the previous run, and have no sound copy left.
+
+    A storage node that is down may have one, so it is waited for until the blobs are `overdue`. What is lost
+    is written into the new spec, so that the run's tasks stay pure even if a lost blob turns up later.
+    """
+    if not (previous := run.continues and ledger.stored(run.continues)):
+        return None
+    kept = ledger.kept(previous.record, saved_partitions=False)  # Tonight reads only what was published.
+    suspects = [ref for ref in kept if ref.digest in missed]
+    if not suspects or (not overdue and blobs.unreachable(LONG_PING_SECONDS)):
+        return None
+    if all(blobs.audit(suspects, deep=True)):
+        return None
+    # One audit of the whole run saves a restart for each further blob that a task would find lost.
+    lost = [ref for ref, copies in zip(kept, blobs.audit(kept, deep=True), strict=True) if not copies]
+    if not lost or (not overdue and blobs.unreachable(LONG_PING_SECONDS)):
+        return None
+    if run.spec.previous in lost or len(lost) > _MOST_LOST_BLOBS:
+        return Replan(run.spec.model_copy(update={"previous": None}), "too much of the previous run is lost")
+    digests = tuple(sorted({*run.spec.lost, *(ref.digest for ref in lost)}))
+    reason = f"{len(digests):,} blob(s) of the previous run are lost, and what they held is made anew"
+    return Replan(run.spec.model_copy(update={"lost": digests}), reason)
+
+
 class Inventory:
     """Lists the blobs that the leader must keep repaired. It caches each run's list until the run changes."""
 
@@ -67,8 +98,6 @@ class Inventory:
         self._ledger = ledger
         self._blobs = blobs
         self._known: dict[tuple[str, State, float | None, bool], list[BlobRef]] = {}
-        self._graph_spaces: set[str] | None = None
-        self._graph_blobs: list[BlobRef] = []
 
     def refs(self) -> list[BlobRef]:
         """All such blobs, except the new ones of the run that is being driven, which its driver knows."""
@@ -83,22 +112,11 @@ class Inventory:
                 except BlobLostError:  # Its snapshot cannot be listed, but its partitions still need repair.
                     refs += self._ledger.kept(run)
         self._known = known
-        return refs + [ref for listed in known.values() for ref in listed] + self._of_graphs()
-
-    def _of_graphs(self) -> list[BlobRef]:
-        """A graph may have 40,000 files, so they are listed again only when a part has come or gone."""
         graphs = StoredGraphs(self._ledger.catalog, self._blobs)
-        if (spaces := graphs.spaces()) != self._graph_spaces:
-            refs = []
-            is_complete = True
-            for url in graphs.urls():
-                try:
-                    refs += graphs.blobs(url)
-                except BlobLostError:
-                    is_complete = False
-            self._graph_blobs = refs
-            self._graph_spaces = spaces if is_complete else None
-        return self._graph_blobs
+        for url in graphs.urls():
+            with suppress(BlobLostError):
+                refs += graphs.blobs(url)
+        return refs + [ref for listed in known.values() for ref in listed]
 
     def _of_run(self, run: RunRecord) -> list[BlobRef]:
         if run.is_resumable and not run.made_room:

@@ -23,9 +23,9 @@ spaces/SPACE                   a note that lets retention sweep a space that no 
 holds/SPACE/LEASE              someone needs the run's blobs; the only keys that readers may write
 """
 
-import time
 from collections.abc import Mapping
 from contextlib import suppress
+from datetime import datetime
 from itertools import chain
 from typing import Any, Final, NamedTuple
 
@@ -43,6 +43,7 @@ from graphquilt.runs.records import (
     Receipt,
     RunOutline,
     RunRecord,
+    State,
 )
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.catalog import ABSENT, Catalog, Lease, readable_values, value_of
@@ -242,6 +243,10 @@ class Ledger:
     def queue(self) -> list[RunRecord]:
         return [stored.record for stored in self.unfinished()]
 
+    def is_leader(self, fence: int) -> bool:
+        leader = self.catalog.get(LEADER)
+        return leader is not None and leader.revision == fence
+
     def failing_workers(self) -> dict[str, str]:
         return REASONS.validate_json(value_of(self.catalog, FAILING, b"{}"))
 
@@ -269,7 +274,7 @@ class Ledger:
         for receipt in receipt_batches.read(self.catalog, lasting_prefix(run)):
             if receipt.task.step != PARTITION_STEP:
                 refs += receipt.kept()
-            elif saved_partitions and not receipt.result.unfinished:
+            elif saved_partitions:
                 refs += receipt.result.blobs.values() if run.is_resumable else receipt.kept()
         return list(dict.fromkeys(refs))
 
@@ -310,6 +315,11 @@ class Ledger:
             delete += [queue_key(record.id), clock_key(record)]
         put.update(also_put or {})
         return self.catalog.commit(expect=expect, put=put, delete=delete) is not None
+
+    def stop(self, stored: Stored, state: State, reason: str, *, expect: Mapping[str, int]) -> None:
+        """End a run that is not complete, unless its record or any of the expected keys has changed."""
+        now = datetime.now().timestamp()  # A coordinator's `time.time` does not follow the wall clock.
+        self.change(stored, expect=expect, state=state, reason=reason, exit_code=1, ended=now)
 
     def failed_on_bad_input(self, run: RunRecord) -> bool:
         """Whether bad input stopped the run before it had any work that is worth resuming."""
@@ -364,7 +374,7 @@ class Ledger:
         """End a run for good. The coordinator that is driving it notices, and can no longer publish it."""
         while (stored := self.find(run_id)).record.is_resumable:
             reason = "it was stopped by `graphquilt cancel`; to run its input again, use a new run ID"
-            self.change(stored, expect={}, state="cancelled", reason=reason, exit_code=1, ended=time.time())
+            self.stop(stored, "cancelled", reason, expect={})
         if (state := stored.record.state) != "cancelled":
             raise UsageError(f"run {run_id} cannot be cancelled, because it has ended: it is {state}")
         return stored.record

@@ -23,19 +23,16 @@ PARTITION_STEP: Final = "train"
 CENSUS_STEP: Final = "census"
 """The step that counts the graph. It has one task, whose facts are a `Census`."""
 SPACE_PREFIX: Final = "run-"
-GIVE_UP_SECONDS: Final = 3600.0
-"""A run fails once it has waited this long without finishing a task. Repeating the command resumes it."""
 
 
 class TaskId(NamedTuple):
-    """Names one segment of a task. A long task runs in several segments, with a checkpoint after each."""
-
     step: str
     number: int
     segment: int = 0
+    """This is 0, except in the records of version 0.2, which trained a long partition in several parts."""
 
     def __str__(self) -> str:
-        return f"{self.step}/{self.number}/{self.segment}"
+        return f"{self.step}/{self.number}"
 
 
 class Cost(Frozen):
@@ -52,7 +49,7 @@ class Cost(Frozen):
 
 
 class Receipt(Frozen):
-    """Records that a segment of a task is done and its blobs are stored. It never changes once written."""
+    """Records that a task is done and its blobs are stored. It never changes once written."""
 
     task: TaskId
     result: Result

@@ -9,7 +9,6 @@ even when a coordinator that has lost its leadership does it.
 """
 
 import logging
-import time
 from collections.abc import Callable, Collection, Sequence
 from functools import partial
 from typing import Final, TypeAlias
@@ -126,7 +125,7 @@ def fail_abandoned(ledger: Ledger, own_id: str) -> None:
     for stored in running:
         if stored.record.space not in needed and stored.record.id != own_id:
             reason = "interrupted: repeat the command with this run ID to resume it"
-            ledger.change(stored, expect={}, state="failed", reason=reason, exit_code=1, ended=time.time())
+            ledger.stop(stored, "failed", reason, expect={})
 
 
 def _retire(ledger: Ledger, fence: int, *, keep_runs: int) -> None:

@@ -2,7 +2,6 @@
 
 import time
 from collections.abc import Sequence
-from itertools import groupby
 from typing import get_args
 
 from graphquilt.dataflow.tasks import Stage
@@ -29,7 +28,7 @@ class StageStatus(Frozen):
 
 
 class PartitionStatus(Frozen):
-    """The figures of one partition. They are zero until its first segment is done."""
+    """The figures of one partition. They are zero until it has been trained."""
 
     id: int
     nodes: int = 0
@@ -198,17 +197,14 @@ def _busy_seconds(steps: Sequence[StepProgress]) -> float:
 
 
 def _partitions(run: RunRecord, receipts: list[Receipt]) -> list[PartitionStatus]:
-    segments = {number: list(group) for number, group in groupby(receipts, lambda r: r.task.number)}
-    return [_partition(number, segments.get(number, [])) for number in range(run.partitions)]
+    trained = {receipt.task.number: _partition(receipt) for receipt in receipts}
+    return [trained.get(number) or PartitionStatus(id=number) for number in range(run.partitions)]
 
 
-def _partition(number: int, segments: list[Receipt]) -> PartitionStatus:
-    if not segments:
-        return PartitionStatus(id=number)
-    result = segments[-1].result
-    facts = PartitionFacts.model_validate(result.facts, extra="ignore")
+def _partition(receipt: Receipt) -> PartitionStatus:
+    facts = PartitionFacts.model_validate(receipt.result.facts, extra="ignore")
     return PartitionStatus(
-        id=number,
+        id=receipt.task.number,
         nodes=facts.nodes,
         edges=facts.edges,
         anchors=facts.anchors,
@@ -216,6 +212,6 @@ def _partition(number: int, segments: list[Receipt]) -> PartitionStatus:
         alignment_error=facts.errors[-1] if facts.errors else None,
         errors=facts.errors,
         attempts=len(facts.errors),
-        saved=not result.unfinished and result.refusal is None,
-        seconds=sum(segment.cost.seconds for segment in segments),
+        saved=receipt.result.refusal is None,
+        seconds=receipt.cost.seconds,
     )

@@ -20,8 +20,9 @@ from graphquilt.inputs.stored import is_stored
 from graphquilt.inputs.tables import Graph, name_of
 from graphquilt.runs import promotion
 from graphquilt.runs.ledger import LEADER, Ledger, clock_key, past_key, queue_key, run_key
+from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
-from graphquilt.runs.records import GIVE_UP_SECONDS, SPACE_PREFIX, Cost, PastRun, RunRecord, Terms
+from graphquilt.runs.records import SPACE_PREFIX, Cost, PastRun, RunRecord, Terms
 from graphquilt.runs.retention import make_room
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import Blobs
@@ -32,7 +33,6 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 _RUN_ID: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:+-]{0,127}")
-RETRY_SECONDS: Final = 0.5
 REMINDER_SECONDS: Final = 60.0
 SNAPSHOT_TRIES: Final = 3
 
@@ -74,6 +74,7 @@ class Submitter:
         self._say = say
         self._began = time.monotonic()
         self._deadline = math.inf
+        self._reminder_due = 0.0
 
     @contextmanager
     def submitted(self, request: Request) -> Iterator[RunRecord]:
@@ -109,22 +110,16 @@ class Submitter:
 
     def _with_retries(self, job: Callable[[], T]) -> T:
         """Repeat a job while the machines that it needs are down, for an hour or until the run's deadline."""
-        reminder_due = 0.0
-        first_try = time.monotonic()
-        while True:
-            try:
-                return job()
-            except UnavailableError as error:
-                if time.monotonic() - self._began >= self._deadline:
-                    raise GraphquiltError(f"the run's deadline passed: {error}") from error
-                if time.monotonic() - first_try >= GIVE_UP_SECONDS:
-                    raise GraphquiltError(
-                        f"gave up after {GIVE_UP_SECONDS / 60:.0f} minutes: {error}"
-                    ) from error
-                if time.monotonic() >= reminder_due:
-                    self._say(str(error))
-                    reminder_due = time.monotonic() + REMINDER_SECONDS
-                time.sleep(RETRY_SECONDS)
+        self._reminder_due = 0
+        return patiently(job, GIVE_UP_SECONDS, meanwhile=self._while_waiting)
+
+    def _while_waiting(self, error: UnavailableError) -> None:
+        now = time.monotonic()
+        if now - self._began >= self._deadline:
+            raise GraphquiltError(f"the run's deadline passed: {error}") from error
+        if now >= self._reminder_due:
+            self._say(str(error))
+            self._reminder_due = now + REMINDER_SECONDS
 
     def _free_id_after_bad_input(self, run_id: str) -> None:
         if (stored := self._ledger.stored(run_id)) and self._ledger.failed_on_bad_input(stored.record):

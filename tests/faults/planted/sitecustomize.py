@@ -19,16 +19,17 @@ def never_steps_down(election):
     election.Term.alive = True
 
 
-def sees_the_end_late(watchdog):
+def sees_the_end_late(driver):
     """Otherwise a driver that wakes may see that its run is over before it has anything to commit."""
-    look = watchdog.Watchdog.look
+    watch = driver.Driver._watch
 
-    def late(self, run):
-        state = look(self, run)
-        time.sleep(5)
-        return state
+    def late(self):
+        try:
+            watch(self)
+        finally:
+            time.sleep(5)
 
-    watchdog.Watchdog.look = late
+    driver.Driver._watch = late
 
 
 def commits_unfenced(module):
@@ -153,13 +154,13 @@ def fails_other_versions(driver):
 
 
 def trusts_workers_clocks(schedule):
-    succeeded = schedule.Schedule.succeeded
+    succeeded = schedule.Schedule._on_success
 
-    def timed_across_machines(self, attempt, done):
+    def timed_across_machines(self, task, machine, done):
         cost = done.cost.model_copy(update={"seconds": time.time() - done.cost.started})
-        succeeded(self, attempt, done.model_copy(update={"cost": cost}))
+        succeeded(self, task, machine, done.model_copy(update={"cost": cost}))
 
-    schedule.Schedule.succeeded = timed_across_machines
+    schedule.Schedule._on_success = timed_across_machines
 
 
 def exports_held_runs(records):
@@ -221,7 +222,7 @@ def checks_no_section(formats):
     )
 
 
-DEPOSED_AND_UNAWARE = {"driver.election": never_steps_down, "driver.watchdog": sees_the_end_late}
+DEPOSED_AND_UNAWARE = {"driver.election": never_steps_down, "driver.driver": sees_the_end_late}
 BUGS = {
     "one-copy": {"storage.replicated": one_copy},
     "no-fencing": DEPOSED_AND_UNAWARE | {"storage.etcd": commits_unfenced},

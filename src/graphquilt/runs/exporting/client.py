@@ -9,9 +9,9 @@ from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.published.export import places
 from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs.exporting import exporter
-from graphquilt.runs.exporting.exporter import patiently
 from graphquilt.runs.exporting.records import OPEN, ExportRecord, Exports, ExportState, ExportStatus
 from graphquilt.runs.ledger import LEADER, Ledger
+from graphquilt.runs.patience import PATIENCE_SECONDS, patiently
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import Blobs
 
@@ -89,7 +89,7 @@ class ExportClient:
             now = time.monotonic()
             if latest.state == "writing" and patiently(lambda: self._ledger.catalog.get(LEADER)):
                 attended = now
-            elif now - attended > exporter.PATIENCE_SECONDS:
+            elif now - attended > PATIENCE_SECONDS:
                 return latest.model_copy(update={"reason": "the fleet has not taken it up"})
             elif now - max(attended, helped) > UNATTENDED_SECONDS:
                 self._say_alone(export, "no worker has taken it up")

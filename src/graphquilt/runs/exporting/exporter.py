@@ -5,26 +5,22 @@ The leader itself never touches a place, so a coordinator needs no mount and no 
 
 import logging
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import partial
-from typing import TYPE_CHECKING, Any, Final, TypeVar
+from typing import TYPE_CHECKING, Any
 
 from graphquilt.errors import BlobLostError, GraphquiltError, UnavailableError, UsageError, describe
 from graphquilt.published.export.places import OutOfReachError
 from graphquilt.runs.exporting.records import OPEN, ExportRecord, Exports
 from graphquilt.runs.ledger import LEADER, Ledger
+from graphquilt.runs.patience import patiently
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import Blobs
 
 if TYPE_CHECKING:
     from graphquilt.published.export.tasks import ExportTask, PerformAll, Written
 
-T = TypeVar("T")
 log = logging.getLogger(__name__)
-
-PATIENCE_SECONDS: Final = 600.0
-"""How long an export waits for machines that do not answer."""
-RETRY_SECONDS: Final = 0.5
 
 
 def end_due(ledger: Ledger, blobs: Blobs, perform_all: "PerformAll", fence: int) -> None:
@@ -58,9 +54,18 @@ def write(blobs: Blobs, export: ExportRecord, run: RunRecord, perform_all: "Perf
     from graphquilt.published.export.tasks import write_export  # These load the compiler, which is slow.
     from graphquilt.published.format import Manifest
 
-    assert run.manifest and run.facts, "only a run that has vectors is exported"
+    def read_manifest() -> Manifest:
+        assert run.manifest
+        try:
+            return Manifest.read(blobs, run.manifest)
+        except BlobLostError as error:
+            if error.unreached:
+                raise UnavailableError(str(error)) from error
+            raise
+
+    assert run.facts, "only a run that has vectors is exported"
     began = time.monotonic()
-    contents = patiently(partial(Manifest.read, blobs, run.manifest))
+    contents = patiently(read_manifest)
     exported = write_export(contents, export.options, perform_all, run_id=run.id, digest=run.facts.digest)
     seconds = round(time.monotonic() - began, 2)
     return {"state": "complete", "reason": None, "seconds": seconds, **exported._asdict()}
@@ -69,16 +74,3 @@ def write(blobs: Blobs, export: ExportRecord, run: RunRecord, perform_all: "Perf
 def failure(error: GraphquiltError) -> dict[str, Any]:
     """The fields that record an export as ended by this error."""
     return {"state": "refused" if isinstance(error, UsageError) else "failed", "reason": describe(error)}
-
-
-def patiently(job: Callable[[], T]) -> T:
-    """Repeat a job while the machines that it needs do not answer."""
-    give_up = time.monotonic() + PATIENCE_SECONDS
-    while True:
-        try:
-            return job()
-        except (UnavailableError, BlobLostError) as error:
-            is_final = isinstance(error, BlobLostError) and not error.unreached
-            if is_final or time.monotonic() >= give_up:
-                raise
-            time.sleep(RETRY_SECONDS)
