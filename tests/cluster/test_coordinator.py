@@ -111,6 +111,21 @@ def test_lost_copies_are_repaired_and_too_few_stores_are_waited_for(cli, cluster
     cli.call("verify")
 
 
+def test_a_failed_run_is_resumed_without_training_after_its_stores_are_replaced_in_turn(cli, cluster, gate):
+    client, starts = run_until_saved(cli), train_starts(cli)
+    cli.run("a", "--deadline", "1s", expect=1)
+    cli.finish(client, 1)
+    for store in cluster.names("store"):
+        cluster.kill(store)
+        cluster.wipe(store)
+        cluster.up()
+        eventually(lambda: is_sound(cli))
+    gate.touch()
+    cli.run("a", "--deadline", "1h")
+    assert cli.status()["digest"] == DIGEST
+    assert train_starts(cli) == starts
+
+
 def test_workers_make_the_copies_of_a_large_repair(cli, cluster, monkeypatch):
     monkeypatch.setattr(chores, "BYTES_PER_REPAIR", 1)
     monkeypatch.setattr(chores, "SHARED_REPAIR_SECONDS", 120)

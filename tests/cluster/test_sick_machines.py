@@ -120,7 +120,8 @@ def test_a_hung_fork_server_is_replaced(tmp_path, monkeypatch):
 
     with closing(TaskProcesses(Workplace(name="local", home=str(tmp_path)))) as processes:
         processes._nursery.send_signal(signal.SIGSTOP)
-        hung, replaced = processes.warm(slots=1)
+        processes.warm((tries := []).append)
+    hung, replaced = tries
     assert "stopped by a signal" in hung.problem
     assert replaced.code_version == "toy"
 

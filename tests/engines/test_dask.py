@@ -60,6 +60,9 @@ def assert_nothing_is_left(dask):
     with dask.client() as client:
         plugins = client.run(lambda dask_worker: list(dask_worker.plugins))
         assert not [name for names in plugins.values() for name in names if "graphquilt" in name]
+        assert "graphquilt" not in client.run_on_scheduler(
+            lambda dask_scheduler: str(list(dask_scheduler.plugins))
+        )
         eventually(lambda: not client.run_on_scheduler(lambda dask_scheduler: list(dask_scheduler.tasks)))
     assert not [child for each in dask.processes.values() for child in psutil.Process(each.pid).children()]
     assert not list(dask.folder.rglob("graphquilt-*"))
@@ -121,6 +124,7 @@ def test_repeating_the_command_resumes_and_finds_the_scratch(cli, dask, gate):
     cli.run("a", "--scheduler", dask.address)
     assert cli.status()["digest"] == DIGEST
     assert all(cli.starts("a")[task] == starts[task] for task in finished)
+    assert not [space for space in cli.home.precious_blobs().spaces() if space.startswith("directions")]
     assert_nothing_is_left(dask)
 
 

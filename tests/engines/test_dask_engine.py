@@ -27,10 +27,13 @@ class Echo:
         self._diary = folder.parent.parent / "diary"
         self._note("started")
 
-    def warm(self, slots):
-        yield Machine(slots, "toy")
+    def warm(self, tell):
+        tell(Machine(code_version="toy"))
 
-    def perform(self, call, request, cancelled):
+    def cancel(self, call):
+        pass
+
+    def perform(self, call, request):
         return Report(call, "answered", self.name, request)
 
     def close(self, *, remove_scratch=False):
@@ -126,6 +129,31 @@ def test_a_driver_takes_back_its_workers_if_a_deposed_one_was_late_with_its_plug
     eventually(lambda: diary(dask).count("started") == 3)
     new.ask("new")
     assert new.answer() == "new"
+
+
+def test_what_a_killed_driver_left_is_cleared_up_in_time_unless_another_has_taken_over(
+    dask, elect, monkeypatch
+):
+    def kill(driver):
+        driver.term.alive = False
+        driver.engine.close()
+
+    def plugins():
+        with dask.client() as client:
+            [on_worker] = client.run(lambda dask_worker: list(dask_worker.plugins)).values()
+            return on_worker + client.run_on_scheduler(lambda dask_scheduler: list(dask_scheduler.plugins))
+
+    monkeypatch.setattr(adapter, "ABANDONED_SECONDS", 0)
+    old = elect()
+    old.term.alive = False
+    new = elect()
+    kill(old)
+    new.ask("new")
+    assert new.answer() == "new"
+    assert "removed" not in diary(dask)
+    kill(new)
+    eventually(lambda: "ours" not in plugins())
+    assert "removed" in diary(dask)
 
 
 def test_a_worker_without_graphquilt_may_join_and_is_named(dask, elect):

@@ -20,6 +20,16 @@ def graph(tmp_path):
     return tmp_path / "edges.csv"
 
 
+def test_an_unknown_relation_is_refused_before_the_run_is_published_and_can_be_corrected(graph, tmp_path):
+    commands = Commands(tmp_path / "home")
+    words = "run", graph, "--run-id", "a", "--export", tmp_path / "out", "--relation"
+    code, output, errors = commands.attempt(*words, "sold")
+    assert code == 2 and "no edges of the relation 'sold' to export; it has ['edge']" in output + errors
+    assert commands.ask("status")["state"] == "failed"
+    commands.do(*words, "edge")
+    assert exported_run(tmp_path / "out") == "a"
+
+
 def test_embedded_nights(graph, tmp_path):
     commands, out = Commands(tmp_path / "home"), tmp_path / "out"
     code, _, errors = commands.attempt("run", graph, "--export", graph)

@@ -46,7 +46,7 @@ def plan(spec: RunSpec) -> list[Step]:
             "stitch",
             n,
             _stitch,
-            reads_all=(Output("train", "out"),),
+            reads_all=(Output("train", "out"), Output("train", "more")),
             reads_own=(Output("pack", "out"),),
             keeps=("out",),
         ),
@@ -111,7 +111,7 @@ def _train(task: Task) -> Result:
     facts = PartitionFacts(nodes=5, edges=9, anchors=3, held_out_anchors=1, work=1, errors=(0.25,))
     refused = task.spec.settings.max_alignment_error < 0.25
     return Result(
-        blobs={"out": out},
+        blobs={"out": out, "more": _mix(task, "more", [out])},  # The run does not keep the second.
         facts=facts.model_dump(mode="json"),
         refusal=f"partition {task.index} has error 0.25" if refused else None,
     )
@@ -122,6 +122,7 @@ def _stitch(task: Task) -> Result:
         Path(folder, str(os.getpid())).touch()
         signal.pause()
     _wait_for_file("TOY_STITCH_AFTER")
+    task.blobs.read_sections([(result.blobs["more"], 0) for result in task.every["train"]])
     return Result(
         blobs={"out": _mix(task, "stitch", [task.own["pack"].blobs["out"], *_all_of(task, "train")])}
     )

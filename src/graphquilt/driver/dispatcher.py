@@ -19,7 +19,7 @@ from graphquilt.driver.blame import Health, Trouble
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import TICK_SECONDS, Loop
 from graphquilt.driver.requests import Outcome, Request, TaskFailure, TaskSuccess, read_outcome
-from graphquilt.engines import Call, Machine, Report
+from graphquilt.engines import STARTING, Call, Machine, Report
 from graphquilt.errors import GraphquiltError
 from graphquilt.runs.records import HistoryEntry, TaskId
 
@@ -197,7 +197,8 @@ class Dispatcher:
 
     def _note_machines(self, now: float) -> None:
         self._listed = self._fleet.engine.machines()
-        self._health.machines = max(self._health.machines, sum(m.slots > 0 for m in self._listed.values()))
+        candidates = sum(m.problem in ("", STARTING) for m in self._listed.values())
+        self._health.machines = max(self._health.machines, candidates)
         fit = {name: m for name, m in self._listed.items() if m.code_version == self._fleet.code_version}
         left = [name for name, machine in self.machines.items() if fit.get(name) != machine]
         self.machines = fit

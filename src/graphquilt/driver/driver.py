@@ -16,9 +16,10 @@ from graphquilt.driver.loop import Loop
 from graphquilt.driver.recorder import Deadlines, End, EndedError, Recorder
 from graphquilt.driver.schedule import Schedule
 from graphquilt.errors import GraphquiltError, UnavailableError, describe
+from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
-from graphquilt.runs.records import PARTITION_STEP, HistoryEntry, Progress, RunRecord, State
+from graphquilt.runs.records import CENSUS_STEP, PARTITION_STEP, HistoryEntry, Progress, RunRecord, State
 from graphquilt.storage.blobs import BlobRef
 
 T = TypeVar("T")
@@ -186,6 +187,9 @@ class _Bookkeeper:
             if receipts or history or progress != self._progress:
                 dated = [entry._replace(time=entry.time + schedule.timeline_offset) for entry in history]
                 self._recorder.write(receipts, dated, progress)
+            for receipt in receipts:
+                if receipt.task.step == CENSUS_STEP:  # Only now is it known which relations there are.
+                    Exports(self._fleet.ledger).check_relation(schedule.run, receipt.result.facts["edges"])
             self._progress = progress
             self._freeable += unneeded
             del schedule.unneeded[: len(unneeded)]

@@ -124,6 +124,7 @@ class Embedded:
         if self._processes:
             engine = LocalEngine(self._processes, self._workers)
         else:
+            patiently(partial(retention.free_old_directions, self._ledger, self._blobs, term.fence))
             invitation = patiently(partial(invite, self._home))
             blobs = guest_blobs(invitation, here=None, catalog_identity=self._home.catalog_identity)
             self._turn.callback(blobs.close)

@@ -16,7 +16,7 @@ STARTING: Final = "it is still loading graphquilt"
 class Machine(NamedTuple):
     """One of the engine's workers. If any of this changes, it counts as another machine."""
 
-    slots: int
+    slots: int = 0
     """How many calls it can run at once."""
     code_version: str = ""
     store_url: str = ""
@@ -71,4 +71,4 @@ class Engine(Protocol):
         """Take the call from its queue, or kill its process. It may have ended already."""
 
     def close(self) -> None:
-        """Cancel every call, and take all that is ours off the machines."""
+        """Take all that is ours off the machines. The caller has cancelled its calls."""

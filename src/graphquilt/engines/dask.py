@@ -37,6 +37,8 @@ SILENT_SCHEDULER_SECONDS: Final = 60
 CONNECT_SECONDS: Final = 10
 CLOSE_SECONDS: Final = 15
 CALLS_PER_GRAPH: Final = 1000
+ABANDONED_SECONDS: Final = 3600.0
+"""How long the scratch of a driver that was killed waits on the workers for the command to be repeated."""
 
 
 class Plugin(distributed.WorkerPlugin):
@@ -46,34 +48,31 @@ class Plugin(distributed.WorkerPlugin):
         self.name = name
         self.token = token
         self.set_up_processes = setup
-        self.machine: Machine | None = None
         self.processes: TaskProcesses | None = None
+        self.machine: Machine | None = None
+        """This is set once the worker can take calls."""
+        self._is_torn_down = False
 
     def setup(self, worker: distributed.Worker) -> None:
-        self._cancellations: dict[object, threading.Event] = {}
-        self._is_torn_down = False
-        self.removes_scratch = False
         threading.Thread(target=self._start, args=[worker], daemon=True).start()
 
-    def teardown(self, worker: distributed.Worker) -> None:
+    def teardown(self, worker: distributed.Worker, *, remove_scratch: bool = False) -> None:
         self._is_torn_down = True
         if self.processes:
-            self.processes.close(remove_scratch=self.removes_scratch)
+            self.processes.close(remove_scratch=remove_scratch)
 
-    def transition(self, key: object, start: str, finish: str, **_: Any) -> None:
+    def transition(self, key: Any, start: str, finish: str, **_: Any) -> None:
         """Dask cannot stop a task that it has begun, but we can kill its process."""
-        if finish in ("released", "cancelled") and (cancelled := self._cancellations.get(key)):
-            cancelled.set()
+        is_ours = isinstance(key, tuple) and str(key[0]).endswith(self.token)
+        if is_ours and finish in ("released", "cancelled") and self.processes:
+            self.processes.cancel(key[1])
 
     def perform(self, worker: distributed.Worker, call: int, request: str) -> None:
-        key = worker.get_current_task()
-        if self.processes is None or self.machine is None:
-            self._send(worker, report=Report(call, "lost", text=STARTING)._asdict())
-            return
-        cancelled = self._cancellations[key] = threading.Event()
-        self._send(worker, report=Report(call, "started", self.processes.name)._asdict())
-        self._send(worker, report=self.processes.perform(call, request, cancelled)._asdict())
-        del self._cancellations[key]
+        report = Report(call, "lost", text=STARTING)
+        if self.processes and self.machine:
+            self._send(worker, report=Report(call, "started", self.processes.name)._asdict())
+            report = self.processes.perform(call, request)
+        self._send(worker, report=report._asdict())
 
     def _start(self, worker: distributed.Worker) -> None:
         name = str(worker.name)
@@ -82,16 +81,15 @@ class Plugin(distributed.WorkerPlugin):
                 name=name, host=worker.ip, folder=Path(worker.local_directory)
             )
         except Exception as error:
-            self._greet(worker, name, Machine(slots=0, problem=describe(error)))
+            self._greet(worker, name, Machine(problem=describe(error)))
             return
         if self._is_torn_down:
             self.teardown(worker)
-        for machine in self.processes.warm(slots=worker.state.nthreads):
-            self.machine = None if machine.problem else machine
-            self._greet(worker, self.processes.name, machine)
+        self.processes.warm(partial(self._greet, worker, self.processes.name))
 
     def _greet(self, worker: distributed.Worker, name: str, machine: Machine) -> None:
         if not self._is_torn_down:
+            self.machine = None if machine.problem else machine
             self._send(worker, name=name, machine=machine._asdict())
 
     def _send(self, worker: distributed.Worker, **message: object) -> None:
@@ -114,7 +112,7 @@ def _wrapped(plugin: Plugin) -> distributed.WorkerPlugin:
         problem = ""
 
         def setup(self, worker: distributed.Worker) -> None:
-            machine = {"slots": 0, "problem": self.problem}
+            machine = {"problem": self.problem}
             worker.log_event(topic, {"token": token, "name": str(worker.name), "machine": machine})
 
     def unwrap() -> object:
@@ -132,23 +130,47 @@ def _wrapped(plugin: Plugin) -> distributed.WorkerPlugin:
     return Wrapping()
 
 
-def _our_plugin(worker: distributed.Worker, name: str, token: str) -> Plugin | None:
-    """Another driver may have replaced it. That driver would take the answers to our calls for its own."""
-    plugin = worker.plugins.get(name)
-    return plugin if isinstance(plugin, Plugin) and plugin.token == token else None
-
-
 def _perform(arguments: bytes) -> None:
     name, token, call, request = arguments.decode().split(" ", 3)
     worker = distributed.get_worker()
-    if plugin := _our_plugin(worker, name, token):
+    plugin = worker.plugins.get(name)
+    # Another driver may have replaced ours. It would take the answers to our calls for its own.
+    if isinstance(plugin, Plugin) and plugin.token == token:
         plugin.perform(worker, int(call), request)
 
 
-def _remove_scratch(name: str, token: str, dask_worker: distributed.Worker) -> None:
-    if plugin := _our_plugin(dask_worker, name, token):
-        plugin.removes_scratch = True
-        plugin.teardown(dask_worker)
+def _sweeper(name: str, token: str) -> Callable[[Any], None]:
+    """A function for `Client.run`. It is local for the reason above, and a scheduler may send it too."""
+
+    def remove_scratch(dask_worker: Any) -> None:
+        plugin = dask_worker.plugins.get(name)
+        if getattr(plugin, "token", None) == token:
+            plugin.teardown(dask_worker, remove_scratch=True)
+
+    return remove_scratch
+
+
+def _janitor(name: str, token: str, driver: str) -> distributed.SchedulerPlugin:
+    """It clears the workers if the client `driver` has long gone, and no other has replaced the plugins."""
+    remove_scratch = _sweeper(name, token)
+
+    class Janitor(distributed.SchedulerPlugin):
+        def remove_client(self, scheduler: distributed.Scheduler, client: str) -> None:
+            if client == driver:
+                scheduler.loop.call_later(ABANDONED_SECONDS, self.clear_up, scheduler)
+
+        async def clear_up(self, scheduler: distributed.Scheduler) -> None:
+            if scheduler.plugins.get(name) is not self or driver in scheduler.clients:
+                return
+            async with distributed.Client(
+                scheduler.address, security=scheduler.security, asynchronous=True, set_as_default=False
+            ) as client:
+                await client.run(remove_scratch, on_error="ignore")
+                if scheduler.plugins.get(name) is self:
+                    await client.unregister_worker_plugin(name)
+                    await client.unregister_scheduler_plugin(name)
+
+    return Janitor()
 
 
 class DaskEngine:
@@ -189,7 +211,7 @@ class DaskEngine:
 
     def machines(self) -> dict[str, Machine]:
         if time.monotonic() - self._looked > SILENT_SCHEDULER_SECONDS:
-            return {"the scheduler": Machine(slots=0, problem="it does not answer")}
+            return {"the scheduler": Machine(problem="it does not answer")}
         return self._machines
 
     def submit(self, calls: Sequence[Call], listener: Callable[[Report], None]) -> None:
@@ -232,8 +254,7 @@ class DaskEngine:
                 self._install()  # A driver that has been replaced put its plugin back.
         elif "machine" in message:
             # The scheduler adds the address under which it lists the worker, and that has any name resolved.
-            machine = Machine(**message["machine"])._replace(address=message["worker"])
-            self._greetings[machine.address] = (message["name"], machine)
+            self._greetings[message["worker"]] = (message["name"], Machine(**message["machine"]))
         elif "report" in message:
             self._pass_on(Report(**message["report"]))
         else:
@@ -250,7 +271,7 @@ class DaskEngine:
                 self._follow_scheduler()
             except Exception as error:
                 log.warning("lost the scheduler", extra={"reason": describe(error)})
-                self._machines = {"the scheduler": Machine(slots=0, problem=describe(error))}
+                self._machines = {"the scheduler": Machine(problem=describe(error))}
                 self._looked = time.monotonic()
                 self._disconnect()
                 self._closed.wait(LOOK_SECONDS)
@@ -296,10 +317,12 @@ class DaskEngine:
     def _install(self) -> None:
         """Dask waits for every worker to take the plugin, but we use each as soon as it has greeted us."""
 
-        def install(client: distributed.Client | None) -> None:
+        def install(client: distributed.Client) -> None:
             with suppress(Exception):  # A worker may die meanwhile.
-                if client and self._term.alive and not self._closed.is_set():
-                    client.register_plugin(_wrapped(self._plugin), name=self._plugin.name)
+                name = self._plugin.name
+                for plugin in (_janitor(name, self._plugin.token, client.id), _wrapped(self._plugin)):
+                    if self._term.alive and not self._closed.is_set():
+                        client.register_plugin(plugin, name=name)
 
         self._greetings = {}
         threading.Thread(target=install, args=[self._client], daemon=True).start()
@@ -311,10 +334,9 @@ class DaskEngine:
             earlier, looks = self._heartbeats.get(address, (0.0, 0))
             looks = looks + 1 if worker["last_seen"] == earlier else 0
             heartbeats[address] = (worker["last_seen"], looks)
-            starting = Machine(worker["nthreads"], problem=STARTING, address=address)
-            name, machine = self._greetings.get(address, (str(worker["name"]), starting))
+            name, machine = self._greetings.get(address, (str(worker["name"]), Machine(problem=STARTING)))
             if looks < SILENT_LOOKS and worker.get("status", "running") == "running":
-                machines[name] = machine
+                machines[name] = machine._replace(slots=worker["nthreads"], address=address)
         self._heartbeats = heartbeats
         self._machines = machines
         self._looked = time.monotonic()
@@ -327,12 +349,11 @@ class DaskEngine:
                 self.cancel(call)
 
     def _leave(self, client: distributed.Client) -> None:
-        for call in list(self._futures):
-            self.cancel(call)
         name = self._plugin.name
         addresses = [machine.address for machine in self._machines.values() if machine.slots]
-        client.run(_remove_scratch, name, self._plugin.token, workers=addresses, on_error="ignore")
+        client.run(_sweeper(name, self._plugin.token), workers=addresses, on_error="ignore")
         if self._term.alive:
+            client.unregister_scheduler_plugin(name)
             client.unregister_worker_plugin(name)
 
     def _disconnect(self) -> None:

@@ -4,7 +4,7 @@ import queue
 import threading
 from collections.abc import Callable, Sequence
 
-from graphquilt.engines import STARTING, Call, Machine, Report
+from graphquilt.engines import Call, Machine, Report
 from graphquilt.engines.task_processes import TaskProcesses
 
 
@@ -13,43 +13,34 @@ class LocalEngine:
 
     def __init__(self, processes: TaskProcesses, slots: int) -> None:
         self._processes = processes
-        self._machine = Machine(slots, problem=STARTING)
-        self._queue = queue.PriorityQueue[tuple[bool, int]]()
-        self._calls: dict[int, tuple[Call, Callable[[Report], None], threading.Event]] = {}
-        self._closed = False
-        threading.Thread(target=self._warm, daemon=True).start()
+        self._slots = slots
+        self._order = queue.PriorityQueue[tuple[bool, int]]()
+        self._queued: dict[int, tuple[Call, Callable[[Report], None]]] = {}
+        self._is_closed = False
+        for job in [processes.warm, *slots * [self._work]]:
+            threading.Thread(target=job, daemon=True).start()
 
     def machines(self) -> dict[str, Machine]:
-        return {self._processes.name: self._machine}
+        return {self._processes.name: self._processes.machine._replace(slots=self._slots)}
 
     def submit(self, calls: Sequence[Call], listener: Callable[[Report], None]) -> None:
         for call in calls:
-            self._calls[call.id] = (call, listener, threading.Event())
-            self._queue.put((not call.is_urgent, call.id))
+            self._queued[call.id] = (call, listener)
+            self._order.put((not call.is_urgent, call.id))
 
     def cancel(self, call: int) -> None:
-        if entry := self._calls.pop(call, None):
-            *_, cancelled = entry
-            cancelled.set()
+        self._queued.pop(call, None)
+        self._processes.cancel(call)
 
     def close(self) -> None:
-        self._closed = True
-        for call in list(self._calls):
-            self.cancel(call)
-        for _ in range(self._machine.slots):
-            self._queue.put((False, -1))  # This wakes a thread, so that it ends.
-
-    def _warm(self) -> None:
-        for machine in self._processes.warm(self._machine.slots):
-            self._machine = machine
-        for _ in range(self._machine.slots):
-            threading.Thread(target=self._work, daemon=True).start()
+        self._is_closed = True
+        for _ in range(self._slots):
+            self._order.put((False, -1))  # This wakes a thread, so that it ends.
 
     def _work(self) -> None:
-        while not self._closed:
-            _, number = self._queue.get()
-            if entry := self._calls.get(number):
-                call, listener, cancelled = entry
-                listener(Report(call.id, "started", self._processes.name))
-                listener(self._processes.perform(call.id, call.request, cancelled))
-                self._calls.pop(number, None)
+        while not self._is_closed:
+            _, number = self._order.get()
+            if entry := self._queued.pop(number, None):
+                call, listener = entry
+                listener(Report(number, "started", self._processes.name))
+                listener(self._processes.perform(number, call.request))

@@ -18,7 +18,7 @@ from typing import Any, Final
 import ray
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-from graphquilt.engines import STARTING, Call, Machine, Report, Term
+from graphquilt.engines import Call, Machine, Report, Term
 from graphquilt.engines.task_processes import Setup, TaskProcesses
 from graphquilt.errors import UnavailableError, describe
 
@@ -32,17 +32,21 @@ CLOSE_SECONDS: Final = 15
 class _Host:
     """Our side of one node. Ray calls its methods from many threads."""
 
-    def __init__(self, setup: Setup, name: str, host: str, slots: int) -> None:
+    def __init__(self, setup: Setup, name: str, host: str) -> None:
         self._task = ray.remote(num_cpus=1, max_retries=0)(_perform)
         self._queued: dict[int, Any] = {}
-        self._cancellations: dict[int, threading.Event] = {}
-        self._machine = Machine(slots, problem=STARTING)
         self._processes: TaskProcesses | None = None
-        threading.Thread(target=self._start, args=[setup, name, host], daemon=True).start()
+        try:
+            self._processes = setup(name=name, host=host, folder=Path(tempfile.gettempdir()))
+            threading.Thread(target=self._processes.warm, daemon=True).start()
+        except Exception as error:
+            self._problem = describe(error)
 
     def describe(self) -> tuple[Machine, list[int]]:
         """The machine, and the calls that it is running."""
-        return self._machine, list(self._cancellations)
+        if self._processes is None:
+            return Machine(problem=self._problem), []
+        return self._processes.machine, list(self._processes.running)
 
     def enqueue(self, call: int, step: str, request: str) -> list[Any]:
         """Returns the task's reference, in a list so that Ray passes it on as it is.
@@ -59,34 +63,18 @@ class _Host:
 
     def perform(self, call: int, request: str) -> Report:
         self._queued.pop(call, None)
-        if self._processes is None or self._machine.problem:
-            return Report(call, "lost", text=self._machine.problem)
-        cancelled = self._cancellations[call] = threading.Event()
-        report = self._processes.perform(call, request, cancelled)
-        del self._cancellations[call]
-        return report
+        assert self._processes, "only a machine that has them is given calls"
+        return self._processes.perform(call, request)
 
     def cancel(self, call: int) -> None:
-        if cancelled := self._cancellations.get(call):
-            cancelled.set()
-        elif reference := self._queued.pop(call, None):
+        if reference := self._queued.pop(call, None):
             ray.cancel(reference)
+        if self._processes:
+            self._processes.cancel(call)
 
     def close(self, remove_scratch: bool) -> None:
         if self._processes:
             self._processes.close(remove_scratch=remove_scratch)
-
-    def _start(self, setup: Setup, name: str, host: str) -> None:
-        try:
-            self._processes = setup(name=name, host=host, folder=Path(tempfile.gettempdir()))
-            for machine in self._processes.warm(self._machine.slots):
-                self._machine = machine
-        except Exception as error:
-            self._machine = Machine(slots=0, problem=describe(error))
-
-
-def _machine_name(node_id: str) -> str:
-    return f"ray-{node_id[:12]}"
 
 
 def _perform(host: Any, call: int, request: str) -> Any:
@@ -99,6 +87,7 @@ class _Submitted:
     host: Any
     listener: Callable[[Report], None]
     reference: Any = None
+    """Ray forgets a task whose reference nobody holds."""
     has_started: bool = False
 
 
@@ -139,8 +128,6 @@ class RayEngine:
             submitted.host.cancel.remote(call)
 
     def close(self) -> None:
-        for call in list(self._submitted):
-            self.cancel(call)
         self._closed.set()
         self._watcher.join(CLOSE_SECONDS)
         # A driver that has replaced us keeps its scratch in the same folders.
@@ -169,19 +156,25 @@ class RayEngine:
             try:
                 self._look()
             except Exception as error:
-                self._machines = {"Ray's head": Machine(slots=0, problem=describe(error))}
+                self._machines = {"Ray's head": Machine(problem=describe(error))}
             self._closed.wait(LOOK_SECONDS)
 
     def _look(self) -> None:
-        nodes = [node for node in ray.nodes() if node["Alive"] and node["Resources"].get("CPU", 0) >= 1]
-        asked = {node["NodeID"]: self._host(node).describe.remote().future() for node in nodes}
+        nodes = {
+            f"ray-{node['NodeID'][:12]}": node
+            for node in ray.nodes()
+            if node["Alive"] and node["Resources"].get("CPU", 0) >= 1
+        }
+        for name in nodes.keys() - self._hosts.keys():
+            self._hosts[name] = self._start_host(name, nodes[name])
+        asked = {name: self._hosts[name].describe.remote().future() for name in nodes}
         wait(asked.values(), SILENT_SECONDS)
         machines = {}
-        for node_id, answer in asked.items():
+        for name, answer in asked.items():
             if answer.done() and not answer.exception():
                 machine, running = answer.result()
-                machines[_machine_name(node_id)] = machine._replace(address=node_id)
-                self._note_running(_machine_name(node_id), running)
+                machines[name] = machine._replace(slots=int(nodes[name]["Resources"]["CPU"]))
+                self._note_running(name, running)
         self._machines = machines
 
     def _note_running(self, name: str, calls: Sequence[int]) -> None:
@@ -192,16 +185,12 @@ class RayEngine:
                 submitted.has_started = True
                 submitted.listener(Report(call, "started", name))
 
-    def _host(self, node: dict[str, Any]) -> Any:
-        name = _machine_name(node["NodeID"])
-        if name not in self._hosts:
-            slots = int(node["Resources"]["CPU"])
-            host = ray.remote(_Host).options(
-                name=self._prefix + name,
-                num_cpus=0,
-                max_restarts=-1,
-                max_concurrency=2 * slots + 4,  # A cancelled call may linger beside the next one.
-                scheduling_strategy=NodeAffinitySchedulingStrategy(node["NodeID"], soft=False),
-            )
-            self._hosts[name] = host.remote(self._setup, name, node["NodeManagerAddress"], slots)
-        return self._hosts[name]
+    def _start_host(self, name: str, node: dict[str, Any]) -> Any:
+        host = ray.remote(_Host).options(
+            name=self._prefix + name,
+            num_cpus=0,
+            max_restarts=-1,
+            max_concurrency=2 * int(node["Resources"]["CPU"]) + 4,  # Cancelled calls may linger.
+            scheduling_strategy=NodeAffinitySchedulingStrategy(node["NodeID"], soft=False),
+        )
+        return host.remote(self._setup, name, node["NodeManagerAddress"])

@@ -11,13 +11,13 @@ import socket
 import subprocess
 import sys
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import suppress
 from multiprocessing.connection import Connection, Pipe
 from pathlib import Path
 from typing import Final, NamedTuple, TypeAlias
 
-from graphquilt.engines import Machine, Report
+from graphquilt.engines import STARTING, Machine, Report
 from graphquilt.engines.hangs import HangDetector, HungError
 from graphquilt.errors import GraphquiltError, describe
 from graphquilt.home.guest import Invitation, WorkerStore
@@ -68,6 +68,10 @@ class TaskProcesses:
 
     def __init__(self, workplace: Workplace, store: WorkerStore | None = None) -> None:
         self.name = workplace.name
+        self.machine = Machine(problem=STARTING)
+        """How things stand here. The engine adds the slots and the address."""
+        self.running: dict[int, threading.Event] = {}
+        """The calls under way, each with the event that cancels it."""
         self._workplace = workplace
         self._store = store
         self._code_version = ""
@@ -91,24 +95,31 @@ class TaskProcesses:
         """On a node of our own cluster, which has its store already, and a copy of the home."""
         return cls(Workplace(name=name, home=os.environ[HOME_VARIABLE]))
 
-    def warm(self, slots: int) -> Iterator[Machine]:
-        """Describe the machine after each try at loading the pipeline, until one succeeds or we close."""
-        while not self._closed.is_set():
+    def warm(self, tell: Callable[[Machine], object] = lambda _: None) -> None:
+        """Return once the pipeline has loaded, or we close. `tell` hears how each try went."""
+        while self.machine.problem and not self._closed.is_set():
             try:
                 self._idle.append(self._fork(self._closed))
+                store_url = self._store.url if self._store else ""
+                self.machine = Machine(code_version=self._code_version, store_url=store_url)
             except (TaskProcessError, OSError) as error:
-                yield Machine(slots, problem=describe(error))
-                self._closed.wait(WARM_AGAIN_SECONDS)
-            else:
-                yield Machine(slots, self._code_version, store_url=self._store.url if self._store else "")
-                return
+                self.machine = Machine(problem=describe(error))
+            tell(self.machine)
+            self._closed.wait(WARM_AGAIN_SECONDS if self.machine.problem else 0)
 
-    def perform(self, call: int, request: str, cancelled: threading.Event) -> Report:
+    def perform(self, call: int, request: str) -> Report:
         """Have an idle process answer the request. It is killed if it hangs or the call is cancelled."""
+        cancelled = self.running[call] = threading.Event()
         try:
             return Report(call, "answered", self.name, self._ask(request, cancelled))
         except (TaskProcessError, OSError) as error:
             return Report(call, "lost" if self._closed.is_set() else "crashed", self.name, describe(error))
+        finally:
+            del self.running[call]
+
+    def cancel(self, call: int) -> None:
+        if cancelled := self.running.get(call):
+            cancelled.set()
 
     def close(self, *, remove_scratch: bool = False) -> None:
         """The nursery kills its children and ends when its socket closes, as it also does if we die."""

@@ -20,7 +20,7 @@ from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored
 from graphquilt.runs.receipt_batches import scratch_prefix
 from graphquilt.runs.records import SPACE_PREFIX, RunRecord
-from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
+from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, is_scratch
 from graphquilt.storage.catalog import value_of
 from graphquilt.storage.holds import FREED, space_key
 from graphquilt.storage.ownership import IDENTITY_KEY
@@ -96,6 +96,14 @@ def free_cancelled(ledger: Ledger, blobs: Blobs, record: RunRecord) -> None:
     """
     spaces = {space for space in blobs.spaces() if record.owns(space)}
     _drop_scratch(ledger, sweeper(ledger, blobs), record, spaces)
+
+
+def free_old_directions(ledger: Ledger, blobs: Blobs, fence: int) -> None:
+    """Delete what killed drivers left for their workers. A driver calls this before it writes its own."""
+    spaces = [space for space in blobs.spaces() if space.startswith(DIRECTIONS)]
+    if ledger.is_leader(fence):  # So none of them is a later driver's.
+        for space in spaces:
+            blobs.sweep(space)
 
 
 def make_room(ledger: Ledger, blobs: Blobs) -> None:

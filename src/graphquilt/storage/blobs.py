@@ -27,6 +27,8 @@ SCRATCH: Final = ".scratch"
 """The end of the name of every space that holds scratch."""
 CACHED: Final = f"-cached{SCRATCH}"
 """Added to the name of a precious space, this names the scratch space that holds copies of its blobs."""
+DIRECTIONS: Final = "directions-"
+"""The start of the name of every space in which a driver keeps its `Blobs.directions`."""
 
 
 def is_scratch(space: str) -> bool:

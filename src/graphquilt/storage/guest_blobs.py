@@ -17,7 +17,7 @@ from pydantic import TypeAdapter
 
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.settings import Frozen
-from graphquilt.storage.blobs import BlobRef, Blobs, step_space
+from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, step_space
 from graphquilt.storage.catalog import Catalog
 from graphquilt.storage.disk import OwnDisk
 from graphquilt.storage.folder import FolderBlobs, SingleCopyBlobs
@@ -70,7 +70,7 @@ class GuestBlobs(SplitBlobs):
         """The spaces whose rosters this driver has given out."""
         self._directory = _Directory()
         self._directions = ""
-        self._own_space = f"directions-{secrets.token_hex(4)}"
+        self._own_space = DIRECTIONS + secrets.token_hex(4)
         self._has_published = False
         self._through_own_disk: Blobs = home
         if here:

@@ -9,7 +9,7 @@ from collections.abc import Collection, Mapping
 from contextlib import suppress
 from typing import Any, Final, Literal, TypeAlias
 
-from graphquilt.errors import UnreadableRecordError
+from graphquilt.errors import UnreadableRecordError, UsageError
 from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
@@ -75,6 +75,13 @@ class Exports:
 
     def own(self, run: RunRecord) -> ExportRecord | None:
         return next((export for export in self.all(run) if export.with_run), None)
+
+    def check_relation(self, run: RunRecord, edges: Mapping[str, int]) -> None:
+        """Raise if the run's own export is for a relation that has none of the `edges` in its census."""
+        export = self.own(run)
+        if export and (relation := export.options.relation) is not None and not edges.get(relation):
+            known = [name for name in edges if edges[name]]
+            raise UsageError(f"the graph has no edges of the relation {relation!r} to export; it has {known}")
 
     def due(self) -> list[tuple[ExportRecord, RunRecord]]:
         """The open exports that can be written now, each with its run."""
