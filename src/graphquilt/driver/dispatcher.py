@@ -37,8 +37,6 @@ MOVE_SECONDS: Final = 0.5
 """A call that is still queued when another machine has been idle for this long is moved there."""
 LOSER_SECONDS: Final = 5.0
 """How long the loser of a race may go on. If it ends in that time, the two results are compared."""
-LONG_TASK_SECONDS: Final = 3600.0
-"""`status` names a task that has run for this long, since it may be in an endless loop."""
 GONE_SECONDS: Final = 300.0
 """How long an engine may go on giving calls to a machine that we take for gone."""
 MOST_AVOIDED: Final = 20
@@ -184,14 +182,6 @@ class Dispatcher:
             if trouble.waiting_for and not has_recovered:
                 return trouble.waiting_for
         return None
-
-    def long_task(self) -> str | None:
-        oldest = next(iter(self._attempts.values()), None)
-        if oldest is None or (seconds := self._seconds_running(oldest)) < LONG_TASK_SECONDS:
-            return None
-        task = oldest.assignment.task
-        machines = ", ".join(attempt.machine for attempt in oldest.assignment.attempts)
-        return f"waiting for task {task}, which has run for {seconds // 60:.0f} minutes on {machines}"
 
     # Machines
 

@@ -1,8 +1,6 @@
 """A task process's side of a request: it runs the task, measures it and reports the outcome."""
 
 import logging
-import resource
-import time
 from contextlib import suppress
 from functools import lru_cache, partial
 from pathlib import Path
@@ -26,7 +24,7 @@ from graphquilt.driver.requests import (
 )
 from graphquilt.errors import BrokenPromiseError, UnavailableError
 from graphquilt.runs.pipeline_loader import Pipeline
-from graphquilt.runs.records import PARTITION_STEP, Cost
+from graphquilt.runs.records import PARTITION_STEP, Stopwatch
 from graphquilt.storage.blobs import Blobs, is_scratch
 
 log = logging.getLogger(__name__)
@@ -50,8 +48,13 @@ class Executor:
 
     def answer(self, request: bytes) -> bytes:
         """Take a request as JSON and return an outcome as JSON, whatever goes wrong."""
+        stopwatch = Stopwatch()
+        with suppress(OSError):
+            Path("/proc/self/clear_refs").write_text("5")  # Resets the peak of resident memory.
         try:
-            answer = self._measure(REQUEST.validate_json(request)).model_dump_json().encode()
+            result = self._perform(REQUEST.validate_json(request), stopwatch.started)
+            crash_point("before-reporting")
+            answer = TaskSuccess(result=result, cost=stopwatch.cost()).model_dump_json().encode()
             if len(answer) > LONGEST_OUTCOME_BYTES:
                 raise ValueError(
                     f"its result has {len(answer):,} bytes, and may have {LONGEST_OUTCOME_BYTES:,}"
@@ -62,22 +65,6 @@ class Executor:
                 log.exception("task failed")
             return failure.model_dump_json().encode()
         return answer
-
-    def _measure(self, request: AnyRequest) -> TaskSuccess:
-        started = time.time()
-        began = time.monotonic()
-        cpu = time.process_time()
-        with suppress(OSError):
-            Path("/proc/self/clear_refs").write_text("5")  # Resets the peak of resident memory.
-        result = self._perform(request, started)
-        crash_point("before-reporting")
-        cost = Cost(
-            started=round(started, 4),
-            seconds=round(time.monotonic() - began, 4),
-            cpu_seconds=round(time.process_time() - cpu, 4),
-            peak_rss=resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024,
-        )
-        return TaskSuccess(result=result, cost=cost)
 
     def _perform(self, request: AnyRequest, started: float) -> Result:
         if (version := str(self._pipeline.CODE_VERSION)) != request.code_version:

@@ -29,6 +29,7 @@ from graphquilt.runs.ledger import (
 )
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import HistoryEntry, Progress, Receipt, RunRecord, State
+from graphquilt.runs.submission import continuing
 
 
 class End(NamedTuple):
@@ -82,15 +83,7 @@ class Recorder:
             previous = current.record
             if run.order < previous.order or self._ledger.receipts(run):
                 return run
-            spec = run.spec.model_copy(update={"previous": previous.manifest})
-            self._change(
-                stored,
-                expect={run_key(previous.id): current.revision},
-                spec=spec,
-                partitions=load_pipeline().layout(spec).partitions,
-                continues=previous.id,
-                continued_lineage=previous.lineage,
-            )
+            self._change(stored, expect={run_key(previous.id): current.revision}, **continuing(run, previous))
 
     def write(
         self, receipts: Sequence[Receipt], history: Sequence[HistoryEntry], progress: Progress | None

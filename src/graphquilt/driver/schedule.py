@@ -103,8 +103,7 @@ class Schedule:
     def _note_waiting(self) -> None:
         now = self._loop.now()
         for_tasks = None if self.backlog.is_empty() else self.dispatcher.obstacle()
-        obstacle = self._loop.held_up or self._short_of_copies or for_tasks
-        self.waiting_for = obstacle or self.dispatcher.long_task()
+        obstacle = self.waiting_for = self._loop.held_up or self._short_of_copies or for_tasks
         # A retry that merely looks well must not restart the clock, or slow failures could go on for ever.
         if not (obstacle or self.dispatcher.is_troubled):
             self._well_at = now

@@ -4,7 +4,6 @@ from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from typing import Final
 
-from graphquilt.inputs.splits import Snapshot
 from graphquilt.pipeline.facts import Census
 from graphquilt.runs import checks
 from graphquilt.runs.ledger import Ledger
@@ -77,14 +76,15 @@ def _out_of_order(ledger: Ledger, run: RunRecord, current: RunRecord) -> Iterato
             yield f"its input, its ID or its path was first submitted before the input of run {current.id}"
 
 
-def first_submitted(ledger: Ledger, run_id: str, snapshot: Snapshot, order: int) -> int | None:
+def first_submitted(ledger: Ledger, new: RunRecord) -> int | None:
     """The order of the earliest submission that had this input, this ID or this source.
 
     Old data must not pass for new because it is submitted under another ID, or again after a correction.
     """
+    snapshot = new.spec.snapshot
     earlier = [*ledger.past().items(), *((run.id, PastRun.of(run)) for run, _ in ledger.all_stored())]
     same = [
-        past for past_id, past in earlier if past_id == run_id or past.fingerprint == snapshot.fingerprint
+        past for past_id, past in earlier if past_id == new.id or past.fingerprint == snapshot.fingerprint
     ]
     source = normalised(snapshot.source)
     current = ledger.current()
@@ -93,4 +93,4 @@ def first_submitted(ledger: Ledger, run_id: str, snapshot: Snapshot, order: int)
     is_reused = len({past.fingerprint for past in same_source if past.published}) > 1
     if not is_reused and not (current and normalised(current.spec.snapshot.source) == source):
         same += same_source
-    return min((past.input_order for past in same if past.input_order < order), default=None)
+    return min((past.input_order for past in same if past.input_order < new.order), default=None)

@@ -5,6 +5,8 @@ begins at its snapshot and is advanced by each leader's monotonic clock. So a ma
 wrong cannot distort them.
 """
 
+import resource
+import time
 from pathlib import PurePosixPath
 from typing import Final, Literal, NamedTuple, Self, TypeAlias
 
@@ -46,6 +48,23 @@ class Cost(Frozen):
     @property
     def ended(self) -> float:
         return self.started + self.seconds
+
+
+class Stopwatch:
+    """Measures what this process does from now on."""
+
+    def __init__(self) -> None:
+        self.started = time.time()
+        self._began = time.monotonic()
+        self._cpu = time.process_time()
+
+    def cost(self) -> Cost:
+        return Cost(
+            started=self.started,
+            seconds=round(time.monotonic() - self._began, 6),
+            cpu_seconds=round(time.process_time() - self._cpu, 4),
+            peak_rss=resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024,
+        )
 
 
 class Receipt(Frozen):

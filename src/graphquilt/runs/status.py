@@ -205,13 +205,9 @@ def _partition(receipt: Receipt) -> PartitionStatus:
     facts = PartitionFacts.model_validate(receipt.result.facts, extra="ignore")
     return PartitionStatus(
         id=receipt.task.number,
-        nodes=facts.nodes,
-        edges=facts.edges,
-        anchors=facts.anchors,
-        work=facts.work,
         alignment_error=facts.errors[-1] if facts.errors else None,
-        errors=facts.errors,
         attempts=len(facts.errors),
         saved=receipt.result.refusal is None,
         seconds=receipt.cost.seconds,
+        **facts.model_dump(include=set(PartitionStatus.model_fields)),
     )

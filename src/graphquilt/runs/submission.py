@@ -8,7 +8,8 @@ import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
-from typing import Final, TypeVar
+from functools import partial
+from typing import Any, Final, TypeVar
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Continuation, RunSpec
@@ -19,10 +20,10 @@ from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import is_stored
 from graphquilt.inputs.tables import Graph, name_of
 from graphquilt.runs import promotion
-from graphquilt.runs.ledger import LEADER, Ledger, clock_key, past_key, queue_key, run_key
+from graphquilt.runs.ledger import LEADER, Ledger, Stored, clock_key, past_key, run_key
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
-from graphquilt.runs.records import SPACE_PREFIX, Cost, PastRun, RunRecord, Terms
+from graphquilt.runs.records import SPACE_PREFIX, PastRun, RunRecord, Stopwatch, Terms
 from graphquilt.runs.retention import make_room
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import Blobs
@@ -33,6 +34,7 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 _RUN_ID: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:+-]{0,127}")
+POLL_SECONDS: Final = 0.1
 REMINDER_SECONDS: Final = 60.0
 SNAPSHOT_TRIES: Final = 3
 
@@ -72,7 +74,7 @@ class Submitter:
         self._blobs = blobs
         self._config = config
         self._say = say
-        self._began = time.monotonic()
+        self._stopwatch = Stopwatch()
         self._deadline = math.inf
         self._reminder_due = 0.0
 
@@ -80,21 +82,19 @@ class Submitter:
     def submitted(self, request: Request) -> Iterator[RunRecord]:
         """Yield the run, which is queued unless it has ended. Retention spares it inside the block."""
         settings = self._config.run_settings(request.overrides)
-        self._began = time.monotonic()
+        self._stopwatch = Stopwatch()
         self._deadline = request.deadline or math.inf
         with ExitStack() as holds:
-            record = None
-            self._with_retries(lambda: self._free_id_after_bad_input(request.run_id))
-            if self._with_retries(lambda: self._ledger.stored(request.run_id)) is None:
-                record = self._submit(request, settings, holds)
+            order = self._with_retries(partial(self._take_order, request))
+            record = self._submit(request, settings, order, holds) if order else None
             if record is None:
-                holds.callback(self._with_retries(lambda: self._ledger.hold(request.run_id)).release)
-                record = self._with_retries(lambda: self._rejoin(request))
+                holds.callback(self._with_retries(partial(self._ledger.hold, request.run_id)).release)
+                record = self._with_retries(partial(self._rejoin, request))
             yield record
 
-    def wait(self, run_id: str, poll_seconds: float = 0.1) -> RunRecord:
-        while (record := self._with_retries(lambda: self._poll(run_id))).state == "running":
-            time.sleep(poll_seconds)
+    def wait(self, run_id: str) -> RunRecord:
+        while (record := self._with_retries(partial(self._poll, run_id))).state == "running":
+            time.sleep(POLL_SECONDS)
         return record
 
     def current(self) -> RunRecord | None:
@@ -115,23 +115,39 @@ class Submitter:
 
     def _while_waiting(self, error: UnavailableError) -> None:
         now = time.monotonic()
-        if now - self._began >= self._deadline:
+        if self._stopwatch.cost().seconds >= self._deadline:
             raise GraphquiltError(f"the run's deadline passed: {error}") from error
         if now >= self._reminder_due:
             self._say(str(error))
             self._reminder_due = now + REMINDER_SECONDS
 
-    def _free_id_after_bad_input(self, run_id: str) -> None:
-        if (stored := self._ledger.stored(run_id)) and self._ledger.failed_on_bad_input(stored.record):
+    def _take_order(self, request: Request) -> int | None:
+        """The new run's place in the order of runs, or None if there is a run with its ID to rejoin."""
+        if (stored := self._ledger.stored(request.run_id)) and self._ledger.failed_on_bad_input(
+            stored.record
+        ):
             self._ledger.forget(stored)
+        if self._ledger.stored(request.run_id):
+            return None
+        self._refuse_spent_id(request.run_id)
+        return self._ledger.take_order(request.run_id, name_of(request.source))
 
-    def _submit(self, request: Request, settings: RunSettings, holds: ExitStack) -> RunRecord | None:
+    def _submit(
+        self, request: Request, settings: RunSettings, order: int, holds: ExitStack
+    ) -> RunRecord | None:
         """Queue a new run. Returns None if another client used this ID first."""
-        self._with_retries(lambda: self._refuse_spent_id(request.run_id))
-        order = self._with_retries(lambda: self._ledger.take_order(request.run_id, name_of(request.source)))
         for _ in range(SNAPSHOT_TRIES):
+            space = SPACE_PREFIX + secrets.token_hex(8)
             try:
-                return self._snapshot_and_queue(request, settings, order, holds)
+                # Until the run is recorded, only this hold shows that no dead client left the space.
+                if not (hold := self._with_retries(partial(self._ledger.holds.take, space, {}))):
+                    raise _SnapshotLostError
+                holds.callback(hold.release)
+                draft = self._with_retries(partial(self._draft, request, settings, order, space))
+                crash_point("before-submission")
+                record = self._with_retries(partial(self._queue, draft, hold))
+                crash_point("after-submission")
+                return record if record.space == space else None
             except _SnapshotLostError:
                 self._say("this process was paused for so long that its snapshot may have been freed")
         raise GraphquiltError(f"the snapshot was lost {SNAPSHOT_TRIES} times before the run could be queued")
@@ -147,65 +163,23 @@ class Submitter:
             raise UsageError(f"run {run_id} ended earlier, and retention has removed it: use a new run ID")
         return entry.revision
 
-    def _snapshot_and_queue(
-        self, request: Request, settings: RunSettings, order: int, holds: ExitStack
-    ) -> RunRecord | None:
-        space = SPACE_PREFIX + secrets.token_hex(8)
-        # Until the run is recorded, only this hold shows that the space was not left by a dead client.
-        if not (hold := self._with_retries(lambda: self._ledger.holds.take(space, {}))):
-            raise _SnapshotLostError
-        holds.callback(hold.release)
-        self._with_retries(lambda: self._ledger.holds.note_begun(space))
-        started = time.time()
-        began = time.monotonic()
-        cpu = time.process_time()
-        snapshot = self._with_retries(lambda: self._snapshot_unless_cancelled(request, space))
-        cost = Cost(started=started, seconds=time.monotonic() - began, cpu_seconds=time.process_time() - cpu)
-        crash_point("before-submission")
+    def _draft(self, request: Request, settings: RunSettings, order: int, space: str) -> RunRecord:
+        """Take the snapshot, and describe a run of it that continues none."""
+        self._refuse_spent_id(request.run_id)
+        self._ledger.holds.note_begun(space)
+        make_room(self._ledger, self._blobs)
+        snapshot = self._snapshot(request.source, space)
         continuation: Continuation = "incremental" if request.incremental else "full"
         spec = RunSpec(snapshot=snapshot, settings=settings, continuation=continuation)
-
-        def queue() -> RunRecord:
-            while not (stored := self._ledger.stored(request.run_id)):
-                self._try_to_queue(request, spec, order=order, space=space, hold=hold, cost=cost)
-            return stored.record
-
-        record = self._with_retries(queue)
-        crash_point("after-submission")
-        return record if record.space == space else None
-
-    def _snapshot_unless_cancelled(self, request: Request, space: str) -> Snapshot:
-        self._refuse_spent_id(request.run_id)
-        make_room(self._ledger, self._blobs)
-        return self._snapshot(request.source, space)
-
-    def _snapshot(self, source: Graph, space: str) -> Snapshot:
-        return take_snapshot(source, self._blobs, space, self._config.input, self._ledger.catalog)
-
-    def _try_to_queue(
-        self, request: Request, spec: RunSpec, *, order: int, space: str, hold: Lease, cost: Cost
-    ) -> None:
         pipeline = load_pipeline()
-        catalog = self._ledger.catalog
-        if (hold_entry := catalog.get(hold_key(space, hold))) is None:
-            raise _SnapshotLostError
-        expect = {run_key(request.run_id): ABSENT, hold_key(space, hold): hold_entry.revision}
-        expect[past_key(request.run_id)] = self._refuse_spent_id(request.run_id)
-        previous = None if request.fresh else self._ledger.pointer().run
-        if previous:
-            expect[run_key(previous.record.id)] = previous.revision
-            spec = spec.model_copy(update={"previous": previous.record.manifest})
-        record = RunRecord(
+        return RunRecord(
             id=request.run_id,
             order=order,
-            first_submitted=promotion.first_submitted(self._ledger, request.run_id, spec.snapshot, order),
             space=space,
             spec=spec,
             code_version=str(pipeline.CODE_VERSION),
             partitions=pipeline.layout(spec).partitions,
-            continues=previous.record.id if previous else None,
-            continued_lineage=previous.record.lineage if previous else None,
-            snapshot_cost=cost,
+            snapshot_cost=self._stopwatch.cost(),
             terms=Terms(
                 fresh=request.fresh,
                 promote=request.promote,
@@ -213,9 +187,31 @@ class Submitter:
                 checks=self._config.checks,
             ),
         )
-        put = {run_key(record.id): record.model_dump_json().encode(), queue_key(record.id): b"1"}
-        put[clock_key(record)] = b"%f" % (time.monotonic() - self._began)
-        catalog.commit(expect=expect, put=put)
+
+    def _snapshot(self, source: Graph, space: str) -> Snapshot:
+        return take_snapshot(source, self._blobs, space, self._config.input, self._ledger.catalog)
+
+    def _queue(self, draft: RunRecord, hold: Lease) -> RunRecord:
+        """Record the run, as one that continues the current one. Returns whichever run then has its ID."""
+        while not (stored := self._ledger.stored(draft.id)):
+            if (entry := self._ledger.catalog.get(hold_key(draft.space, hold))) is None:
+                raise _SnapshotLostError
+            expect = {
+                hold_key(draft.space, hold): entry.revision,
+                past_key(draft.id): self._refuse_spent_id(draft.id),
+            }
+            fields = {}
+            if not draft.terms.fresh and (current := self._ledger.pointer().run):
+                expect[run_key(current.record.id)] = current.revision
+                fields = continuing(draft, current.record)
+            self._ledger.change(
+                Stored(draft, ABSENT),
+                expect=expect,
+                also_put={clock_key(draft): b"%f" % self._stopwatch.cost().seconds},
+                first_submitted=promotion.first_submitted(self._ledger, draft),
+                **fields,
+            )
+        return stored.record
 
     def _rejoin(self, request: Request) -> RunRecord:
         record = self._ledger.run(request.run_id)
@@ -257,6 +253,17 @@ class Submitter:
         refs = snapshot_blobs(self._blobs, snapshot)
         if is_stored(snapshot.source) and not all(self._blobs.audit(refs, deep=True)):
             raise GraphquiltError(f"part of {snapshot.source} is lost: store it again, and then repeat this")
+
+
+def continuing(run: RunRecord, previous: RunRecord) -> dict[str, Any]:
+    """The fields to change in a run's record, so that it continues this one."""
+    spec = run.spec.model_copy(update={"previous": previous.manifest})
+    return {
+        "spec": spec,
+        "partitions": load_pipeline().layout(spec).partitions,
+        "continues": previous.id,
+        "continued_lineage": previous.lineage,
+    }
 
 
 def _amended(terms: Terms, request: Request) -> Terms:
