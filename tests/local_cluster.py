@@ -7,6 +7,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+import psutil
+
 from graphquilt.cluster import local, processes, reports
 from graphquilt.cluster.health import cluster_status
 from graphquilt.home import Home, Role
@@ -34,12 +36,15 @@ class LocalCluster:
 
     def up(self) -> None:
         local.up(self.home)
+        supervisors = {processes.supervisor_pid(self.home, node.name) for node in self.description.nodes}
+        self._started |= {child.pid for child in psutil.Process().children() if child.pid in supervisors}
 
     def down(self) -> None:
         # A supervisor that has not taken its lock yet is known only to us.
-        self._started = {pid for pid in self._started if not os.waitpid(pid, os.WNOHANG)[0]}
         local.kill_groups(self._started)
         local.down(self.home)
+        while self._started:  # They are our children, and would stay as zombies until we end.
+            os.waitpid(self._started.pop(), 0)
 
     def start(self, *names: str) -> None:
         """These nodes alone, without waiting for them."""

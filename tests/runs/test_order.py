@@ -276,6 +276,6 @@ def test_a_night_that_started_from_nothing_is_held_however_little_it_drifts(nigh
     nights.publish("mon")
     run = nights.submit("tue")
     afresh = run.spec.model_copy(update={"continuation": "none"})
-    run = nights.writer(run).restart(afresh, run.code_version, run.partitions, "because it is another graph")
+    run = nights.writer(run).restart(afresh, run.code_version, "because it is another graph")
     assert nights.complete(run, drift=0.1) == "held"
     assert status(nights.ledger, "tue").continues is None
