@@ -51,15 +51,16 @@ class Plugin(distributed.WorkerPlugin):
         self.processes: TaskProcesses | None = None
         self.machine: Machine | None = None
         """This is set once the worker can take calls."""
+        self.removes_scratch = False
         self._is_torn_down = False
 
     def setup(self, worker: distributed.Worker) -> None:
         threading.Thread(target=self._start, args=[worker], daemon=True).start()
 
-    def teardown(self, worker: distributed.Worker, *, remove_scratch: bool = False) -> None:
+    def teardown(self, worker: distributed.Worker) -> None:
         self._is_torn_down = True
         if self.processes:
-            self.processes.close(remove_scratch=remove_scratch)
+            self.processes.close(remove_scratch=self.removes_scratch)
 
     def transition(self, key: Any, start: str, finish: str, **_: Any) -> None:
         """Dask cannot stop a task that it has begun, but we can kill its process."""
@@ -145,7 +146,8 @@ def _sweeper(name: str, token: str) -> Callable[[Any], None]:
     def remove_scratch(dask_worker: Any) -> None:
         plugin = dask_worker.plugins.get(name)
         if getattr(plugin, "token", None) == token:
-            plugin.teardown(dask_worker, remove_scratch=True)
+            plugin.removes_scratch = True
+            plugin.teardown(dask_worker)
 
     return remove_scratch
 

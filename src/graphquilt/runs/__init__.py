@@ -6,7 +6,8 @@ checks, promotion  whether a complete run becomes current, or is held
 exporting/         when a run is exported, and by whom
 status             what people are shown
 retention          what is deleted, and when
-copies             whether the blobs that must last have all their copies
+copies             whether blobs have all their copies, and what is lost
+patience           how long anything waits for machines that do not answer
 
 Carrying a run out is the work of `graphquilt.driver`.
 """
