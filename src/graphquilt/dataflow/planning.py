@@ -104,7 +104,8 @@ class StepFunction(Generic[P, R]):
         self.threaded = threaded
         self.__doc__ = function.__doc__
         self._signature = inspect.signature(partial(function, None))  # The task is not the plan's to pass.
-        returns = _choices(get_type_hints(function, include_extras=True)["return"])
+        hint = get_type_hints(function, include_extras=True)["return"]
+        returns = get_args(hint) if get_origin(hint) in (Union, UnionType) else (hint,)
         [self.result] = (kind for kind in returns if kind not in (Refused, Replan))
         self.may_replan = Replan in returns
         if self.may_replan and per != "run":
@@ -120,11 +121,11 @@ class StepFunction(Generic[P, R]):
                     f"{call.name} runs once per {self.per}, and {given.call.name} does not, so no part of "
                     "that output is its own: pass every(...), joined(...) or total(...) of it"
                 )
-        placeholders = [Placeholder(call, each, self._usual_reading(each)) for each in self.fields]
+        placeholders = []
+        for each in self.fields:
+            is_shared = self.per == "run" or is_a(each.kind, Shuffle, Lookup)
+            placeholders.append(Placeholder(call, each, "joined" if is_shared else "own"))
         return cast(R, self.result(*placeholders) if is_a(self.result, Outputs) else placeholders[0])
-
-    def _usual_reading(self, output: Field) -> Reading:
-        return "joined" if self.per == "run" or is_a(output.kind, Shuffle, Lookup) else "own"
 
 
 def step(
@@ -209,10 +210,6 @@ def _as_step(call: Call, tasks: int) -> Step:
 
 def _read_as(reading: Reading, output: R) -> R:
     return cast(R, replace(cast(Placeholder, output), reading=reading))
-
-
-def _choices(hint: Any) -> tuple[Any, ...]:
-    return get_args(hint) if get_origin(hint) in (Union, UnionType) else (hint,)
 
 
 def _add(a: Any, b: Any) -> Any:

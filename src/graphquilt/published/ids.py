@@ -38,14 +38,13 @@ def plain_ids(kind: NodeType, ids: Ids) -> list[Id]:
 
     One of the wrong kind is refused, since it would match nothing.
     """
-    given = listed(ids)
-    array = id_array(kind, given)
-    for position in np.flatnonzero(array.is_null()):
-        wrong = given[position]
-        is_missing = wrong is None or (isinstance(wrong, float) and np.isnan(wrong))
-        if not is_missing:
-            raise UsageError(f"the ids of {kind.name} are {_kind_of_id(kind)}, found {wrong!r}")
-    return list(array.drop_null().to_pylist())
+    given = [one for one in listed(ids) if one is not None and not (isinstance(one, float) and np.isnan(one))]
+    plain: list[Any] = id_array(kind, given).to_pylist()
+    if None in plain:
+        raise UsageError(
+            f"the ids of {kind.name} are {_kind_of_id(kind)}, found {given[plain.index(None)]!r}"
+        )
+    return plain
 
 
 def lists_for(kind: NodeType, sources: Sequence[Id], lists: Any) -> list[Ids]:
@@ -83,10 +82,12 @@ def _kind_of_id(kind: NodeType) -> str:
 
 
 def _integer(one: object) -> int | None:
+    if type(one) is int:
+        return one if -(2**63) <= one < 2**63 else None
     # With one value missing, pandas holds integers as floats. A large one may have lost digits.
     if isinstance(one, np.integer) or (isinstance(one, float) and one.is_integer() and abs(one) < 2**53):
-        one = int(one)
-    return one if type(one) is int and -(2**63) <= one < 2**63 else None
+        return _integer(int(one))
+    return None
 
 
 def _text(one: object) -> bytes | None:

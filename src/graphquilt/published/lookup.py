@@ -41,7 +41,7 @@ class Located(NamedTuple):
         found = Lookup(blobs, tables, _Vectors).gather(
             self.shards[firsts].astype(np.int32), self.rows[firsts]
         )
-        return found.codes[row_of]
+        return found.codes.take(row_of, axis=0)
 
 
 def find(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | None = None) -> Located:

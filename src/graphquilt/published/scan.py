@@ -52,12 +52,12 @@ class BiasFormula(NamedTuple):
         return biases, degrees
 
 
-def schema(*, textual: bool, has_queries: bool) -> pa.Schema:
+def schema(*, textual: bool, has_queries: bool, precision: str = "float32") -> pa.Schema:
     """The columns of a scan, which are also those of a Parquet export."""
     columns = {
         "type": pa.string(),
         "id": pa.string() if textual else pa.int64(),
-        "vector": pa.list_(pa.float32(), DIMENSION),
+        "vector": pa.list_(pa.type_for_alias(precision), DIMENSION),
         "partition": pa.int32(),
         "bias": pa.float32(),
         "degree": pa.int64(),

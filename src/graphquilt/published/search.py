@@ -1,6 +1,8 @@
 """Ranking given candidates for many queries, by the dot product and optionally the bias."""
 
 from collections.abc import Iterable, Sequence, Set
+from functools import partial
+from itertools import islice
 from typing import Any, Final, NamedTuple, Self
 
 import numpy as np
@@ -111,17 +113,8 @@ class Search(NamedTuple):
             bar = np.partition(scores, -enough)[-enough]
         rows = np.flatnonzero(scores >= bar)
         rows = rows[np.argsort(-scores[rows], kind="stable")][:enough]
-        ids = block.ids[rows].tolist()
-        allowed = [(id, row) for id, row in zip(ids, rows, strict=True) if id not in excluded]
-        for id, row in allowed[: self.k]:
-            neighbour = Neighbour(
-                type=self.type,
-                id=id,
-                score=scores.item(row),
-                cosine=cosines.item(row),
-                bias=block.biases.item(row),
-                degree=block.degrees.item(row),
-            )
-            ranking.append(neighbour)
+        columns = (block.ids, scores, cosines, block.biases, block.degrees)
+        found = map(partial(Neighbour, self.type), *(column[rows].tolist() for column in columns))
+        ranking += islice((each for each in found if each.id not in excluded), self.k)
         ranking.sort(key=lambda neighbour: (-neighbour.score, neighbour.id))
         del ranking[self.k :]

@@ -114,16 +114,14 @@ def _parquet_files(whole: File, claim: Claim) -> Iterator[File]:
 def _table(blobs: Blobs, file: File) -> Iterator[bytes]:
     """A row group holds one type, so that a reader can skip the others."""
     textual = any(kind.textual for kind in file.types.values())
-    scanned = scan.schema(textual=textual, has_queries=file.has_queries)
-    vector = pa.list_(pa.type_for_alias(file.precision), DIMENSION)
-    schema = pa.schema(field.with_type(vector) if field.type.num_fields else field for field in scanned)
+    schema = scan.schema(textual=textual, has_queries=file.has_queries, precision=file.precision)
     sink = io.BytesIO()
     with pq.ParquetWriter(
         sink,
         schema,
         compression="none",  # Vectors neither repeat nor compress, and trying would take most of the time.
         use_dictionary=["type"],
-        write_statistics=[field.name for field in schema if field.type != vector],
+        write_statistics=["type", "id", "partition", "bias", "degree"],
         write_batch_size=1 << 13,
     ) as writer:
         for _, batch in file.batches(blobs):
