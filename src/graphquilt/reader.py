@@ -10,6 +10,7 @@ import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import cache, partial
 from itertools import compress
 from typing import Any, NamedTuple, Self, overload
 
@@ -120,7 +121,7 @@ class Run:
         self.manifest = Manifest.read(self.blobs, record.manifest)
         self.types = {kind.name: kind for kind in self.manifest.types}
         self.relations = self.manifest.relations
-        self._indexes: dict[tuple[str, str | None], index.TypeIndex] = {}
+        self._indexes = cache(partial(index.TypeIndex, self.blobs, self.manifest))
 
     def vectors(self, type: str, ids: Ids) -> F32:
         """The nodes' unit vectors, of shape (len(ids), 128). An unknown id raises `UnknownNodeError`.
@@ -343,11 +344,8 @@ class Run:
         return rankings
 
     def _index(self, kind: NodeType, relation: str | None) -> index.TypeIndex:
-        blobs = self.blobs  # A closed reader is refused here, even if its index is in memory.
-        if (kind.name, relation) not in self._indexes:
-            formula = self._formula(relation)
-            self._indexes[kind.name, relation] = index.TypeIndex(blobs, self.manifest, kind, formula)
-        return self._indexes[kind.name, relation]
+        self._open_pin()  # A closed reader is refused, even if its index is in memory.
+        return self._indexes(kind, relation)
 
     def _candidates(self, kind: NodeType, ids: Ids, formula: BiasFormula) -> Candidates:
         """Those of these nodes that the run has."""

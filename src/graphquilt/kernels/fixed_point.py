@@ -6,9 +6,10 @@ hundredth, which a sum over neighbours averages away.
 
 import numpy as np
 
+from graphquilt.kernels import linalg
 from graphquilt.kernels.columns import F32, I8, I32, I64, U8, Mask
 from graphquilt.kernels.compiling import inline, kernel
-from graphquilt.kernels.linalg import CACHE_LINE, empty_vectors, from_cache_line
+from graphquilt.kernels.linalg import CACHE_LINE, empty_vectors, from_cache_line, set_scaled
 from graphquilt.kernels.quantization import LEVELS_PER_UNIT, WIDTH_8, parts
 from graphquilt.kernels.simd import (
     WIDTH,
@@ -58,15 +59,8 @@ def table_of(vectors: F32) -> I8:
     return table
 
 
-@kernel("f4[::1](i1[:, ::1])")
 def lengths(table: I8) -> F32:
-    result = np.empty(len(table), np.float32)
-    for row in range(len(table)):
-        squares = splat(0)
-        for k in range(0, DIMENSION, WIDTH):
-            squares = fma(load(table, row, k), load(table, row, k), squares)
-        result[row] = np.sqrt(total(squares)) * np.float32(1 / SCALE)
-    return result
+    return linalg.lengths(table) * np.float32(1 / SCALE)
 
 
 def has_vector(table: I8) -> Mask:
@@ -76,8 +70,7 @@ def has_vector(table: I8) -> Mask:
 @inline
 def load_row(vectors: F32, i: int, table: I8, row: int) -> None:
     """vectors[i] = the vector that table[row] stands for."""
-    for k in range(0, DIMENSION, WIDTH):
-        store(vectors, i, k, splat(1 / SCALE) * load(table, row, k))
+    set_scaled(vectors, i, 1 / SCALE, table, row)
 
 
 @kernel("void(i1[:, ::1], f4[:, ::1])")

@@ -112,9 +112,15 @@ class Keys(Columns):
         bounds, text = _bytes_of(self.ids(textual=True).take(rows))
         return Keys(types, words, np.diff(bounds).astype(np.int32), text)
 
-    def distinct(self) -> tuple[I32, I32]:
-        """The first row of each distinct key, and each row's index among those."""
-        return self._distinct(np.array([0, len(self)]))
+    def distinct(self, groups: I64 | None = None) -> tuple[I32, I32]:
+        """The first row of each distinct key, and each row's index among those. See `distinct_keys`."""
+        return distinct_keys(
+            words=self.words,
+            kinds=self.types,
+            text=self.text,
+            bounds=bounds_of(self.lengths if len(self.text) else []),
+            groups=np.array([0, len(self)]) if groups is None else groups,
+        )
 
     def distinct_by(self, labels: I32, groups: int) -> tuple["Keys", I64, I32]:
         """Return (keys, bounds, codes): the distinct keys in order of label, and each row's index among them.
@@ -129,12 +135,8 @@ class Keys(Columns):
             grouped = Keys(
                 scatter(self.types, positions), scatter(self.words, positions), self.lengths, self.text
             )
-        firsts, codes = grouped._distinct(bounds)
+        firsts, codes = grouped.distinct(bounds)
         return grouped.take(firsts), np.searchsorted(firsts, bounds.astype(np.int32)), take(codes, positions)
-
-    def _distinct(self, groups: I64) -> tuple[I32, I32]:
-        bounds = bounds_of(self.lengths if len(self.text) else [])
-        return distinct_keys(words=self.words, kinds=self.types, text=self.text, bounds=bounds, groups=groups)
 
     def find(self, wanted: "Keys") -> I32:
         """The row of each wanted key, or -1 if it is absent. These keys must be distinct."""

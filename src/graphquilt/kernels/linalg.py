@@ -1,17 +1,22 @@
 """Linear algebra on vectors of 128 floats. Sums have a fixed order, so all processors give the same bits."""
 
+from typing import TypeAlias
+
 import numpy as np
 
-from graphquilt.kernels.columns import F32, U8
+from graphquilt.kernels.columns import F32, I8, U8
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.simd import TILE, WIDTH, fma, load, multiply_tile, splat, store, total
 from graphquilt.settings import DIMENSION
 
 CACHE_LINE = 64
 
+Rows: TypeAlias = F32 | I8
+"""Vectors that are only read may be of signed bytes too. Every dot product of two such is exact."""
+
 
 @inline
-def dot(a: F32, i: int, b: F32, j: int) -> np.float32:
+def dot(a: Rows, i: int, b: Rows, j: int) -> np.float32:
     """The dot product of the vectors a[i] and b[j]."""
     even = odd = splat(0)
     for k in range(0, DIMENSION, 2 * WIDTH):
@@ -28,14 +33,14 @@ def add_scaled(a: F32, i: int, factor: float, b: F32, j: int) -> None:
 
 
 @inline
-def set_scaled(a: F32, i: int, factor: float, b: F32, j: int) -> None:
+def set_scaled(a: F32, i: int, factor: float, b: Rows, j: int) -> None:
     """a[i] = factor * b[j]"""
     for k in range(0, DIMENSION, WIDTH):
         store(a, i, k, splat(factor) * load(b, j, k))
 
 
 @inline
-def inverse_length(a: F32, i: int) -> float:
+def inverse_length(a: Rows, i: int) -> float:
     """One over the length of a[i], or 0 if it is too short to have a direction."""
     square = dot(a, i, a, i)
     return 1 / np.sqrt(square) if square > 1e-30 else 0.0
@@ -98,15 +103,15 @@ def cross_products(a: F32, b: F32) -> F32:
     return sums.astype(np.float32)
 
 
-@kernel("f4[::1](f4[:, ::1], f4[:, ::1])")
-def row_dots(a: F32, b: F32) -> F32:
+@kernel("f4[::1](f4[:, ::1], f4[:, ::1])", "f4[::1](i1[:, ::1], i1[:, ::1])")
+def row_dots(a: Rows, b: Rows) -> F32:
     dots = np.empty(len(a), np.float32)
     for i in range(len(a)):
         dots[i] = dot(a, i, b, i)
     return dots
 
 
-def lengths(vectors: F32) -> F32:
+def lengths(vectors: Rows) -> F32:
     return np.sqrt(row_dots(vectors, vectors))
 
 

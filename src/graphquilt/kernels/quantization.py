@@ -10,8 +10,8 @@ import numpy as np
 
 from graphquilt.kernels.columns import F32, I8, U8, Mask, Width
 from graphquilt.kernels.compiling import kernel
-from graphquilt.kernels.linalg import empty_vectors, inverse_length
-from graphquilt.kernels.simd import WIDTH, larger, largest, load, splat, store
+from graphquilt.kernels.linalg import dot, empty_vectors, inverse_length, set_scaled
+from graphquilt.kernels.simd import WIDTH, larger, largest, load, splat
 from graphquilt.settings import DIMENSION
 
 WIDTH_8 = DIMENSION + 4
@@ -41,8 +41,7 @@ def _encode(vectors: F32, integers: I8, scales: F32) -> None:
 @kernel("void(i1[:, ::1], f4[:], f4[:, ::1])")
 def _decode(integers: I8, scales: F32, vectors: F32) -> None:
     for i in range(len(vectors)):
-        for k in range(0, DIMENSION, WIDTH):
-            store(vectors, i, k, splat(scales[i]) * load(integers, i, k))
+        set_scaled(vectors, i, scales[i], integers, i)
 
 
 def parts(codes: U8) -> tuple[I8, F32]:
@@ -69,11 +68,9 @@ def decode(codes: U8) -> F32:
 def _normalise(integers: I8, scales: F32) -> Mask:
     sound = np.empty(len(scales), np.bool_)
     for i in range(len(scales)):
-        square = 0
-        for k in range(DIMENSION):
-            square += integers[i, k] * integers[i, k]
-        sound[i] = 1e-15 < scales[i] * np.sqrt(square) < 1e19
-        scales[i] = 1 / np.sqrt(square)
+        length = np.sqrt(np.float64(dot(integers, i, integers, i)))
+        sound[i] = 1e-15 < scales[i] * length < 1e19
+        scales[i] = 1 / length
     return sound
 
 

@@ -13,7 +13,7 @@ from graphquilt.kernels.columns import F32, I8, I32, I64, U8, Mask
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.grouping import inverse, paired
 from graphquilt.kernels.linalg import aligned, inverse_length, multiply_into, scratch, set_scaled
-from graphquilt.kernels.simd import TILE, WIDTH, load, store, transpose_tile
+from graphquilt.kernels.simd import TILE, WIDTH, transpose_tile
 from graphquilt.settings import DIMENSION
 
 _BLOCK = DIMENSION
@@ -75,9 +75,7 @@ def count_better(
 def _load_block(integers: I8, rows: I32, block: F32, columns: F32) -> None:
     """Make these candidates the first columns of `columns`."""
     for j, row in enumerate(rows):
-        for k in range(0, DIMENSION, WIDTH):
-            store(block, j, k, load(integers, row, k))
-        set_scaled(block, j, inverse_length(block, j), block, j)
+        set_scaled(block, j, inverse_length(integers, row), integers, row)
     for j in range(0, _BLOCK, WIDTH):
         for k in range(0, DIMENSION, WIDTH):
             transpose_tile(block, j, k, columns)

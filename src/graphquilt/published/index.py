@@ -26,14 +26,14 @@ _CACHED_NODES: Final = 4_000_000
 
 
 class TypeIndex:
-    """The cells of one type, with the biases of one formula. Threads may share it."""
+    """The cells of one type, with the biases of one relation. Threads may share it."""
 
-    def __init__(self, blobs: Blobs, manifest: Manifest, kind: NodeType, formula: BiasFormula) -> None:
+    def __init__(self, blobs: Blobs, manifest: Manifest, kind: NodeType, relation: str | None) -> None:
         assert manifest.directory
         self._blobs = blobs
         self._parts = manifest.cells
         self._kind = kind
-        self._formula = formula
+        self._formula = BiasFormula.of(manifest, relation)
         sections = blobs.read_sections([(manifest.directory, manifest.types.index(kind))])
         self._directory = unpack_sections(Directory, sections).rows
         self._cache: dict[int, Candidates] = {}
