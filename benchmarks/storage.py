@@ -48,7 +48,8 @@ def gather_rows(refs: list[BlobRef], _: int) -> int:
 
 def processor_seconds(pids: list[int]) -> float:
     families = [[parent, *parent.children()] for parent in map(psutil.Process, pids)]
-    return sum(sum(process.cpu_times()[:2]) for family in families for process in family)
+    # Linux numbers a process's CPU clock so. `cpu_times` drops up to 20 ms for each of hundreds of processes.
+    return sum(time.clock_gettime(~process.pid << 3 | 2) for family in families for process in family)
 
 
 def measure(pool: ProcessPoolExecutor, stores: Stores, name: str, work: Callable, calls: int) -> list:

@@ -20,7 +20,7 @@ from cryptography.x509.oid import NameOID
 
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.connections import Timing
-from graphquilt.storage.disk import OwnDisk
+from graphquilt.storage.disk import Disk
 from graphquilt.storage.replicated import ReplicatedBlobs
 from graphquilt.storage.wire import READER, WRITER, Keys
 
@@ -189,7 +189,7 @@ class Stores:
         catalog: str = "ours",
         here: Store | None = None,
     ) -> ReplicatedBlobs:
-        keys, disk = self.authority.keys(role), here and OwnDisk(here.folder.name, here.folder)
+        keys, disk = self.authority.keys(role), here and Disk(here.folder, here.folder.name)
         self._clients.append(
             ReplicatedBlobs(self.urls, keys, lambda: catalog, timing, workers=self.workers, here=disk)
         )
@@ -232,6 +232,7 @@ class Etcd:
                 "cert-file": authority.identity(),
                 "key-file": authority.identity(),
                 "pre-vote": "true",
+                "max-txn-ops": 1024,
             }
             member.command = ["etcd", *(f"--{flag}={value}" for flag, value in flags.items())]
             member.start()

@@ -17,8 +17,8 @@ from graphquilt.errors import BlobLostError, UsageError
 from graphquilt.home import Home
 from graphquilt.home.config import ScratchSettings
 from graphquilt.home.guest import WorkerStore, guest_blobs, invite
-from graphquilt.storage.blobs import CACHED
-from graphquilt.storage.disk import OwnDisk
+from graphquilt.storage.disk import Disk
+from graphquilt.storage.formats import CACHED
 from support.services import eventually, flip_byte
 
 STEP = "run-1-step"
@@ -50,7 +50,7 @@ class Fleet:
         self._tell_driver()
 
     def task_on(self, name):
-        blobs = self._blobs((self.stores[name].name, self.stores[name].folder))
+        blobs = self._blobs((self.stores[name].folder, self.stores[name].name))
         blobs.follow(self.driver.directions())
         return blobs
 
@@ -68,7 +68,7 @@ class Fleet:
         self.driver.note_stores({store.name: store.url for store in self.stores.values()})
 
     def _blobs(self, here):
-        disk = OwnDisk(*here) if here else None
+        disk = Disk(*here) if here else None
         blobs = guest_blobs(self.invitation, here=disk, catalog_identity=lambda: self.invitation.catalog)
         return self._clients.enter_context(closing(blobs))
 

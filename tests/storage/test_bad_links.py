@@ -12,7 +12,7 @@ import pytest
 from graphquilt.errors import BlobLostError
 from graphquilt.storage import connections, links
 from graphquilt.storage.connections import Call, RequestGroup, StoreConnections, Timing
-from graphquilt.storage.disk import OwnDisk
+from graphquilt.storage.disk import Disk
 from graphquilt.storage.links import Address, Links, Request, Transfer
 from graphquilt.storage.replicated import ReplicatedBlobs
 from graphquilt.storage.wire import READER, WRITER, request_body
@@ -42,7 +42,7 @@ def worker_cut_off_from_two(
         )
 
     monkeypatch.setattr(Links, "begin", begin_unless_dead)
-    here = OwnDisk("worker", folder / "worker")
+    here = Disk(folder / "worker", "worker")
     return ReplicatedBlobs(stores.urls, stores.authority.keys(), lambda: "ours", PATIENT, here=here)
 
 

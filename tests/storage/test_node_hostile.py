@@ -3,6 +3,7 @@
 import hashlib
 import http.client
 import socket
+import zlib
 from collections.abc import Iterator
 from contextlib import ExitStack, closing
 
@@ -18,6 +19,7 @@ from support.services import Authority, Store, Stores
 SECTIONS = seal_sections("run", [b"abc"])
 TABLE = seal_table("run", np.zeros((4, 8), np.uint8))
 DIGEST = hashlib.sha256(b"x").hexdigest()
+ONE_INDEX = wire.pack_indices(np.zeros(1, np.uint32))
 
 
 def ask(
@@ -108,12 +110,24 @@ def test_hostile_sizes_are_refused(node: Store, length: str, status: int) -> Non
         b"",
         b"\xff" * 64,
         wire.LENGTH.pack(100_000) + b"[" * 100_000,
-        wire.request_body([["run", DIGEST, -1, 1]], [memoryview(bytes(4))]),
-        wire.request_body([["run", DIGEST, 8, 2]], [memoryview(bytes(4))]),
-        wire.request_body([["run", DIGEST, 1 << 39, 1]], [memoryview(bytes(4))]),
+        wire.request_body([["run", DIGEST, -1, 1]], ONE_INDEX),
+        wire.request_body([["run", DIGEST, 8, 2]], ONE_INDEX),
+        wire.request_body([["run", DIGEST, 1 << 39, 1]], ONE_INDEX),
         wire.request_body([["run", DIGEST, 8, 1 << 70]]),
+        wire.request_body([["run", DIGEST, 8, 1]], b"noise"),
+        wire.request_body([["run", DIGEST, 8, 1]], zlib.compress(bytes(100 << 20), 1)),
     ],
-    ids=["empty", "noise", "deep", "negative width", "too few indices", "huge width", "huge count"],
+    ids=[
+        "empty",
+        "noise",
+        "deep",
+        "negative width",
+        "too few indices",
+        "huge width",
+        "huge count",
+        "unpacked",
+        "bomb",
+    ],
 )
 def test_malformed_requests_are_refused(node: Store, body: bytes) -> None:
     assert ask(node, "POST", "/rows", body)[0] == 400
@@ -123,7 +137,7 @@ def test_parts_out_of_range_are_missing(node: Store) -> None:
     sections = wire.request_body([["run", SECTIONS.ref.digest, index] for index in (1, 2, 1 << 40)])
     assert ask(node, "POST", "/sections", sections) == (200, bytes(8 * 3))
     for index in (4, 2**32 - 1):
-        rows = wire.request_body([["run", TABLE.ref.digest, 8, 1]], [np.array([index], "<u4").data])
+        rows = wire.request_body([["run", TABLE.ref.digest, 8, 1]], wire.pack_indices(np.uint32([index])))
         assert ask(node, "POST", "/rows", rows) == (200, bytes(8))
 
 

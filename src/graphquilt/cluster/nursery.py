@@ -22,7 +22,7 @@ from graphquilt.engines.task_processes import WORKPLACE_VARIABLE, Workplace
 from graphquilt.home import DATA_DIR_VARIABLE, Home
 from graphquilt.home.guest import guest_blobs
 from graphquilt.runs.pipeline_loader import Pipeline, load_pipeline
-from graphquilt.storage.disk import OwnDisk
+from graphquilt.storage.disk import Disk
 
 KEEP_HEAP_SECONDS: Final = 10.0
 
@@ -70,7 +70,7 @@ def _serve(line: Connection, home: Home, workplace: Workplace, pipeline: Pipelin
 
     if workplace.invitation and workplace.store_folder:
         log_folder = Path(os.environ.get(DATA_DIR_VARIABLE) or workplace.store_folder)
-        here = OwnDisk(workplace.name, workplace.store_folder)
+        here = Disk(workplace.store_folder, workplace.name)
         blobs = guest_blobs(workplace.invitation, here=here, catalog_identity=catalog_identity)
     else:
         log_folder = home.data_dir(workplace.name)

@@ -36,7 +36,6 @@ if TYPE_CHECKING:
     from graphquilt.storage.blobs import Blobs  # It would bring NumPy into every supervisor.
     from graphquilt.storage.bucket import Bucket
     from graphquilt.storage.bucket_catalog import BucketCatalog
-    from graphquilt.storage.folder import SingleCopyBlobs
 
 __all__ = ["ClusterDescription", "Config", "Credentials", "Home", "Node", "Port", "Role"]
 
@@ -166,7 +165,7 @@ class Home:
         if self.cluster is None:
             return self.precious_blobs(catalog_identity)
         from graphquilt.storage.connections import Timing
-        from graphquilt.storage.disk import OwnDisk
+        from graphquilt.storage.disk import Disk
         from graphquilt.storage.replicated import ReplicatedBlobs
 
         return ReplicatedBlobs(
@@ -175,10 +174,10 @@ class Home:
             catalog_identity,
             Timing(late) if late else None,
             workers={node.name: node.url(Port.STORE) for node in self.cluster.having("worker")},
-            here=OwnDisk(here, self.data_dir(here) / "store") if here else None,
+            here=Disk(self.data_dir(here) / "store", here) if here else None,
         )
 
-    def precious_blobs(self, catalog_identity: Callable[[], str] = str) -> "SingleCopyBlobs":
+    def precious_blobs(self, catalog_identity: Callable[[], str] = str) -> "Blobs":
         """The blobs that lie in the home itself. A cluster's home has none."""
         if self._bucket:
             from graphquilt.storage.bucket_blobs import BucketBlobs
@@ -194,7 +193,7 @@ class Home:
 
         return self._bucket or Bucket(str(self.path))
 
-    def _with_local_scratch(self, precious: "SingleCopyBlobs", *, for_tasks: bool) -> "Blobs":
+    def _with_local_scratch(self, precious: "Blobs", *, for_tasks: bool) -> "Blobs":
         from graphquilt.storage.disk import Disk
         from graphquilt.storage.folder import FolderBlobs
         from graphquilt.storage.split import SplitBlobs, fill_from

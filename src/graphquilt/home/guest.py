@@ -28,7 +28,7 @@ from graphquilt.home.config import ScratchSettings
 from graphquilt.settings import Frozen
 from graphquilt.storage import wire
 from graphquilt.storage.blobs import Blobs
-from graphquilt.storage.disk import Disk, OwnDisk
+from graphquilt.storage.disk import Disk
 from graphquilt.storage.guest_blobs import GuestBlobs
 from graphquilt.storage.node import serve
 from graphquilt.storage.replicated import ReplicatedBlobs
@@ -130,9 +130,7 @@ class WorkerStore:
                 self._child = self._start()
 
 
-def guest_blobs(
-    invitation: Invitation, *, here: OwnDisk | None, catalog_identity: Callable[[], str]
-) -> Blobs:
+def guest_blobs(invitation: Invitation, *, here: Disk | None, catalog_identity: Callable[[], str]) -> Blobs:
     """`here` is the disk of this task's worker, or None on the driver."""
     home = Home(invitation.home)
     stores = ReplicatedBlobs({}, invitation.keys(), lambda: invitation.catalog, here=here)

@@ -13,38 +13,20 @@ on a worker and is never synced to the disk. Every other blob is *precious*.
 """
 
 from collections.abc import Collection, Mapping, Sequence
-from typing import Final, NamedTuple, Protocol
+from typing import Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from graphquilt.storage import formats
-from graphquilt.storage.formats import BlobRef, Bytes, Sealed
+from graphquilt.storage.disk import Copies
+from graphquilt.storage.formats import SCRATCH, BlobRef, Bytes, Sealed, is_scratch
+from graphquilt.storage.readings import Reading, Rows, Sections, Whole
 
-__all__ = ["CACHED", "SCRATCH", "BlobRef", "Blobs", "Bytes", "Copies", "Sealed", "is_scratch", "step_space"]
+__all__ = ["SCRATCH", "BlobRef", "Blobs", "Sealed", "is_scratch"]
 
-SCRATCH: Final = ".scratch"
-"""The end of the name of every space that holds scratch."""
-CACHED: Final = f"-cached{SCRATCH}"
-"""Added to the name of a precious space, this names the scratch space that holds copies of its blobs."""
-DIRECTIONS: Final = "directions-"
+DIRECTIONS = "directions-"
 """The start of the name of every space in which a driver keeps its `Blobs.directions`."""
-
-
-def is_scratch(space: str) -> bool:
-    return space.endswith(SCRATCH)
-
-
-def step_space(space: str) -> str:
-    """The name that a step's precious, cached and scratch spaces have in common."""
-    return space.removesuffix(CACHED).removesuffix(SCRATCH)
-
-
-class Copies(NamedTuple):
-    """How many copies of a blob were found."""
-
-    sound: int
-    corrupt: int
 
 
 class Blobs(Protocol):
@@ -67,13 +49,27 @@ class Blobs(Protocol):
     def put(self, blob: Sealed) -> BlobRef:
         """Store a blob that `formats` has already sealed."""
 
-    def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]: ...
+    def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
+        reading = Sections(wanted)
+        self.read(reading)
+        return reading.sections
 
     def gather_rows(self, wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]]) -> NDArray[np.uint8]:
         """The given rows of one or more tables of one width, in the order asked, as (rows, width)."""
+        reading = Rows(wanted)
+        self.read(reading)
+        return reading.words.view(np.uint8)
 
-    def delete(self, refs: Sequence[BlobRef]) -> set[BlobRef]:
-        """Delete what can be reached, and return the blobs of which a silent node may still have a copy."""
+    def read_whole(self, ref: BlobRef) -> Sealed:
+        reading = Whole([ref])
+        self.read(reading)
+        return Sealed(ref, reading.data)
+
+    def read(self, reading: Reading) -> None:
+        """Get the parts that the reading still lacks."""
+
+    def delete(self, refs: Sequence[BlobRef]) -> None:
+        """Delete the copies that can be reached. A later sweep takes the others."""
 
     def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: str | None = None) -> None:
         """Delete every blob in the space except `keep`. It is safe to repeat, and skips nodes that are down.
@@ -84,6 +80,7 @@ class Blobs(Protocol):
 
     def adopt(self) -> list[str]:
         """Make this catalog the owner of every storage node, and return the nodes that did not answer."""
+        return []
 
     def spaces(self) -> set[str]: ...
 
@@ -115,6 +112,7 @@ class Blobs(Protocol):
 
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
         """Bring each blob back to `copies` sound copies if possible, and return those that have none."""
+        return [ref for ref, sound in zip(refs, self.audit(refs, deep=deep), strict=True) if not sound]
 
     def note_stores(self, urls: Mapping[str, str]) -> None:
         """On the driver: these are now the workers' stores, by name. A fixed cluster already knows."""

@@ -42,23 +42,12 @@ class Bucket:
         _, _, root = self.url.partition("://")[2].partition("/")
         self._root = f"{root}/" if root else ""
 
-    def get(self, name: str, size: int = 0, *, etag: str | None = None) -> memoryview | None:
-        """The object, or None if there is none with this `etag`. Its expected `size` sets the timeout."""
-        options: GetOptions = {"if_match": etag} if etag else {}
+    def get(self, name: str, size: int = 0, options: "GetOptions | None" = None) -> memoryview | None:
+        """The object, or None if there is none that meets the `options`. Its `size` sets the timeout."""
         try:
             found = self._request(lambda store: store.get(self._root + name, options=options).bytes(), size)
         except FileNotFoundError:
             return None
-        return memoryview(found)
-
-    def get_range(self, name: str, start: int, end: int) -> memoryview:
-        """These bytes of the object, or fewer if it is shorter or missing."""
-        try:
-            found = self._request(
-                lambda store: store.get_range(self._root + name, start=start, end=end), end - start
-            )
-        except FileNotFoundError:
-            return memoryview(b"")
         return memoryview(found)
 
     def put(self, name: str, data: bytes | memoryview) -> None:

@@ -1,27 +1,26 @@
 """Blobs in an object store, with one object for each. The store sees to their copies."""
 
 import hashlib
-from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
-from graphquilt.storage.blobs import BlobRef, Sealed
+from graphquilt.storage.blobs import BlobRef, Blobs, Sealed
 from graphquilt.storage.bucket import Bucket, in_parallel
-from graphquilt.storage.disk import NOTHING, Copy, check_space
-from graphquilt.storage.folder import SingleCopyBlobs
-from graphquilt.storage.formats import HEADER, OFFSET, ROW_CHECKSUM_BYTES
-from graphquilt.storage.gather import Gather
+from graphquilt.storage.disk import CORRUPT, MISSING, NOTHING, SOUND, Copies, check_space
+from graphquilt.storage.formats import HEADER, OFFSET
 from graphquilt.storage.ownership import check_same_catalog
+from graphquilt.storage.readings import Reading, Rows, Sections
+from graphquilt.storage.wire import grouped
 
 FOLDER: Final = "blobs"
 _GAP_BYTES: Final = 512 << 10
 """Fetching this many bytes that nobody wants takes about as long as making another request."""
 
 
-class BucketBlobs(SingleCopyBlobs):
+class BucketBlobs(Blobs):
     def __init__(self, bucket: Bucket, catalog_identity: Callable[[], str]) -> None:
         self._bucket = bucket
         self._catalog_identity = catalog_identity
@@ -31,12 +30,21 @@ class BucketBlobs(SingleCopyBlobs):
         self._bucket.put(_name(blob.ref), blob.data)
         return blob.ref
 
-    def read_whole(self, ref: BlobRef) -> memoryview:
-        return self._bucket.get(_name(ref), ref.size) or NOTHING
+    def read(self, reading: Reading) -> None:
+        def read_blob(share: tuple[BlobRef, list[int]]) -> None:
+            ref, items = share
+            if isinstance(reading, Sections):
+                self._read_sections(reading, ref, items)
+            elif isinstance(reading, Rows):
+                self._read_rows(reading, ref, items)
+            else:
+                reading.offer(0, self._bucket.get(_name(ref), ref.size) or NOTHING)
 
-    def delete(self, refs: Sequence[BlobRef]) -> set[BlobRef]:
+        in_parallel(read_blob, grouped((reading.refs[item], item) for item in reading.missing).items())
+        reading.check_complete()
+
+    def delete(self, refs: Sequence[BlobRef]) -> None:
         self._bucket.delete([_name(ref) for ref in set(refs)])
-        return set()
 
     def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: str | None = None) -> None:
         check_space(space)
@@ -46,92 +54,74 @@ class BucketBlobs(SingleCopyBlobs):
             check_same_catalog(decided_by, self._catalog_identity())
         self._bucket.delete([f"{folder}/{digest}" for digest in unwanted])
 
-    def adopt(self) -> list[str]:
-        """The blobs belong to whichever catalog lies beside them."""
-        return []
-
     def spaces(self) -> set[str]:
         return self._bucket.folders(FOLDER)
 
-    def _inspect(self, refs: Sequence[BlobRef], *, deep: bool) -> list[Copy]:
+    def examine(
+        self,
+        refs: Sequence[BlobRef],
+        *,
+        deep: bool = True,
+        quick: bool = False,
+        without: Collection[str] = (),
+    ) -> list[Copies]:
         if deep:
             return in_parallel(self._scrub, refs)
         # One request lists a thousand blobs.
         listings = {space: self._bucket.list(f"{FOLDER}/{space}") for space in {ref.space for ref in refs}}
 
-        def inspect(ref: BlobRef) -> Copy:
+        def inspect(ref: BlobRef) -> Copies:
             if (listed := listings[ref.space].get(ref.digest)) is None:
-                return Copy.MISSING
-            return Copy.SOUND if listed.size == ref.size else Copy.CORRUPT
+                return MISSING
+            return SOUND if listed.size == ref.size else CORRUPT
 
         return [inspect(ref) for ref in refs]
 
-    def _scrub(self, ref: BlobRef) -> Copy:
+    def _scrub(self, ref: BlobRef) -> Copies:
         if (data := self._bucket.get(_name(ref), ref.size)) is None:
-            return Copy.MISSING
-        return Copy.SOUND if hashlib.sha256(data).hexdigest() == ref.digest else Copy.CORRUPT
+            return MISSING
+        return SOUND if hashlib.sha256(data).hexdigest() == ref.digest else CORRUPT
 
-    def _stored_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
-        indices = defaultdict(list)
-        for ref, index in wanted:
-            indices[ref].append(index)
-        found = in_parallel(lambda ref: self._sections_of(ref, indices[ref]), indices)
-        sections = dict(zip(indices, found, strict=True))
-        return [sections[ref][index] for ref, index in wanted]
-
-    def _sections_of(self, ref: BlobRef, indices: list[int]) -> dict[int, memoryview]:
+    def _read_sections(self, reading: Sections, ref: BlobRef, items: list[int]) -> None:
         """The first request fetches the offsets, and with them all of a small blob."""
+        image = np.zeros(ref.size, np.uint8)
         head_size = max(HEADER.size + OFFSET.size * (ref.count + 1), min(ref.size, _GAP_BYTES))
-        head = self._bucket.get_range(_name(ref), 0, head_size)
-        if len(head) < head_size:
-            return dict.fromkeys(indices, NOTHING)
-        offsets = np.frombuffer(head, "<u8", ref.count + 1, HEADER.size).astype(np.int64)
+        self._fetch_range(ref, image, 0, head_size)
+        offsets = np.frombuffer(image, "<u8", ref.count + 1, HEADER.size).astype(np.int64)
         if offsets[0] < 0 or offsets[-1] != ref.size or (np.diff(offsets) <= 0).any():
-            return dict.fromkeys(indices, NOTHING)
-        wanted = np.unique(indices)
-        sections = {}
-        for group in _neighbours(wanted, starts=offsets[wanted], ends=offsets[wanted + 1]):
-            start = int(offsets[group[0]])
-            end = int(offsets[group[-1] + 1])
-            data = head[start:end] if end <= head_size else self._bucket.get_range(_name(ref), start, end)
-            for index in group.tolist():
-                sections[index] = data[offsets[index] - start : offsets[index + 1] - start]
-        return sections
+            return
+        wanted = np.unique([reading.indices[item] for item in items])
+        unfetched = wanted[offsets[wanted + 1] > head_size]
+        self._fetch_ranges(ref, image, starts=offsets[unfetched], ends=offsets[unfetched + 1])
+        for item in items:
+            index = reading.indices[item]
+            reading.offer(item, image[offsets[index] : offsets[index + 1]].data)
 
-    def _stored_rows(self, gather: Gather) -> Iterable[memoryview]:
-        blocks = defaultdict(list)
-        for block, ref in enumerate(gather.refs):
-            blocks[ref].append(gather.indices(block))
-        found = in_parallel(lambda ref: iter(self._rows_of(ref, blocks[ref])), blocks)
-        parts = dict(zip(blocks, found, strict=True))
-        return [next(parts[ref]) for ref in gather.refs]
+    def _read_rows(self, reading: Rows, ref: BlobRef, items: list[int]) -> None:
+        image = np.zeros(ref.size, np.uint8)
+        wanted = np.unique(np.concatenate([reading.indices(item) for item in items])).astype(np.int64)
+        starts = HEADER.size + reading.stride * wanted
+        self._fetch_ranges(ref, image, starts=starts, ends=starts + reading.stride)
+        table = image[HEADER.size :].reshape(-1, reading.stride)
+        for item in items:
+            reading.offer(item, table.take(reading.indices(item), axis=0).reshape(-1).data)
 
-    def _rows_of(self, ref: BlobRef, blocks: list[NDArray[np.uint32]]) -> list[memoryview]:
-        stride = ref.width + ROW_CHECKSUM_BYTES
-        wanted = np.unique(np.concatenate(blocks)).astype(np.int64)
+    def _fetch_ranges(
+        self, ref: BlobRef, image: NDArray[np.uint8], *, starts: NDArray[np.int64], ends: NDArray[np.int64]
+    ) -> None:
+        """The ranges are in order, and those that lie close together share a request."""
+        firsts = np.flatnonzero(starts - np.append(-np.inf, ends[:-1]) > _GAP_BYTES)
+        merged = zip(starts[firsts].tolist(), np.maximum.reduceat(ends, firsts).tolist(), strict=True)
+        in_parallel(lambda span: self._fetch_range(ref, image, start=span[0], end=span[1]), list(merged))
 
-        def fetch(group: NDArray[np.int64]) -> NDArray[np.uint8]:
-            start = HEADER.size + stride * int(group[0])
-            end = HEADER.size + stride * int(group[-1] + 1)
-            data = self._bucket.get_range(_name(ref), start, end)
-            if len(data) < end - start:
-                return np.empty((0, stride), np.uint8)
-            rows: NDArray[np.uint8] = np.frombuffer(data, np.uint8).reshape(-1, stride)[group - group[0]]
-            return rows
+    def _fetch_range(self, ref: BlobRef, image: NDArray[np.uint8], start: int, end: int) -> None:
+        """An `image` has the size of its blob, but only the parts that are fetched into it take any memory.
 
-        groups = _neighbours(wanted, starts=wanted * stride, ends=(wanted + 1) * stride)
-        rows = np.concatenate(in_parallel(fetch, groups))
-        if len(rows) < len(wanted):
-            return [NOTHING] * len(blocks)
-        return [rows.take(np.searchsorted(wanted, block), axis=0).reshape(-1).data for block in blocks]
+        What the object lacks stays zero, and fails its checksum.
+        """
+        data = self._bucket.get(_name(ref), end - start, {"range": (start, end)}) or NOTHING
+        image[start : start + len(data)] = np.frombuffer(data, np.uint8)
 
 
 def _name(ref: BlobRef) -> str:
     return f"{FOLDER}/{ref.space}/{ref.digest}"
-
-
-def _neighbours(
-    parts: NDArray[np.int64], *, starts: NDArray[np.int64], ends: NDArray[np.int64]
-) -> list[NDArray[np.int64]]:
-    """Divide a blob's parts, which are in order, into groups that lie close enough to share a request."""
-    return np.split(parts, 1 + np.flatnonzero(starts[1:] - ends[:-1] > _GAP_BYTES))

@@ -262,7 +262,7 @@ class BucketCatalog:
 
     def _fetch(self, name: str, listed: Listed) -> memoryview:
         """The very object that was listed, and not one that a paused writer has since put in its place."""
-        data = self._bucket.get(f"{FOLDER}/{name}", listed.size, etag=listed.etag)
+        data = self._bucket.get(f"{FOLDER}/{name}", listed.size, {"if_match": listed.etag})
         if data is None:
             raise FileNotFoundError
         return data

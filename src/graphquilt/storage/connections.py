@@ -38,9 +38,7 @@ _LEAST_PROGRESS_BYTES = 2 << 20
 _PROBE_SECONDS = 0.5
 _UNUSED_SECONDS = 30.0
 """Probing rests once nobody has asked for its findings for this long. Or a hung task would look busy."""
-_FIRST_PENALTY = 1.0
-_LONGEST_PENALTY = 32.0
-_FORGIVEN_SECONDS = 60.0
+_PENALTY_SECONDS = 15.0
 _RELAYS_TRIED = 2
 _PING = Request("POST", "/audit", wire.request_body([]))
 
@@ -53,11 +51,6 @@ class Timing(NamedTuple):
     """How long a node may be completely silent before a read fails."""
     disk_patience: float = 60.0
     """The same, for requests in which the node must first sync or hash a whole blob."""
-
-
-class _Penalty(NamedTuple):
-    seconds: float
-    ends: float
 
 
 class StoreConnections:
@@ -77,7 +70,7 @@ class StoreConnections:
         self._keys = keys
         self._idle: list[Links] = []
         self._silent: set[str] = set()
-        self._penalties: dict[str, _Penalty] = {}
+        self._penalised_until: dict[str, float] = {}
         self._lock = threading.Lock()
         self._closed = threading.Event()
         self._probing = False
@@ -103,19 +96,13 @@ class StoreConnections:
         now = time.monotonic()
         with self._lock:
             self._keep_probing()
-            penalised = (node for node, penalty in self._penalties.items() if now < penalty.ends)
+            penalised = (node for node, end in self._penalised_until.items() if now < end)
             return self._silent.union(penalised, self.avoided)
 
     def penalise(self, node: str) -> None:
-        """Avoid a slow or full node for a time that doubles with each offence. Probes cannot detect these."""
-        now = time.monotonic()
+        """Avoid a slow or full node for a while. Probes cannot tell, since it answers them at once."""
         with self._lock:
-            last = self._penalties.get(node)
-            if last is None or now > last.ends + _FORGIVEN_SECONDS:
-                self._penalties[node] = _Penalty(_FIRST_PENALTY, now + _FIRST_PENALTY)
-            elif now > last.ends and node not in self._silent:
-                seconds = min(2 * last.seconds, _LONGEST_PENALTY)
-                self._penalties[node] = _Penalty(seconds, now + seconds)
+            self._penalised_until[node] = time.monotonic() + _PENALTY_SECONDS
 
     def mark_silent(self, node: str, *, by_probe: bool = False) -> None:
         with self._lock:

@@ -1,36 +1,29 @@
 """Keeps one copy of each blob as a file. Both a storage node and the embedded store are built on this."""
 
-import enum
 import errno
 import fcntl
+import functools
 import hashlib
-import itertools
-import logging
 import mmap
 import os
 import re
 import shutil
 import struct
-import threading
 import time
 import uuid
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
 from pathlib import Path
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UsageError
-from graphquilt.storage.blobs import BlobRef, Sealed, is_scratch
 from graphquilt.storage.durable import make_folder, sync_folder
-from graphquilt.storage.formats import HEADER, OFFSET, ROW_CHECKSUM_BYTES
-from graphquilt.storage.ownership import Stamp, WrongOwnerError
-
-log = logging.getLogger(__name__)
+from graphquilt.storage.formats import HEADER, OFFSET, ROW_CHECKSUM_BYTES, BlobRef, Sealed, is_scratch
+from graphquilt.storage.ownership import Stamp
 
 _SPACE = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}")
 _DIGEST = re.compile(r"[0-9a-f]{64}")
@@ -42,17 +35,24 @@ _RESERVE_BYTES = 256 << 20
 """Blobs leave this much free, or a fifth of a tiny disk. A catalog that shares the disk must be able to
 record a failure, a cancellation or a reader's hold.
 """
-_IDLE_SECONDS = 2.0
 _MOST_TABLES = 4096
 """Each mapped table holds a file descriptor."""
 NOTHING = memoryview(b"")
 """What a read gives for a part that is missing or unreadable. No stored part is empty."""
 
 
-class Copy(enum.IntEnum):
-    MISSING = 0
-    SOUND = 1
-    CORRUPT = 2
+class Copies(NamedTuple):
+    """How many copies of a blob were found."""
+
+    sound: int
+    corrupt: int
+
+
+MISSING = Copies(sound=0, corrupt=0)
+SOUND = Copies(sound=1, corrupt=0)
+CORRUPT = Copies(sound=0, corrupt=1)
+VERDICTS = (MISSING, SOUND, CORRUPT)
+"""A node answers an audit with a position in this list."""
 
 
 class Fill(Protocol):
@@ -76,10 +76,17 @@ class Disk:
     Reads return the stored bytes unchecked: the checksums are for whoever finally uses them.
     """
 
-    def __init__(self, root: Path, *, cache_tables: bool = False) -> None:
+    def __init__(self, root: Path, name: str = "embedded", *, cache_tables: bool = False) -> None:
+        """`name` is that of the store whose disk it is."""
         self.root = root.absolute()
+        self.name = name
+        self.stamp = Stamp(self.root, name)
         self._incoming = self.root / ".incoming"
-        self._open_table = _TableCache().table if cache_tables else _map_table
+        self._open_table = _cached_table if cache_tables else _map_table
+
+    def put(self, blob: Sealed, catalog: str) -> None:
+        self.stamp.claim(catalog)
+        self.write(blob.ref.space, blob.ref.digest, [blob.data])
 
     def write(self, space: str, digest: str, chunks: Iterable[memoryview]) -> None:
         """Store a blob over any copy that is there. If `chunks` raises, nothing is stored.
@@ -129,16 +136,6 @@ class Disk:
         finally:
             os.close(fd)
 
-    def all_sections(self, space: str, digest: str, *, count: int, size: int) -> list[memoryview]:
-        """Every section, in a single read. Threads that make thousands of small reads contend for the GIL."""
-        try:
-            with Path(self._path(space, digest)).open("rb", buffering=0) as file:
-                stored = _read(file.fileno(), 0, size)
-            offsets = np.frombuffer(stored, "<u8", count + 1, HEADER.size).tolist()
-        except (OSError, ValueError):
-            return [NOTHING] * count
-        return [stored[start:end] for start, end in itertools.pairwise(offsets)]
-
     def rows(self, space: str, digest: str, width: int, indices: NDArray[np.uint32]) -> memoryview:
         try:
             table = self._open_table(self._path(space, digest), width)
@@ -152,20 +149,20 @@ class Disk:
         except OSError:
             return NOTHING
 
-    def inspect(self, space: str, digest: str, size: int, *, deep: bool) -> Copy:
+    def inspect(self, space: str, digest: str, size: int, *, deep: bool) -> Copies:
         path = Path(self._path(space, digest))
         try:
             if path.stat().st_size != size:
-                return Copy.CORRUPT
+                return CORRUPT
             if deep:
                 with path.open("rb") as file:
                     if hashlib.file_digest(file, "sha256").hexdigest() != digest:
-                        return Copy.CORRUPT
+                        return CORRUPT
         except FileNotFoundError:
-            return Copy.MISSING
+            return MISSING
         except OSError:
-            return Copy.CORRUPT
-        return Copy.SOUND
+            return CORRUPT
+        return SOUND
 
     def delete(self, space: str, digest: str) -> None:
         with suppress(OSError):
@@ -211,25 +208,6 @@ class Disk:
         return f"{self.root}/{space}/{digest}"
 
 
-class OwnDisk(Disk):
-    """The folder that this machine's store serves. Its tasks use it directly, with no TLS or second hash."""
-
-    def __init__(self, name: str, folder: Path) -> None:
-        super().__init__(folder)
-        self.name = name
-        self._stamp = Stamp(folder, name)
-
-    def put(self, blob: Sealed, catalog: str) -> bool:
-        """Write a copy as the node would. Returns False if the disk is full, broken or another's."""
-        try:
-            self._stamp.claim(catalog)
-            self.write(blob.ref.space, blob.ref.digest, [blob.data])
-        except (OSError, WrongOwnerError) as error:
-            log.warning("cannot store %s/%s: %s", blob.ref.space, blob.ref.digest, error)
-            return False
-        return True
-
-
 def _read(fd: int, start: int, end: int) -> memoryview:
     if end - start <= _ONE_READ:
         return memoryview(os.pread(fd, end - start, start))
@@ -262,49 +240,13 @@ def _map_table(path: str, width: int) -> NDArray[np.uint8]:
     return np.ndarray(((len(mapped) - HEADER.size) // stride, stride), np.uint8, mapped, HEADER.size)
 
 
-@dataclass(slots=True)
-class _MappedTable:
-    version: tuple[int, int, int]
-    table: NDArray[np.uint8]
-    used: bool = True
+def _cached_table(path: str, width: int) -> NDArray[np.uint8]:
+    """Thousands of tasks each gather a few rows. Through a new map, nearly every one costs a page fault."""
+    # The file may have been deleted, repaired or cut short, and reading past its end would kill us.
+    status = os.stat(path)  # noqa: PTH116  # A Path would take longer than reading the rows.
+    return map_table_once(path, width, (status.st_ino, status.st_size))
 
 
-class _TableCache:
-    """Keeps tables mapped while they are being read. Safe to share between threads.
-
-    Thousands of tasks each gather a few scattered rows from a table. Through a new map, nearly every such row
-    costs a page fault, which is far more than copying it.
-    """
-
-    def __init__(self) -> None:
-        self._entries: dict[str, _MappedTable] = {}
-        self._lock = threading.Lock()
-
-    def table(self, path: str, width: int) -> NDArray[np.uint8]:
-        # The file may have been deleted, repaired or cut short, and reading past its end would kill us.
-        status = os.stat(path)  # noqa: PTH116  # A Path would take longer than reading the rows.
-        version = status.st_ino, status.st_size, width
-        entry = self._entries.get(path)
-        if entry is None or entry.version != version:
-            entry = _MappedTable(version, _map_table(path, width))
-            self._keep(path, entry)
-        entry.used = True
-        return entry.table
-
-    def _keep(self, path: str, entry: _MappedTable) -> None:
-        with self._lock:
-            if not self._entries:
-                threading.Thread(target=self._expire, name="unmap-tables", daemon=True).start()
-            if len(self._entries) < _MOST_TABLES:
-                self._entries[path] = entry
-
-    def _expire(self) -> None:
-        """Unmap the tables that nobody reads, since a deleted file keeps its disk space while mapped."""
-        while True:
-            time.sleep(_IDLE_SECONDS)
-            with self._lock:
-                self._entries = {path: entry for path, entry in self._entries.items() if entry.used}
-                if not self._entries:
-                    return
-                for path in self._entries:
-                    self._entries[path].used = False
+@functools.lru_cache(_MOST_TABLES)
+def map_table_once(path: str, width: int, _version: tuple[int, int]) -> NDArray[np.uint8]:
+    return _map_table(path, width)

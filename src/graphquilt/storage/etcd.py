@@ -1,6 +1,7 @@
 """The cluster's catalog: etcd, through its JSON gateway."""
 
 import itertools
+import re
 import ssl
 import time
 from base64 import b64decode, b64encode
@@ -16,16 +17,14 @@ from graphquilt.storage.catalog import Entry
 Json: TypeAlias = dict[str, Any]
 
 _PAGE = 5000
-_MAX_OPERATIONS = 128
-_NESTED_OPERATIONS = 25
 _FIRST_TIMEOUT = 2.0
 _COMMIT_TIMEOUT = 5.0
 # With this header, a member that has no leader refuses at once, before it has proposed anything.
 NEEDS_LEADER = {"Grpc-Metadata-hasleader": "true"}
 
 # etcd's status codes lump together errors with different meanings, so we match on the message.
-_NOT_PROPOSED = ("no leader", "too many requests", "not supported for learner")
-_TOO_LARGE = ("request is too large", "larger than max", "too many operations")
+_NOT_PROPOSED = "no leader|too many requests|not supported for learner"
+_TOO_LARGE = "request is too large|larger than max|too many operations"
 
 
 class _NotAppliedError(Exception):
@@ -84,7 +83,16 @@ class EtcdCatalog:
             {"key": _text(key.encode()), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
             for key, revision in expect.items()
         ]
-        request = {"compare": compare, "success": _operations(put or {}, delete, lease)}
+        put = put or {}
+        # etcd refuses a transaction that touches a key twice.
+        deletions = [
+            {"request_delete_range": {"key": _text(key.encode())}} for key in delete if key not in put
+        ]
+        puts = [
+            {"request_put": {"key": _text(key.encode()), "value": _text(value), "lease": lease or 0}}
+            for key, value in put.items()
+        ]
+        request = {"compare": compare, "success": [*deletions, *puts]}
         try:
             reply = self._call("kv/txn", request, repeatable=False)
         except _LeaseEndedError:
@@ -144,36 +152,18 @@ class EtcdCatalog:
         except (httpx.HTTPError, OSError, ValueError) as error:
             raise _NoAnswerError(repr(error)) from error
         if "error" in reply:
-            raise self._interpret(str(reply["error"]))
+            raise _interpret(str(reply["error"]))
         return reply
 
-    def _interpret(self, message: str) -> Exception:
-        def says(phrases: Sequence[str]) -> bool:
-            return any(phrase in message for phrase in phrases)
 
-        if "lease not found" in message:
-            return _LeaseEndedError()
-        if "permission denied" in message:
-            return UsageError(f"the catalog does not allow this with these credentials: {message}")
-        if says(_TOO_LARGE):
-            return UsageError(f"a commit is too large for the catalog: {message}")
-        return _NotAppliedError(message) if says(_NOT_PROPOSED) else _NoAnswerError(message)
-
-
-def _operations(put: Mapping[str, bytes], delete: Sequence[str], lease: int | None) -> list[Json]:
-    # etcd refuses a transaction that touches a key twice.
-    operations: list[Json] = [
-        {"request_delete_range": {"key": _text(key.encode())}} for key in delete if key not in put
-    ]
-    operations += [
-        {"request_put": {"key": _text(key.encode()), "value": _text(value), "lease": lease or 0}}
-        for key, value in put.items()
-    ]
-    if len(operations) <= _MAX_OPERATIONS:
-        return operations
-    # The limit applies to each level of nested transactions, which still commit as one.
-    starts = range(0, len(operations), _NESTED_OPERATIONS)
-    return [{"request_txn": {"success": operations[at : at + _NESTED_OPERATIONS]}} for at in starts]
+def _interpret(message: str) -> Exception:
+    if "lease not found" in message:
+        return _LeaseEndedError()
+    if "permission denied" in message:
+        return UsageError(f"the catalog does not allow this with these credentials: {message}")
+    if re.search(_TOO_LARGE, message):
+        return UsageError(f"a commit is too large for the catalog: {message}")
+    return _NotAppliedError(message) if re.search(_NOT_PROPOSED, message) else _NoAnswerError(message)
 
 
 def _span(prefix: str) -> Json:

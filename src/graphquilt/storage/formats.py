@@ -1,4 +1,4 @@
-"""Encodes blobs and checks their parts. docs/formats.md describes the layout of the bytes."""
+"""Names blobs, encodes them and checks their parts. docs/formats.md describes the layout of the bytes."""
 
 import hashlib
 import struct
@@ -21,6 +21,20 @@ SECTION_CHECKSUM = struct.Struct("<Q")
 ROW_CHECKSUM_BYTES = 4
 
 _GOLDEN = 0x9E3779B97F4A7C15
+
+SCRATCH = ".scratch"
+"""The end of the name of every space that holds scratch."""
+CACHED = f"-cached{SCRATCH}"
+"""Added to the name of a precious space, this names the scratch space that holds copies of its blobs."""
+
+
+def is_scratch(space: str) -> bool:
+    return space.endswith(SCRATCH)
+
+
+def step_space(space: str) -> str:
+    """The name that a step's precious, cached and scratch spaces have in common."""
+    return space.removesuffix(CACHED).removesuffix(SCRATCH)
 
 
 class BlobRef(NamedTuple):
@@ -70,7 +84,7 @@ def seal_table(space: str, rows: NDArray[np.uint8], place: int | None = None) ->
     data = np.empty(HEADER.size + count * (width + ROW_CHECKSUM_BYTES), np.uint8)
     HEADER.pack_into(data.data, 0, MAGIC, width, count, salt)
     records = data[HEADER.size :].view(np.uint32).reshape(count, width // 4 + 1)
-    row_checksums.seal(words, np.uint64(salt), records)
+    row_checksums.seal(words, salt, records)
     return _name(space, data.data, place)
 
 
@@ -82,13 +96,6 @@ def open_section(ref: BlobRef, index: int, stored: memoryview) -> memoryview | N
     section = stored[:end]
     (checksum,) = SECTION_CHECKSUM.unpack_from(stored, end)
     return section if checksum == _bind(xxh3_64_intdigest(section), ref.salt, index) else None
-
-
-def check_sections(wanted: Sequence[tuple[BlobRef, int]]) -> None:
-    """Refuse a section that does not exist, so that a caller's mistake is not taken for a lost blob."""
-    for ref, index in wanted:
-        if ref.width or not 0 <= index < ref.count:
-            raise UsageError(f"{ref} has no section {index}")
 
 
 def _flat(section: Bytes) -> memoryview:

@@ -17,10 +17,11 @@ from pydantic import TypeAdapter
 
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.settings import Frozen
-from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, step_space
+from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs
 from graphquilt.storage.catalog import Catalog
-from graphquilt.storage.disk import OwnDisk
-from graphquilt.storage.folder import FolderBlobs, SingleCopyBlobs
+from graphquilt.storage.disk import Disk
+from graphquilt.storage.folder import FolderBlobs
+from graphquilt.storage.formats import step_space
 from graphquilt.storage.placement import ChangingRing, Roster
 from graphquilt.storage.replicated import ReplicatedBlobs
 from graphquilt.storage.split import SplitBlobs, fill_from
@@ -54,9 +55,9 @@ class GuestBlobs(SplitBlobs):
     def __init__(
         self,
         *,
-        home: SingleCopyBlobs,
+        home: Blobs,
         stores: ReplicatedBlobs,
-        here: OwnDisk | None,
+        here: Disk | None,
         catalog: Callable[[], Catalog],
     ) -> None:
         """`here` is None on the driver, which alone opens the `catalog`."""

@@ -16,6 +16,7 @@ import socket
 import ssl
 import threading
 import time
+import zlib
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
@@ -27,15 +28,15 @@ from urllib.parse import urlsplit
 import numpy as np
 from prometheus_client import REGISTRY, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
-from pydantic import Field, TypeAdapter, ValidationError
+from pydantic import Field, TypeAdapter
 
 from graphquilt.cores import usable_cores
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.storage import wire
-from graphquilt.storage.blobs import BlobRef, is_scratch
-from graphquilt.storage.disk import NOTHING, Copy, Disk, Fill
-from graphquilt.storage.ownership import Stamp, WrongOwnerError
+from graphquilt.storage.disk import CORRUPT, NOTHING, VERDICTS, Disk, Fill, map_table_once
+from graphquilt.storage.formats import BlobRef, is_scratch
+from graphquilt.storage.ownership import WrongOwnerError
 
 log = logging.getLogger(__name__)
 
@@ -48,8 +49,8 @@ _MOST_HEADERS = 100
 _CHUNK_BYTES = 512 << 10
 _CHUNK_SECONDS = 0.25
 """A chunk is sent at least this often, so that the client can tell a slow disk from a dead node."""
+_MAPPED_SECONDS = 5
 _MAX_BLOB_BYTES = 1 << 40
-_MAX_LISTING_BYTES = 64 << 20
 _MAX_PART_OF_ROWS = 32 << 20
 _DISK_FULL = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _READING_ROUTES = ("GET", "/sections", "/rows", "/blobs", "/audit", "/scrub", "/spaces")
@@ -81,8 +82,7 @@ class _Store:
     """What the node's processes share. It is also a Prometheus collector."""
 
     def __init__(self, name: str, data_dir: Path, fill: Fill | None) -> None:
-        self.disk = Disk(data_dir, cache_tables=True)
-        self.stamp = Stamp(data_dir, name)
+        self.disk = Disk(data_dir, name, cache_tables=True)
         self.fill = fill
         self.process = 0
         """Each process counts in a slot of its own, in memory that stays shared after the fork."""
@@ -117,10 +117,11 @@ def serve(
     tls.num_tickets = 0  # Clients keep their connections and never resume a session.
     store = _Store(name, Path(data_dir), fill)
     with suppress(OSError):  # A disk too full for a stamp can still be read.
-        store.stamp.claim()
+        store.disk.stamp.claim()
     store.disk.drop_drafts(older_than=0)
     REGISTRY.register(store)  # So that the node's supervisor serves the metrics too.
     store.process = _fork_together(min(cores or _MAX_PROCESSES, _MAX_PROCESSES, usable_cores()))
+    threading.Thread(target=_keep_unmapping_tables, daemon=True).start()
 
     def handle(plain: socket.socket) -> None:
         # The handshake runs in the connection's own thread, so a stranger who stalls holds up nobody.
@@ -138,6 +139,13 @@ def serve(
             threading.Thread(target=handle, args=[connection], daemon=True).start()
         except (OSError, RuntimeError):
             time.sleep(0.1)  # Out of descriptors or threads, until some connection ends.
+
+
+def _keep_unmapping_tables() -> None:
+    """A deleted file keeps its disk space while it is mapped."""
+    while True:
+        time.sleep(_MAPPED_SECONDS)
+        map_table_once.cache_clear()
 
 
 def _fork_together(processes: int) -> int:
@@ -186,7 +194,7 @@ class _Session:
             self._refuse(refusal.status, refusal)
         except WrongOwnerError as error:
             self._refuse(HTTPStatus.CONFLICT, error)
-        except (UsageError, ValidationError) as error:
+        except (UsageError, ValueError, zlib.error) as error:
             self._refuse(HTTPStatus.BAD_REQUEST, error)
         finally:
             self._incoming.close()
@@ -223,14 +231,14 @@ class _Session:
         length = headers.get("Content-Length", "0")
         if not length.isdecimal() or len(length) >= 20:
             raise UsageError("Content-Length is not a size")
-        if int(length) > (_MAX_BLOB_BYTES if route == "PUT" else _MAX_LISTING_BYTES):
+        if int(length) > (_MAX_BLOB_BYTES if route == "PUT" else wire.MAX_REQUEST_BYTES):
             raise _RefusalError(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, f"{length} bytes are too many")
         self._unread = int(length)
 
         least_role = wire.READER if route in _READING_ROUTES else wire.WRITER
         if self._role not in (least_role, wire.WRITER):
             raise _RefusalError(HTTPStatus.FORBIDDEN, f"{route} needs the certificate of a {least_role}")
-        stamp = self._store.stamp
+        stamp = self._disk.stamp
         if headers.get(wire.STORE_HEADER, stamp.store) != stamp.store:
             raise _RefusalError(HTTPStatus.MISDIRECTED_REQUEST, f"this address leads to {stamp.store}")
         if route in _READING_ROUTES or route == "CONNECT":
@@ -281,7 +289,7 @@ class _Session:
         crash_point("store-before-ack")
         self._send_parts([])
 
-    def _reply(self, route: str, listing: bytes, tail: memoryview) -> _Parts:
+    def _reply(self, route: str, listing: bytes, tail: bytes) -> _Parts:
         match route:
             case "/sections":
                 for space, digest, index in _NUMBERED.validate_json(listing):
@@ -308,24 +316,28 @@ class _Session:
             case _:
                 raise _RefusalError(HTTPStatus.NOT_FOUND, "no such route")
 
-    def _rows(self, listing: bytes, tail: memoryview) -> _Parts:
+    def _rows(self, listing: bytes, tail: bytes) -> _Parts:
         blocks = _ROW_BLOCKS.validate_json(listing)
-        if 4 * sum(count for *_, count in blocks) != len(tail):
+        indices = wire.unpack_indices(tail)
+        if sum(count for *_, count in blocks) != len(indices):
             raise UsageError("the row indices do not match their counts")
-        indices = np.frombuffer(tail, "<u4")
         for space, digest, width, count in blocks:
             if count * (width + 4) > _MAX_PART_OF_ROWS:
                 raise UsageError("too many rows in one item")
-            yield self._disk.rows(space, digest, width, indices[:count])
+            stored = self._disk.rows(space, digest, width, indices[:count])
             indices = indices[count:]
+            # One sum of the checksums proves as much to the reader, and may save a tenth of the bytes.
+            records = np.frombuffer(stored, np.uint32).reshape(-1, width // 4 + 1)
+            summed = np.append(records[:, :-1], records[:, -1].sum(dtype=np.uint32))
+            yield summed.view(np.uint8).data if stored else NOTHING
 
     def _inspect(self, listing: bytes, *, deep: bool) -> _Parts:
         for space, digest, size in _NUMBERED.validate_json(listing):
-            copy = self._disk.inspect(space, digest, size, deep=deep)
-            if copy is Copy.CORRUPT:
+            found = self._disk.inspect(space, digest, size, deep=deep)
+            if found is CORRUPT:
                 log.warning("the copy of %s/%s is corrupt", space, digest)
                 self._store.count("rotten_copies")
-            yield memoryview(bytes([copy]))
+            yield memoryview(bytes([VERDICTS.index(found)]))
 
     def _delete(self, listing: bytes) -> _Parts:
         blobs = iter(_BLOBS.validate_json(listing))
@@ -353,30 +365,28 @@ class _Session:
         self._connection.sendall(head.encode() + b"\r\nConnection: close\r\n\r\n" + text)
 
     def _send_parts(self, parts: Iterable[memoryview]) -> None:
-        pieces: list[bytes | memoryview] = []
+        chunk = bytearray()
         due = time.monotonic() + _CHUNK_SECONDS
-        size = 0
         for part in parts:
-            pieces += wire.LENGTH.pack(len(part)), part
-            size += wire.LENGTH.size + len(part)
-            if size >= _CHUNK_BYTES or time.monotonic() > due:
-                self._send_chunk(pieces, size, ending=b"")
-                pieces = []
+            chunk += wire.LENGTH.pack(len(part))
+            chunk += part
+            if len(chunk) >= _CHUNK_BYTES or time.monotonic() > due:
+                self._send_chunk(chunk, ending=b"")
+                chunk.clear()
                 due = time.monotonic() + _CHUNK_SECONDS
-                size = 0
-        self._send_chunk(pieces, size, ending=b"0\r\n\r\n")
+        self._send_chunk(chunk, ending=b"0\r\n\r\n")
 
-    def _send_chunk(self, pieces: list[bytes | memoryview], size: int, ending: bytes) -> None:
+    def _send_chunk(self, chunk: bytearray, ending: bytes) -> None:
         # The headers go out with the first chunk. A small reply then takes a single write, and a request that
         # turns out to be bad can still be refused.
         head = b"" if self._is_replying else b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
         self._is_replying = True
-        chunk = [b"%x\r\n" % size, *pieces, b"\r\n"] if size else []
+        framed = [b"%x\r\n" % len(chunk), chunk, b"\r\n"] if chunk else []
         # Without the cork, each TLS record would travel in a packet of its own.
         self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-        self._connection.sendall(b"".join([head, *chunk, ending]))
+        self._connection.sendall(b"".join([head, *framed, ending]))
         self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
-        self._store.count("sent_bytes", size)
+        self._store.count("sent_bytes", len(chunk))
 
 
 def _filling(fill: Fill, listing: bytes, *, deep: bool) -> _Parts:

@@ -1,16 +1,15 @@
 """Decides which nodes a blob prefers. Every client computes the same answer, so no directory is needed."""
 
 import functools
-import hashlib
 import itertools
 import zlib
-from bisect import bisect
 from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import TypeAlias
 
 import numpy as np
+from xxhash import xxh3_64_intdigest
 
-from graphquilt.storage.blobs import BlobRef, is_scratch, step_space
+from graphquilt.storage.formats import BlobRef, is_scratch, step_space
 
 Roster: TypeAlias = tuple[str, ...]
 """The names of the workers that were there when a space was begun."""
@@ -18,13 +17,12 @@ Roster: TypeAlias = tuple[str, ...]
 COPIES = 2
 LIKELY_HOLDERS = 4
 """Both copies are among this many of a blob's preferred nodes, unless three of those were down at once."""
-_POINTS_PER_NODE = 256
 _REMEMBERED = 100_000
 _ROSTERS_REMEMBERED = 16
 
 
 class Ring:
-    """Consistent hashing: adding or removing a node leaves the others in the same order for every blob.
+    """Rendezvous hashing: adding or removing a node leaves the others in the same order for every blob.
 
     A blob that has a *place* first prefers two nodes that are assigned round-robin. With hashing alone, some
     node would get three times its share of a step's few hundred blobs, and every reader would wait for it.
@@ -39,37 +37,20 @@ class Ring:
         self.workers = sorted(workers)
         self.everyone = sorted({*self.names, *self.workers})
         self._numbers = {name: number for number, name in enumerate(self.names)}
-        stream = b"".join(
-            hashlib.shake_128(name.encode()).digest(8 * _POINTS_PER_NODE) for name in self.names
-        )
-        points = np.frombuffer(stream, "<u8").astype(np.uint64)
-        ranks = np.argsort(points, kind="stable")
-        self._points = points[ranks].data
-        self._owners = (ranks // _POINTS_PER_NODE).data
-        self._known: dict[BlobRef, tuple[str, ...]] = {}
-
-    def likely_holders(self, ref: BlobRef) -> tuple[str, ...]:
-        """The first few nodes of `order`. They are cached, since a shuffle's tasks read the same blobs."""
-        holders = self._known.get(ref)
-        if holders is None:
-            if len(self._known) >= _REMEMBERED:
-                self._known.clear()
-            holders = tuple(itertools.islice(self.order(ref), LIKELY_HOLDERS))
-            self._known[ref] = holders
-        return holders
+        self._hashes = np.array([xxh3_64_intdigest(name.encode()) for name in self.names], np.uint64)
+        # A shuffle's tasks read the same blobs.
+        self.likely_holders = functools.lru_cache(_REMEMBERED)(self._likely_holders)
 
     def order(self, ref: BlobRef) -> Iterator[str]:
         """Yield every node that may hold the blob once, starting with the one that it prefers most."""
         assigned = self._round_robin(ref)
         yield from assigned
-        seen = {self._numbers[node] for node in assigned if node in self._numbers}
-        start = bisect(self._points, int(ref.digest[:16], 16))
-        for owner in itertools.chain(self._owners[start:], self._owners[:start]):
-            if len(seen) == len(self.names):
-                return
-            if owner not in seen:
-                seen.add(owner)
-                yield self.names[owner]
+        for number in (self._hashes * (int(ref.digest[:16], 16) | 1)).argsort().data:
+            if self.names[number] not in assigned:
+                yield self.names[number]
+
+    def _likely_holders(self, ref: BlobRef) -> tuple[str, ...]:
+        return tuple(itertools.islice(self.order(ref), LIKELY_HOLDERS))
 
     def _round_robin(self, ref: BlobRef) -> tuple[str, ...]:
         count = len(self.names)

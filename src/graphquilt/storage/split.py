@@ -4,34 +4,28 @@ Every task of an exchange reads a little of every blob, which no object store co
 precious blobs from *cached* copies, which lie among the scratch and are made again from the home if lost.
 """
 
-from collections import defaultdict
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
-from typing import TypeVar
-
-import numpy as np
-from numpy.typing import NDArray
 
 from graphquilt.errors import BlobLostError, UnavailableError
-from graphquilt.storage.blobs import CACHED, BlobRef, Blobs, Copies, Sealed, is_scratch
-from graphquilt.storage.disk import Copy, Disk, Fill
-from graphquilt.storage.folder import SingleCopyBlobs
+from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
+from graphquilt.storage.disk import SOUND, Copies, Disk, Fill
+from graphquilt.storage.formats import CACHED
+from graphquilt.storage.readings import Reading
+from graphquilt.storage.wire import grouped
 
-T = TypeVar("T")
-Part = TypeVar("Part")
 
-
-def fill_from(home: SingleCopyBlobs, disk: Disk) -> Fill:
+def fill_from(home: Blobs, disk: Disk) -> Fill:
     def fill(refs: Sequence[BlobRef], *, deep: bool) -> None:
         def lacks(ref: BlobRef) -> bool:
-            return disk.inspect(ref.space, ref.digest, ref.size, deep=deep) is not Copy.SOUND
+            return disk.inspect(ref.space, ref.digest, ref.size, deep=deep) is not SOUND
 
         for ref in filter(lacks, refs):
             original = ref._replace(space=ref.space.removesuffix(CACHED))
             # Thousands of tasks may miss the same blob at once, and only the first is to fetch it.
-            with disk.locked(ref.digest):
-                if lacks(ref) and (data := home.read_whole(original)):
-                    disk.write(ref.space, ref.digest, [data])
+            with disk.locked(ref.digest), suppress(BlobLostError):
+                if lacks(ref):
+                    disk.write(ref.space, ref.digest, [home.read_whole(original).data])
 
     return fill
 
@@ -59,16 +53,21 @@ class SplitBlobs(Blobs):
                 self._scratch.put(blob._replace(ref=_cached(blob.ref)))
         return blob.ref
 
-    def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
-        return self._read(wanted, lambda blobs, parts: blobs.read_sections(parts))
+    def read(self, reading: Reading) -> None:
+        originals = reading.refs
+        precious = {item for item, ref in enumerate(originals) if not is_scratch(ref.space)}
+        if not precious:
+            self._scratch.read(reading)
+            return
+        if self._fill:
+            reading.refs = [_cached(ref) for ref in originals]
+            self._read_cached(reading, precious, self._fill)
+            reading.refs = originals
+        self._home.read(reading)
 
-    def gather_rows(self, wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]]) -> NDArray[np.uint8]:
-        return self._read(wanted, lambda blobs, parts: blobs.gather_rows(parts))
-
-    def delete(self, refs: Sequence[BlobRef]) -> set[BlobRef]:
+    def delete(self, refs: Sequence[BlobRef]) -> None:
         self._home.delete([ref for ref in refs if not is_scratch(ref.space)])
-        missed = self._scratch.delete([_cached(ref) for ref in refs])
-        return {ref for ref in refs if _cached(ref) in missed}
+        self._scratch.delete([_cached(ref) for ref in refs])
 
     def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: str | None = None) -> None:
         if is_scratch(space):
@@ -116,38 +115,25 @@ class SplitBlobs(Blobs):
         return self._scratch if is_scratch(space) else self._home
 
     def _shares(self, refs: Sequence[BlobRef]) -> dict[Blobs, list[BlobRef]]:
-        shares = defaultdict(list)
-        for ref in refs:
-            shares[self._store_of(ref.space)].append(ref)
-        return shares
+        return grouped((self._store_of(ref.space), ref) for ref in refs)
 
-    def _read(
-        self,
-        wanted: Sequence[tuple[BlobRef, Part]],
-        read: Callable[[Blobs, Sequence[tuple[BlobRef, Part]]], T],
-    ) -> T:
-        precious = {ref: _cached(ref) for ref, _ in wanted if not is_scratch(ref.space)}
-        if not precious:
-            return read(self._scratch, wanted)
-        if self._fill is None:
-            return read(self._home, wanted)
-        cached = [(precious.get(ref, ref), part) for ref, part in wanted]
-        missing = [ref for ref in precious.values() if ref not in self._filled]
+    def _read_cached(self, reading: Reading, precious: set[int], fill: Fill) -> None:
+        """Read all the scratch, and as many of the `precious` items as can be cached."""
+        unfilled = {reading.refs[item] for item in precious} - self._filled
         for deep in (False, True):
             try:
-                self._fill(missing, deep=deep)
-                self._filled.update(missing)
-                return read(self._scratch, cached)
-            except BlobLostError as error:
-                lost = set(error.digests)
-                missing = [ref for ref in precious.values() if ref.digest in lost]
-                if len(missing) < len(lost):
-                    raise  # Scratch is lost too.
-            except (UnavailableError, OSError):
-                break
-        if any(is_scratch(ref.space) for ref, _ in wanted):
-            raise UnavailableError("waiting for a disk that can take a copy of a blob in the home")
-        return read(self._home, wanted)
+                fill(list(unfilled), deep=deep)
+                self._filled |= unfilled
+                self._scratch.read(reading)
+            except BlobLostError:
+                if not reading.missing <= precious:
+                    raise
+                unfilled = {reading.refs[item] for item in reading.missing}
+                continue
+            except (UnavailableError, OSError) as error:
+                if not reading.missing <= precious:
+                    raise UnavailableError(f"waiting for the workers' disks: {error}") from error
+            return
 
 
 def _cached(ref: BlobRef) -> BlobRef:
