@@ -50,6 +50,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [A cheaper cut](a-cheaper-cut.md) | Exchanging bare labels, prices without a barrier, and the gate at 8,192 partitions |
 | [How bytes move between workers and storage nodes](storage-transport.md) | The storage protocol, and HTTP libraries against our own code |
 | [Scratch on the workers](scratch-on-the-workers.md) | One copy against two, local reads, and the cost of a part |
+| [Many small machines](many-small-machines.md) | A storm of second requests, why tasks still talk to every store, and the bytes around a row |
 | [Puts in the background](puts-in-the-background.md) | A task worked on while its blobs were sent. Since removed |
 | [A bucket as the home](a-bucket-as-the-home.md) | A catalog on conditional writes, the workers' cache, rosters, and the count of requests |
 | [From 36 machines to 1,000](scaling.md) | What stops scaling |

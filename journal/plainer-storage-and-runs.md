@@ -30,3 +30,18 @@ In retention, the spaces that readers hold are *needed*, since a *held* run is s
 | Readers of a few blobs choose between both copies | Its gain was never measured alone. But without it, one store would send the frame to every task, and only a large fleet can show what that costs |
 | `Home` imports a backend when it is first used | Importing them all doubles the time to import `Home`, from 0.2 to 0.4 CPU s, and adds 34 MB |
 | Two retry loops | A submission obeys the run's deadline, tells the user what it waits for, and fails at once on a lost blob. An export does none of these, so a shared loop, or `tenacity`, would need an option for each |
+
+## A second pass over storage
+
+Each kind of store had its own way to read sections, rows and whole blobs. Now the caller makes a *reading*, which knows what it lacks and checks each part,
+and a store has one method that completes it. A blob's `place` is now its *affinity*. No stored byte changed.
+
+| What went | Why |
+|---|---|
+| `SingleCopyBlobs`, `OwnDisk`, `Wanted` and `Copy` | Each was half of an idea that had another name too |
+| The hash ring with 256 points a node | Rendezvous hashing is one multiplication and one sort in NumPy, and keeps the same order when a node leaves. Blobs without an affinity that an earlier version wrote are found by asking every store |
+| The cache of mapped tables, with its own expiry | It is `functools.lru_cache`, emptied every 5 s |
+| Penalties that double | [Healthy stores are now seldom late](many-small-machines.md) |
+| Nested transactions in etcd | Our members have always allowed 1,024 operations |
+| Two requests to each store in a deep audit | Its gain was never measured alone |
+| Telling the driver which deletions were missed | Retention sweeps those copies |

@@ -90,7 +90,7 @@ def put_some(blobs, space):
 
 
 def reads_back(blobs, refs):
-    return blobs.read_sections([(ref, 0) for ref in refs]) == [b"%d" % ref.place for ref in refs]
+    return blobs.read_sections([(ref, 0) for ref in refs]) == [b"%d" % ref.affinity for ref in refs]
 
 
 def test_scratch_has_two_copies_of_which_one_is_on_its_tasks_worker(fleet):
@@ -100,7 +100,7 @@ def test_scratch_has_two_copies_of_which_one_is_on_its_tasks_worker(fleet):
     for ref in refs:
         disks = [path.parent.parent.name for path in fleet.files(ref)]
         assert len(disks) == 2
-        assert any(disk.endswith(homes[ref.place % 3]) for disk in disks)
+        assert any(disk.endswith(homes[ref.affinity % 3]) for disk in disks)
     assert fleet.home.precious_blobs().spaces().isdisjoint({STEP, SCRATCH})
 
 

@@ -163,3 +163,10 @@ def test_a_client_trusts_no_store_but_its_own_authoritys(
 def test_a_client_ignores_the_proxy_in_its_environment(shared_stores: Stores, monkeypatch) -> None:
     monkeypatch.setenv("https_proxy", "http://127.0.0.1:1")
     assert shared_stores.client().unreachable(60) == []
+
+
+def test_a_gathered_row_costs_the_network_little_more_than_itself(node: Store) -> None:
+    indices = np.sort(np.random.default_rng(0).integers(0, 4, 1000, np.uint32))
+    body = wire.request_body([["run", TABLE.ref.digest, 8, 1000]], wire.pack_indices(indices))
+    status, reply = ask(node, "POST", "/rows", body)
+    assert status == 200 and len(body) + len(reply) < 1000 * (8 + 1)

@@ -23,7 +23,7 @@ def test_removing_a_node_leaves_the_others_in_order() -> None:
 
 def test_the_blobs_of_one_step_are_dealt_out_exactly_evenly() -> None:
     ring = Ring(NAMES)
-    step = [ref._replace(place=place) for place, ref in enumerate(REFS[: 3 * len(NAMES)])]
+    step = [ref._replace(affinity=place) for place, ref in enumerate(REFS[: 3 * len(NAMES)])]
     assert Counter(node for ref in step for node in ring.likely_holders(ref)[:2]) == dict.fromkeys(NAMES, 6)
     assert [ring.likely_holders(ref)[0] for ref in step] == 3 * ring.names
     assert sorted(ring.order(step[0])) == ring.names

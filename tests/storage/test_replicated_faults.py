@@ -203,7 +203,7 @@ def test_placed_blobs_outlast_adding_nodes_and_retiring_every_old_one(
     with closing(Stores(tmp_path, authority, 8)) as stores:
         everyone = list(stores.urls.items())
         stores.urls = dict(everyone[:3])
-        refs = [stores.client().put_sections("run", [b"%d" % n * 5000], place=n) for n in range(20)]
+        refs = [stores.client().put_sections("run", [b"%d" % n * 5000], affinity=n) for n in range(20)]
         for retired in range(4):
             stores.urls = dict(everyone[retired:])
             blobs = stores.client()

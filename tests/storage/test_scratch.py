@@ -37,9 +37,9 @@ def test_scratch_has_a_copy_at_home_wherever_its_task_ran_and_precious_blobs_sta
     worker = fleet.nodes[3]
     for here in fleet.nodes[2:]:
         blobs, content = fleet.client(here=here), [here.url.encode()]
-        scratch, precious = (blobs.put_sections(space, content, place=1) for space in (SPACE, "run"))
+        scratch, precious = (blobs.put_sections(space, content, affinity=1) for space in (SPACE, "run"))
         assert worker in fleet.holders(scratch) and worker not in fleet.holders(precious)
-        assert fleet.nodes[2] in fleet.holders(blobs.put_sections("run", content, place=0))
+        assert fleet.nodes[2] in fleet.holders(blobs.put_sections("run", content, affinity=0))
         assert fleet.client().audit([scratch, precious], deep=True) == [2, 2]
     blobs.delete([scratch])
     assert not fleet.holders(scratch) and blobs.spaces() == {SPACE, "run"}

@@ -39,12 +39,12 @@ class Blobs(Protocol):
     The bodies that are given here suit a store that has no nodes.
     """
 
-    def put_sections(self, space: str, sections: Sequence[Bytes], place: int | None = None) -> BlobRef:
-        return self.put(formats.seal_sections(space, sections, place))
+    def put_sections(self, space: str, sections: Sequence[Bytes], affinity: int | None = None) -> BlobRef:
+        return self.put(formats.seal_sections(space, sections, affinity))
 
-    def put_table(self, space: str, rows: NDArray[np.uint8], place: int | None = None) -> BlobRef:
+    def put_table(self, space: str, rows: NDArray[np.uint8], affinity: int | None = None) -> BlobRef:
         """`rows` is (count, width), with a width that is a multiple of 4."""
-        return self.put(formats.seal_table(space, rows, place))
+        return self.put(formats.seal_table(space, rows, affinity))
 
     def put(self, blob: Sealed) -> BlobRef:
         """Store a blob that `formats` has already sealed."""
@@ -121,8 +121,8 @@ class Blobs(Protocol):
     def roster_of(self, space: str) -> Sequence[str]:
         """On the driver, before a space's first task: fix its *roster* of workers for good, and return it.
 
-        A blob with place p prefers worker number p, modulo their number. So that is the best machine for task
-        number p, if it is still there. This is empty if no machine is better than another.
+        A blob with affinity p prefers worker number p, modulo their number. So that is the best machine
+        for task number p, if it is still there. This is empty if no machine is better than another.
         """
         return ()
 

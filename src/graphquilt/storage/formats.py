@@ -50,7 +50,7 @@ class BlobRef(NamedTuple):
     """How many sections or rows it has."""
     width: int
     """The bytes in each row of a table, or 0 for a blob of sections."""
-    place: int | None = None
+    affinity: int | None = None
     """The number of the task that wrote it, which decides the machine that holds its first copy."""
 
 
@@ -61,31 +61,31 @@ class Sealed(NamedTuple):
     data: memoryview
 
 
-def seal_sections(space: str, sections: Sequence[Bytes], place: int | None = None) -> Sealed:
+def seal_sections(space: str, sections: Sequence[Bytes], affinity: int | None = None) -> Sealed:
     views = [_flat(section) for section in sections]
     hashes = [xxh3_64_intdigest(view) for view in views]
-    salt = _salt(np.array(hashes, "<u8").data, place)
+    salt = _salt(np.array(hashes, "<u8").data, affinity)
     first = HEADER.size + OFFSET.size * (len(views) + 1)
     offsets = np.cumsum([first, *(len(view) + SECTION_CHECKSUM.size for view in views)], dtype="<u8")
     pieces: list[bytes | memoryview] = [HEADER.pack(MAGIC, 0, len(views), salt), offsets.tobytes()]
     for index, view in enumerate(views):
         pieces += view, SECTION_CHECKSUM.pack(_bind(hashes[index], salt, index))
-    return _name(space, memoryview(b"".join(pieces)), place)
+    return _name(space, memoryview(b"".join(pieces)), affinity)
 
 
-def seal_table(space: str, rows: NDArray[np.uint8], place: int | None = None) -> Sealed:
+def seal_table(space: str, rows: NDArray[np.uint8], affinity: int | None = None) -> Sealed:
     from graphquilt.storage import row_checksums  # Numba is slow to load, and storage nodes never need it.
 
     if rows.dtype != np.uint8 or rows.ndim != 2 or rows.shape[1] == 0 or rows.shape[1] % 4:
         raise UsageError(f"a table's rows must be a multiple of 4 bytes, not {rows.dtype} {rows.shape}")
     count, width = rows.shape
     words = np.require(np.ascontiguousarray(rows).view(np.uint32), requirements=["C", "A"])
-    salt = _salt(_flat(words), place)
+    salt = _salt(_flat(words), affinity)
     data = np.empty(HEADER.size + count * (width + ROW_CHECKSUM_BYTES), np.uint8)
     HEADER.pack_into(data.data, 0, MAGIC, width, count, salt)
     records = data[HEADER.size :].view(np.uint32).reshape(count, width // 4 + 1)
     row_checksums.seal(words, salt, records)
-    return _name(space, data.data, place)
+    return _name(space, data.data, affinity)
 
 
 def open_section(ref: BlobRef, index: int, stored: memoryview) -> memoryview | None:
@@ -105,18 +105,18 @@ def _flat(section: Bytes) -> memoryview:
     return view.cast("B") if view.c_contiguous and view.nbytes else memoryview(view.tobytes())
 
 
-def _salt(content: memoryview, place: int | None) -> int:
-    # Equal content in two places must give two blobs, or freeing one could delete a copy of the other. We
+def _salt(content: memoryview, affinity: int | None) -> int:
+    # Equal content from two tasks must give two blobs, or freeing one could delete a copy of the other. We
     # keep 53 bits, because those pass unchanged through any JSON reader and any signed column.
-    return xxh3_64_intdigest(content, seed=0 if place is None else place + 1) >> 11
+    return xxh3_64_intdigest(content, seed=0 if affinity is None else affinity + 1) >> 11
 
 
 def _bind(content_hash: int, salt: int, index: int) -> int:
     return content_hash ^ ((salt + (index + 1) * _GOLDEN) & 0xFFFF_FFFF_FFFF_FFFF)
 
 
-def _name(space: str, data: memoryview, place: int | None) -> Sealed:
+def _name(space: str, data: memoryview, affinity: int | None) -> Sealed:
     _, width, count, salt = HEADER.unpack_from(data)
     digest = hashlib.sha256(data).hexdigest()
-    ref = BlobRef(space, digest, size=len(data), salt=salt, count=count, width=width, place=place)
+    ref = BlobRef(space, digest, size=len(data), salt=salt, count=count, width=width, affinity=affinity)
     return Sealed(ref, data)

@@ -14,8 +14,8 @@ _SCHEMES: Final = ("s3://", "s3a://", "gs://", "az://", "abfs://", "abfss://")
 _VARIABLES: Final = ("AWS_", "GOOGLE_", "AZURE_")
 
 
-def is_object_url(place: str) -> bool:
-    return place.startswith(_SCHEMES)
+def is_object_url(location: str) -> bool:
+    return location.startswith(_SCHEMES)
 
 
 def locate(url: str, *, timeout: int = 30) -> tuple["ObjectStore", str]:

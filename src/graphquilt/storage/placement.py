@@ -24,8 +24,8 @@ _ROSTERS_REMEMBERED = 16
 class Ring:
     """Rendezvous hashing: adding or removing a node leaves the others in the same order for every blob.
 
-    A blob that has a *place* first prefers two nodes that are assigned round-robin. With hashing alone, some
-    node would get three times its share of a step's few hundred blobs, and every reader would wait for it.
+    A blob that has an *affinity* first prefers two nodes that are assigned round-robin. With hashing alone,
+    some node would get three times its share of a step's blobs, and every reader would wait for it.
 
     The first of those two is the worker that the task with this number is sent to, so that it writes one
     copy, and reads its own inputs, without the network. A worker that is no storage node keeps only scratch.
@@ -54,11 +54,11 @@ class Ring:
 
     def _round_robin(self, ref: BlobRef) -> tuple[str, ...]:
         count = len(self.names)
-        if ref.place is None or count < COPIES:
+        if ref.affinity is None or count < COPIES:
             return ()
-        lap, first = divmod(ref.place, count)
+        lap, first = divmod(ref.affinity, count)
         if self.workers:
-            worker_lap, turn = divmod(ref.place, len(self.workers))
+            worker_lap, turn = divmod(ref.affinity, len(self.workers))
             if (worker := self.workers[turn]) in self._numbers:
                 lap = worker_lap
                 first = self._numbers[worker]
@@ -85,7 +85,7 @@ class ChangingRing(Ring):
         yield from (name for name in _ring_of(roster).order(ref) if name in self._numbers)
         # Hashing alone keeps these in the same order, whoever else comes or goes.
         members = set(roster)
-        yield from (name for name in super().order(ref._replace(place=None)) if name not in members)
+        yield from (name for name in super().order(ref._replace(affinity=None)) if name not in members)
 
 
 @functools.lru_cache(_ROSTERS_REMEMBERED)
