@@ -42,6 +42,7 @@ and a store has one method that completes it. A blob's `place` is now its *affin
 | The hash ring with 256 points a node | Rendezvous hashing is one multiplication and one sort in NumPy, and keeps the same order when a node leaves. Blobs without an affinity that an earlier version wrote are found by asking every store |
 | The cache of mapped tables, with its own expiry | It is `functools.lru_cache`, emptied every 5 s |
 | Penalties that double | [Healthy stores are now seldom late](many-small-machines.md) |
+| Reading all of a blob's sections in one call | Threads take turns instead. A small section costs 10 µs, where it cost 2, and 75 among 32 threads that did not take turns. An export reads three for 256 nodes |
 | Nested transactions in etcd | Our members have always allowed 1,024 operations |
 | Two requests to each store in a deep audit | Its gain was never measured alone |
 | Telling the driver which deletions were missed | Retention sweeps those copies |

@@ -1,14 +1,16 @@
 """The embedded blob store, which is a folder that holds one copy of each blob."""
 
 import functools
+import threading
 from collections.abc import Callable, Collection, Sequence
+from contextlib import nullcontext
 from pathlib import Path
 
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed
 from graphquilt.storage.disk import Copies, Disk
 from graphquilt.storage.ownership import check_same_catalog
-from graphquilt.storage.readings import Reading
+from graphquilt.storage.readings import Reading, Sections
 
 
 class FolderBlobs(Blobs):
@@ -18,6 +20,7 @@ class FolderBlobs(Blobs):
         """Without `catalog_identity` it is a temporary folder, which no catalog owns."""
         self._catalog_identity = functools.cache(catalog_identity)
         self._disk = Disk(Path(path))
+        self._turn = threading.Lock()
 
     def put(self, blob: Sealed) -> BlobRef:
         try:
@@ -29,8 +32,10 @@ class FolderBlobs(Blobs):
         return blob.ref
 
     def read(self, reading: Reading) -> None:
-        for item in sorted(reading.missing):
-            reading.offer(item, reading.stored_on(self._disk, item))
+        # Threads that each read thousands of small sections would spend most of their time passing the GIL.
+        with self._turn if isinstance(reading, Sections) else nullcontext():
+            for item in sorted(reading.missing):
+                reading.offer(item, reading.stored_on(self._disk, item))
         reading.check_complete()
 
     def delete(self, refs: Sequence[BlobRef]) -> None:
