@@ -381,7 +381,7 @@ class _Session:
         # turns out to be bad can still be refused.
         head = b"" if self._is_replying else b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
         self._is_replying = True
-        framed = [b"%x\r\n" % len(chunk), chunk, b"\r\n"] if chunk else []
+        framed: list[bytes | bytearray] = [b"%x\r\n" % len(chunk), chunk, b"\r\n"] if chunk else []
         # Without the cork, each TLS record would travel in a packet of its own.
         self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
         self._connection.sendall(b"".join([head, *framed, ending]))
