@@ -70,3 +70,31 @@ and asks the fleet for exports, and both of those use the format, so the folders
 
 We expected dead code after a round of so many changes. A search for names that nothing uses found only the diagram.
 These packages shrank by about 2%, and most of what remains is a documented feature or a measured gain.
+
+## A second pass
+
+The source still had to shrink, so we went through the same packages again, and took out 4,544 of their 75,000 syntax nodes. No digest
+changed, and six recipes of `synth` wrote the same bytes. `vulture` found no dead code, and the packages' own tests missed only 150 of 3,789
+statements, nearly all of them errors or reached by other tests. So there was nothing to delete, and each gain came from doing a thing in one way.
+
+| What | Nodes | Notes |
+|---|---|---|
+| One decorator declares every SIMD operation, and `load` reads bytes too. The plan's types are left to mypy, which already checked them | 1,345 | Five kernels, among them the two hottest, compile to the same sequence of instructions as before. 366 of the gain are `simd.py`'s annotations, which all said `Any` |
+| `inputs/` has 13 files in place of 19. A file carries its table's version, both formats read an `Excerpt`, and rows are columns by name | 1,159 | |
+| `synth` draws straight into Arrow. `evaluate` takes degrees from the run, and neighbours from `similar` | 1,073 | `evaluate` no longer reads the edges. `synth --only-truth` now makes ids that it throws away: 0.65 CPU s for 2.5 M edges, against 0.49, in one run each |
+| The reader takes ids as plain lists, and reads rows and degrees by the dataflow's codecs | 730 | A lookup of 500,000 ids takes 0.31 to 0.33 CPU s, against 0.30 to 0.36. Our first version took 0.45, until it tested for a plain `int` first |
+| `dot` and `set_scaled` read tables of bytes, which replaces four loops | 237 | Dot products of bytes are exact, so the order of their sums does not matter |
+
+**Words.** A *table* in the dataflow is now a `Lookup`, the generator's *shard* is a *chunk*, and a *place* is only where an export goes. "Table" still
+also names a blob of rows and a table of vectors, which is the field's word for both.
+
+**Considered and not built.** obstore's `LocalStore` in place of our walk of a folder, which must notice links and unreadable folders. NumPy in place of
+`route`'s two kernels, which would take several passes over every arc. One SIMD type as wide as a vector, which would save about 200 nodes, and put the
+hottest kernel at risk. We measured none of these.
+
+**A false alarm.** After the change to `simd.py`, `weighted_sums` seemed 40% slower in two runs out of two. The machine code was the same, and the old code
+then showed both speeds too. On a busy machine, compare the instructions.
+
+**Taken out of the docs,** since they record decisions: on commit f158323, leaving out the halo scored .184 on gowalla-14 and .385 on words, against
+.185 and .384, and a random start scored .180 and .382. On commit c112156, with 15.8 M nodes on one machine, a lookup took about 2 ms for one id
+and 7 ms for a hundred, even with a storage node down.

@@ -24,7 +24,8 @@ What a step returns decides how it travels:
     Outputs      a record with several of the above
 
 A task gets the output of the task with its own index, or the only one if that step runs once. `every`,
-`joined` and `total` give it the outputs of all the tasks. Shuffles and lookups always come from all of them.
+`joined` and `total` give it the outputs of all the tasks. Shuffles and lookups always come from all of them,
+unless `own` asks for one part of a lookup.
 
 In place of its output, a step may return `Refused` to stop the run, or `Replan` to start it again under
 another plan.
