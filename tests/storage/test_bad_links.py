@@ -2,6 +2,8 @@
 
 import itertools
 import socket
+import threading
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import closing, suppress
 from pathlib import Path
@@ -119,3 +121,22 @@ def test_no_store_is_suspected_while_the_others_keep_answering(
             else:
                 clock = itertools.count(100)
     assert slow.late and next(clock) > 100
+
+
+def test_probing_a_paused_store_leaves_a_task_its_connections_to_the_others(
+    stores: Stores, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    used = defaultdict(set)
+    begin = Links.begin
+
+    def note_links(links: Links, node: Address, request: Request, relay: Address | None) -> Transfer:
+        used[threading.current_thread().name].add(links)
+        return begin(links, node, request, relay)
+
+    refs = put_some(stores.client())
+    monkeypatch.setattr(Links, "begin", note_links)
+    blobs = stores.client(timing=PATIENT)
+    stores.nodes[0].pause()
+    eventually(lambda: read_back(blobs, refs) and used["probe-stores"])
+    assert read_back(blobs, refs)
+    assert len(used[threading.current_thread().name]) == 1

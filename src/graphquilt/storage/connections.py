@@ -17,7 +17,6 @@ import threading
 import time
 from collections import deque
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from contextlib import suppress
 from dataclasses import dataclass
 from http import HTTPStatus
 from typing import NamedTuple, Self
@@ -67,7 +66,7 @@ class StoreConnections:
         self._relays: set[str] = set()
         self._unrouted: set[str] = set()
         """The nodes that a request has missed since a route to them was last looked for."""
-        self._keys = keys
+        self.keys = keys
         self._idle: list[Links] = []
         self._silent: set[str] = set()
         self._penalised_until: dict[str, float] = {}
@@ -104,13 +103,11 @@ class StoreConnections:
         with self._lock:
             self._penalised_until[node] = time.monotonic() + _PENALTY_SECONDS
 
-    def mark_silent(self, node: str, *, by_probe: bool = False) -> None:
+    def mark_silent(self, node: str) -> None:
         with self._lock:
             self._silent.add(node)
-            if not by_probe:
-                self._unrouted.add(node)
-            if not self._probing:  # A failed probe comes here too, and must not prolong the probing.
-                self._keep_probing()
+            self._unrouted.add(node)
+            self._keep_probing()
 
     def broadcast(
         self, requests: Iterable[tuple[str, Request]], *, patient: bool = False, deep: bool = False
@@ -138,7 +135,7 @@ class StoreConnections:
 
     def borrow(self) -> Links:
         with self._lock:
-            return self._idle.pop() if self._idle else Links(self._keys)
+            return self._idle.pop() if self._idle else Links(self.keys)
 
     def give_back(self, links: Links) -> None:
         with self._lock:
@@ -167,14 +164,12 @@ class StoreConnections:
                 if not silent or time.monotonic() > self._probe_until:
                     self._probing = False
                     return
-            # If our certificate is refused, the next real request will say so.
-            with suppress(UsageError):
-                for call in self._answered((node, None) for node in silent):
-                    with self._lock:
-                        self._silent.discard(call.node)
-                        self._unrouted.discard(call.node)
-                        self.routes.pop(call.node, None)
-                self._find_routes(silent)
+            for call in self._answered((node, None) for node in silent):
+                with self._lock:
+                    self._silent.discard(call.node)
+                    self._unrouted.discard(call.node)
+                    self.routes.pop(call.node, None)
+            self._find_routes(silent)
 
     def _find_routes(self, probed: Collection[str]) -> None:
         """Try a few relays for each node that is needed and has just missed a direct probe."""
@@ -190,7 +185,7 @@ class StoreConnections:
 
     def _answered(self, routes: Iterable[tuple[str, str | None]]) -> Iterator["Call"]:
         """Ping each node by the given relay, or directly, and yield the calls that are answered in time."""
-        with RequestGroup(self, self.timing.patience) as group:
+        with RequestGroup(self, self.timing.patience, is_probe=True) as group:
             for node, relay in routes:
                 group.start(node, _PING).relay = relay
             yield from (call for call in group.until_late() if call.succeeded)
@@ -214,7 +209,8 @@ class RequestGroup:
     Leaving the `with` block abandons those that are still running.
     """
 
-    def __init__(self, stores: StoreConnections, patience: float) -> None:
+    def __init__(self, stores: StoreConnections, patience: float, *, is_probe: bool = False) -> None:
+        """A probe blames no node, and borrows no connections, which a task would then have to make again."""
         self.late_after = stores.timing.late
         self.in_flight = _IN_FLIGHT
         """How many calls may run at once, besides those that are late."""
@@ -222,7 +218,8 @@ class RequestGroup:
         """The calls must move this many bytes in all to count as progress, so a trickle is late too."""
         self._stores = stores
         self._patience = patience
-        self._links = stores.borrow()
+        self._is_probe = is_probe
+        self._links = Links(stores.keys) if is_probe else stores.borrow()
         self._waiting: deque[Call] = deque()
         self._active: dict[Call, Transfer] = {}
         self._progressed_at = 0.0
@@ -234,7 +231,10 @@ class RequestGroup:
     def __exit__(self, *_: object) -> None:
         for transfer in self._active.values():
             self._links.drop(transfer)
-        self._stores.give_back(self._links)
+        if self._is_probe:
+            self._links.close()
+        else:
+            self._stores.give_back(self._links)
 
     def start(self, node: str, request: Request) -> Call:
         self._waiting.append(Call(node, request, self._stores.routes.get(node)))
@@ -274,10 +274,8 @@ class RequestGroup:
             elif call.late:
                 self._follow_route(call)
             elif is_stuck:
-                log.info("%s is late to answer %s", call.node, call.request.path)
                 call.late = True
-                self._stores.penalise(call.node)
-                self._stores.mark_silent(call.node, by_probe=call.request is _PING)
+                self._blame(call)
                 changed.append(call)
         return changed
 
@@ -293,7 +291,7 @@ class RequestGroup:
     def _follow_route(self, call: Call) -> None:
         """Send an unanswered request again if a new relay for its node has been found."""
         relay = self._stores.routes.get(call.node, call.relay)
-        if relay != call.relay and not self._active[call].status and call.request is not _PING:
+        if relay != call.relay and not self._active[call].status and not self._is_probe:
             call.relay = relay
             self._links.drop(self._active[call])
             self._begin(call)
@@ -301,12 +299,21 @@ class RequestGroup:
     def _finish(self, call: Call, error: OSError | None) -> None:
         self._links.drop(self._active.pop(call))
         call.error = error
-        if error is None:
-            call.succeeded = True
+        call.succeeded = error is None
+        if error:
+            self._blame(call)
+
+    def _blame(self, call: Call) -> None:
+        """Note a call that has failed or is late."""
+        if self._is_probe:
+            return
+        if not call.error:
+            log.info("%s is late to answer %s", call.node, call.request.path)
+        status = call.error.status if isinstance(call.error, StatusError) else None
+        if status == HTTPStatus.FORBIDDEN:
+            raise UsageError(f"{call.node} does not allow this: {call.error}")
         # If another store answers at a node's address, then the node itself is as good as silent.
-        elif not isinstance(error, StatusError) or error.status == HTTPStatus.MISDIRECTED_REQUEST:
-            self._stores.mark_silent(call.node, by_probe=call.request is _PING)
-        elif error.status == HTTPStatus.FORBIDDEN:
-            raise UsageError(f"{call.node} does not allow this: {error}")
-        else:
+        if status in (None, HTTPStatus.MISDIRECTED_REQUEST):
+            self._stores.mark_silent(call.node)
+        if status or call.late:
             self._stores.penalise(call.node)
