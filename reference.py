@@ -100,7 +100,7 @@ def embed_landmarks(graph: Graph, random: Generator) -> Frame:
     links *= graph.degrees[landmarks] ** DAMPING_EXPONENT
     np.fill_diagonal(links, 0)
     vectors = random_vectors(len(landmarks), random)
-    for _ in range(3):
+    for _ in range(2):
         for _ in range(3):
             vectors = unit(unit(links @ vectors) + 0.5 * vectors)
         # Whiten them, or they would all converge to one.

@@ -157,7 +157,7 @@ def _calm_run(calm: Commands, recipe: Recipe, probes: list[Probe]) -> Json:
     got = {"digest": status["digest"], "export": _summarise(nodes, vectors), "answers": answers}
     starts = [start.sent for start in task_starts(calm.home) if start.sent["run"] == recipe.name]
     replanned = sum(start["step"] == "list_labels" for start in starts) > 1
-    got["pieces"] = sum(start["step"] == "send_links" for start in starts)
+    got["pieces"] = sum(start["step"] == "start_piece" for start in starts)
     return got | {"steps": [step["name"] for step in status["steps"]], "replanned": replanned}
 
 

@@ -18,13 +18,13 @@ def test_prices_fill_partitions_that_nobody_prefers():
     bids = (random.integers([600, 300, 200, 32], size=places.shape) << 16 | places).astype(np.int32)
     free = np.zeros(partitions, np.int32)
     assert loads(partitioning.choose(bids, free), partitions).min() < 0.1
-    found = loads(partitioning.choose(bids, partitioning.find_prices(bids, free)), partitions)
+    found = loads(partitioning.choose(bids, partitioning.find_prices(bids, partitions)), partitions)
     assert 0.85 < found.min() < found.max() < 1.1
 
 
 def test_partitions_that_are_already_even_cost_nothing():
     bids = partitioning.firm_bids(np.arange(800, dtype=np.int32) % 8)
-    assert not partitioning.find_prices(bids, np.zeros(8, np.int32)).any()
+    assert not partitioning.find_prices(bids, 8).any()
 
 
 def test_two_neighbours_swap_places_unless_one_is_pinned():
@@ -38,6 +38,25 @@ def test_two_neighbours_swap_places_unless_one_is_pinned():
 def test_slack_leaves_a_small_imbalance_alone_but_not_a_large_one():
     def price_of_the_crowded(nodes):
         labels = np.repeat(np.arange(8, dtype=np.int32), [nodes, *[100] * 7])
-        return partitioning.find_prices(partitioning.firm_bids(labels), np.zeros(8, np.int32), slack=0.3)[0]
+        return partitioning.find_prices(partitioning.firm_bids(labels), 8, slack=0.3)[0]
 
     assert price_of_the_crowded(125) == 0 < price_of_the_crowded(200)
+
+
+def test_prices_divide_crowds_of_identical_nodes():
+    """A hub's leaves all follow it, so a partition keeps them all or none until its price is nearly right."""
+    random, partitions, nodes = np.random.default_rng(0), 64, 200_000
+    hubs = (random.random(nodes) ** 2 * partitions).astype(np.int32)
+    leaves = Arcs(np.arange(nodes + 1), nodes + hubs, np.ones(nodes, np.float32))
+    labels = np.append(np.full(nodes, partitioning.NOWHERE), np.arange(partitions)).astype(np.int32)
+    bids = partitioning.bid(leaves, labels, np.zeros(nodes, bool), partitions, 0)
+    found = loads(partitioning.choose(bids, partitioning.find_prices(bids, partitions)), partitions)
+    assert 0.85 < found.min() < found.max() < 1.15
+
+
+def test_the_planes_of_a_bisection_divide_other_vectors_evenly_too():
+    vectors = np.random.default_rng(0).normal(size=(20_000, 128)).astype(np.float32)
+    labels, planes = partitioning.bisect(vectors[:10_000], np.ones(10_000, np.int64), 7, seed=0)
+    assert np.array_equal(planes.find(vectors[:10_000]), labels)
+    found = loads(planes.find(vectors[10_000:]), 7)
+    assert 0.85 < found.min() < found.max() < 1.15

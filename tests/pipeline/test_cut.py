@@ -31,6 +31,16 @@ def test_shoppers_stay_with_their_products(tmp_path):
     assert arcs_cut < 0.55
 
 
+def test_separate_markets_are_hardly_cut_even_with_few_landmarks(tmp_path):
+    """Landmarks were once linked almost only to their own type, so a market's two sides went apart."""
+    random, markets, size = np.random.default_rng(0), 48, 1000
+    ends = (random.random((2, markets * size * 12)) ** 2 * size).astype(np.int64)
+    ends += size * random.integers(markets, size=ends.shape[1])
+    edges = edge_table(*ends, src_type="shopper", dst_type="product")
+    _, arcs_cut = cut_of(tmp_path, edges, partitions=8, nodes_per_landmark=20)
+    assert arcs_cut < 0.15
+
+
 def test_shards_with_few_nodes_for_each_partition_still_cut_evenly_and_well(tmp_path):
     edges = edge_table(*communities(30_000))
     _, arcs_cut = cut_of(tmp_path / "one", edges, partitions=64)

@@ -7,9 +7,10 @@ from graphquilt.dataflow import Lookup
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.kernels import quantization
 from graphquilt.kernels.linalg import unit
+from graphquilt.method import tuning
+from graphquilt.method.landmarks import LINKS
 from graphquilt.pipeline import layout as layouts
 from graphquilt.pipeline.common import Vectors
-from graphquilt.pipeline.frame import vectors as frame
 from graphquilt.pipeline.layout import layout, layout_for
 from graphquilt.settings import InputSettings, RunSettings
 from support.inprocess import run
@@ -40,7 +41,8 @@ def test_pieces_make_the_frame_and_the_cut_that_one_task_would(spread, monkeypat
     in_one_piece = layout(spread.spec)._replace(pieces=1)
     monkeypatch.setattr(layouts, "layout_for", lambda *_: in_one_piece)
     whole = run(spread.spec, spread.blobs, until="pack")
-    assert (frame_of(spread, "diffuse-8") * frame_of(whole, "diffuse-8")).sum(axis=1).mean() > 0.95
+    last = f"diffuse-{tuning.DIFFUSIONS - 1}"
+    assert (frame_of(spread, last) * frame_of(whole, last)).sum(axis=1).mean() > 0.95
     assert arcs_cut(spread) < arcs_cut(whole) + 0.02
     assert max(spread.facts("pack", "arcs")) < 1.15 * np.mean(spread.facts("pack", "arcs"))
     assert all(len(errors) == 1 for errors in spread.facts("train", "errors"))
@@ -65,18 +67,16 @@ def test_pieces_continue_last_nights_frame_and_place_the_newcomers(spread, tmp_p
 
 def test_pieces_start_afresh_on_another_graph_with_the_same_ids(spread, tmp_path):
     shuffled = np.random.default_rng(0).permutation(NODES)[communities(NODES)]
-    assert next_night(spread, tmp_path, shuffled, "fit_regions").spec.continuation == "none"
+    assert next_night(spread, tmp_path, shuffled, "fit_planes").spec.continuation == "none"
 
 
-def test_the_piece_of_a_hub_gets_only_a_sample_of_the_links_to_it(tmp_path, monkeypatch):
-    monkeypatch.setattr(frame, "_MOST_LINKS_TO_A_HUB", 400)
+def test_the_piece_of_a_hub_holds_no_more_links_than_any_other(tmp_path):
     done = embed(tmp_path, edge_table(*star(NODES)), until="start_piece", **IN_FOUR_PIECES)
-    longest = max(done.output("start_piece", piece, "piece").lengths.max() for piece in range(4))
-    assert NODES / 5 < longest < NODES / 3  # The links from the hub's own piece all stay.
+    assert max(done.output("start_piece", piece, "piece").lengths.max() for piece in range(4)) <= LINKS
 
 
 @pytest.mark.parametrize("partitions", [3, 16])
-def test_pieces_and_regions_may_be_empty(tmp_path, monkeypatch, partitions):
+def test_pieces_and_partitions_may_be_empty(tmp_path, monkeypatch, partitions):
     monkeypatch.setattr(layouts, "_pieces", lambda *_: 4)
     done = embed(tmp_path, edge_table([1, 2], [2, 3]), partitions=partitions)
     assert np.isfinite(by_id(done)[0]).all()

@@ -15,7 +15,7 @@ from graphquilt.pipeline.train import attempts
 from graphquilt.settings import InputSettings, RunSettings
 from support.damages import DAMAGES, MISHAPS, SPOILS, after_training, first_error, mean_cosine
 from support.inprocess import run
-from support.shapes import SHAPES, communities, dense_noise, edge_table, noise, star, write_graph
+from support.shapes import SHAPES, communities, dense_noise, edge_table, star, write_graph
 from tests.pipeline.embedding import by_id, embed, nearest
 
 THRESHOLD = RunSettings().max_alignment_error
@@ -153,7 +153,7 @@ def test_retraining_rescues_a_partition_that_was_trained_too_briefly(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("edges", "nodes", "threshold"), [(noise(3000), 3000, 0.3), (dense_noise(10_000), 1000, 0.49)]
+    ("edges", "nodes", "threshold"), [(dense_noise(20_000), 2000, 0.3), (dense_noise(10_000), 1000, 0.49)]
 )
 def test_only_recutting_rescues_a_partition_whose_edges_are_noise_that_scatters_its_anchors(
     tmp_path, edges, nodes, threshold

@@ -94,10 +94,11 @@ def as_codes(table: I8) -> U8:
     return codes
 
 
-def from_codes(codes: U8) -> I8:
-    """The table from which `as_codes` made these codes."""
-    integers, _ = parts(codes)
-    return np.ascontiguousarray(integers[:, :DIMENSION])
+def from_coarse(coarse: U8) -> I8:
+    """A table with a row for each of these four-bit codes."""
+    table = empty_table(len(coarse))
+    set_from_coarse(table, np.arange(len(coarse), dtype=np.int32), coarse)
+    return table
 
 
 def as_coarse(table: I8) -> U8:

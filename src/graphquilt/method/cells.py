@@ -46,7 +46,7 @@ def _cluster(vectors: F32) -> I64:
     """Bisect a sample. Each vector then goes to the nearest centre, which mends what a plane cut through."""
     count = min(-(-len(vectors) // _CELL_SIZE), _MOST_CELLS)
     sample = vectors[:: -(-len(vectors) // (count * _SAMPLE_OF_A_CELL))].copy()
-    labels = bisect(sample, work=np.ones(len(sample), np.int64), partitions=count, seed=0)
+    labels, _ = bisect(sample, work=np.ones(len(sample), np.int64), partitions=count, seed=0)
     order, bounds = group(labels, count)
     columns = np.zeros((DIMENSION, DIMENSION), np.float32)
     columns[:, :count] = centres(sample, order, bounds).T

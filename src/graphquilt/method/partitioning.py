@@ -6,14 +6,12 @@ A crowded partition raises its price, and an empty one lowers it below zero. Pri
 sample of the bids, so the workers need to share only one number for each partition.
 """
 
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from typing import Annotated
 
 import numpy as np
 
 from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Width
-from graphquilt.kernels.compiling import inline, kernel
+from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.linalg import add_scaled, dot, inverse_length, set_scaled
 from graphquilt.kernels.randomness import below, fraction, mix
 from graphquilt.method import handles, tuning
@@ -31,18 +29,16 @@ _VOTES_SHIFT = 16
 _PARTITION_BITS = (1 << _VOTES_SHIFT) - 1
 """A bid is one integer, with its votes above its partition, so that the larger integer is the higher bid."""
 
-LANDMARK_BIDS_PER_PARTITION = 200
-"""The size of the sample from which the prices of those votes are found."""
-
 _ALL_VOTES = 1024
 """The votes of all of a node's neighbours add up to this."""
 _MOST_SPARE_VOTES = 31
 """The random bid has up to so many votes. Every other bid is given more, so that it wins at equal prices."""
 _MOST_NOISE = 15
 """Up to so many votes are added to a bid at random, so that a price can move some of many identical nodes."""
-_FEW = 3
-"""The centre of a small component has at most so many neighbours, or they have at most so many edges each."""
-_GRADE_OF_FEW = int(np.searchsorted(handles.DEGREES, _FEW, side="right")) - 1
+_FIRST_RATE = 1500.0
+_LAST_RATE = 20.0
+"""A price changes by so many votes for each unit of excess load. The first rate can outbid all of a node's
+votes, and the last can divide a crowd of nodes that differ only by noise."""
 
 
 @kernel("UniTuple(f4[::1], 2)(f4[:, ::1], i4[::1], i8)")
@@ -70,70 +66,55 @@ def main_axis(vectors: F32, members: I32, seed: int) -> tuple[F32, F32]:
     return work[axis], places
 
 
-def _halve(vectors: F32, members: I32, work: I64, partitions: int, seed: int) -> tuple[F32, float, I32, I32]:
-    """An axis, the position on it that halves the work, and the members below and above that position."""
-    axis, places = main_axis(vectors, members, seed)
-    order = np.argsort(places, kind="stable")
-    members = members[order]
-    running = np.cumsum(work[members])
-    middle = np.searchsorted(running, running[-1] * (partitions // 2) // partitions, side="right")
-    return axis, places[order[min(middle, len(order) - 1)]], members[:middle], members[middle:]
-
-
-def bisect(vectors: F32, work: I64, partitions: int, seed: int) -> I32:
-    """Halve the vectors again and again, into compact partitions of equal work. Returns their labels."""
-    labels = np.zeros(len(vectors), np.int32)
-    pending = [(np.arange(len(vectors), dtype=np.int32), 0, partitions)]
-    while pending:
-        members, first, count = pending.pop()
-        if count == 1 or len(members) < 2:
-            labels[members] = first
-            continue
-        _, _, lower, upper = _halve(vectors, members, work, count, seed)
-        pending += [(lower, first, count // 2), (upper, first + count // 2, count - count // 2)]
-    return labels
-
-
-class Regions(Columns):
-    """The first levels of a bisection, as a tree of planes. Its leaves can be bisected further in parallel.
-
-    Plane 1 is the root, and plane i has the children 2i and 2i + 1. Plane 0 is not used.
-    """
+class Planes(Columns):
+    """The planes of a bisection. Plane p divides a range of partitions into those below p and the rest."""
 
     axes: Annotated[F32, Width(DIMENSION)]
     thresholds: F32
-    partitions: I64
-    """How many partitions each region is to be divided into."""
-
-    @classmethod
-    def fit(cls, sample: F32, work: I64, partitions: int, most: int, seed: int) -> "Regions":
-        """`most` is a power of two. There are fewer regions than that only if there are fewer partitions."""
-        count = min(most, 1 << (partitions.bit_length() - 1))
-        axes = np.zeros((count, DIMENSION), np.float32)
-        thresholds = np.zeros(count, np.float32)
-        nodes = {1: (np.arange(len(sample), dtype=np.int32), partitions)}
-        for plane in range(1, count):
-            members, share = nodes.pop(plane)
-            lower = upper = members
-            if len(members):
-                axes[plane], thresholds[plane], lower, upper = _halve(sample, members, work, share, seed)
-            nodes |= {2 * plane: (lower, share // 2), 2 * plane + 1: (upper, share - share // 2)}
-        return cls(axes, thresholds, np.array([share for _, share in nodes.values()], np.int64))
 
     def find(self, vectors: F32) -> I32:
-        """The region of each vector."""
+        """The partition of each vector."""
         return _descend(self.axes, self.thresholds, vectors)
 
 
 @kernel("i4[::1](f4[:, ::1], f4[::1], f4[:, ::1])")
 def _descend(axes: F32, thresholds: F32, vectors: F32) -> I32:
-    regions = np.empty(len(vectors), np.int32)
+    labels = np.empty(len(vectors), np.int32)
     for row in range(len(vectors)):
-        plane = 1
-        while plane < len(axes):
-            plane = 2 * plane + (dot(vectors, row, axes, plane) >= thresholds[plane])
-        regions[row] = plane - len(axes)
-    return regions
+        first = 0
+        end = len(axes)
+        while end - first > 1:
+            plane = (first + end) // 2
+            if dot(vectors, row, axes, plane) < thresholds[plane]:
+                end = plane
+            else:
+                first = plane
+        labels[row] = first
+    return labels
+
+
+def bisect(vectors: F32, work: I64, partitions: int, seed: int) -> tuple[I32, Planes]:
+    """Halve the vectors again and again, into compact partitions of equal work.
+
+    Returns their labels, and the planes by which other vectors can be given one.
+    """
+    labels = np.zeros(len(vectors), np.int32)
+    planes = Planes(np.zeros((partitions, DIMENSION), np.float32), np.zeros(partitions, np.float32))
+    pending = [(np.arange(len(vectors), dtype=np.int32), 0, partitions)]
+    while pending:
+        members, first, end = pending.pop()
+        if end - first == 1 or len(members) < 2:
+            labels[members] = first
+            continue
+        plane = (first + end) // 2
+        planes.axes[plane], positions = main_axis(vectors, members, seed)
+        order = np.argsort(positions, kind="stable")
+        members = members[order]
+        running = np.cumsum(work[members])
+        middle = np.searchsorted(running, running[-1] * (plane - first) // (end - first), side="right")
+        planes.thresholds[plane] = positions[order[middle]]
+        pending += [(members[:middle], first, plane), (members[middle:], plane, end)]
+    return labels, planes
 
 
 def firm_bids(labels: I32) -> I32:
@@ -205,32 +186,20 @@ def above_their_neighbours(bounds: I64, heads: I32, weights: F32, nodes: I64) ->
 
 @kernel("b1[::1](i8[::1], i4[::1], i8[::1])")
 def centres(bounds: I64, heads: I32, nodes: I64) -> Mask:
-    """Whether each node looks like the centre of a small component: none of its neighbours outranks it.
-
-    Nodes rank by degree, and then by handle. A centre must stay put while the others vote. Otherwise the two
-    sides of a pair, a star or a path would swap partitions in every round, and never be trained together.
-    """
-    found = np.zeros(len(bounds) - 1, np.bool_)
+    """Whether each node outranks all its neighbours, by degree and then by handle. Each component has one."""
+    found = np.ones(len(bounds) - 1, np.bool_)
     for row in range(len(found)):
         rank = nodes[row] & handles.GRADE_BITS, nodes[row]
-        highest_grade = rank[0] if bounds[row + 1] - bounds[row] <= _FEW else _GRADE_OF_FEW
-        for arc in range(bounds[row], bounds[row + 1]):
-            prefetch_head(nodes, heads, arc)
-            grade = nodes[heads[arc]] & handles.GRADE_BITS
-            found[row] = grade <= highest_grade and (grade, nodes[heads[arc]]) <= rank
-            if not found[row]:
+        for head in heads[bounds[row] : bounds[row + 1]]:
+            if (nodes[head] & handles.GRADE_BITS, nodes[head]) > rank:
+                found[row] = False
                 break
     return found
 
 
-@inline
-def _best_bid(bids: I32, node: int, prices: I32) -> int:
-    best = -(1 << 60)
-    for place in range(BIDS):
-        offer = bids[node, place]
-        price = prices[offer & _PARTITION_BITS]
-        best = max(best, offer - (price << _VOTES_SHIFT))
-    return best & _PARTITION_BITS
+def have_heard_votes(bids: I32) -> Mask:
+    """Whether each node has any bid but its random one."""
+    return np.asarray(bids[:, 0] != bids[:, -1])
 
 
 @kernel("i4[::1](i4[:, ::1], i4[::1])")
@@ -238,22 +207,12 @@ def choose(bids: I32, prices: I32) -> I32:
     """For each node, the partition where its bid minus the price is highest."""
     labels = np.empty(len(bids), np.int32)
     for node in range(len(bids)):
-        labels[node] = _best_bid(bids, node, prices)
+        best = -(1 << 60)
+        for rank in range(BIDS):
+            offer = bids[node, rank]
+            best = max(best, offer - (prices[offer & _PARTITION_BITS] << _VOTES_SHIFT))
+        labels[node] = best & _PARTITION_BITS
     return labels
-
-
-@kernel("i8[::1](i4[::1], i4[:, ::1])")
-def _count_wins(prices: I32, bids: I32) -> I64:
-    wins = np.zeros(len(prices), np.int64)
-    for node in range(len(bids)):
-        wins[_best_bid(bids, node, prices)] += 1
-    return wins
-
-
-def _wins(bids: I32, prices: I32, threads: int) -> I64:
-    """How many of the bids each partition wins."""
-    with ThreadPoolExecutor(threads) as pool:
-        return np.asarray(sum(pool.map(partial(_count_wins, prices), np.array_split(bids, threads))))
 
 
 def sample_by_work(work: I64, count: int) -> I64:
@@ -263,62 +222,28 @@ def sample_by_work(work: I64, count: int) -> I64:
     return np.asarray(np.searchsorted(running, marks, side="right"))
 
 
-def find_prices(sample: I32, prices: I32, threads: int = 1, slack: float = 0) -> I32:
-    """Adjust the prices until each partition wins about an even share of the sampled bids.
+def find_prices(sample: I32, partitions: int, slack: float = 0) -> I32:
+    """Find prices at which each partition wins about an even share of the sampled bids.
 
     A price stays at zero unless it is needed, since any other price moves nodes away from their neighbours.
     `slack` widens the range of loads that counts as even, at both ends.
     """
-    if not len(sample):
-        return prices
-    partitions = len(prices)
-    least = tuning.LEAST_LOAD - slack
-    most = tuning.MOST_LOAD + slack
-    steps = np.full(partitions, 16.0)
-    trend = np.zeros(partitions)
-    for _ in range(40):
-        load = _wins(sample, prices, threads) * partitions / len(sample)
-        rising = (load > most) | ((prices < 0) & (load > least + tuning.LOAD_TOLERANCE))
-        falling = (load < least) | ((prices > 0) & (load < most - tuning.LOAD_TOLERANCE))
-        direction = rising.astype(np.float64) - falling
-        # A step grows while the price keeps going one way, and shrinks once the price has overshot.
-        steps = np.clip(steps * np.where(direction * trend > 0, 1.3, 0.5), 1, 128)
-        prices = prices + np.rint(direction * steps).astype(np.int32)
-        trend = direction
+    prices = np.zeros(partitions, np.int32)
+    rate = _FIRST_RATE
+    while rate > _LAST_RATE:
+        wins = np.bincount(choose(sample, prices), minlength=partitions)
+        load = (wins * partitions / max(len(sample), 1)).clip(max=2)  # More would overshoot beyond recovery.
+        toll = prices + rate * (load - tuning.MOST_LOAD - slack)
+        subsidy = prices + rate * (load - tuning.LEAST_LOAD + slack)
+        prices = np.rint(toll.clip(min=0) + subsidy.clip(max=0)).astype(np.int32)
+        rate *= 0.9
     return prices
 
 
-@kernel("f4[::1](i8[::1], i4[::1], f4[::1], i4[::1])")
-def _weights_between_types(bounds: I64, heads: I32, weights: F32, types: I32) -> F32:
-    raised = weights.copy()
-    for node in range(len(bounds) - 1):
-        same = 0.0
-        other = 1e-20
-        for arc in range(bounds[node], bounds[node + 1]):
-            if types[heads[arc]] == types[node]:
-                same += weights[arc]
-            else:
-                other += weights[arc]
-        gain = min(max(tuning.WEIGHT_OF_OTHER_TYPES * same / other, 1.0), tuning.MOST_GAIN_OF_A_LINK)
-        for arc in range(bounds[node], bounds[node + 1]):
-            if types[heads[arc]] != types[node]:
-                raised[arc] *= gain
-    return raised
-
-
-def tie_types_together(links: Arcs, types: I32) -> Arcs:
-    """Strengthen a landmark's links to other types, if they are weak beside those to its own type.
-
-    Most links join two landmarks of one type, such as two products with the same buyers. Yet most edges join
-    different types, and a cut that separated the products from their buyers would cut all of those.
-    """
-    return links._replace(weights=_weights_between_types(links.bounds, links.heads, links.weights, types))
-
-
-def work_of_landmarks(degrees: F32) -> I64:
+def work_of_landmarks(nodes: I64) -> I64:
     """How much work each landmark will attract to its partition.
 
     A landmark with more edges attracts more nodes, but a hub attracts few for its degree, because its
     neighbours lie everywhere. If hubs counted in full, some partitions would get only hubs.
     """
-    return np.sqrt(np.minimum(degrees, MOST_ARCS)).astype(np.int64)
+    return np.sqrt(np.minimum(handles.degrees(nodes), MOST_ARCS)).astype(np.int64)

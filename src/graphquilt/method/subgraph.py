@@ -76,7 +76,7 @@ class Subgraph:
 
     def halves(self, model: Model, seed: int) -> list["Subgraph"]:
         """Divided by their vectors. Each half has every anchor, and sees its neighbours in the other half."""
-        sides = bisect(model.vectors(self.owned), self.arcs.counts() + 1, 2, seed)
+        sides, _ = bisect(model.vectors(self.owned), self.arcs.counts() + 1, 2, seed)
         of_tails = sides.astype(np.int8).repeat(self.arcs.counts())
         return [
             replace(self, arcs=self.arcs.where(of_tails == side), owned=self.owned[sides == side])

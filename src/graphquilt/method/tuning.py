@@ -113,7 +113,10 @@ MOST_COOCCURRENCES = 1024
 """About how many co-occurrences are sampled for a landmark. Its links are chosen from those."""
 PARTNERS = 3
 """How many others a landmark is paired with in one neighbourhood. Taking all pairs would be quadratic."""
-DIFFUSIONS = 9
+COOCCURRENCES_OF_AN_ARC = 16
+"""What an arc between two landmarks counts for. Co-occurrence links shoppers to shoppers and products to
+products, so without the arcs each type would get a frame and a cut of its own."""
+DIFFUSIONS = 6
 """These find the coarse structure, which is all that the frame needs."""
 DIFFUSIONS_PER_WHITENING = 3
 """Without whitening, all the vectors would converge to one."""
@@ -130,25 +133,19 @@ NOISE_OF_NEW_LANDMARKS = 0.1
 
 BLURS = 3
 """More blurring would cut fewer edges, but lose some of the finest structure: see journal/the-cut.md."""
-OWN_WEIGHT_IN_BLUR = 0.1
-"""It is low, since a blur is meant to forget the fine structure."""
 WORK_OF_A_NODE = 40
 """Training a node costs as much as training this many arcs, because of its negatives."""
-LANDMARK_VOTES = 4
+LANDMARK_VOTES = 2
 """The bisection cuts through many communities, and so many votes among the landmarks join them again."""
+VOTES = 3
+"""Rounds of votes among all the nodes."""
 OWN_VOTE = 0.08
 """A node's vote for its own partition, as a share of its neighbours' votes. Without it, neighbours would
 often swap partitions in every round."""
-WEIGHT_OF_OTHER_TYPES = 0.3
-"""In the cut, a landmark's links to other types should weigh at least this share of those to its own."""
-MOST_GAIN_OF_A_LINK = 8.0
-"""No link is strengthened by more than this factor, since a lone weak link may be an accident."""
 LEAST_LOAD = 0.9
 MOST_LOAD = 1.05
 """The range in which prices keep a partition's work, as a share of the mean. With only an upper limit, the
 room to spare in all the partitions would be taken from the few least attractive, and would empty them."""
-LOAD_TOLERANCE = 0.02
-"""A price moves back towards zero only while the load is this far inside its range."""
 
 # The gate.
 

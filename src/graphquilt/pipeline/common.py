@@ -126,12 +126,18 @@ def _is_landmark(nodes: I64, counts: I64) -> Mask:
     return found
 
 
+def locate_landmarks(nodes: I64, counts: I64, pieces: int) -> tuple[I32, I32]:
+    """The piece of each landmark, and its row there. `counts` says how many landmarks each shard has."""
+    shards, ranks = locate(handles.numbers(nodes), len(counts))
+    counts = counts.reshape(pieces, -1)
+    first_rows = (counts.cumsum(axis=1) - counts).astype(np.int32).ravel()
+    return shards // counts.shape[1], first_rows.take(shards) + ranks
+
+
 def look_up_landmarks(table: Lookup[T], nodes: I64, sizes: Sequence[ShardSize]) -> T:
     """The rows of the landmarks with these handles, from a table with a part for each piece."""
-    shards, ranks = locate(handles.numbers(nodes), len(sizes))
-    counts = landmark_counts(sizes).reshape(len(table.parts), -1)
-    first_rows = (counts.cumsum(axis=1) - counts).astype(np.int32).ravel()
-    return table.gather(shards // counts.shape[1], first_rows.take(shards) + ranks)
+    pieces, rows = locate_landmarks(nodes, landmark_counts(sizes), len(table.parts))
+    return table.gather(pieces, rows)
 
 
 def look_up(table: Lookup[T], nodes: I64) -> T:

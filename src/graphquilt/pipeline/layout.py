@@ -34,7 +34,7 @@ _MOST_PARTITIONS = 1 << 16
 """A bid names its partition in 16 bits."""
 
 _BYTES_PER_LANDMARK_OF_A_PIECE = 20_000
-"""A piece holds the vectors of the landmarks that its own are linked to, which are up to 64 times as many."""
+"""A piece holds the vectors of the landmarks that its own are linked to, which are up to 32 times as many."""
 _QUICK_LANDMARKS = 20_000
 _ENOUGH_PIECES = 512
 _FEWEST_LANDMARKS_OF_A_PIECE = 4096

@@ -3,14 +3,13 @@
 This is label propagation, balanced by an auction. In each round a node bids for the partitions that its
 neighbours are in, and each partition's price rises or falls until it wins about an even share.
 
-There are three rounds. A shard is a fair sample of the graph, so in the first two each shard finds prices of
-its own, and tells the others at once where its nodes went. Only the last round, which decides the balance,
-waits for prices that are found from all the shards.
+A shard is a fair sample of the graph, so in the early rounds each shard finds prices of its own, and tells
+the others at once where its nodes went. Only the last round, which decides the balance, waits for prices that
+are found from all the shards.
 """
 
 import math
 from collections.abc import Sequence
-from dataclasses import replace
 
 import numpy as np
 
@@ -34,8 +33,6 @@ from graphquilt.pipeline.wanted import ShardNodes, Wanted, answer
 
 _EARLY_SAMPLE = 250
 """How many bids for each partition a shard needs at most to find its own prices."""
-_SHARDS_THAT_SUGGEST_PRICES = 32
-"""The final prices start from the mean of so many shards' own."""
 
 
 class VotedFor(Columns):
@@ -43,24 +40,20 @@ class VotedFor(Columns):
     """The partition for which each node votes, or NOWHERE."""
 
 
-class Standing(Columns):
-    """What a shard carries from one round to the next, so that it need not read any handles again."""
+class Roles(Columns):
+    """What the votes need to know of a shard's nodes, so that they need not read any handles again."""
 
-    partitions: I32
-    """Where each of its nodes is."""
     hubs: Mask
     above_their_neighbours: Mask
-    centres: Mask
-    prices: I32
-
-    @property
-    def votes(self) -> VotedFor:
-        return VotedFor(np.where(self.hubs, np.int32(NOWHERE), self.partitions))
 
 
 class Voted(Outputs):
-    standing: Standing
+    own: VotedFor
     answers: Shuffle[VotedFor]
+
+
+class FirstVoted(Voted):
+    roles: Roles
 
 
 @step("cut", per="shard")
@@ -71,7 +64,7 @@ def first_vote(
     wanted: Shuffle[Wanted],
     seeds: Lookup[Owners],
     sizes: Sequence[ShardSize],
-) -> Voted:
+) -> FirstVoted:
     """Follow the landmarks, which stay where the frame stage put them. No other node has a partition yet."""
     arcs = adjacency.arcs
     landmarks = np.flatnonzero(is_landmark(nodes.handles, sizes))
@@ -79,49 +72,53 @@ def first_vote(
     labels = np.full(len(nodes.handles), NOWHERE, np.int32)
     labels[voters] = look_up_landmarks(seeds, nodes.handles.take(voters), sizes).partitions
     bids = _bid(task, 1, arcs, labels, pinned=np.ones(arcs.nodes, np.bool_))
-    prices = _own_prices(task, bids, arcs, np.zeros(layout(task.spec).partitions, np.int32))
-    above = partitioning.above_their_neighbours(arcs.bounds, arcs.heads, arcs.weights, nodes.handles)
-    centres = partitioning.centres(arcs.bounds, arcs.heads, nodes.handles)
-    standing = Standing(
-        partitions=partitioning.choose(bids, prices),
+    roles = Roles(
         hubs=is_hub(task, nodes.own),
-        above_their_neighbours=above,
-        centres=centres,
-        prices=prices,
+        above_their_neighbours=partitioning.above_their_neighbours(
+            arcs.bounds, arcs.heads, arcs.weights, nodes.handles
+        ),
     )
-    return Voted(standing, answer(wanted, standing.votes))
+    # A component without landmarks would never hear a vote, so its centre goes to a partition at random.
+    centres = partitioning.centres(arcs.bounds, arcs.heads, nodes.handles)
+    own = _choose(task, bids, arcs, voting=(partitioning.have_heard_votes(bids) | centres) & ~roles.hubs)
+    return FirstVoted(own, answer(wanted, own), roles)
 
 
 @step("cut", per="shard")
-def second_vote(
-    task: Task, adjacency: Adjacency, wanted: Shuffle[Wanted], last: Standing, others: Shuffle[VotedFor]
+def vote(
+    task: Task,
+    turn: int,
+    adjacency: Adjacency,
+    wanted: Shuffle[Wanted],
+    roles: Roles,
+    last: VotedFor,
+    others: Shuffle[VotedFor],
 ) -> Voted:
-    """Let every node follow its neighbours, except for the centres of small components."""
+    """Let every node follow its neighbours."""
     arcs = adjacency.arcs
-    labels = np.concatenate([last.votes.partitions, others.rows.partitions])
-    bids = _bid(task, 2, arcs, labels, pinned=last.centres)
-    prices = _own_prices(task, bids, arcs, last.prices)
-    standing = replace(last, partitions=partitioning.choose(bids, prices), prices=prices)
-    return Voted(standing, answer(wanted, standing.votes))
+    labels = np.concatenate([last.partitions, others.rows.partitions])
+    bids = _bid(task, turn, arcs, labels, pinned=np.zeros(arcs.nodes, np.bool_))
+    own = _choose(task, bids, arcs, voting=partitioning.have_heard_votes(bids) & ~roles.hubs)
+    return Voted(own, answer(wanted, own))
 
 
 class FinalBids(Outputs):
     bids: Bids
     sample: Bids
-    suggested: Prices
 
 
 @step("cut", per="shard")
-def last_vote(task: Task, adjacency: Adjacency, last: Standing, others: Shuffle[VotedFor]) -> FinalBids:
-    """Bid once more. The centres, and the nodes with higher degrees than their neighbours, stay put.
+def last_vote(
+    task: Task, adjacency: Adjacency, roles: Roles, last: VotedFor, others: Shuffle[VotedFor]
+) -> FinalBids:
+    """Bid once more. The nodes with higher degrees than their neighbours stay put.
 
     If all nodes moved at once, shoppers would go where their products were, just as the products left for
     where the shoppers were.
     """
-    labels = np.concatenate([last.votes.partitions, others.rows.partitions])
-    bids = _bid(task, 3, adjacency.arcs, labels, pinned=last.above_their_neighbours | last.centres)
-    suggested = last.prices if task.index < _SHARDS_THAT_SUGGEST_PRICES else last.prices[:0]
-    return FinalBids(Bids(bids), sample_bids(task, bids, adjacency.lengths), Prices(suggested))
+    labels = np.concatenate([last.partitions, others.rows.partitions])
+    bids = _bid(task, tuning.VOTES, adjacency.arcs, labels, pinned=roles.above_their_neighbours)
+    return FinalBids(Bids(bids), sample_bids(task, bids, adjacency.lengths))
 
 
 def is_hub(task: Task, nodes: I64) -> Mask:
@@ -135,14 +132,17 @@ def _bid(task: Task, turn: int, arcs: Arcs, labels: I32, pinned: Mask) -> I32:
     return partitioning.bid(arcs, labels, pinned=pinned, partitions=layout(task.spec).partitions, seed=seed)
 
 
-def _own_prices(task: Task, bids: I32, arcs: Arcs, last_prices: I32) -> I32:
-    """Prices from the shard's bids alone. They ignore any imbalance that may be the chance of the sample."""
-    shards = layout(task.spec).shards
-    partitions = len(last_prices)
-    count = min(_EARLY_SAMPLE * partitions, len(bids))
+def _choose(task: Task, bids: I32, arcs: Arcs, voting: Mask) -> VotedFor:
+    """Choose at the shard's own prices, which ignore any imbalance that may be the chance of the sample.
+
+    A node that has heard no vote would choose at random and mislead its neighbours, so it is not `voting`.
+    """
+    shape = layout(task.spec)
+    count = min(_EARLY_SAMPLE * shape.partitions, len(bids))
     sample = bids[partitioning.sample_by_work(arcs.counts() + tuning.WORK_OF_A_NODE, count)]
-    standard_error = math.sqrt((1 - 1 / shards) * partitions / max(len(bids), 1))
-    return partitioning.find_prices(sample, last_prices, slack=2 * standard_error)
+    standard_error = math.sqrt((1 - 1 / shape.shards) * shape.partitions / max(len(bids), 1))
+    prices = partitioning.find_prices(sample, shape.partitions, slack=2 * standard_error)
+    return VotedFor(np.where(voting, partitioning.choose(bids, prices), np.int32(NOWHERE)))
 
 
 def sample_bids(task: Task, bids: I32, arc_counts: I64) -> Bids:
@@ -156,10 +156,7 @@ def sample_bids(task: Task, bids: I32, arc_counts: I64) -> Bids:
     return Bids(bids[partitioning.sample_by_work(arc_counts + tuning.WORK_OF_A_NODE, count)])
 
 
-@step("cut", per="run", threaded=True)
-def price(task: Task, sample: Bids, suggested: Prices | None) -> Prices:
-    """Find prices at which the bids fill the partitions evenly, starting from any that the shards suggest."""
-    start = np.zeros(layout(task.spec).partitions, np.int32)
-    if suggested is not None:
-        start[:] = np.rint(suggested.by_partition.reshape(-1, len(start)).mean(axis=0))
-    return Prices(partitioning.find_prices(sample.bids, start, task.threads))
+@step("cut", per="run")
+def price(task: Task, sample: Bids) -> Prices:
+    """Find prices at which the bids fill the partitions evenly."""
+    return Prices(partitioning.find_prices(sample.bids, layout(task.spec).partitions))

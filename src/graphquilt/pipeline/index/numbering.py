@@ -190,6 +190,7 @@ class Cooccurrences(Columns):
     ranks: I32
     """Of the first landmark, in the shard that receives the pair."""
     other_handles: I64
+    counts: I32
 
 
 class Collected(Outputs):
@@ -224,12 +225,12 @@ def collect(task: Task, routed: Shuffle[RoutedArcs], own: Nodes, sizes: Sequence
         most=most,
         seed=seed,
     )
-    ones, others = nodes.take(pairs)
-    shards, ranks = locate(handles.numbers(ones), len(sizes))
+    ones, others, counts = pairs.T
+    shards, ranks = locate(handles.numbers(nodes[ones]), len(sizes))
     listed = ShardNodes.of(nodes, arcs.nodes, len(sizes))
     return Collected(
         nodes=listed,
         adjacency=Adjacency(arcs.counts(), arcs.heads, arcs.weights),
         wanted=listed.wanted,
-        cooccurrences=Shuffle.by(Cooccurrences(ranks, others), shards, len(sizes)),
+        cooccurrences=Shuffle.by(Cooccurrences(ranks, nodes[others], counts), shards, len(sizes)),
     )
