@@ -20,14 +20,15 @@ MAX_ALIGNMENT_ERROR = 0.85
 
 # src/graphquilt/method/tuning.py gives the reason for each of these.
 DAMPING_EXPONENT = -0.3
-ECHO = 0.75
+ECHO = 0.7
 MASS_EXPONENT = 0.82
 DEGREE_OF_HALF_CONFIDENCE = 3
 CROWDING = 0.9
 FIRST_TEMPERATURE = 0.08
-WARMEST = 0.13
+WARMEST = 0.14
 COLDEST = 0.0625
-ROOM = 0.33
+LEAST_ROOM = 0.11
+ROOM_PER_TEMPERATURE = 2.7
 USUAL_SHARE_OF_TEMPERATURE = 0.92
 OWN_VOTE = 0.08
 START_NOISE = 0.5
@@ -39,7 +40,7 @@ DEGREE_OF_HALF_RELIABILITY = 20
 
 # The learning rate of each epoch.
 RATES_ALONE = [1.5] * 11
-RATES_OF_STITCHES = [np.geomspace(1.6, 0.9, 5)] * 3 + [np.geomspace(0.8, 0.3, 4)]
+RATES_OF_STITCHES = [np.geomspace(1.6, 0.9, 4)] * 3 + [np.geomspace(0.8, 0.3, 4)]
 
 
 class Graph(NamedTuple):
@@ -239,7 +240,8 @@ def stitch(graph: Graph, members: list[ndarray], vectors: ndarray) -> tuple[ndar
         if turn > 0:
             # If neighbours have come so close that nothing tells them apart, the next round is colder.
             room = 1 - np.average(vectors @ vectors.T, weights=graph.arcs)
-            temperature = float(np.clip(temperature * room / ROOM, COLDEST, WARMEST))
+            wanted = LEAST_ROOM + ROOM_PER_TEMPERATURE * temperature
+            temperature = float(np.clip(temperature * room / wanted, COLDEST, WARMEST))
         exchanged = vectors.copy()
         for own in members:
             seen = exchanged.copy()

@@ -43,6 +43,16 @@ MUTATIONS = {
         after="np.ones(phase.epochs)",
         tests="method/test_training.py",
     ),
+    "hubs share their batches with leaves": Mutation(
+        before="bands * handles.TYPES",
+        after="0",
+        tests="method/test_training.py",
+    ),
+    "every batch gets as many negatives": Mutation(
+        before="np.sqrt(arcs.counts().mean() / self._usual_arcs)",
+        after="1",
+        tests="method/test_training.py",
+    ),
     "no popularity in the bias": Mutation(
         before="log(1 + popularity / POPULARITY_SCALE)",
         after="0",

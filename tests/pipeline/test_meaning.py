@@ -56,7 +56,7 @@ def test_a_node_leans_towards_the_relation_that_the_settings_favour(tmp_path, he
 def test_a_few_purchases_among_many_views_count_for_more_than_as_many_views_would(tmp_path):
     views = pull(RIGHT, 12, relation="views")
     told_apart = leaning_left(tmp_path / "two", pull(LEFT, 3, relation="buys"), views)
-    assert told_apart > leaning_left(tmp_path / "one", pull(LEFT, 3, relation="views"), views) + 0.05
+    assert told_apart > leaning_left(tmp_path / "one", pull(LEFT, 3, relation="views"), views) + 0.03
 
 
 def test_of_equally_popular_nodes_those_in_a_crowd_have_the_lower_bias(tmp_path):

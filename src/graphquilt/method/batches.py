@@ -1,4 +1,4 @@
-"""Dividing the nodes that are to be trained into *batches* of similar nodes of one type.
+"""Dividing the nodes that are to be trained into *batches* of similar nodes, of one type and like degree.
 
 This is a recursive bisection, like the one that seeds the cut. It is redone whenever training starts, so it
 is made cheap: each axis comes from a small sample, and the nodes are read from the model's 8-bit table.
@@ -9,16 +9,20 @@ from collections.abc import Iterator
 import numpy as np
 
 from graphquilt.kernels import fixed_point
-from graphquilt.kernels.columns import I8, I32, U8
-from graphquilt.method import tuning
+from graphquilt.kernels.columns import I8, I32, I64
+from graphquilt.method import handles, tuning
 from graphquilt.method.partitioning import main_axis
 
 _SAMPLE_SIZE = 512
 
 
-def similar_rows(table: I8, rows: I32, types: U8, seed: int) -> Iterator[I32]:
-    """The batches of these sorted rows. Each is sorted too, and is usually much like the one before it."""
-    kinds = types.take(rows)
+def similar_rows(table: I8, rows: I32, nodes: I64, seed: int) -> Iterator[I32]:
+    """The batches of these sorted rows. Each is sorted too. `nodes` has the handles of all rows.
+
+    The highest degrees come first, so that the many nodes around a hub see where it has gone.
+    """
+    bands = np.digitize(handles.degrees(nodes[rows]), tuning.DEGREE_BANDS[::-1])
+    kinds = bands * handles.TYPES + handles.types(nodes[rows])
     for kind in np.flatnonzero(np.bincount(kinds)):
         members = rows[kinds == kind]
         yield from _bisect(table, members, -(-len(members) // tuning.BATCH_SIZE), seed)

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 DAMPING_EXPONENT = -0.3
 """An arc weighs its head's degree to this power, since sharing a popular neighbour says little."""
-ECHO = 0.75
+ECHO = 0.7
 """A neighbour's vector partly echoes the node's own, and wholly so if it has no other edge. So its weight is
 also multiplied by 1 - ECHO / its degree. With more, a hub would flee from its crowd of leaves."""
 MASS_EXPONENT = 0.82
@@ -25,12 +25,14 @@ CROWDING = 0.9
 
 FIRST_TEMPERATURE = 0.08
 """A fresh run begins cold. A market that has shrunk at a high temperature is slow to spread out again."""
-WARMEST = 0.13
-"""Most graphs warm up to this. Small, dense ones would gain from more, and large catalogues from less."""
+WARMEST = 0.14
+"""A graph whose neighbours stay far apart warms up to this. More would blur its communities."""
 COLDEST = 0.0625
 """In a graph of small cliques neighbours stay close at any temperature, so there must be a limit."""
-ROOM = 0.33
-"""The mean cosine of neighbours is kept at least this far below 1."""
+LEAST_ROOM = 0.11
+ROOM_PER_TEMPERATURE = 2.7
+"""The *room* is how far the mean cosine of neighbours is below 1. It is kept at 0.11 + 2.7 times the
+temperature, since a warmer softmax needs wider gaps to tell the same nodes apart."""
 USUAL_SHARE_OF_TEMPERATURE = 0.92
 """On most graphs the bias does best at about this share of the temperature of training."""
 
@@ -38,6 +40,9 @@ USUAL_SHARE_OF_TEMPERATURE = 0.92
 
 BATCH_SIZE = 1024
 """So many similar nodes share their negatives. Smaller batches cost more, and do no better."""
+DEGREE_BANDS = (4, 16, 64)
+"""No batch has degrees on both sides of one of these. Among leaves, a hub would get few negatives, and none
+that are like its own neighbours."""
 SHARE_OF_GLOBAL_NEGATIVES = 0.25
 SHARE_OF_REGIONAL_NEGATIVES = 0.4
 """The rest are local. In a huge catalogue, hardly any global negative is from a node's own market."""
@@ -55,6 +60,7 @@ class Phase(NamedTuple):
 
     epochs: int
     negatives: int
+    """For a batch whose nodes have an average number of arcs."""
     learning_rates: tuple[float, float]
     most_nodes: tuple[float, float] = (1e6, 1e6)
     """A larger graph is treated as if it had so many nodes: see `negatives.Sampler`."""
@@ -62,7 +68,7 @@ class Phase(NamedTuple):
 
 ALONE = Phase(epochs=11, negatives=192, learning_rates=(1.5, 1.5))
 """A partition by itself does not slow down, since the stitch moves everything again."""
-EARLY_STITCH = Phase(epochs=5, negatives=448, learning_rates=(1.6, 0.9), most_nodes=(7e5, 1e6))
+EARLY_STITCH = Phase(epochs=4, negatives=448, learning_rates=(1.6, 0.9), most_nodes=(7e5, 1e6))
 """Each round but the last is short, since the neighbours are moving too."""
 LAST_STITCH = Phase(epochs=4, negatives=1536, learning_rates=(0.8, 0.3), most_nodes=(2e6, 8e6))
 """Small steps against many negatives remove the noise of the earlier rounds. In a large graph those have
