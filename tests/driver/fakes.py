@@ -107,7 +107,7 @@ class FakeLoop:
     def __init__(self, agenda: Agenda, delay: Callable[[], float] = float) -> None:
         self._agenda = agenda
         self._delay = delay
-        self.held_up: str | None = None
+        self.waiting_for: str | None = None
         self.is_closed = False
 
     def now(self) -> float:

@@ -215,7 +215,7 @@ def test_a_run_that_waits_for_an_hour_gives_up_and_says_what_it_waited_for():
 def test_the_coordinators_own_waits_have_the_same_bound():
     bench = Bench(step("x", 1))
     bench.loop.later = lambda *_, **__: None
-    bench.loop.held_up = "waiting for a store"
+    bench.loop.waiting_for = "waiting for a store"
     bench.finish(bench.latest("x"))
     bench.wait(GIVE_UP_SECONDS)
     assert "waiting for a store" in bench.end.reason

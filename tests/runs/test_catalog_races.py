@@ -9,7 +9,7 @@ from graphquilt.driver.recorder import Recorder
 from graphquilt.errors import OutcomeUnknownError, UsageError
 from graphquilt.inputs.stored import Part, StoredGraphs
 from graphquilt.runs.ledger import Ledger, run_key
-from graphquilt.runs.records import Progress, Terms
+from graphquilt.runs.records import Progress, RunOptions
 from graphquilt.runs.retention import clean_up
 from graphquilt.storage.folder import FolderBlobs
 from graphquilt.storage.sqlite import SqliteCatalog
@@ -48,7 +48,7 @@ def add_run(ledger, order, **fields):
         "id": f"r{order}",
         "order": order,
         "space": f"run-{order}",
-        "terms": Terms(fresh=True),
+        "terms": RunOptions(fresh=True),
         **fields,
     }
     run = toy_run(MemoryBlobs(), 1).model_copy(update=fields)

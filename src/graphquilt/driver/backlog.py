@@ -25,7 +25,7 @@ class StepState:
         """A task writes all its outputs here, so they are all precious if one of them is."""
         self.results: dict[int, Result] = {}
         self.due = set(range(step.tasks))
-        self.queue = set(self.due)
+        self.candidates = set(self.due)
         """The tasks that may have become ready. It has every ready task that is not under way."""
         self.stored: defaultdict[str, dict[int, BlobRef]] = defaultdict(dict)
         """By output and then by task, the blobs that have been neither freed nor lost."""
@@ -117,7 +117,7 @@ class Backlog:
                 self._claims.setdefault(ref.digest, []).append(ref)
         for readers in state.own_readers.values():
             for reader in readers:
-                reader.queue.add(task.number)
+                reader.candidates.add(task.number)
         if state.due:
             return self._free(state.reads_own.values(), only=task.number)
         return self._free([state, *state.reads_all.values(), *state.reads_own.values()])
@@ -133,7 +133,7 @@ class Backlog:
                     is_gone = ref and number not in stored and self._is_ours(ref)
                     if is_gone and state.is_needed(output, number):
                         state.due.add(number)
-                        state.queue.add(number)
+                        state.candidates.add(number)
 
     def _is_ours(self, ref: BlobRef) -> bool:
         """A result may also name a blob of the snapshot or of an earlier run, which we must not free."""

@@ -150,7 +150,9 @@ class Embedded:
             perform_all = partial(chores.export, fleet) if self._scheduler else in_threads(fleet.blobs)
             patiently(partial(end_due, ledger, fleet.blobs, perform_all, fence))
         try:
-            retention.clean_up(ledger, fleet.blobs, fence, keep_runs=self._home.config.keep_runs)
+            retention.clean_up(
+                ledger, fleet.blobs, fence, keep_runs=self._home.config.keep_runs, thorough=False
+            )
         except UnavailableError as error:
             self._say(f"the next run will finish the cleaning up: {error}")
 

@@ -29,16 +29,16 @@ LONGEST_PAUSE_SECONDS: Final = 2 * 3600.0
 class Loop:
     def __init__(self) -> None:
         self._actions = queue.SimpleQueue[Callable[[], object]]()
-        self._held_up: dict[object, str] = {}
+        self._waiting_for: dict[object, str] = {}
         self._closed = threading.Event()
 
     def now(self) -> float:
         return time.monotonic()
 
     @property
-    def held_up(self) -> str | None:
+    def waiting_for(self) -> str | None:
         """What a background job is waiting for."""
-        return next(iter(self._held_up.copy().values()), None)
+        return next(iter(self._waiting_for.copy().values()), None)
 
     def post(self, action: Callable[[], object]) -> None:
         """From any thread: have the action taken at the next `turn`."""
@@ -64,14 +64,14 @@ class Loop:
                     self.post(partial(then, job()))
                     break
                 except UnavailableError as error:
-                    if job not in self._held_up:
+                    if job not in self._waiting_for:
                         log.warning("held up", extra={"reason": str(error)})
-                    self._held_up[job] = str(error)
+                    self._waiting_for[job] = str(error)
                     pause = RETRY_SECONDS
                 except Exception as error:
                     self.post(partial(_raise, error))
                     break
-            self._held_up.pop(job, None)
+            self._waiting_for.pop(job, None)
 
         threading.Thread(target=copy_context().run, args=[work], daemon=True).start()
 

@@ -88,7 +88,7 @@ class Schedule:
             return
         self.dispatcher.advance()
         for state in self.backlog.steps.values():
-            if state.queue and self.dispatcher.machines and self._prepare(state):
+            if state.candidates and self.dispatcher.machines and self._prepare(state):
                 self._start_ready_tasks(state)
         self.dispatcher.submit()
         if self.backlog.is_empty() and not self._is_checking_copies:
@@ -103,7 +103,7 @@ class Schedule:
     def _note_waiting(self) -> None:
         now = self._loop.now()
         for_tasks = None if self.backlog.is_empty() else self.dispatcher.obstacle()
-        obstacle = self.waiting_for = self._loop.held_up or self._short_of_copies or for_tasks
+        obstacle = self.waiting_for = self._loop.waiting_for or self._short_of_copies or for_tasks
         # A retry that merely looks well must not restart the clock, or slow failures could go on for ever.
         if not (obstacle or self.dispatcher.is_troubled):
             self._well_at = now
@@ -121,7 +121,7 @@ class Schedule:
                 self._write_step_index(source)
         if not state.has_shared_inputs:
             return False
-        if state.space not in self._rosters and any(map(state.is_ready, state.queue)):
+        if state.space not in self._rosters and any(map(state.is_ready, state.candidates)):
             self._rosters[state.space] = None
             choose = partial(self._fleet.roster_of, state.space)
             self._loop.later(choose, lambda roster: self._rosters.update({state.space: roster}))
@@ -148,7 +148,7 @@ class Schedule:
         }
         # A task gets more than one core only if its step could not fill the cores otherwise.
         slots = sum(machine.slots for machine in self.dispatcher.machines.values()) if step.threaded else 0
-        for number in sorted(state.queue):
+        for number in sorted(state.candidates):
             task = TaskId(step.name, number)
             if task in self.dispatcher.assignments or not state.is_ready(number):
                 continue
@@ -168,7 +168,7 @@ class Schedule:
                 preferred=roster[number % len(roster)] if roster else None,
                 is_urgent=step.tasks == 1,
             )
-        state.queue.clear()
+        state.candidates.clear()
 
     # Results
 
@@ -298,7 +298,7 @@ class Schedule:
             state = self.backlog.steps[task.step]
             if not state.is_ready(task.number):
                 self.dispatcher.withdraw(task)
-                state.queue.add(task.number)
+                state.candidates.add(task.number)
 
     def _note_absent(self, digest: str) -> _Absence:
         now = self._loop.now()

@@ -90,7 +90,7 @@ class HistoryEntry(NamedTuple):
     task: TaskId | None = None
 
 
-class Terms(Frozen):
+class RunOptions(Frozen):
     """The options that a run was submitted with, beyond its `RunSpec`. None of them affects the vectors."""
 
     fresh: bool = False
@@ -174,7 +174,7 @@ class RunRecord(Frozen):
     continued_lineage: str | None = None
     """That run's `lineage`."""
     snapshot_cost: Cost
-    terms: Terms = Terms()
+    terms: RunOptions = RunOptions()
 
     state: State = "running"
     reason: str | None = None

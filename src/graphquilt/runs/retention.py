@@ -9,7 +9,7 @@ even when a coordinator that has lost its leadership does it.
 """
 
 import logging
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Final, TypeAlias
 
@@ -40,11 +40,11 @@ def sweeper(ledger: Ledger, blobs: Blobs) -> Sweep:
     return partial(blobs.sweep, decided_by=value_of(ledger.catalog, IDENTITY_KEY).decode())
 
 
-def clean_up(ledger: Ledger, blobs: Blobs, fence: int, *, keep_runs: int, busy: bool = False) -> None:
+def clean_up(ledger: Ledger, blobs: Blobs, fence: int, *, keep_runs: int, thorough: bool = True) -> None:
     """Make one pass over all runs and spaces, and delete whatever is no longer needed.
 
-    Sweeping a run sends the list of its kept blobs to every store, which comes to a gigabyte on a large
-    cluster. So while the cluster is `busy`, the runs that have no scratch left are not swept again.
+    Only a `thorough` pass sweeps again the runs that have been swept, for what a late task may have written.
+    That sends their lists of kept blobs to every store, which comes to a gigabyte on a large cluster.
     """
     sweep = sweeper(ledger, blobs)
     _retire(ledger, fence, keep_runs=keep_runs)
@@ -57,14 +57,13 @@ def clean_up(ledger: Ledger, blobs: Blobs, fence: int, *, keep_runs: int, busy: 
         spaces -= own
         if record.retired:
             if not _is_wanted(record, needed | ledger.holds.spaces(), runs):
-                for space in own:
-                    sweep(space, ())
+                _empty(sweep, own)
                 Exports(ledger).erase(record)
                 ledger.erase(stored, fence)
         elif record.made_room and record.state == "failed":
             if record.space not in ledger.holds.spaces():  # A store that was down may have come back.
-                _drop_remakeable(sweep, record, own)
-        elif not record.is_resumable and (not busy or any(map(is_scratch, own))):
+                _empty(sweep, _remakeable(record, own))
+        elif not record.is_resumable and (thorough or _remakeable(record, own) or not record.has_vectors):
             _drop_scratch(ledger, sweep, record, own)
     _sweep_orphans(ledger, sweep, spaces - needed)
 
@@ -116,14 +115,17 @@ def make_room(ledger: Ledger, blobs: Blobs) -> None:
         record = stored.record
         is_in_the_way = record.state == "failed" and not record.made_room
         if is_in_the_way and ledger.change(stored, expect={}, made_room=True):
-            _drop_remakeable(sweep, record, {space for space in blobs.spaces() if record.owns(space)})
+            _empty(sweep, _remakeable(record, blobs.spaces()))
 
 
-def _drop_remakeable(sweep: Sweep, record: RunRecord, spaces: set[str]) -> None:
-    """No other space is touched, so a partition is safe even if the run is resumed at this very moment."""
+def _remakeable(record: RunRecord, spaces: set[str]) -> set[str]:
+    """The run's snapshot and scratch. With only these deleted, its partitions are safe even if it resumes."""
+    return {space for space in spaces if space == record.space or (record.owns(space) and is_scratch(space))}
+
+
+def _empty(sweep: Sweep, spaces: set[str]) -> None:
     for space in spaces:
-        if space == record.space or is_scratch(space):
-            sweep(space, ())
+        sweep(space, ())
 
 
 def fail_abandoned(ledger: Ledger, own_id: str) -> None:
@@ -170,13 +172,14 @@ def _is_wanted(record: RunRecord, needed: set[str], runs: Sequence[Stored]) -> b
 def _drop_scratch(ledger: Ledger, sweep: Sweep, record: RunRecord, spaces: set[str]) -> None:
     ledger.delete_earlier_receipts(record)
     kept = ledger.kept(record)
-    for space in sorted(spaces, key=lambda name: (is_scratch(name), name)):
+    remakeable = _remakeable(record, spaces)  # These go last, since they show that a run is not yet swept.
+    for space in sorted(spaces - remakeable) + sorted(remakeable):
         sweep(space, [ref for ref in kept if ref.space == space])
         crash_point("while-sweeping")
     ledger.catalog.delete_prefix(scratch_prefix(record))
 
 
-def _sweep_orphans(ledger: Ledger, sweep: Sweep, orphans: Collection[str]) -> None:
+def _sweep_orphans(ledger: Ledger, sweep: Sweep, orphans: set[str]) -> None:
     """Delete those `orphans`, which no record owns and nobody holds, that the catalog has a note about.
 
     It is not enough that the catalog does not know a space. The catalog may be new, or may have been restored
@@ -184,8 +187,7 @@ def _sweep_orphans(ledger: Ledger, sweep: Sweep, orphans: Collection[str]) -> No
     """
     notes = ledger.holds.notes()
     unknown = {space for space in orphans if not _is_accounted_for(space, notes)}
-    for space in set(orphans) - unknown:
-        sweep(space, ())
+    _empty(sweep, orphans - unknown)
     if unknown:
         log.warning("keeping spaces that this catalog knows nothing of", extra={"spaces": len(unknown)})
     if old := list(notes)[:-NOTES_KEPT][:_PRUNED_AT_ONCE]:

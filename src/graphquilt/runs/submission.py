@@ -23,7 +23,7 @@ from graphquilt.runs import promotion
 from graphquilt.runs.ledger import LEADER, Ledger, Stored, clock_key, past_key, run_key
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
-from graphquilt.runs.records import SPACE_PREFIX, PastRun, RunRecord, Stopwatch, Terms
+from graphquilt.runs.records import SPACE_PREFIX, PastRun, RunOptions, RunRecord, Stopwatch
 from graphquilt.runs.retention import make_room
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import Blobs
@@ -180,7 +180,7 @@ class Submitter:
             code_version=str(pipeline.CODE_VERSION),
             partitions=pipeline.layout(spec).partitions,
             snapshot_cost=self._stopwatch.cost(),
-            terms=Terms(
+            terms=RunOptions(
                 fresh=request.fresh,
                 promote=request.promote,
                 deadline=request.deadline,
@@ -266,7 +266,7 @@ def continuing(run: RunRecord, previous: RunRecord) -> dict[str, Any]:
     }
 
 
-def _amended(terms: Terms, request: Request) -> Terms:
+def _amended(terms: RunOptions, request: Request) -> RunOptions:
     """Someone who repeats a run's ID may give it another deadline, or ask for it to be held."""
     changes = {"promote": terms.promote and request.promote, "deadline": request.deadline or terms.deadline}
     return terms.model_copy(update=changes)
