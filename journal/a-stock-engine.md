@@ -99,7 +99,7 @@ so a run that ended in between seemed not to have been taken up.
 ## What is left behind
 
 A driver that is killed leaves its plugin and its scratch on Dask's workers, so that repeating the command finds them. The next run on that home removes
-them. A worker that is paused when a run ends keeps its scratch until it exits.
+them, or [the scheduler does after an hour](a-plainer-driver.md#what-a-killed-driver-leaves). A worker that is paused when a run ends keeps its scratch until it exits.
 
 ## A history that lost a port
 

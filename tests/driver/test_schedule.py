@@ -309,6 +309,17 @@ def test_what_has_a_receipt_is_not_started_again_and_gets_no_second():
     assert (second.started(), second.receipts) == (["y/0"], [])
 
 
+def test_a_new_driver_prepares_nothing_for_the_steps_that_are_done():
+    plan = step("x", 20), step("y", 1, reads_all=(Output("x", "out"),)), step("z", 1)
+    first = Bench(*plan, workers=[("a", 30)])
+    for number in range(20):
+        first.finish(first.latest("x", number))
+    first.finish(first.latest("y"))
+    second = Bench(*plan, receipts=first.receipts)
+    assert second.started() == ["z/0"]
+    assert [ref.space for ref in second.blobs.data] == ["run-0"]
+
+
 def test_a_new_driver_remakes_scratch_that_the_last_one_freed():
     plan = (
         *CHAIN,

@@ -45,19 +45,18 @@ class StepState:
 
     def is_ready(self, number: int) -> bool:
         """Whether the task is due and all its inputs are there."""
-        lacks_own_input = any(number in source.due for source in self.reads_own.values())
-        return number in self.due and self.has_shared_inputs and not lacks_own_input
+        own_sources = self.reads_own.values()
+        return number in self.due and not any(number in s.due for s in own_sources) and self.has_shared_inputs
 
     def is_retained(self, output: str) -> bool:
         """Whether this output is kept while the run lasts. If it goes missing, we wait for it to return."""
         return output in self.step.keeps or self.step.name == PARTITION_STEP
 
-    def is_needed(self, output: str, number: int) -> bool:
-        return (
-            self.is_retained(output)
-            or any(reader.due for reader in self.all_readers.get(output, ()))
-            or any(number in reader.due for reader in self.own_readers[output])
-        )
+    def needed(self, output: str, numbers: Collection[int]) -> set[int]:
+        """Those of the tasks whose output is still needed."""
+        if self.is_retained(output) or any(reader.due for reader in self.all_readers.get(output, ())):
+            return set(numbers)
+        return {number for reader in self.own_readers[output] for number in reader.due.intersection(numbers)}
 
 
 class Backlog:
@@ -126,12 +125,10 @@ class Backlog:
         """Mark as due the tasks that can restore these blobs, and the tasks of any inputs that were freed."""
         for state in reversed(self.steps.values()):
             for output, stored in state.stored.items():
-                for number, result in state.results.items():
-                    ref = result.blobs.get(output)
-                    if ref in lost and number in stored:
-                        self._drop_claim(stored.pop(number))
-                    is_gone = ref and number not in stored and self._is_ours(ref)
-                    if is_gone and state.is_needed(output, number):
+                for number in [number for number, ref in stored.items() if ref in lost]:
+                    self._drop_claim(stored.pop(number))
+                for number in state.needed(output, state.results.keys() - stored.keys()):
+                    if (ref := state.results[number].blobs.get(output)) and self._is_ours(ref):
                         state.due.add(number)
                         state.candidates.add(number)
 
@@ -141,14 +138,13 @@ class Backlog:
 
     def _free(self, states: Iterable[StepState], only: int | None = None) -> list[BlobRef]:
         """Give up the outputs that are not needed, of all the tasks of these steps or of `only` one."""
-        unneeded = []
+        unneeded: list[BlobRef] = []
         for state in states:
             if state.due:  # One of its tasks may be writing the same bytes at this moment.
                 continue
             for output, stored in state.stored.items():
-                for number in list(stored) if only is None else [only]:
-                    if number in stored and not state.is_needed(output, number):
-                        unneeded.append(stored.pop(number))
+                numbers = set(stored) if only is None else stored.keys() & {only}
+                unneeded += map(stored.pop, sorted(numbers - state.needed(output, numbers)))
         return [ref for ref in unneeded if self._drop_claim(ref)]
 
     def _drop_claim(self, ref: BlobRef) -> bool:

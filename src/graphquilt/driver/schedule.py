@@ -88,7 +88,7 @@ class Schedule:
             return
         self.dispatcher.advance()
         for state in self.backlog.steps.values():
-            if state.candidates and self.dispatcher.machines and self._prepare(state):
+            if state.due and state.candidates and self.dispatcher.machines and self._prepare(state):
                 self._start_ready_tasks(state)
         self.dispatcher.submit()
         if self.backlog.is_empty() and not self._is_checking_copies:
