@@ -36,7 +36,8 @@ def test_a_calm_run_starts_each_task_once_and_frees_all_its_scratch(seed):
     assert set(simulation.starts.values()) == {1}
     assert simulation.failures == 0
     backlog = simulation.schedule.backlog
-    assert set(backlog.stored()) == set(backlog.kept())
+    saved = [result.blobs["more"] for result in backlog.steps["train"].all_results()]
+    assert set(backlog.stored()) == {*backlog.kept(), *saved}
 
 
 @pytest.mark.parametrize("seed", range(SEEDS // 3))
