@@ -39,7 +39,7 @@ def test_a_cold_bias_offers_a_few_best_sellers_in_a_graph_of_any_size(edges, rel
     """A twentieth of the edges go by fame. A shopper's twentieth best product is near, and has 100 edges."""
     shares = 0.05 / 15 / np.arange(1, 10_001)
     degrees = np.append(100, edges * shares).astype(np.int64)
-    ranking = Ranking(temperature=TEMPERATURES[0], edges_by_relation={"bought": edges})
+    ranking = Ranking(temperature=TEMPERATURES[0], edges=edges, edges_by_relation={"bought": edges})
     near, *famous = ranking.biases(
         relation,
         popularity=POPULARITY_SCALE * degrees,

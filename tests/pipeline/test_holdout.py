@@ -164,7 +164,7 @@ def test_the_sample_is_a_small_share_of_a_small_graph_and_a_fixed_number_of_a_la
 
 @pytest.mark.parametrize("lifts_best_sellers", [False, True])
 def test_the_scores_are_those_of_ranking_every_node_in_one_process(tmp_path, monkeypatch, lifts_best_sellers):
-    monkeypatch.setattr(tuning, "TOO_COLD_FOR_BEST_SELLERS", float(lifts_best_sellers))
+    monkeypatch.setattr(tuning, "NO_LIFT_ABOVE", 0.2 * lifts_best_sellers)
     done = embed(tmp_path, *tangle(), shards=4, partitions=4, holdout_share=0.1)
     published, asked = done.published(), scored_edges(done)
     keys = keys_of(published)
@@ -239,8 +239,15 @@ def test_a_cold_bias_is_given_up_where_its_best_sellers_do_harm(tmp_path, monkey
     signs = readers // 60 * 8 + (8 * rng.random(len(readers)) ** 4).astype(np.int64)
     tables = table(np.stack([shoppers, products])), table(np.stack([readers, signs]), "read", target="sign")
     done = embed(tmp_path, *tables, partitions=2, holdout_share=0.1)
-    assert holdout(done).temperatures["chose"] < tuning.TOO_COLD_FOR_BEST_SELLERS
-    assert holdout(done).temperatures["read"] > tuning.TOO_COLD_FOR_BEST_SELLERS
+    assert holdout(done).temperatures["chose"] == TEMPERATURES[0]
+    assert holdout(done).temperatures["read"] > TEMPERATURES[0]
+
+
+def test_no_best_seller_is_lifted_where_too_few_edges_could_show_the_harm(tmp_path):
+    tables = table(noise()), table(noise(seed=1, edges=300), "returned")
+    ranking = embed(tmp_path / "some", *tables, holdout_share=0.02).published().manifest.ranking
+    assert list(ranking.edges_by_relation) == ["chose"]
+    assert embed(tmp_path / "none", tables[1]).published().manifest.ranking.edges == 0
 
 
 def test_noise_scores_no_better_than_popularity_fresh_or_after_many_nights(nights):

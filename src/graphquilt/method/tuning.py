@@ -192,12 +192,11 @@ TRUST_IN_RECENT = 1.15
 """Recent popularity says more than a degree does. Two real logs did best with so many times the weight."""
 SHARE_OF_ROOM = 1 / 3
 """The bias starts no warmer than this share of 1 - the cosine that a quarter of the held-out edges reach."""
-FEWEST_COSINES = 50
-"""With fewer held-out edges, that cosine is too uncertain, and a bias that did harm might go unnoticed."""
-TOO_COLD_FOR_BEST_SELLERS = 0.05
-"""Below this temperature, no popularity can lift a target that is far from the source into its first 20."""
-SHARE_OF_A_BEST_SELLER = 1 / 400
-"""So a target with this share of the edges is given a whole cosine more, and a lesser one in proportion.
-That offers one or two best sellers to everyone, whatever the graph's size."""
+FEWEST_TO_FIT = 50
+"""With fewer held-out edges, that cosine is too uncertain, and a lift that did harm might go unnoticed."""
+LIFT = 133
+NO_LIFT_ABOVE = 0.12
+"""At half of this temperature, a target's bias rises by LIFT times its share of the edges. At the coldest it
+rises by 400 times, which offers one or two best sellers to everyone, whatever the graph's size."""
 STANDARD_ERRORS = 2.5
 """A fitted choice must lead the usual one by this much, since every night is a new chance to be wrong."""

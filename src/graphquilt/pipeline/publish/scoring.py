@@ -10,7 +10,6 @@ ones make a second, which chooses the half-life. It sees popularity and queries 
 """
 
 import math
-from collections import Counter
 from collections.abc import Sequence
 from functools import cache
 from typing import Annotated, NamedTuple
@@ -82,10 +81,20 @@ def set_random_exam(task: Task, sampled: TestEdges, labels: Labels) -> RandomExa
     unseen = Unseen.tonight(task, sampled)
     held_out = sampled.where(sampled.held_out)
     usable = unseen.includes(held_out.tickets) | fits(held_out.tickets)
-    tested = _tested_relations(labels)
+    edges = held_out.where(usable & _is_tested(held_out, labels))
+
+    # Best sellers are lifted only where the fit has enough edges to see whether that does harm.
+    names = labels.relations_with_edges
+    to_fit = np.bincount(edges.relations[fits(edges.tickets)])
+    sizes = {
+        names[code]: labels.relations[names[code]].count
+        for code in np.flatnonzero(to_fit >= tuning.FEWEST_TO_FIT)
+    }
+    total = sum(each.count for each in labels.relations.values()) if sizes else 0
+    rankings = [Ranking(temperature=each, edges=total, edges_by_relation=sizes) for each in TEMPERATURES]
     return RandomExam(
-        exam=Exam(rankings=[Ranking(temperature=each, edges_by_relation=tested) for each in TEMPERATURES]),
-        edges=held_out.where(usable & _is_tested(held_out, labels)),
+        exam=Exam(rankings=rankings),
+        edges=edges,
         held_out=EdgeCounts(
             numbers=np.append(held_out.sources, held_out.targets),
             relations=np.tile(held_out.relations, 2),
@@ -115,13 +124,9 @@ def set_newest_exam(task: Task, newest: TestEdges, ranking: Ranking, labels: Lab
     )
 
 
-def _tested_relations(labels: Labels) -> dict[str, int]:
-    edges = Counter({name: labels.relations[name].count for name in labels.relations_with_edges})
-    return dict(edges.most_common(_MOST_RELATIONS))
-
-
 def _is_tested(edges: Edges, labels: Labels) -> Mask:
-    return np.isin(labels.relations_with_edges, list(_tested_relations(labels)))[edges.relations]
+    sizes = np.array([labels.relations[name].count for name in labels.relations_with_edges])
+    return np.isin(edges.relations, np.argsort(-sizes, kind="stable")[:_MOST_RELATIONS])
 
 
 class _Shard(NamedTuple):
@@ -374,6 +379,7 @@ class Scored(Outputs):
 @step("publish", per="run")
 def score(
     task: Task,
+    exam: Exam,
     questions: Questions,
     rivals: Rivals,
     size: SampleSize,
@@ -390,19 +396,14 @@ def score(
         return answers.best_column(some, usual=usual, first=usual)
 
     names = labels.relations_with_edges
-    tested = _tested_relations(labels)
     columns = np.zeros_like(questions.tickets)
     temperatures = {}
-    for name in sorted(tested):
-        its = questions.relations == names.index(name)
+    for code in np.unique(questions.relations):
+        its = questions.relations == code
         column = fit(answers.fitting & its)
         columns[its] = column
-        temperatures[name] = TEMPERATURES[column]
-    ranking = Ranking(
-        temperature=TEMPERATURES[fit(answers.fitting)],
-        temperature_by_relation=temperatures,
-        edges_by_relation=tested,
-    )
+        temperatures[names[code]] = TEMPERATURES[column]
+    ranking = exam.rankings[fit(answers.fitting)].model_copy(update={"temperature_by_relation": temperatures})
 
     bands = list(_DEGREE_BANDS)
     limits = list(_DEGREE_BANDS.values())[1:]
