@@ -5,12 +5,16 @@ A partition is already a region of the space, so each can divide its own nodes i
 
 from dataclasses import replace
 
-from graphquilt.dataflow import Kept, Outputs, Shuffle, Task, step
+import numpy as np
+
+from graphquilt.dataflow import Kept, Lookup, Outputs, Shuffle, Task, step
+from graphquilt.kernels import quantization
 from graphquilt.kernels.grouping import group
 from graphquilt.kernels.keys import Keys
 from graphquilt.method.bias import Ranking
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import POPULARITY_SCALE
+from graphquilt.pipeline.common import Embedding
 from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.shards import Listing
@@ -24,7 +28,11 @@ def regroup(
 ) -> Shuffle[CellNodes]:
     """Send each published node to its partition. `recent` is the shard's popularity, if edges have times."""
     popularity = recent or replace(degrees, edge_counts=POPULARITY_SCALE * degrees.edge_counts)
-    codes = listing.read_codes(task.blobs, vectors)
+    if task.spec.is_incremental:
+        codes = listing.read_codes(task.blobs, vectors)
+    else:
+        # Each partition still has its nodes' vectors. Zeros stand in for them, and take no room in a shuffle.
+        codes = np.zeros((len(keys), quantization.WIDTH_8), np.uint8)
     nodes = CellNodes.of(keys, codes, listing.base_bias, degrees=degrees, popularity=popularity)
     order, bounds = group(listing.partitions, layout(task.spec).partitions)
     return Shuffle(nodes.take(order), bounds)
@@ -36,8 +44,14 @@ class Divided(Outputs):
 
 
 @step("publish", per="partition")
-def divide(task: Task, nodes: Shuffle[CellNodes], ranking: Ranking, labels: Labels) -> Divided:
-    """Write the partition's nodes in cells."""
+def divide(
+    task: Task, sent: Shuffle[CellNodes], finished: Lookup[Embedding] | None, ranking: Ranking, labels: Labels
+) -> Divided:
+    """Write the partition's nodes in cells. Like `finished`, they arrive in order of shard and rank."""
+    nodes = sent.rows
+    if finished:
+        nodes = replace(nodes, codes=finished.read().codes)
+        quantization.normalise(nodes.codes)
     relations = labels.relations_with_edges
-    cells, directory = write_cells(task.blobs, task.space, task.index, nodes.rows, ranking, relations)
+    cells, directory = write_cells(task.blobs, task.space, task.index, nodes, ranking, relations)
     return Divided(cells=cells, directory=directory)
