@@ -24,6 +24,7 @@ _ROLES = {
 def sample_forever(path: Path) -> None:
     """Append a line for each period, with the seconds spent in each state and by each kind of process."""
     cores, then, states, processes = os.cpu_count(), time.time(), _states(), dict(_processes())
+    sent = _bytes_sent()
     with path.open("a", buffering=1) as file:
         while True:
             time.sleep(PERIOD_SECONDS)
@@ -33,8 +34,9 @@ def sample_forever(path: Path) -> None:
                 used[name] += ticks - processes.get((pid, name), 0)
             line = {"time": round(then, 3), "seconds": round(now - then, 3), "cores": cores}
             spent = {"states": _seconds(new_states - states), "processes": _seconds(+used)}
-            print(json.dumps(line | spent), file=file)
-            then, states, processes = now, new_states, new_processes
+            new_sent = _bytes_sent()
+            print(json.dumps(line | spent | {"sent": new_sent - sent}), file=file)
+            then, states, processes, sent = now, new_states, new_processes, new_sent
 
 
 def _seconds(ticks: Counter[str]) -> dict[str, float]:
@@ -44,6 +46,12 @@ def _seconds(ticks: Counter[str]) -> dict[str, float]:
 def _states() -> Counter[str]:
     counts = Path("/proc/stat").read_text().partition("\n")[0].split()[1:]
     return Counter(dict(zip(_STATES, map(int, counts), strict=False)))
+
+
+def _bytes_sent() -> Counter[str]:
+    """By network device, other than the loopback one."""
+    devices = (path for path in Path("/sys/class/net").iterdir() if path.is_dir() and path.name != "lo")
+    return Counter({path.name: int((path / "statistics/tx_bytes").read_text()) for path in devices})
 
 
 def _processes() -> Iterator[tuple[tuple[int, str], int]]:
