@@ -30,6 +30,7 @@ SCALE = 8 * LEVELS_PER_UNIT
 """What 1 is stored as. It makes the levels of a four-bit code whole numbers, and clips at 5.3 deviations."""
 
 _HALF = DIMENSION // 2
+_QUARTER = DIMENSION // 4
 _ROWS_AHEAD = 128
 """On a busy server a row takes some 400 ns to come from memory, which is time enough to add up 128 others."""
 
@@ -142,6 +143,17 @@ def set_from_coarse(table: I8, rows: I32, coarse: U8) -> None:
                 table[row, k] = 8 * (coarse[i, k] & 15) - 60
             for k in range(_HALF):
                 table[row, _HALF + k] = 8 * (coarse[i, k] >> 4) - 60
+
+
+@kernel("void(i1[:, ::1], i4[::1], u1[:, ::1])")
+def set_from_rough(table: I8, rows: I32, rough: U8) -> None:
+    """Likewise from two-bit codes. Their levels are -37, -12, 12 and 37, which keeps the length near 1."""
+    for i, row in enumerate(rows):
+        prefetch_ahead(table, rows, i)
+        for quarter in range(4):
+            for k in range(_QUARTER):
+                level = (rough[i, k] >> (2 * quarter)) & 3
+                table[row, quarter * _QUARTER + k] = 25 * level - 37 - (level >> 1)
 
 
 @kernel("f4[::1](i1[:, ::1], i4[::1], f4[::1])")

@@ -2,6 +2,7 @@
 
 A *code* is a row of 128 signed bytes, followed by the float32 that scales them.
 A 4-bit code, which is called *coarse*, has no scale and keeps only the direction.
+A 2-bit code, which is called *rough*, is made from a coarse one.
 """
 
 from typing import Annotated, TypeAlias
@@ -21,6 +22,7 @@ _HALF = DIMENSION // 2
 
 Codes8: TypeAlias = Annotated[U8, Width(WIDTH_8)]
 Codes4: TypeAlias = Annotated[U8, Width(_HALF)]
+Codes2: TypeAlias = Annotated[U8, Width(DIMENSION // 4)]
 
 LEVELS_PER_UNIT = 34
 """Sixteen levels then span 2.7 standard deviations either way, which suits a normal distribution best."""
@@ -98,3 +100,11 @@ def coarsen(vectors: F32) -> U8:
         for k in range(_HALF):
             coarse[i, k] = levels[k] | (levels[_HALF + k] << 4)
     return coarse
+
+
+def roughen(coarse: U8) -> U8:
+    """The same directions in two bits a number: the sign, and whether it is beyond a standard deviation."""
+    levels = np.hstack([coarse & 15, coarse >> 4])
+    rough = (levels > 4).view(np.uint8) + (levels > 7) + (levels > 10)
+    first, second, third, fourth = np.hsplit(rough, 4)
+    return first | (second << 2) | (third << 4) | (fourth << 6)
