@@ -102,9 +102,19 @@ def coarsen(vectors: F32) -> U8:
     return coarse
 
 
+@kernel("u1[:, ::1](u1[:, ::1])")
 def roughen(coarse: U8) -> U8:
     """The same directions in two bits a number: the sign, and whether it is beyond a standard deviation."""
-    levels = np.hstack([coarse & 15, coarse >> 4])
-    rough = (levels > 4).view(np.uint8) + (levels > 7) + (levels > 10)
-    first, second, third, fourth = np.hsplit(rough, 4)
-    return first | (second << 2) | (third << 4) | (fourth << 6)
+    rough = np.empty((len(coarse), DIMENSION // 4), np.uint8)
+    levels = np.empty(DIMENSION, np.uint8)
+    for i in range(len(coarse)):
+        for k in range(_HALF):
+            levels[k] = coarse[i, k] & 15
+            levels[_HALF + k] = coarse[i, k] >> 4
+        for k in range(DIMENSION):
+            levels[k] = np.uint8(levels[k] > 4) + (levels[k] > 7) + (levels[k] > 10)
+        for k in range(DIMENSION // 4):
+            rough[i, k] = (
+                levels[4 * k] | levels[4 * k + 1] << 2 | levels[4 * k + 2] << 4 | levels[4 * k + 3] << 6
+            )
+    return rough
