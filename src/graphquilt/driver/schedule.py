@@ -148,6 +148,8 @@ class Schedule:
         }
         # A task gets more than one core only if its step could not fill the cores otherwise.
         slots = sum(machine.slots for machine in self.dispatcher.machines.values()) if step.threaded else 0
+        # Going before the rest of the step that it reads, a task that computes runs beside those that fetch.
+        follows_on = any(source.due for source in state.reads_own.values())
         for number in sorted(state.candidates):
             task = TaskId(step.name, number)
             if task in self.dispatcher.assignments or not state.is_ready(number):
@@ -166,7 +168,7 @@ class Schedule:
             self.dispatcher.start(
                 Assignment(task, request, step_size=step.tasks),
                 preferred=roster[number % len(roster)] if roster else None,
-                is_urgent=step.tasks == 1,
+                is_urgent=step.tasks == 1 or follows_on,
             )
         state.candidates.clear()
 
