@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from graphquilt.dataflow import Lookup
-from graphquilt.pipeline.common import CoarseVectors, RoughVectors
+from graphquilt.pipeline.common import CoarseVectors
 from graphquilt.pipeline.train.stitch import Stitched, stitch
 from support.shapes import communities, edge_table, node_table
 from tests.pipeline.embedding import by_id, embed
@@ -25,12 +25,7 @@ def test_the_published_vectors_carry_on_from_every_round(sound, step):
     def turned_round(task, *inputs):
         stitched = stitch.function(task, *inputs)
         opposite = CoarseVectors(~stitched.vectors.read().codes)
-        rough = RoughVectors(~stitched.rough.read().codes)
-        return Stitched(
-            vectors=Lookup.write(task, opposite),
-            rough=Lookup.write(task, rough),
-            proposals=stitched.proposals,
-        )
+        return Stitched(vectors=Lookup.write(task, opposite), proposals=stitched.proposals)
 
     turned, _ = by_id(sound.again(step, {step: turned_round}))
     assert np.mean(np.sum(turned * by_id(sound)[0], axis=1)) < -0.9

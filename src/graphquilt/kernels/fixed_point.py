@@ -30,10 +30,6 @@ SCALE = 8 * LEVELS_PER_UNIT
 """What 1 is stored as. It makes the levels of a four-bit code whole numbers, and clips at 5.3 deviations."""
 
 _HALF = DIMENSION // 2
-_ROUGH_LEVELS = np.array([-37, -12, 12, 37], np.int8)
-"""They keep a vector's length near 1. Longer levels would keep its cosines, but scored worse."""
-_FOUR_NUMBERS = _ROUGH_LEVELS[(np.arange(256)[:, None] >> [0, 2, 4, 6]) & 3].view(np.int32).ravel()
-"""What each byte of a two-bit code stands for, as one word."""
 _ROWS_AHEAD = 128
 """On a busy server a row takes some 400 ns to come from memory, which is time enough to add up 128 others."""
 
@@ -146,21 +142,6 @@ def set_from_coarse(table: I8, rows: I32, coarse: U8) -> None:
                 table[row, k] = 8 * (coarse[i, k] & 15) - 60
             for k in range(_HALF):
                 table[row, _HALF + k] = 8 * (coarse[i, k] >> 4) - 60
-
-
-def set_from_rough(table: I8, rows: I32, rough: U8) -> None:
-    """Likewise from two-bit codes."""
-    _look_up_bytes(table.view(np.int32), rows, rough, _FOUR_NUMBERS)
-
-
-@kernel("void(i4[:, ::1], i4[::1], u1[:, ::1], i4[::1])")
-def _look_up_bytes(words: I32, rows: I32, codes: U8, word_of_byte: I32) -> None:
-    for i, row in enumerate(rows):
-        ahead = rows[min(i + _ROWS_AHEAD, len(rows) - 1)]
-        prefetch(words, ahead, 0)
-        prefetch(words, ahead, CACHE_LINE // 4)
-        for k in range(DIMENSION // 4):
-            words[row, k] = word_of_byte[codes[i, k]]
 
 
 @kernel("f4[::1](i1[:, ::1], i4[::1], f4[::1])")

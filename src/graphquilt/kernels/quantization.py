@@ -2,7 +2,6 @@
 
 A *code* is a row of 128 signed bytes, followed by the float32 that scales them.
 A 4-bit code, which is called *coarse*, has no scale and keeps only the direction.
-A 2-bit code, which is called *rough*, is made from a coarse one.
 """
 
 from typing import Annotated, TypeAlias
@@ -22,7 +21,6 @@ _HALF = DIMENSION // 2
 
 Codes8: TypeAlias = Annotated[U8, Width(WIDTH_8)]
 Codes4: TypeAlias = Annotated[U8, Width(_HALF)]
-Codes2: TypeAlias = Annotated[U8, Width(DIMENSION // 4)]
 
 LEVELS_PER_UNIT = 34
 """Sixteen levels then span 2.7 standard deviations either way, which suits a normal distribution best."""
@@ -100,21 +98,3 @@ def coarsen(vectors: F32) -> U8:
         for k in range(_HALF):
             coarse[i, k] = levels[k] | (levels[_HALF + k] << 4)
     return coarse
-
-
-@kernel("u1[:, ::1](u1[:, ::1])")
-def roughen(coarse: U8) -> U8:
-    """The same directions in two bits a number: the sign, and whether it is beyond a standard deviation."""
-    rough = np.empty((len(coarse), DIMENSION // 4), np.uint8)
-    levels = np.empty(DIMENSION, np.uint8)
-    for i in range(len(coarse)):
-        for k in range(_HALF):
-            levels[k] = coarse[i, k] & 15
-            levels[_HALF + k] = coarse[i, k] >> 4
-        for k in range(DIMENSION):
-            levels[k] = np.uint8(levels[k] > 4) + (levels[k] > 7) + (levels[k] > 10)
-        for k in range(DIMENSION // 4):
-            rough[i, k] = (
-                levels[4 * k] | levels[4 * k + 1] << 2 | levels[4 * k + 2] << 4 | levels[4 * k + 3] << 6
-            )
-    return rough

@@ -14,7 +14,7 @@ from graphquilt.dataflow import Facts, Lookup
 from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Weights, Width
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import bounds_of
-from graphquilt.kernels.quantization import Codes2, Codes4, Codes8
+from graphquilt.kernels.quantization import Codes4, Codes8
 from graphquilt.method import handles
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.landmarks import LINKS
@@ -63,10 +63,6 @@ class Vectors(Columns):
 
 class CoarseVectors(Columns):
     codes: Codes4
-
-
-class RoughVectors(Columns):
-    codes: Codes2
 
 
 class Embedding(Columns):

@@ -1,11 +1,16 @@
-"""Finding out where a partition's neighbours in other partitions are, for the stitch to gather them."""
+"""Finding a partition's neighbours in other partitions, and fetching their vectors.
+
+Each partition writes its vectors once, as a table, and the others gather the rows that they need. These
+gathers are most of a run's traffic, so they fetch vectors in four bits a number.
+"""
 
 import numpy as np
 
 from graphquilt.dataflow import Lookup, Outputs, Shuffle, Task, step
-from graphquilt.kernels.columns import I32, I64, Columns
+from graphquilt.kernels import fixed_point
+from graphquilt.kernels.columns import I8, I32, I64, Columns
 from graphquilt.kernels.grouping import bounds_of, group, inverse
-from graphquilt.pipeline.common import Addresses, Owners, Rows, T
+from graphquilt.pipeline.common import Addresses, CoarseVectors, Graph, Owners, Rows
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.pack.subgraphs import Enquiries
 from graphquilt.pipeline.wanted import Wanted, answer
@@ -35,9 +40,6 @@ class Neighbours(Columns):
     rows_there: I32
     rows_here: I32
 
-    def gather(self, vectors: Lookup[T]) -> T:
-        return vectors.gather_grouped(self.bounds, self.rows_there)
-
 
 @step("pack", per="partition")
 def find_neighbours(task: Task, enquired: Rows, answers: Shuffle[Addresses]) -> Neighbours:
@@ -49,3 +51,11 @@ def find_neighbours(task: Task, enquired: Rows, answers: Shuffle[Addresses]) -> 
     outside = answers.rows
     order, bounds = group(outside.partitions, layout(task.spec).partitions)
     return Neighbours(bounds=bounds, rows_there=outside.rows[order], rows_here=enquired.rows[order])
+
+
+def gather_table(graph: Graph, neighbours: Neighbours, vectors: Lookup[CoarseVectors]) -> I8:
+    """A table with a row for each node of the graph. The rows of the partition's own nodes are left zero."""
+    gathered = vectors.gather_grouped(neighbours.bounds, neighbours.rows_there)
+    table = fixed_point.empty_table(len(graph.handles))
+    fixed_point.set_from_coarse(table, neighbours.rows_here, gathered.codes)
+    return table

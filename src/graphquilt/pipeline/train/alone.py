@@ -13,7 +13,7 @@ from graphquilt.method import starts, tuning
 from graphquilt.method.model import in_blocks
 from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Anchors, Subgraph
-from graphquilt.pipeline.common import CoarseVectors, Graph, RoughVectors, Vectors
+from graphquilt.pipeline.common import CoarseVectors, Graph, Vectors
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.pack.subgraphs import NodeSample, PartitionSize
 from graphquilt.pipeline.train.attempts import Attempt, train_until_passed
@@ -24,7 +24,6 @@ from graphquilt.settings import DIMENSION
 class Trained(Outputs):
     vectors: Kept[Lookup[CoarseVectors]]
     """The saved partition. Four bits a number are enough, since the stitch moves every vector again."""
-    rough: Lookup[RoughVectors]
     facts: PartitionFacts
 
 
@@ -59,8 +58,4 @@ def train(
     for part in outcome.parts:
         for rows in in_blocks(part.subgraph.owned):
             coarse[rows] = quantization.coarsen(multiply(part.model.vectors(rows), part.rotation))
-    return Trained(
-        vectors=Lookup.write(task, CoarseVectors(coarse)),
-        rough=Lookup.write(task, RoughVectors(quantization.roughen(coarse))),
-        facts=outcome.facts,
-    )
+    return Trained(vectors=Lookup.write(task, CoarseVectors(coarse)), facts=outcome.facts)

@@ -1,26 +1,24 @@
 """The stitch stage: train the aligned partitions further, now on the arcs between them too.
 
-In each round a partition gathers its neighbours' vectors once, and trains while those stand still. These
-gathers are most of a run's traffic, so they fetch two bits a number, and four in the last round.
+In each round a partition gathers its neighbours' vectors once, and trains while those stand still.
 """
 
 import numpy as np
 
 from graphquilt.dataflow import Lookup, Outputs, Task, step
-from graphquilt.kernels import fixed_point, quantization
+from graphquilt.kernels import fixed_point
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import stitching, temperature, training, tuning
 from graphquilt.method.bias import base_bias
 from graphquilt.method.model import Model, Objective
-from graphquilt.pipeline.common import CoarseVectors, Embedding, Graph, RoughVectors
-from graphquilt.pipeline.pack.neighbours import Neighbours
+from graphquilt.pipeline.common import CoarseVectors, Embedding, Graph
+from graphquilt.pipeline.pack.neighbours import Neighbours, gather_table
 from graphquilt.pipeline.pack.subgraphs import NodeSample
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
 
 
 class Stitched(Outputs):
     vectors: Lookup[CoarseVectors]
-    rough: Lookup[RoughVectors]
     proposals: Proposals
 
 
@@ -32,18 +30,15 @@ def stitch(
     sample: NodeSample,
     neighbours: Neighbours,
     vectors: Lookup[CoarseVectors],
-    rough: Lookup[RoughVectors],
     proposals: Proposals | None,
 ) -> Stitched:
     """Do an early round, and hand the vectors on to the next."""
-    model = _own_model(task, graph, vectors)
-    fixed_point.set_from_rough(model.table, neighbours.rows_here, neighbours.gather(rough).codes)
+    model = _gather_model(task, graph, neighbours, vectors)
     objective = _objective(task, graph, sample, proposals)
     _train(task, turn, model, objective)
-    coarse = fixed_point.as_coarse(model.table[: graph.arcs.nodes])
+    own = model.table[: graph.arcs.nodes]
     return Stitched(
-        vectors=Lookup.write(task, CoarseVectors(coarse)),
-        rough=Lookup.write(task, RoughVectors(quantization.roughen(coarse))),
+        vectors=Lookup.write(task, CoarseVectors(fixed_point.as_coarse(own))),
         proposals=Proposals.of(temperature.proposed(model, objective)),
     )
 
@@ -58,16 +53,14 @@ def last_stitch(
     proposals: Proposals | None,
 ) -> Lookup[Embedding]:
     """Do the last round, and smooth the vectors for publishing."""
-    model = _own_model(task, graph, vectors)
-    fixed_point.set_from_coarse(model.table, neighbours.rows_here, neighbours.gather(vectors).codes)
+    model = _gather_model(task, graph, neighbours, vectors)
     _train(task, tuning.STITCHES, model, _objective(task, graph, sample, proposals))
     codes = stitching.smoothed(model, graph.handles, graph.arcs)
     return Lookup.write(task, Embedding(codes, base_bias(model.log_z)))
 
 
-def _own_model(task: Task, graph: Graph, vectors: Lookup[CoarseVectors]) -> Model:
-    """The rows of the neighbours in other partitions are left zero."""
-    table = fixed_point.empty_table(len(graph.handles))
+def _gather_model(task: Task, graph: Graph, neighbours: Neighbours, vectors: Lookup[CoarseVectors]) -> Model:
+    table = gather_table(graph, neighbours, vectors)
     own = vectors.part(task.index).read()
     fixed_point.set_from_coarse(table, np.arange(graph.arcs.nodes, dtype=np.int32), own.codes)
     return Model.on(table, movable=graph.arcs.nodes)
