@@ -46,3 +46,24 @@ and a store has one method that completes it. A blob's `place` is now its *affin
 | Nested transactions in etcd | Our members have always allowed 1,024 operations |
 | Two requests to each store in a deep audit | Its gain was never measured alone |
 | Telling the driver which deletions were missed | Retention sweeps those copies |
+
+## A second pass over the nodes, the home and the commands
+
+We aimed at 3,500 of the 36,634 syntax nodes in `cluster/`, `home/`, `cli/` and the modules beside them, and got about 2,200. That is net of the mends for
+[a taken port and a slow start](a-stock-engine.md#a-history-that-lost-a-port). Nearly all that is left is a documented command, or answers a recorded fault.
+
+| What went | Why |
+|---|---|
+| Passing a role's state to its supervisor as Prometheus gauges, in text that was then parsed | The role sends the object, four times a second. A report used to wait up to 0.4 s for each busy role |
+| Finding ranges in host names, to keep `cluster.toml` short | `cluster init` writes the ranges as they were typed, and lists the names where ranges overlap |
+| A thread on every node that removed the founding token | Only a member's token is ever used, and members remove theirs. The witnesses refuse a copy |
+| Starting a local cluster in two phases | Compiling has a lock |
+| Five conversions of a validation error | They are `validated` |
+| Ten modules | The commands are now grouped as `--help` shows them. `embedded.py` is in `driver/`, since it drives every run that has no cluster of ours |
+
+| What stayed | Why |
+|---|---|
+| Both the seal and the witnesses | The seal misses a volume's snapshot, and the witnesses miss a copy from the last second |
+| `cluster status` reads the leader from the catalog | Asking the coordinators would be shorter, but a deposed one may not know it, and the checker relies on this |
+| The standard library's HTTP server in the supervisor | A framework would run the gateway's slow calls in a bounded pool, where readers could starve the heartbeats. We did not build it |
+| `nursery.py` in `cluster/` | It belongs with the engines, but outside scripts find task processes by its name |

@@ -1,12 +1,13 @@
 """The process of a store, a worker or a coordinator, and the supervisor's handle on it.
 
-The supervisor asks over a pipe, and the process answers with its state and its metrics.
+The process keeps sending its state and its metrics through a pipe, so the supervisor never waits for it.
 """
 
 import logging
 import os
 import sys
 import threading
+import time
 from contextlib import suppress
 from multiprocessing.connection import Connection, Pipe
 from pathlib import Path
@@ -21,7 +22,8 @@ from graphquilt.home import DATA_DIR_VARIABLE, Home, Node, Port, Role
 
 log = logging.getLogger(__name__)
 
-_TIMEOUT_SECONDS: Final = 0.4
+_TELL_SECONDS: Final = 0.25
+_SILENT_SECONDS: Final = 2.0
 
 
 class RoleProcess:
@@ -29,36 +31,24 @@ class RoleProcess:
         self._role = role
         self._command = [sys.executable, "-m", __name__, role, home.location, node.name]
         self._environment = os.environ | {DATA_DIR_VARIABLE: str(data_dir)}
-        self._pipe, _ = Pipe()
-        self._asking = threading.Lock()
-        self._code_version: str | None = None
+        self.state = RoleState()
+        self._metrics: list[Metric] = []
 
     def run(self) -> None:
-        self._pipe, theirs = Pipe()
-        with theirs, processes.child(self._command, env=self._environment, stdin=theirs.fileno()) as process:
+        ours, theirs = Pipe()
+        with ours, processes.child(self._command, env=self._environment, stdin=theirs.fileno()) as process:
+            theirs.close()
             log.info("started", extra={"role": self._role, "pid": process.pid})
+            with suppress(EOFError, OSError):
+                while process.poll() is None:
+                    self.state, self._metrics = (
+                        ours.recv() if ours.poll(_SILENT_SECONDS) else (RoleState(), [])
+                    )
+            self.state = RoleState()
             log.warning("ended", extra={"role": self._role, "exit_code": process.wait()})
 
-    def state(self) -> RoleState:
-        state, _ = self._ask()
-        # A worker starts again for every new leader, and does not know its version until it has joined.
-        self._code_version = state.code_version = state.code_version or self._code_version
-        return state
-
     def metrics(self) -> list[Metric]:
-        _, metrics = self._ask()
-        return metrics
-
-    def _ask(self) -> tuple[RoleState, list[Metric]]:
-        pipe = self._pipe
-        answer: tuple[RoleState, list[Metric]] = RoleState(), []
-        with self._asking, suppress(OSError, EOFError):
-            while pipe.poll():
-                pipe.recv()  # This is the late answer to an earlier question.
-            pipe.send(None)
-            if pipe.poll(_TIMEOUT_SECONDS):
-                answer = pipe.recv()
-        return answer
+        return self._metrics
 
 
 def main() -> None:
@@ -68,7 +58,7 @@ def main() -> None:
     node = home.require_cluster().node(name)
     state = RoleState()
     logs.configure(node=name, role=role)
-    threading.Thread(target=_answer_supervisor, args=[state], daemon=True).start()
+    threading.Thread(target=_tell_supervisor, args=[state], daemon=True).start()
     if role == "store":
         from graphquilt.storage.node import serve
         from graphquilt.storage.wire import listen
@@ -88,11 +78,11 @@ def main() -> None:
         worker.serve(home, node, state)
 
 
-def _answer_supervisor(state: RoleState) -> None:
+def _tell_supervisor(state: RoleState) -> None:
     supervisor = Connection(sys.stdin.fileno())
     while True:
-        supervisor.recv()
         supervisor.send((state, list(REGISTRY.collect())))
+        time.sleep(_TELL_SECONDS)
 
 
 if __name__ == "__main__":

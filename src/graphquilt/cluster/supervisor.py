@@ -101,7 +101,7 @@ class Supervisor:
                 log.exception("could not run a role", extra={"role": role})
 
     def report(self) -> NodeReport:
-        states = {role: runner.state() for role, runner in self._roles.items()}
+        states = {role: runner.state for role, runner in self._roles.items()}
         reasons = {role: self._obstacles.get(role) or state.waiting_for for role, state in states.items()}
         heartbeats = {}
         owner = None
@@ -139,7 +139,7 @@ class Supervisor:
         for family in [expiry, *PROCESS_COLLECTOR.collect()]:
             add("supervisor", family)
         for role, runner in self._roles.items():
-            is_ready = not runner.state().waiting_for
+            is_ready = not runner.state.waiting_for
             add(role, GaugeMetricFamily("graphquilt_ready", "1 while the role is ready.", is_ready))
             add(role, CounterMetricFamily("graphquilt_starts", "Starts of the role.", self._starts[role]))
             for family in runner.metrics():

@@ -45,19 +45,16 @@ class Member:
         self._http = reports.client(home, _TIMEOUT_SECONDS)
         self._me = Admin(self._http, node)
         self.starter = Starter(home, node, self.disk)
-        self._state = RoleState()
+        self.state = RoleState()
 
     def run(self) -> None:
-        self._state.waiting_for = OTHERS
+        self.state.waiting_for = OTHERS
         try:
             self._start()
         except UnavailableError as error:
             log.warning("the catalog member will start again: %s", error)
         finally:
-            self._state = RoleState()
-
-    def state(self) -> RoleState:
-        return self._state
+            self.state = RoleState()
 
     def metrics(self) -> list[Metric]:
         try:
@@ -73,7 +70,7 @@ class Member:
                 if self._is_sealed(leader.node) and self._learner_place_is_free(leader):
                     return self._rejoin(leader)
             else:
-                start, self._state.waiting_for = self.starter.decide()
+                start, self.state.waiting_for = self.starter.decide()
                 if start is Start.FOUND:
                     return self._found()
                 if start is Start.RESUME and time.monotonic() - began > _ELECTION_SECONDS:
@@ -110,7 +107,7 @@ class Member:
         The old identity is removed last, so that until then it can complete a quorum if another member fails.
         """
         log.info("joining the catalog as a new member", extra={"disk": self.disk.state()})
-        self._state.waiting_for = _CATCHING_UP
+        self.state.waiting_for = _CATCHING_UP
         heartbeats = self.starter.highest_count()
         old = [identity for identity in leader.identities() if self._is_mine(identity)]
         taken = {identity.peer_url for identity in old}
@@ -163,7 +160,7 @@ class Member:
             self._serve(etcd)
 
     def _await_quorum(self, etcd: Process) -> None:
-        self._state.waiting_for = "a quorum"
+        self.state.waiting_for = "a quorum"
         for _ in self._while_sound(etcd, _POLL_SECONDS):
             if self._is_a_learner():
                 raise UnavailableError("it crashed just short of its promotion, and was resumed")
@@ -172,15 +169,15 @@ class Member:
                 return
 
     def _serve(self, etcd: Process) -> None:
-        self._state.waiting_for = None
+        self.state.waiting_for = None
         log.info("the catalog member is ready")
         quota = self._home.config.catalog_quota_mib << 20
         for second, _ in enumerate(self._while_sound(etcd, pause=1)):
             if second % _ALARM_SECONDS == 0:
                 with suppress(UnavailableError):
-                    self._state.waiting_for = None if self._me.make_room(quota) else _ROOM
+                    self.state.waiting_for = None if self._me.make_room(quota) else _ROOM
                 with suppress(UnavailableError):
-                    self._state.note_unreachable(self._me.unreachable_peers())
+                    self.state.note_unreachable(self._me.unreachable_peers())
 
     def _while_sound(self, etcd: Process, pause: float) -> Iterator[None]:
         for _ in _while_running(etcd, pause):
