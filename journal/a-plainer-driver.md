@@ -15,7 +15,6 @@ input is lost is now killed, though it may have read that input already. That ne
 | Segments | Training no longer has checkpoints | Nothing. Task names lose their last number. `TaskId.segment` stays, or the receipts of 0.2 would overwrite each other |
 | Repeating a deletion that a store missed, and a new driver's second freeing | No measurement showed a gain, and retention deletes both | A store that was down keeps that scratch until the run ends |
 | Several audits at once | One audit finds all the lost scratch, and a task that it did not help reports again | Corrupt blobs are repaired in turn |
-| Naming a task that has run for an hour | Neither the docs nor the checker asked for it, and `status` shows the step | That sentence |
 | Caching the list of a stored graph's blobs | The full check that reads it is already held to 1% of a core | Not measured |
 
 Syntax nodes in `driver/`, `engines/` and `runs/` went from 44,045 to 40,300, less two modules that moved in. We had aimed at 4,500 fewer.
@@ -26,6 +25,10 @@ send gigabytes while the fleet waits); moving queued calls (Ray steals none); an
 
 **Wrong guesses.** Withdrawing the oldest task first let each queued one start in the slot that it gave up, so the newest now go first. And a new driver
 looked at every task of every finished step at each turn, which no small test could feel. We found that by reading.
+
+A reviewer who compared the two drivers found two more. We had stopped naming a task that has run for an hour, but that is the one wait with no bound,
+so it needs its reason. And a home without storage nodes waited an hour for a lost snapshot, because each look at the blob forgot which machines had
+missed it. The tests' clock reads the same twice in a row, and so hid that.
 
 ## What a killed driver leaves
 

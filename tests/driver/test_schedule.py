@@ -226,6 +226,7 @@ def test_a_task_that_is_merely_long_is_left_to_finish():
     bench.wait(2 * GIVE_UP_SECONDS)
     assert workers_tried(bench) == list("abc")
     assert not (bench.end or bench.engine.killed)
+    assert bench.schedule.waiting_for == "waiting for task x/0, which has run for 120 minutes on a"
 
 
 def test_attempts_that_never_end_are_killed_once_a_third_has_finished():

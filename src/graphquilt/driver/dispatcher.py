@@ -37,6 +37,8 @@ MOVE_SECONDS: Final = 0.5
 """A call that is still queued when another machine has been idle for this long is moved there."""
 LOSER_SECONDS: Final = 5.0
 """How long the loser of a race may go on. If it ends in that time, the two results are compared."""
+LONG_TASK_MINUTES: Final = 60
+"""`status` names a task that has run for this long. It may be in an endless loop, which nothing stops."""
 GONE_SECONDS: Final = 300.0
 """How long an engine may go on giving calls to a machine that we take for gone."""
 MOST_AVOIDED: Final = 20
@@ -181,6 +183,13 @@ class Dispatcher:
             has_recovered = any(self._seconds_running(each) > trouble.recovered_after for each in attempts)
             if trouble.waiting_for and not has_recovered:
                 return trouble.waiting_for
+        return None
+
+    def long_task(self) -> str | None:
+        oldest = next(iter(self._attempts.values()), None)
+        if oldest and (minutes := self._seconds_running(oldest) // 60) >= LONG_TASK_MINUTES:
+            task = oldest.assignment.task
+            return f"waiting for task {task}, which has run for {minutes:.0f} minutes on {oldest.machine}"
         return None
 
     # Machines

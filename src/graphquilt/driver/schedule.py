@@ -103,7 +103,8 @@ class Schedule:
     def _note_waiting(self) -> None:
         now = self._loop.now()
         for_tasks = None if self.backlog.is_empty() else self.dispatcher.obstacle()
-        obstacle = self.waiting_for = self._loop.waiting_for or self._short_of_copies or for_tasks
+        obstacle = self._loop.waiting_for or self._short_of_copies or for_tasks
+        self.waiting_for = obstacle or self.dispatcher.long_task()
         # A retry that merely looks well must not restart the clock, or slow failures could go on for ever.
         if not (obstacle or self.dispatcher.is_troubled):
             self._well_at = now
@@ -306,7 +307,7 @@ class Schedule:
         now = self._loop.now()
         absence = self._absences.get(digest)
         # If nobody has missed it for a long time, it may have been back in between.
-        if absence is None or now - absence.last_noticed > self._overdue_seconds / 3:
+        if absence is None or 0 < self._overdue_seconds / 3 < now - absence.last_noticed:
             absence = self._absences[digest] = _Absence(first_noticed=now, last_noticed=now)
         absence.last_noticed = now
         return absence
