@@ -1,5 +1,6 @@
 """What every blob store must do."""
 
+import tracemalloc
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -202,3 +203,16 @@ def test_threads_share_a_store(subject: Subject) -> None:
 
     with ThreadPoolExecutor(8) as pool:
         assert all(pool.map(round_trip, range(60)))
+
+
+def test_a_small_section_does_not_keep_the_memory_of_its_whole_blob(subject: Subject) -> None:
+    blobs, space, _ = subject
+    ref = blobs.put_sections(space, [bytes(8 << 20), b"small"])
+    tracemalloc.start()
+    try:
+        sections = blobs.read_sections([(ref, 1)])
+        kept_bytes, _ = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert sections == [b"small"]
+    assert kept_bytes < ref.size / 2

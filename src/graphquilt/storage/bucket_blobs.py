@@ -95,7 +95,8 @@ class BucketBlobs(Blobs):
         self._fetch_ranges(ref, image, starts=offsets[unfetched], ends=offsets[unfetched + 1])
         for item in items:
             index = reading.indices[item]
-            reading.offer(item, image[offsets[index] : offsets[index + 1]].data)
+            # A view would keep the whole image, and a reader may want one section from each of thousands.
+            reading.offer(item, image[offsets[index] : offsets[index + 1]].copy().data)
 
     def _read_rows(self, reading: Rows, ref: BlobRef, items: list[int]) -> None:
         image = np.zeros(ref.size, np.uint8)
