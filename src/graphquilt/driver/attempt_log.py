@@ -49,6 +49,7 @@ class AttemptLog:
                 "user": round(after.ru_utime - before.ru_utime, 4),
                 "system": round(after.ru_stime - before.ru_stime, 4),
                 "faults": after.ru_minflt - before.ru_minflt,
+                "disk_read": 512 * (after.ru_inblock - before.ru_inblock),
             }
             self._append("task-costs.jsonl", line | costs)
 

@@ -1,0 +1,92 @@
+"""What does a run cost when its scratch does not fit in memory, and which steps read from the disk?
+
+    graphquilt synth graph --edges 1e9
+    python -m benchmarks memory --graph graph --cores 8
+    python -m benchmarks memory --graph graph --cores 8 --memory 8e9
+
+`--memory` takes all the machine's other memory away, so use a machine that does nothing else and has no swap.
+What is left must hold both the run's processes and the page cache. The last line printed is one JSON object.
+"""
+
+import json
+import mmap
+import os
+import subprocess
+import tempfile
+from collections import Counter, defaultdict
+from contextlib import nullcontext
+from pathlib import Path
+
+import psutil
+
+from benchmarks import nightly
+from benchmarks.common import GRAPHQUILT, add_graph_options, chosen_graph, make_parser, print_table
+from benchmarks.meter import Meter
+
+
+def take_memory(leave: int) -> mmap.mmap:
+    """Occupy all the available memory but so many bytes, for as long as the result is open."""
+    size = psutil.virtual_memory().available - leave
+    return mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE | mmap.MAP_POPULATE)
+
+
+def evict(graph: Path) -> None:
+    """Drop the graph from the page cache, so that every run reads it from the disk."""
+    os.sync()
+    for path in graph.rglob("*.parquet"):
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def steps(home: Path) -> list[dict[str, object]]:
+    """What the tasks of each step spent together."""
+    totals: dict[str, Counter[str]] = defaultdict(Counter)
+    for path in home.rglob("task-costs.*"):
+        for task in map(json.loads, path.read_text().splitlines()):
+            totals[task["step"]].update(
+                seconds=task["whole"][0],
+                cpu=task["user"] + task["system"],
+                reading=task["reading"][0],
+                putting=task["putting"][0],
+                read_mb=task["disk_read"] / 1e6,
+            )
+    return [
+        {"step": step} | {name: round(value) for name, value in total.items()} for step, total in totals.items()
+    ]
+
+
+def measure(graph: Path, home: Path, cores: int | None) -> dict[str, object]:
+    meter = Meter(cores, home)
+    before = psutil.disk_io_counters()
+    cost = meter.run(*GRAPHQUILT, "run", graph, "--home", home)
+    after = psutil.disk_io_counters()
+    assert before
+    assert after
+    status = json.loads(subprocess.check_output([*GRAPHQUILT, "status", "--json", "--home", home]))
+    return {
+        "digest": status["digest"][:16],
+        "peak_disk_gb": round(meter.peak_disk / 1e9, 1),
+        "peak_rss_gb": round(meter.peak_rss / 1e9, 2),
+        "read_gb": round((after.read_bytes - before.read_bytes) / 1e9, 1),
+        "written_gb": round((after.write_bytes - before.write_bytes) / 1e9, 1),
+        "cpu_seconds": cost.cpu_seconds,
+        "wall_seconds": cost.seconds,
+    }
+
+
+def main() -> None:
+    parser = make_parser(__doc__)
+    add_graph_options(parser)
+    parser.add_argument("--cores", type=int, help="pin every process to this many cores")
+    parser.add_argument("--memory", type=float, help="leave the run so many bytes")
+    options = parser.parse_args()
+
+    graph = chosen_graph(options)
+    with tempfile.TemporaryDirectory(dir=options.work) as scratch:
+        nightly.warm_up(Path(scratch, "warm-up"))
+        evict(graph)
+        home = Path(scratch, "home")
+        with take_memory(int(options.memory)) if options.memory else nullcontext():
+            result = measure(graph, home, options.cores)
+        print_table(steps(home))
+    print(json.dumps(result))
