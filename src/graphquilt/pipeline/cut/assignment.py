@@ -7,9 +7,9 @@ from graphquilt.kernels.columns import I32, I64, Columns, Ragged, Weights
 from graphquilt.kernels.grouping import group, take
 from graphquilt.method import gate, partitioning
 from graphquilt.method.arcs import Arcs
-from graphquilt.pipeline.common import Adjacency, Bids, Owners, Prices
+from graphquilt.pipeline.common import Adjacency, Bids, Owners, Prices, Vectors
 from graphquilt.pipeline.graph_sample import quota_of_shard
-from graphquilt.pipeline.history import History
+from graphquilt.pipeline.history import History, last_codes
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.wanted import ShardNodes
 
@@ -37,9 +37,6 @@ class Members(Columns):
     """Nodes on their way to their partition, with their arcs."""
 
     handles: I64
-    last_shards: I32
-    """With `last_rows`, this says where the previous run published the vector to start from."""
-    last_rows: I32
     lengths: I64
     head_handles: Ragged[I64]
     weights: Ragged[Weights]
@@ -64,14 +61,24 @@ def assign(
     )
 
 
+@step("cut", per="shard")
+def send_last_night(task: Task, owners: Owners, history: History) -> Shuffle[Vectors]:
+    """Send each member's vector of last night after it, or zeros if the node has changed.
+
+    A partition's nodes are scattered over all of last night's shards. If it gathered them itself, and they
+    did not fit in memory, a page would come from the disk for every row.
+    """
+    order, bounds = in_order_of_owner(task, owners.partitions, history)
+    codes = last_codes(task, history.shards[order], history.rows_to_start_from()[order])
+    return Shuffle(Vectors(codes), bounds)
+
+
 def send_members(task: Task, nodes: I64, arcs: Arcs, history: History, owners: I32) -> Shuffle[Members]:
     """The shard's stale nodes, each addressed to its owner."""
     order, bounds = in_order_of_owner(task, owners, history)
     moved = arcs.of_nodes(order)
     members = Members(
         handles=nodes[order],
-        last_shards=history.shards[order],
-        last_rows=history.rows_to_start_from()[order],
         lengths=moved.counts(),
         head_handles=take(nodes, moved.heads),
         weights=moved.weights,

@@ -23,7 +23,7 @@ from graphquilt.method.landmarks import LINKS
 from graphquilt.method.negatives import Population
 from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Anchors, Subgraph
-from graphquilt.pipeline.common import CoarseVectors, Embedding, Nodes, Owners, ShardSize, Signed, look_up
+from graphquilt.pipeline.common import CoarseVectors, Embedding, Nodes, Owners, ShardSize, Signed, Vectors, look_up
 from graphquilt.pipeline.cut.assignment import Members, in_order_of_owner
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.graph_sample import GraphSample
@@ -46,6 +46,7 @@ class Refreshed(Outputs):
 def train(
     task: Task,
     sent: Shuffle[Members],
+    own: Shuffle[Vectors],
     loads: Shuffle[Load],
     last_night: Lookup[CoarseVectors],
     offered: Lookup[Nodes],
@@ -53,7 +54,7 @@ def train(
 ) -> Refreshed | Refused:
     """Train the partition's stale nodes, rotate them onto the frame, and save them if they pass the gate."""
     members = sent.rows
-    whole, table = _subgraph(task, members, last_night, offered, sizes)
+    whole, table = _subgraph(task, members, own.rows, last_night, offered, sizes)
 
     def start(subgraph: Subgraph, seed: int, attempt: Attempt) -> Trainee:
         return starts.among_fixed_neighbours(subgraph, table.copy(), seed, anchors_fixed=attempt.recut)
@@ -75,6 +76,7 @@ def train(
 def _subgraph(
     task: Task,
     members: Members,
+    their_vectors: Vectors,
     last_night: Lookup[CoarseVectors],
     offered: Lookup[Nodes],
     sizes: Sequence[ShardSize],
@@ -85,7 +87,7 @@ def _subgraph(
     nodes, rows = renumber(first, np.concatenate([sample.landmarks, sample.others, members.head_handles]))
     sampled, heads = np.split(rows, [len(sample.landmarks) + len(sample.others)])
 
-    own = quantization.decode(last_codes(task, members.last_shards, members.last_rows))
+    own = quantization.decode(their_vectors.codes)
     table = fixed_point.empty_table(len(nodes))
     everyone = np.arange(len(nodes), dtype=np.int32)
     fixed_point.set_from_coarse(table, everyone[len(own) :], look_up(last_night, nodes[len(own) :]).codes)

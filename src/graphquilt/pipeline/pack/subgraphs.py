@@ -25,7 +25,6 @@ from graphquilt.pipeline.common import (
 )
 from graphquilt.pipeline.cut.assignment import Members
 from graphquilt.pipeline.graph_sample import GraphSample
-from graphquilt.pipeline.history import last_codes
 from graphquilt.pipeline.wanted import ask, number_rows
 
 
@@ -60,8 +59,6 @@ class Packed(Outputs):
     graph: Graph
     anchors: Anchors
     sample: NodeSample
-    last_night: Vectors
-    """Of the partition's own nodes, with zeros for changed ones. It is empty on a fresh night."""
     enquiries: Shuffle[Enquiries]
     enquired: Rows
     """The rows of the nodes that were asked about, in the order in which the answers will come."""
@@ -102,8 +99,6 @@ def pack(
         is_global=np.isin(landmarks, sample.landmarks),
         links=look_up(links, landmarks[is_held_out]).links,
     )
-    returning = slice(len(own) if task.spec.continues else 0)
-    last_night = last_codes(task, members.last_shards[returning], members.last_rows[returning])
     cut_arcs = int(np.count_nonzero(heads >= len(own)))
     enquiries, enquired = _enquire(in_order, sent.bounds)
     return Packed(
@@ -112,7 +107,6 @@ def pack(
         ),
         anchors=anchors,
         sample=NodeSample(new_rows[len(nodes) :], sample.represents(sizes)),
-        last_night=Vectors(last_night),
         enquiries=enquiries,
         enquired=enquired,
         size=PartitionSize(subgraph_rows=len(subgraph), arcs=len(heads), cut_arcs=cut_arcs),

@@ -6,7 +6,7 @@ night left them. An incremental run has a step of its own in place of this one: 
 
 import numpy as np
 
-from graphquilt.dataflow import Kept, Lookup, Outputs, Refused, Task, step
+from graphquilt.dataflow import Kept, Lookup, Outputs, Refused, Shuffle, Task, step
 from graphquilt.kernels import quantization
 from graphquilt.kernels.linalg import multiply
 from graphquilt.method import starts, tuning
@@ -34,10 +34,11 @@ def train(
     sample: NodeSample,
     anchors: Anchors,
     size: PartitionSize,
-    last_night: Vectors,
+    last_night: Shuffle[Vectors] | None,
 ) -> Trained | Refused:
     """Train the partition, rotate it onto the frame, and save it if it passes the gate."""
     owned = graph.arcs.nodes
+    codes = last_night.rows.codes if last_night else np.empty((0, quantization.WIDTH_8), np.uint8)
     whole = Subgraph(
         handles=graph.handles,
         arcs=graph.arcs,
@@ -49,7 +50,7 @@ def train(
     )
 
     def start(subgraph: Subgraph, seed: int, attempt: Attempt) -> Trainee:
-        return starts.from_frame(subgraph, last_night.codes, seed, anchors_fixed=attempt.recut)
+        return starts.from_frame(subgraph, codes, seed, anchors_fixed=attempt.recut)
 
     outcome = train_until_passed(task, whole.alone(), start, tuning.ALONE, nodes=owned, edges=size.arcs // 2)
     if isinstance(outcome, Refused):
