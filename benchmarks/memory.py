@@ -2,19 +2,17 @@
 
     graphquilt synth graph --edges 1e9
     python -m benchmarks memory --graph graph --cores 8
-    python -m benchmarks memory --graph graph --cores 8 --memory 8e9
+    systemd-run --scope -p MemoryMax=8G -p MemorySwapMax=0 python -m benchmarks memory --graph graph --cores 8
 
-`--memory` takes all the machine's other memory away, so use a machine that does nothing else and has no swap.
-What is left must hold both the run's processes and the page cache. The last line printed is one JSON object.
+A control group's limit must hold both the run's processes and its page cache. The totals of the disk are the
+whole machine's, so use one that does nothing else. The last line printed is one JSON object.
 """
 
 import json
-import mmap
 import os
 import subprocess
 import tempfile
 from collections import Counter, defaultdict
-from contextlib import nullcontext
 from pathlib import Path
 
 import psutil
@@ -22,12 +20,6 @@ import psutil
 from benchmarks import nightly
 from benchmarks.common import GRAPHQUILT, add_graph_options, chosen_graph, make_parser, print_table
 from benchmarks.meter import Meter
-
-
-def take_memory(leave: int) -> mmap.mmap:
-    """Occupy all the available memory but so many bytes, for as long as the result is open."""
-    size = psutil.virtual_memory().available - leave
-    return mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE | mmap.MAP_POPULATE)
 
 
 def evict(graph: Path) -> None:
@@ -78,7 +70,6 @@ def main() -> None:
     parser = make_parser(__doc__)
     add_graph_options(parser)
     parser.add_argument("--cores", type=int, help="pin every process to this many cores")
-    parser.add_argument("--memory", type=float, help="leave the run so many bytes")
     options = parser.parse_args()
 
     graph = chosen_graph(options)
@@ -86,7 +77,6 @@ def main() -> None:
         nightly.warm_up(Path(scratch, "warm-up"))
         evict(graph)
         home = Path(scratch, "home")
-        with take_memory(int(options.memory)) if options.memory else nullcontext():
-            result = measure(graph, home, options.cores)
+        result = measure(graph, home, options.cores)
         print_table(steps(home))
     print(json.dumps(result))

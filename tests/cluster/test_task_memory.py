@@ -11,21 +11,26 @@ from graphquilt.engines.task_processes import _ENVIRONMENT
 
 SCRIPT = """
 import multiprocessing, numpy, psutil
-from graphquilt.cluster.nursery import release_heap_if_idle
+from graphquilt.cluster.nursery import serve_then_release_heap
+
+def answer(request):
+    if request == b"work":
+        numpy.ones(200 << 20, numpy.uint8)
+    else:
+        print((psutil.Process().memory_info().rss - before) >> 20)
+    return b""
 
 line, worker = multiprocessing.Pipe()
 before = psutil.Process().memory_info().rss
-numpy.ones(200 << 20, numpy.uint8)
-worker.send(b"!")
-for _ in range(2):
-    release_heap_if_idle(line, seconds=0)
-    print((psutil.Process().memory_info().rss - before) >> 20)
-    line, worker = multiprocessing.Pipe()
+worker.send_bytes(b"work")
+worker.send_bytes(b"measure")
+serve_then_release_heap(line, answer, seconds=3)
+answer(b"measure")
 """
 
 
 @pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="the settings are those of glibc's allocator")
-def test_freed_arrays_stay_while_requests_come_and_go_when_none_does():
+def test_freed_arrays_stay_from_one_request_to_the_next_and_go_after_a_while():
     printed = subprocess.check_output([sys.executable, "-c", SCRIPT], env=os.environ | _ENVIRONMENT)
     busy, idle = map(int, printed.split())
     assert busy > 150

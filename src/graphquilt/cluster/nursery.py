@@ -9,7 +9,9 @@ import os
 import signal
 import socket
 import sys
+import time
 import traceback
+from collections.abc import Callable
 from contextlib import suppress
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -80,16 +82,24 @@ def _serve(line: Connection, home: Home, workplace: Workplace, pipeline: Pipelin
     executor: Executor = Executor(pipeline, blobs, Permits(home), log_folder)
     line.send_bytes(f"{os.getpid()} {pipeline.CODE_VERSION}".encode())
     while True:
-        line.send_bytes(executor.answer(line.recv_bytes()))
-        release_heap_if_idle(line)
+        serve_then_release_heap(line, executor.answer)
 
 
-def release_heap_if_idle(line: Connection, seconds: float = KEEP_HEAP_SECONDS) -> None:
-    """The heap keeps its pages for the next task. If none comes soon, give them back to the machine."""
-    if not line.poll(seconds):
-        gc.collect()
-        with suppress(AttributeError):  # Only glibc has this function.
-            ctypes.CDLL(None).malloc_trim(0)
+def serve_then_release_heap(
+    line: Connection, answer: Callable[[bytes], bytes], seconds: float = KEEP_HEAP_SECONDS
+) -> None:
+    """Answer requests for so many seconds, and then give the heap's free pages back to the machine.
+
+    The heap keeps them from task to task. If it did so for good, each process would hold what the largest
+    step had needed, and leave that much less to the page cache.
+    """
+    line.poll(None)
+    until = time.monotonic() + seconds
+    while (left := until - time.monotonic()) > 0 and line.poll(left):
+        line.send_bytes(answer(line.recv_bytes()))
+    gc.collect()
+    with suppress(AttributeError):  # Only glibc has this function.
+        ctypes.CDLL(None).malloc_trim(0)
 
 
 if __name__ == "__main__":

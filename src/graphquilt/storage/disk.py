@@ -35,6 +35,8 @@ _RESERVE_BYTES = 256 << 20
 """Blobs leave this much free, or a fifth of a tiny disk. A catalog that shares the disk must be able to
 record a failure, a cancellation or a reader's hold.
 """
+_DENSE = 2
+"""If at least one row in so many is wanted, a gather reads all from its first to its last."""
 _MOST_TABLES = 4096
 """Each mapped table holds a file descriptor."""
 NOTHING = memoryview(b"")
@@ -137,8 +139,15 @@ class Disk:
             os.close(fd)
 
     def rows(self, space: str, digest: str, width: int, indices: NDArray[np.uint32]) -> memoryview:
+        path = self._path(space, digest)
         try:
-            table = self._open_table(self._path(space, digest), width)
+            first = int(indices.min())
+            count = int(indices.max()) + 1 - first
+            if count <= _DENSE * len(indices):
+                table = _read_table(path, width, first, count)
+                indices = indices - first
+            else:
+                table = self._open_table(path, width)
             return table.take(indices, axis=0).reshape(-1).data
         except (OSError, ValueError, IndexError):
             return NOTHING
@@ -227,6 +236,15 @@ def _move(draft: Path, target: Path) -> bool:
             target.parent.mkdir()
         return False
     return True
+
+
+def _read_table(path: str, width: int, first: int, count: int) -> NDArray[np.uint8]:
+    """Only these rows. A map would read megabytes around them from the disk, for every task that asks."""
+    stride = width + ROW_CHECKSUM_BYTES
+    start = HEADER.size + first * stride
+    with open(path, "rb", buffering=0) as file:  # noqa: PTH123  # A Path would take longer than a few rows.
+        stored = _read(file.fileno(), start, start + count * stride)
+    return np.frombuffer(stored, np.uint8).reshape(count, stride)
 
 
 def _map_table(path: str, width: int) -> NDArray[np.uint8]:
