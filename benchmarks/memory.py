@@ -43,7 +43,8 @@ def steps(home: Path) -> list[dict[str, object]]:
                 read_mb=task["disk_read"] / 1e6,
             )
     return [
-        {"step": step} | {name: round(value) for name, value in total.items()} for step, total in totals.items()
+        {"step": step} | {name: round(value) for name, value in total.items()}
+        for step, total in totals.items()
     ]
 
 
@@ -70,13 +71,20 @@ def main() -> None:
     parser = make_parser(__doc__)
     add_graph_options(parser)
     parser.add_argument("--cores", type=int, help="pin every process to this many cores")
+    parser.add_argument("--low-memory", action="store_true", help="turn on the setting `low_memory`")
+    parser.add_argument("--nights", type=int, default=1, help="time the last of so many nights")
     options = parser.parse_args()
 
     graph = chosen_graph(options)
     with tempfile.TemporaryDirectory(dir=options.work) as scratch:
         nightly.warm_up(Path(scratch, "warm-up"))
-        evict(graph)
         home = Path(scratch, "home")
-        result = measure(graph, home, options.cores)
+        home.mkdir()
+        (home / "graphquilt.toml").write_text(f"[run]\nlow_memory = {json.dumps(options.low_memory)}\n")
+        for _ in range(options.nights):
+            for log in home.rglob("task-costs.*"):
+                log.unlink()
+            evict(graph)
+            result = measure(graph, home, options.cores)
         print_table(steps(home))
     print(json.dumps(result))

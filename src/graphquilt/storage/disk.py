@@ -29,6 +29,9 @@ _SPACE = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}")
 _DIGEST = re.compile(r"[0-9a-f]{64}")
 _SPAN = struct.Struct("<QQ")
 _ONE_READ = 1 << 30
+_BLOCK_BYTES = 256 << 10
+"""Linux may read megabytes ahead in each file of a shuffle, and then evict them before they are wanted."""
+_LARGE_BYTES = 1 << 20
 _ABANDONED_SECONDS = 600
 """Other processes write to the folder too, so a draft must be this old to count as abandoned."""
 _RESERVE_BYTES = 256 << 20
@@ -127,9 +130,10 @@ class Disk:
         except OSError:
             return NOTHING
         try:
+            os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_RANDOM)
             start, end = _SPAN.unpack(os.pread(fd, _SPAN.size, HEADER.size + OFFSET.size * index))
             # A corrupt offset must not make us allocate terabytes. Small reads skip the check of the size.
-            if end <= start or (end - start > 1 << 20 and end > os.fstat(fd).st_size):
+            if end <= start or (end - start > _LARGE_BYTES and end > os.fstat(fd).st_size):
                 return NOTHING
             stored = _read(fd, start, end)
             return stored if len(stored) == end - start else NOTHING
@@ -218,6 +222,11 @@ class Disk:
 
 
 def _read(fd: int, start: int, end: int) -> memoryview:
+    """The rest of a small part's block is read ahead, because the next tasks will ask for it."""
+    if end - start < _BLOCK_BYTES:
+        os.posix_fadvise(fd, start, end - start + _BLOCK_BYTES - end % _BLOCK_BYTES, os.POSIX_FADV_WILLNEED)
+    elif end - start > _LARGE_BYTES:
+        os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_NORMAL)
     if end - start <= _ONE_READ:
         return memoryview(os.pread(fd, end - start, start))
     # Linux reads less than 2 GiB at a time.
@@ -243,6 +252,7 @@ def _read_table(path: str, width: int, first: int, count: int) -> NDArray[np.uin
     stride = width + ROW_CHECKSUM_BYTES
     start = HEADER.size + first * stride
     with open(path, "rb", buffering=0) as file:  # noqa: PTH123  # A Path would take longer than a few rows.
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
         stored = _read(file.fileno(), start, start + count * stride)
     return np.frombuffer(stored, np.uint8).reshape(count, stride)
 

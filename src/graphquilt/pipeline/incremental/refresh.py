@@ -23,7 +23,16 @@ from graphquilt.method.landmarks import LINKS
 from graphquilt.method.negatives import Population
 from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Anchors, Subgraph
-from graphquilt.pipeline.common import CoarseVectors, Embedding, Nodes, Owners, ShardSize, Signed, Vectors, look_up
+from graphquilt.pipeline.common import (
+    CoarseVectors,
+    Embedding,
+    Nodes,
+    Owners,
+    ShardSize,
+    Signed,
+    Vectors,
+    look_up,
+)
 from graphquilt.pipeline.cut.assignment import Members, in_order_of_owner
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.graph_sample import GraphSample

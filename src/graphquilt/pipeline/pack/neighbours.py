@@ -7,10 +7,9 @@ gathers are most of a run's traffic, so they fetch vectors in four bits a number
 import numpy as np
 
 from graphquilt.dataflow import Lookup, Outputs, Shuffle, Task, step
-from graphquilt.kernels import fixed_point
-from graphquilt.kernels.columns import I8, I32, I64, Columns
+from graphquilt.kernels.columns import I32, I64, Columns
 from graphquilt.kernels.grouping import bounds_of, group, inverse
-from graphquilt.pipeline.common import Addresses, CoarseVectors, Graph, Owners, Rows
+from graphquilt.pipeline.common import Addresses, CoarseVectors, Owners, Rows
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.pack.subgraphs import Enquiries
 from graphquilt.pipeline.wanted import Wanted, answer
@@ -53,9 +52,17 @@ def find_neighbours(task: Task, enquired: Rows, answers: Shuffle[Addresses]) -> 
     return Neighbours(bounds=bounds, rows_there=outside.rows[order], rows_here=enquired.rows[order])
 
 
-def gather_table(graph: Graph, neighbours: Neighbours, vectors: Lookup[CoarseVectors]) -> I8:
-    """A table with a row for each node of the graph. The rows of the partition's own nodes are left zero."""
-    gathered = vectors.gather_grouped(neighbours.bounds, neighbours.rows_there)
-    table = fixed_point.empty_table(len(graph.handles))
-    fixed_point.set_from_coarse(table, neighbours.rows_here, gathered.codes)
-    return table
+@step("pack", per="partition")
+def ask_owners(task: Task, neighbours: Neighbours) -> Shuffle[Rows]:
+    """Tell each partition which of its rows to hand out to this one."""
+    return Shuffle(Rows(neighbours.rows_there), neighbours.bounds)
+
+
+@step("stitch", per="partition")
+def hand_out(task: Task, vectors: Lookup[CoarseVectors], asked: Shuffle[Rows]) -> Shuffle[CoarseVectors]:
+    """Write out the rows that the other partitions would gather, so that each can read its own in one piece.
+
+    A gather touches nearly every page of every table. Unless they all fit in memory, every task would read
+    them all from the disk.
+    """
+    return Shuffle(vectors.part(task.index).read().take(asked.rows.rows), asked.bounds)

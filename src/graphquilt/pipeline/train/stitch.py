@@ -5,14 +5,14 @@ In each round a partition gathers its neighbours' vectors once, and trains while
 
 import numpy as np
 
-from graphquilt.dataflow import Lookup, Outputs, Task, step
+from graphquilt.dataflow import Lookup, Outputs, Shuffle, Task, step
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import stitching, temperature, training, tuning
 from graphquilt.method.bias import base_bias
 from graphquilt.method.model import Model, Objective
 from graphquilt.pipeline.common import CoarseVectors, Embedding, Graph
-from graphquilt.pipeline.pack.neighbours import Neighbours, gather_table
+from graphquilt.pipeline.pack.neighbours import Neighbours
 from graphquilt.pipeline.pack.subgraphs import NodeSample
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
 
@@ -30,10 +30,11 @@ def stitch(
     sample: NodeSample,
     neighbours: Neighbours,
     vectors: Lookup[CoarseVectors],
+    handed: Shuffle[CoarseVectors] | None,
     proposals: Proposals | None,
 ) -> Stitched:
     """Do an early round, and hand the vectors on to the next."""
-    model = _gather_model(task, graph, neighbours, vectors)
+    model = _gather_model(task, graph, neighbours, vectors, handed)
     objective = _objective(task, graph, sample, proposals)
     _train(task, turn, model, objective)
     own = model.table[: graph.arcs.nodes]
@@ -50,17 +51,26 @@ def last_stitch(
     sample: NodeSample,
     neighbours: Neighbours,
     vectors: Lookup[CoarseVectors],
+    handed: Shuffle[CoarseVectors] | None,
     proposals: Proposals | None,
 ) -> Lookup[Embedding]:
     """Do the last round, and smooth the vectors for publishing."""
-    model = _gather_model(task, graph, neighbours, vectors)
+    model = _gather_model(task, graph, neighbours, vectors, handed)
     _train(task, tuning.STITCHES, model, _objective(task, graph, sample, proposals))
     codes = stitching.smoothed(model, graph.handles, graph.arcs)
     return Lookup.write(task, Embedding(codes, base_bias(model.log_z)))
 
 
-def _gather_model(task: Task, graph: Graph, neighbours: Neighbours, vectors: Lookup[CoarseVectors]) -> Model:
-    table = gather_table(graph, neighbours, vectors)
+def _gather_model(
+    task: Task,
+    graph: Graph,
+    neighbours: Neighbours,
+    vectors: Lookup[CoarseVectors],
+    handed: Shuffle[CoarseVectors] | None,
+) -> Model:
+    outside = handed.rows if handed else vectors.gather_grouped(neighbours.bounds, neighbours.rows_there)
+    table = fixed_point.empty_table(len(graph.handles))
+    fixed_point.set_from_coarse(table, neighbours.rows_here, outside.codes)
     own = vectors.part(task.index).read()
     fixed_point.set_from_coarse(table, np.arange(graph.arcs.nodes, dtype=np.int32), own.codes)
     return Model.on(table, movable=graph.arcs.nodes)
