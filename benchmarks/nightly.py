@@ -36,14 +36,14 @@ def floors_for(edges: int) -> dict[str, float]:
     return MARKET_FLOORS[max(sizes)] if sizes else {}
 
 
-def warm_up(scratch: Path) -> None:
+def warm_up(scratch: Path, graphquilt: Sequence[str] = GRAPHQUILT) -> None:
     """Let Numba compile the kernels. It does so once for each installation, so that is not timed."""
     for command in (
         ["synth", scratch / "graph", "--edges=50000"],
         ["run", scratch / "graph", "--partitions=2", "--home", scratch / "home"],
         ["export", scratch / "vectors", "--home", scratch / "home"],
     ):
-        subprocess.run([*GRAPHQUILT, *command], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([*graphquilt, *command], check=True, stdout=subprocess.DEVNULL)
 
 
 def measure(

@@ -1,21 +1,23 @@
-"""How do we compare with PyTorch-BigGraph and Cleora, in time and quality, on the same cores?
+"""How do we compare with PyTorch-BigGraph, Cleora and ALS, in time and quality, on the same cores?
 
     python3 -m venv .benchmarks/peers
-    .benchmarks/peers/bin/pip install torch torchbiggraph 'setuptools<81' pycleora scipy pyarrow psutil
-    python -m benchmarks versus_peers --peers-python .benchmarks/peers/bin/python --edges 20e6 --cores 8
+    .benchmarks/peers/bin/pip install torch torchbiggraph 'setuptools<81' pycleora implicit pyspark \\
+        scipy pyarrow psutil threadpoolctl
+    python -m benchmarks versus_peers --peers-python .benchmarks/peers/bin/python --graph GRAPH --cores 8
 
 The systems run one after another, from Parquet to Parquet. All are timed in the same way, with their
-start-up, and the referee scores them. Options that are not listed here go to `graphquilt run`.
-The last line printed is one JSON list.
+start-up, and the referee scores them. Spark needs Java. The last line printed is one JSON list.
 """
 
 import argparse
 import json
+import subprocess
 import tempfile
 from pathlib import Path
 
 from benchmarks import nightly
 from benchmarks.common import (
+    GRAPHQUILT,
     REFEREE,
     add_graph_options,
     chosen_graph,
@@ -23,42 +25,80 @@ from benchmarks.common import (
     print_table,
     score,
 )
-from benchmarks.meter import Meter
+from benchmarks.meter import Cost, Meter
 
 PEERS = {
-    "pbg": ["pbg"],
-    "pbg-3-epochs": ["pbg", "--set", "num_epochs=3"],
-    "cleora": ["cleora"],
-    "cleora-16-iterations": ["cleora", "--set", "num_iterations=16"],
+    "pbg": ["peers.py", "pbg"],
+    "cleora": ["peers.py", "cleora"],
+    "implicit": ["rec_peers.py", "als"],
+    "spark": ["rec_peers.py", "spark"],
 }
 SCORES = ("community", "department", "link", "fine_link")
 
 
-def row(system: str, seconds: float, cpu_seconds: float, scores: dict[str, float]) -> dict[str, object]:
-    costs = {"system": system, "wall_seconds": round(seconds, 1), "cpu_seconds": round(cpu_seconds, 1)}
-    return costs | {name: scores[name] for name in SCORES if name in scores}
+def run_peer(system: str, graph: Path, vectors: Path, options: argparse.Namespace) -> Cost:
+    name, *settings = system.split(",")
+    script, peer = PEERS[name]
+    meter = Meter(options.cores, vectors.parent)
+    command = [REFEREE / script, peer, graph, vectors, f"--threads={len(meter.cores)}"]
+    return meter.run(options.peers_python, *command, *(f"--set={setting}" for setting in settings))
 
 
-def measure_peer(name: str, graph: Path, options: argparse.Namespace) -> dict[str, object]:
-    peer, *settings = PEERS[name]
+def run_graphquilt(system: str, graph: Path, vectors: Path, options: argparse.Namespace) -> Cost:
+    """`system` may name the interpreter of another version."""
+    _, _, python = system.partition(",")
+    graphquilt = (python, "-m", "graphquilt") if python else GRAPHQUILT
+    home = vectors.with_name("home")
+    nightly.warm_up(vectors.with_name("warm-up"), graphquilt)
+    meter = Meter(options.cores, home)
+    run = meter.run(*graphquilt, "run", graph, "--home", home)
+    export = meter.run(*graphquilt, "export", vectors, "--home", home)
+    return Cost(run.seconds + export.seconds, run.cpu_seconds + export.cpu_seconds)
+
+
+def recall(graph: Path, vectors: Path, options: argparse.Namespace, *ranking: str) -> float:
+    command = [REFEREE / "recall.py", graph, vectors, f"--sources={options.sources}", *ranking]
+    return round(json.loads(subprocess.check_output([options.peers_python, *command]))["recall@20"], 4)
+
+
+def measure(system: str, graph: Path, options: argparse.Namespace) -> dict[str, object]:
+    run = run_graphquilt if system.startswith("graphquilt") else run_peer
     with tempfile.TemporaryDirectory(dir=options.work) as scratch:
-        vectors, meter = Path(scratch, "vectors.parquet"), Meter(options.cores, Path(scratch))
-        command = [REFEREE / "peers.py", peer, graph, vectors, f"--threads={len(meter.cores)}", *settings]
-        cost = meter.run(options.peers_python, *command)
-        return row(name, cost.seconds, cost.cpu_seconds, score(graph, vectors))
+        vectors = Path(scratch, "vectors")
+        cost = run(system, graph, vectors, options)
+        row: dict[str, object] = {
+            "system": system,
+            "wall_seconds": round(cost.seconds, 1),
+            "cpu_seconds": round(cost.cpu_seconds),
+            "recall": recall(graph, vectors, options),
+        }
+        for prior in options.priors:
+            row[f"with prior {prior}"] = recall(graph, vectors, options, "--unit", f"--prior={prior}")
+        if (graph / "truth/labels.parquet").exists():
+            scores = score(graph, vectors)
+            row |= {name: scores[name] for name in SCORES if name in scores}
+    return row
 
 
 def main() -> None:
     parser = make_parser(__doc__)
     add_graph_options(parser)
     parser.add_argument("--peers-python", required=True, help="an interpreter that has the peers installed")
-    parser.add_argument("--peers", nargs="+", choices=PEERS, default=["pbg", "cleora-16-iterations"])
+    parser.add_argument(
+        "--systems",
+        nargs="+",
+        default=["graphquilt", "pbg", "cleora,num_iterations=16"],
+        help=f"graphquilt[,PYTHON], or one of {', '.join(PEERS)} with any ,SETTING=VALUE. "
+        "ALS embeds only the commonest relation, so give it a graph with just one",
+    )
     parser.add_argument("--cores", type=int, default=8)
-    options, run_options = parser.parse_known_args()
+    parser.add_argument("--sources", type=int, default=6000, help="how many are asked about, for the recall")
+    parser.add_argument(
+        "--priors", nargs="+", default=[], help="also rank by cosine, plus so much of log popularity"
+    )
+    options = parser.parse_args()
 
     graph = chosen_graph(options)
-    ours = nightly.measure(graph, options.work, options.cores, run_options=run_options)
-    rows = [row("graphquilt", ours["wall_seconds"], ours["cpu_seconds"], ours["scores"])]
-    rows += [measure_peer(name, graph, options) for name in options.peers]
+    rows = [measure(system, graph, options) for system in options.systems]
     print_table(rows)
     print(json.dumps(rows))

@@ -29,3 +29,10 @@ def test_the_published_vectors_carry_on_from_every_round(sound, step):
 
     turned, _ = by_id(sound.again(step, {step: turned_round}))
     assert np.mean(np.sum(turned * by_id(sound)[0], axis=1)) < -0.9
+
+
+def test_rows_that_are_handed_out_give_the_same_vectors_as_rows_that_are_gathered(sound, tmp_path):
+    tables = edge_table(*EDGES), node_table(np.arange(4000))
+    handed = embed(tmp_path, *tables, partitions=8, nodes_per_landmark=20, low_memory=True)
+    assert "hand_out-4" in handed.results
+    assert handed.facts("write_manifest", "digest") == sound.facts("write_manifest", "digest")
