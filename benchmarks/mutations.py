@@ -154,8 +154,8 @@ MUTATIONS = {
         tests="pipeline/test_publish.py",
     ),
     "a continued night forgets where nodes were": Mutation(
-        before="len(own) if task.spec.continues else 0",
-        after="0",
+        before="codes if last_night else",
+        after="codes if False else",
         tests="pipeline/test_nights.py::test_nodes_stay_put_where_landmarks_are_too_few_to_hold_them",
     ),
     "a changed node starts where it was": Mutation(
