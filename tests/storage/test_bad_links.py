@@ -16,9 +16,10 @@ from graphquilt.storage import connections, links
 from graphquilt.storage.connections import Call, RequestGroup, StoreConnections, Timing
 from graphquilt.storage.disk import Disk
 from graphquilt.storage.links import Address, Links, Request, Transfer
+from graphquilt.storage.placement import Ring
 from graphquilt.storage.replicated import ReplicatedBlobs
 from graphquilt.storage.wire import READER, WRITER, request_body
-from support.services import Stores, eventually
+from support.services import Authority, Stores, eventually
 from tests.storage.test_replicated_faults import FOREVER, put_some, read_back
 
 PATIENT = Timing(0.3, FOREVER, FOREVER)
@@ -98,6 +99,23 @@ def test_an_avoided_store_is_used_only_when_no_other_will_do(stores: Stores) -> 
     stores.nodes[0].resume()
     stores.nodes[1].kill()
     assert read_back(blobs, refs)
+
+
+def test_a_blob_that_was_found_by_asking_every_store_does_not_wait_for_a_suspect(
+    tmp_path: Path, authority: Authority
+) -> None:
+    """That is how blobs are found that were put on a smaller cluster, or by an earlier version."""
+    with closing(Stores(tmp_path, authority, 8, cores=1)) as stores:
+        everyone = stores.urls
+        stores.urls = {name: everyone[name] for name in ("store1", "store2")}
+        refs = put_some(stores.client(), count=100)
+        stores.urls = everyone
+        blobs = stores.client(timing=Timing(FOREVER, FOREVER, FOREVER))
+        blobs.avoid(["store0"])
+        stores.nodes[0].pause()
+        ring = Ring(everyone)
+        [stray, *_] = (ref for ref in refs if set(ring.likely_holders(ref)).isdisjoint(list(everyone)[:3]))
+        assert blobs.read_sections([(stray, 0)])
 
 
 def test_no_store_is_suspected_while_the_others_keep_answering(

@@ -54,7 +54,7 @@ def fetch(reading: Reading, stores: StoreConnections, ring: Ring) -> None:
                 failures[call.node] = f"{call.node}: {call.error}"
             ask_next(group, unsettled.pop(call, ()))
             # A prompt reply is read to its very end, so that its connection can be kept.
-            if not reading.missing and not unsettled:
+            if not reading.missing and all(other.node in suspects for other in unsettled):
                 break
     if reading.missing and not anyone_answered:
         failure = next(reversed(failures.values()), None)
