@@ -37,7 +37,10 @@ Now the 2 s count only while none of the caller's requests ends and all of them 
 answered, and no longer 2 s after it was asked. In a read that lasts over 15 s, a dead link can thus fail a request before a relay was sought; the read then turns to the other copy.
 Since healthy stores are now seldom late, a penalty is a flat 15 s and no longer doubles.
 
-The same commit stopped using `http.server`, which gives the gain of the third shuffle. We kept 64 requests in flight, since fewer gained nothing and would hide less delay.
+A crash had a cost of the same kind, which we found by reading and did not time. The thread that probes a silent store borrowed the process's set of connections,
+so the next task connected to every store again. Probes now make their own.
+
+Commit e81cbf8 also stopped using `http.server`, which gives the gain of the third shuffle. We kept 64 requests in flight, since fewer gained nothing and would hide less delay.
 
 ## Talking to fewer machines
 
@@ -79,4 +82,7 @@ We took zlib, which is fewer bytes and less code. So such a row costs 33 to 34 b
 an e-mail's, and a request cost the store 0.44 ms with it and 0.23 without. Reading a request line and its headers takes us ten lines, and happens only after mutual TLS.
 The client stays on libcurl. A fresh handle for each request would be less code than keeping spare ones, but cost the reader a third to twice as much again.
 
-Scratch was already not synced, so there was nothing to gain there.
+## What did not get cheaper
+
+Scratch was already not synced. A gigabyte still costs about 7 CPU seconds to put twice, 3.5 to read as sections and 2.4 as rows, and the changes here are within the noise of that.
+A profile of `python -m benchmarks storage` is flat: 46% in the kernel, of which a quarter clears new pages, 19% in OpenSSL's ciphers and hashes, and 19% in Python.

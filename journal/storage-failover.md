@@ -1,7 +1,7 @@
 # Telling a paused storage node from a busy one
 
 A paused node and an overloaded one both say nothing. A short timeout turns a busy cluster into errors, and a
-long one makes every call wait for a paused node. We use two clocks.
+long one makes every call wait for a paused node. We use two clocks. [A later entry](many-small-machines.md) changes when the first runs, and the penalty.
 
 - After 2 s without progress a request is *late*. The client asks the next node too, and leaves the first
   request running. Whichever answers first counts. A trickle is not progress.

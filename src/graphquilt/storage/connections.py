@@ -31,7 +31,6 @@ log = logging.getLogger(__name__)
 _IN_FLIGHT = 64
 _DEEP_IN_FLIGHT = 2048
 """Such a request keeps a node busy for long and has a tiny answer, so all the nodes are asked at once."""
-_IDLE_LINKS = 4
 _TICK_SECONDS = 0.1
 _LEAST_PROGRESS_BYTES = 2 << 20
 _PROBE_SECONDS = 0.5
@@ -140,8 +139,6 @@ class StoreConnections:
     def give_back(self, links: Links) -> None:
         with self._lock:
             self._idle.append(links)
-            if len(self._idle) > _IDLE_LINKS or self._closed.is_set():
-                self._idle.pop(0).close()
 
     def close(self) -> None:
         self._closed.set()

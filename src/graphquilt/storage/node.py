@@ -305,7 +305,9 @@ class _Session:
                 for space in self._disk.spaces():
                     yield memoryview(space.encode())
             case "/delete":
-                yield from self._delete(listing)
+                for space, digest in _BLOBS.validate_json(listing):
+                    self._disk.delete(space, digest)
+                    yield NOTHING
             case "/sweep":
                 space, *keep = _NAMES.validate_json(listing) or [""]
                 self._disk.sweep(space, set(keep))
@@ -338,17 +340,6 @@ class _Session:
                 log.warning("the copy of %s/%s is corrupt", space, digest)
                 self._store.count("rotten_copies")
             yield memoryview(bytes([VERDICTS.index(found)]))
-
-    def _delete(self, listing: bytes) -> _Parts:
-        blobs = iter(_BLOBS.validate_json(listing))
-        try:
-            for space, digest in blobs:
-                self._disk.delete(space, digest)
-                yield NOTHING
-        except GeneratorExit:
-            # The client has stopped waiting, but it still wants the blobs deleted.
-            for space, digest in blobs:
-                self._disk.delete(space, digest)
 
     def _body(self) -> _Parts:
         """The request's body, in pieces that share one buffer."""

@@ -8,7 +8,7 @@ from graphquilt.errors import UnavailableError
 from graphquilt.storage import wire
 from graphquilt.storage.blobs import BlobRef, is_scratch
 from graphquilt.storage.connections import StoreConnections
-from graphquilt.storage.disk import CORRUPT, SOUND, VERDICTS
+from graphquilt.storage.disk import VERDICTS
 from graphquilt.storage.links import Request
 from graphquilt.storage.placement import COPIES, LIKELY_HOLDERS, Ring
 
@@ -64,9 +64,10 @@ def _requests(
     for node, blobs in wire.shares(pairs):
 
         def note(blob: Findings, part: memoryview, node: str = node) -> None:
-            if VERDICTS[part[0]] is SOUND:
+            found = VERDICTS[part[0]]
+            if found.sound:
                 blob.sound.add(node)
-            elif VERDICTS[part[0]] is CORRUPT:
+            if found.corrupt:
                 blob.corrupt.add(node)
 
         if node not in skipping:
