@@ -40,6 +40,10 @@ Since healthy stores are now seldom late, a penalty is a flat 15 s and no longer
 A crash had a cost of the same kind, which we found by reading and did not time. The thread that probes a silent store borrowed the process's set of connections,
 so the next task connected to every store again. Probes now make their own.
 
+Real machines showed another wait, which was older. A blob that is not where it is expected is sought on all stores at once, and the reader then waited for every answer,
+even a silent store's: 2 s for each read. With one machine gone, `parse` took 92 s instead of 13. The logs fit that cause, though we did not look at where those blobs lay.
+Suspects are now asked only in that last round, and a reader that has what it needs waits for none of them.
+
 Commit e81cbf8 also stopped using `http.server`, which gives the gain of the third shuffle. We kept 64 requests in flight, since fewer gained nothing and would hide less delay.
 
 ## Talking to fewer machines

@@ -13,6 +13,7 @@ import pytest
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.connections import RequestGroup, Timing
+from graphquilt.storage.placement import Ring
 from support.services import Authority, Stores, eventually, flip_byte
 
 FOREVER = 1e6
@@ -259,3 +260,22 @@ def test_readers_of_the_same_blobs_do_not_all_begin_at_the_same_node(
         blobs.read_sections([(ref, 0) for ref in refs])
         first_asked.add(asked[0])
     assert first_asked == set(stores.urls)
+
+
+def test_a_suspect_among_a_blobs_likely_holders_does_not_hold_up_the_search(
+    tmp_path: Path, authority: Authority
+) -> None:
+    """Every blob must be searched for after the list of nodes has changed."""
+    with closing(Stores(tmp_path, authority, 6)) as stores:
+        (ref,) = put_some(stores.client(), count=1)
+        nodes = {node.folder.name: node for node in stores.nodes}
+        order = [nodes[name] for name in Ring(nodes).order(ref)]
+        holder = order[-1]
+        paused = order[2]
+        holder.file(ref).parent.mkdir(parents=True)
+        for node in stores.holders(ref):
+            node.file(ref).replace(holder.file(ref))
+        paused.pause()
+        blobs = stores.client(timing=Timing(FOREVER, FOREVER, FOREVER))
+        blobs.avoid([paused.folder.name])
+        assert read_back(blobs, [ref])

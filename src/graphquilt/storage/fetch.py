@@ -26,14 +26,12 @@ def fetch(reading: Reading, stores: StoreConnections, ring: Ring) -> None:
         ref = reading.refs[item]
         tried = tries[item]
         tries[item] += 1
-        likely = list(ring.likely_holders(ref))
+        likely = [node for node in ring.likely_holders(ref) if node not in suspects]
         if tried >= len(likely):
-            # Ask all the remaining nodes at once, since a miss costs almost nothing.
-            return list(ring.order(ref))[tried:] if tried == len(likely) else ()
+            # Ask all the other nodes at once, since a miss costs almost nothing and a suspect may not answer.
+            return [node for node in ring.order(ref) if node not in likely] if tried == len(likely) else ()
         if second_copy_first:
             likely[:2] = reversed(likely[:2])
-        if suspects:
-            likely.sort(key=suspects.__contains__)
         return [likely[tried]]
 
     def ask_next(group: RequestGroup, items: Iterable[int]) -> None:
@@ -54,6 +52,7 @@ def fetch(reading: Reading, stores: StoreConnections, ring: Ring) -> None:
                 failures[call.node] = f"{call.node}: {call.error}"
             ask_next(group, unsettled.pop(call, ()))
             # A prompt reply is read to its very end, so that its connection can be kept.
+            # But a suspect may never answer.
             if not reading.missing and all(other.node in suspects for other in unsettled):
                 break
     if reading.missing and not anyone_answered:
