@@ -30,6 +30,9 @@ A reviewer who compared the two drivers found two more. We had stopped naming a 
 so it needs its reason. And a home without storage nodes waited an hour for a lost snapshot, because each look at the blob forgot which machines had
 missed it. The tests' clock reads the same twice in a row, and so hid that.
 
+The reviewer also ran 1,612 simulations with up to three times the usual faults, and one showed an older bug. A sick worker failed the run while the only
+other one was away for three seconds, because the minute that we wait for a second opinion began at the task's first trouble. It now begins again when a machine goes.
+
 ## What a killed driver leaves
 
 Its plugin and its scratch must stay for a while, so that repeating the command resumes.

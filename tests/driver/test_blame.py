@@ -102,6 +102,18 @@ def test_the_first_worker_to_join_a_leader_cannot_fail_the_run_alone():
     assert bench.now >= blame.SECOND_MACHINE_SECONDS
 
 
+def test_a_sick_worker_cannot_fail_the_run_while_the_only_other_one_restarts():
+    bench = Bench(step("x", 1), workers=fleet("ab"))
+    bench.fail(bench.latest("x"), "usage")
+    bench.wait(2 * blame.SECOND_MACHINE_SECONDS)
+    bench.engine.leave("b")
+    bench.wait(1)
+    bench.fail(bench.latest("x"), "usage")
+    bench.engine.join("b", 1)
+    play(bench, lambda start: start.worker == "a", "usage")
+    assert not has_failed(bench)
+
+
 def test_an_outage_of_storage_is_held_against_no_worker():
     bench = Bench(step("x", 30), workers=fleet("abc"))
     play(bench, lambda start: bench.now < 60, "unavailable", seconds=1)

@@ -157,7 +157,9 @@ class Dispatcher:
         if len(machines) >= blame.MACHINES_TO_TRY:
             return True
         has_second_opinion = len(machines) >= min(2, self._health.machines)
-        has_waited = seconds >= blame.SECOND_MACHINE_SECONDS
+        # Another machine that went only a moment ago may be about to return.
+        absences = [self._loop.now() - went for name, went in self._gone.items() if name not in machines]
+        has_waited = min([seconds, *absences]) >= blame.SECOND_MACHINE_SECONDS
         return set(machines).issuperset(self.machines) and (has_second_opinion or has_waited)
 
     # What is holding things up
