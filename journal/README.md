@@ -9,7 +9,8 @@ written, so the older ones describe code that has since changed, in words that h
 | rivals, strangers | local negatives, global negatives and global anchors |
 | judges | held-out anchors |
 | sketch | the frame's diffusion |
-| leg | segment |
+| leg, segment | the training between two checkpoints, which are gone |
+| a step of training | epoch |
 | brief night | incremental run |
 
 ## The method
@@ -19,6 +20,8 @@ written, so the older ones describe code that has since changed, in words that h
 | [The contrastive trainer](the-contrastive-trainer.md) | Today's loss, negatives, stitch and weights |
 | [A cheaper trainer](a-cheaper-trainer.md) | Its 8-bit state, its schedules, and two bits in the early stitches |
 | [A run finds its temperature](a-run-finds-its-temperature.md) | Quality in a large catalogue, and what each tuned constant does |
+| [Hubs first](hubs-first.md) | Batches of like degree, a room that grows with the temperature, and what lost |
+| [A smaller trainer](a-smaller-trainer.md) | Why the halo, checkpoints and the random start went, and the blend stayed |
 | [Measuring the contrastive trainer](measuring-the-contrastive-trainer.md) | Its scores from outside, with weights, and without each of its parts |
 | [Measurements of version 0.2](measurements-of-version-0.2.md) | Weights, hubs, the cut, thirty nights, and scores by degree |
 | [Publishing a bias and a degree](bias-and-degrees.md) | How popularity is put back, also inside a search |

@@ -1,0 +1,58 @@
+# Hubs first
+
+## The problem
+
+Gowalla and its copies reached their floors only with some seeds, one catalogue missed its own, and ALS beat us on a second graph of words.
+We could spend no more CPU time, and gather no more bytes.
+
+We kept each graph's packed partitions in memory, and repeated only the training, so that a variant took seconds. The copies were scored on all
+30,000 users, each within its own copy, where the referee asks 6,000. Two seeds then differ by about .001. All recalls here are of gowalla-val and
+its copies, or of the words under `/usr` that have eight edges or more, with the bias at 0.92 τ. The variants were switches in a working copy.
+Unless it says otherwise, a figure is one run from before the frame's types were tied together, which helped the copies more than anything here.
+
+## What was kept
+
+**Batches of like degree.** In words, a word in 5,000 files shared its batch with a thousand words that occur once. Its local negatives were their files
+and not its own, so its push came from about a hundred global ones. Meanwhile each leaf got as many negatives, though smoothing puts a leaf on its neighbour anyway.
+
+| Words, at τ = .12 | Recall |
+|---|---|
+| As it was | .482 |
+| Leaves in batches of their own | .481 |
+| Negatives by the square root of a batch's arcs | .476 |
+| Both | .487 |
+| ... and a third band for hubs | .491 |
+| ... and the highest band moves first | **.496** |
+
+Neither half gains by itself. The count of negatives is relative to the partition's mean, so no graph costs more than before. An exponent of 0.75 measured the same.
+
+**The room grows with the temperature.** Gowalla trained at the warmest τ of .13, and scores .005 more at .115. Blogcatalog's `link` loses as much there.
+One target for the room (1 − the mean cosine of neighbours) could not part them, since both were above it. The best pairs of τ and room lay near a line: .078 and .32 for 14 copies,
+.115 and .41 for gowalla, .13 and .45 for the market. So the target is now .11 + 2.7 τ, and the limit has risen to .14.
+**Wrong guess:** that τ could then be read straight off the room. That oscillated (.087, .069, .091), and cost the copies .006.
+
+**Four epochs in an early round, and not five.** Ten gained nothing, where eight rounds gained .003 to .005. The exchanges limit the stitch, and its CPU time does not.
+
+| Before and after all three | Gowalla-val | ×14 | ×50 | One catalogue | Words | Market `link` | Blogcatalog `link` |
+|---|---|---|---|---|---|---|---|
+| Before | .1993 | .1985 | .1899 | .1906 | .483 | .7114 | .1454 |
+| After | .2061 | .1993 | .1888 | .1967 | .491 | .7122 | .1476 |
+
+A hub that is alone in its batch is pushed from its own leaves more exactly, and so strays from its other neighbours a little more. `ECHO` went from 0.75 to 0.7 for that.
+At 0.6 it cost words .003.
+
+## What lost
+
+| Idea | Result |
+|---|---|
+| Weighing an arc by exp(2 × its cosine), so that a node follows its likelier edges | Gowalla +.002 and blogcatalog's `link` +.005, but words −.03. With 1.5, the market's `fine_link` gains .022 and its `link` loses .021 |
+| Weighing a negative by its own Z, as the bias does | Nothing beyond noise, and a number more in each gathered row |
+| Extrapolating the neighbours from the last two rounds | Gowalla −.002 |
+| Averaging the last round's start and end | Nothing |
+| A push from nodes of the same type | Gowalla +.001, words −.013 |
+| Whitening the result a little | Gowalla +.003, words −.007, blogcatalog's `link` −.007 |
+| Learning rates that rise or fall with the degree | Words −.004 either way |
+| Biases fitted so that each target's expected degree is exact | Words +.004 at its best scale, gowalla nothing, for a pass over all pairs |
+| 4,096 arcs for a hub, and not 1,024 | Words +.002 |
+| Two bits a number in the first three rounds; signs alone in the first two | ×14 −.001; −.003, and the probe of the room is misled |
+
