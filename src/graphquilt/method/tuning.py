@@ -9,12 +9,12 @@ from typing import NamedTuple
 
 # The loss.
 
-DAMPING_EXPONENT = -0.3
+DAMPING_EXPONENT = -0.27
 """An arc weighs its head's degree to this power, since sharing a popular neighbour says little."""
 ECHO = 0.7
 """A neighbour's vector partly echoes the node's own, and wholly so if it has no other edge. So its weight is
 also multiplied by 1 - ECHO / its degree. With more, a hub would flee from its crowd of leaves."""
-MASS_EXPONENT = 0.82
+MASS_EXPONENT = 0.8
 """A node counts as a negative by its degree to this power, so that cosines need not encode popularity."""
 DEGREE_OF_HALF_CONFIDENCE = 3
 """A node with few edges is pushed less, since they cannot say what sets it apart from others like it."""
@@ -30,8 +30,8 @@ WARMEST = 0.14
 COLDEST = 0.0625
 """In a graph of small cliques neighbours stay close at any temperature, so there must be a limit."""
 LEAST_ROOM = 0.11
-ROOM_PER_TEMPERATURE = 2.7
-"""The *room* is how far the mean cosine of neighbours is below 1. It is kept at 0.11 + 2.7 times the
+ROOM_PER_TEMPERATURE = 2.8
+"""The *room* is how far the mean cosine of neighbours is below 1. It is kept at 0.11 + 2.8 times the
 temperature, since a warmer softmax needs wider gaps to tell the same nodes apart."""
 USUAL_SHARE_OF_TEMPERATURE = 0.92
 """On most graphs the bias does best at about this share of the temperature of training."""
@@ -44,7 +44,7 @@ DEGREE_BANDS = (4, 16, 64)
 """No batch has degrees on both sides of one of these. Among leaves, a hub would get few negatives, and none
 that are like its own neighbours."""
 SHARE_OF_GLOBAL_NEGATIVES = 0.25
-SHARE_OF_REGIONAL_NEGATIVES = 0.4
+SHARE_OF_REGIONAL_NEGATIVES = 0.3
 """The rest are local. In a huge catalogue, hardly any global negative is from a node's own market."""
 GLOBAL_ANCHORS = 2048
 """Sixteen for each dimension determine a partition's rotation even if it touches no landmark."""
@@ -70,7 +70,7 @@ ALONE = Phase(epochs=11, negatives=192, learning_rates=(1.5, 1.5))
 """A partition by itself does not slow down, since the stitch moves everything again."""
 EARLY_STITCH = Phase(epochs=4, negatives=448, learning_rates=(1.6, 0.9), most_nodes=(7e5, 1e6))
 """Each round but the last is short, since the neighbours are moving too."""
-LAST_STITCH = Phase(epochs=4, negatives=1536, learning_rates=(0.8, 0.3), most_nodes=(2e6, 8e6))
+LAST_STITCH = Phase(epochs=4, negatives=1536, learning_rates=(1.1, 0.3), most_nodes=(2e6, 8e6))
 """Small steps against many negatives remove the noise of the earlier rounds. In a large graph those have
 sharpened the fine structure, and this one restores the coarse."""
 INCREMENTAL = Phase(epochs=4, negatives=1024, learning_rates=(1.5, 0.3), most_nodes=(1e6, 8e6))
@@ -104,9 +104,9 @@ OWN_WEIGHT_IN_BLEND = 0.05
 """The first round begins by mixing a node with the mean of its neighbours, which has weight 1."""
 SMOOTHING = 2.7
 """This, over its degree, is how much of its neighbours' mean is added to a node's vector at the end."""
-RELIABILITY_EXPONENT = 0.87
+RELIABILITY_EXPONENT = 0.78
 DEGREE_OF_HALF_RELIABILITY = 20
-"""In that mean, a neighbour of degree d weighs d^0.87 / (d + 20). One with few edges has an uncertain vector,
+"""In that mean, a neighbour of degree d weighs d^0.78 / (d + 20). One with few edges has an uncertain vector,
 and one with very many an unspecific one."""
 
 # The frame.
