@@ -56,11 +56,9 @@ def test_a_broken_partition_fails_every_attempt_and_is_never_saved(sound, damage
 
 
 @pytest.mark.parametrize("damage", DAMAGES)
-@pytest.mark.parametrize(
-    ("continuation", "until"), [("incremental", "assign_stale"), ("full", "find_neighbours")]
-)
-def test_a_broken_partition_fails_on_a_continued_night_too(sound, tmp_path, damage, continuation, until):
-    tonight = next_night(sound, tmp_path, continuation, until)
+@pytest.mark.parametrize("continuation", ["incremental", "full"])
+def test_a_broken_partition_fails_on_a_continued_night_too(sound, tmp_path, damage, continuation):
+    tonight = next_night(sound, tmp_path, continuation, "send_last_night")
     assert first_error(tonight, 0) < THRESHOLD
     with DAMAGES[damage]():
         assert first_error(tonight, 0) > THRESHOLD
