@@ -17,11 +17,12 @@ input is lost is now killed, though it may have read that input already. That ne
 | Several audits at once | One audit finds all the lost scratch, and a task that it did not help reports again | Corrupt blobs are repaired in turn |
 | Caching the list of a stored graph's blobs | The full check that reads it is already held to 1% of a core | Not measured |
 
-Syntax nodes in `driver/`, `engines/` and `runs/` went from 44,045 to 40,300, less two modules that moved in. We had aimed at 4,500 fewer.
+Syntax nodes in `driver/`, `engines/` and `runs/` went from 44,045 to 40,500, less two modules that moved in. We had aimed at 4,500 fewer.
 Against a stand-in engine, with 600 machines and four steps of 8,192 tasks, a task cost 130 and 142 µs before, and 128 µs after.
 
 We looked at these and kept them: the pages of a step index and repairs shared among workers (by arithmetic only, one store or one leader would otherwise
-send gigabytes while the fleet waits); moving queued calls (Ray steals none); and trying again after an unexpected error.
+send gigabytes while the fleet waits); moving queued calls (Ray steals none); and trying again after an unexpected error. We deleted the naming of a task that has run for an hour,
+and a review put it back: that is the one wait with no bound.
 
 **Wrong guesses.** Withdrawing the oldest task first let each queued one start in the slot that it gave up, so the newest now go first. And a new driver
 looked at every task of every finished step at each turn, which no small test could feel. We found that by reading.
@@ -55,3 +56,9 @@ by the next driver that uses a scheduler.
   port closed or asks a certificate of it, and we promise that every port demands credentials.
 - The tests' zombies were supervisors. `cluster up` detaches them and exits, but a test's process lives on and never waited for them.
 - An embedded run swept every kept run again at its end, which took 3.2 s on a bucket at 20 ms a request. It now sweeps those that still have scratch or a snapshot.
+
+## One stall is unexplained
+
+At 433d0f2, on a machine with a load of 98, a cluster's only worker was paused for 30 s. After it woke, the run waited for a worker for eight minutes, until we
+stopped it. The logs were not kept, and ten more such pauses with the toy pipeline all ended well. Our guess is that the worker's process, which Dask had told to
+close, hung while asyncio cancelled its tasks. It now exits at once. We have not shown that this was the cause.

@@ -91,3 +91,4 @@ async def _work(home: Home, node: Node, scheduler: str, state: RoleState) -> Non
         state.code_version = machine and machine.code_version
         state.waiting_for = None if machine else until_ready
         await asyncio.sleep(POLL_SECONDS)
+    os._exit(0)  # Returning would wait, with no bound, for Dask's tasks to let themselves be cancelled.
