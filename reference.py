@@ -114,7 +114,7 @@ def embed_landmarks(graph: Graph, random: Generator) -> Frame:
 def cut(graph: Graph, frame: Frame, partitions: int, random: Generator) -> ndarray:
     """Each node's partition. The landmarks are divided first, and then nodes join their neighbours."""
     blurred = frame.vectors
-    for _ in range(3):
+    for _ in range(7):
         blurred = unit(frame.links @ blurred)
     regions = [np.arange(len(blurred))]
     while len(regions) < partitions:
@@ -126,7 +126,7 @@ def cut(graph: Graph, frame: Frame, partitions: int, random: Generator) -> ndarr
     votes = np.zeros((len(graph.arcs), partitions))
     for partition, region in enumerate(regions):
         votes[frame.landmarks[region], partition] = 1
-    for _ in range(3):
+    for _ in range(4):
         # The noise lets a price move some of many nodes that would otherwise bid alike.
         bids = shares(graph.arcs @ votes) + OWN_VOTE * votes + 0.03 * random.random(votes.shape)
         # A crowded partition raises its price until enough of its bidders go elsewhere.

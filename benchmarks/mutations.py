@@ -99,13 +99,18 @@ MUTATIONS = {
         tests="pipeline/test_gate.py",
     ),
     "the frame is not whitened": Mutation(
-        before="rows = _whitened(rows, arcs.nodes)",
-        after="pass",
+        before="_whitened(mixed) if",
+        after="mixed if",
         tests="test_reference.py",
     ),
     "the cut ignores prices": Mutation(
-        before="if not len(sample):\n        return prices",
-        after="if True:\n        return prices",
+        before="while rate > _LAST_RATE:",
+        after="while False:",
+        tests="pipeline/test_cut.py",
+    ),
+    "an arc between landmarks counts as one co-occurrence": Mutation(
+        before="COOCCURRENCES_OF_AN_ARC = 16",
+        after="COOCCURRENCES_OF_AN_ARC = 1",
         tests="pipeline/test_cut.py",
     ),
     "held-out anchors are told their frame vectors": Mutation(

@@ -26,7 +26,9 @@ def after_a_damaged_night(sound, spoil, continuation):
 
 
 def test_sound_partitions_pass_by_far(sound):
-    assert 0 < sound.published().manifest.statistics["worst_published_error"] < 0.3
+    spoiled = spoiled_at_the_end(sound, DAMAGED, SPOILS["noise"], max_alignment_error=100)
+    assert sound.published().manifest.statistics["worst_published_error"] < 0.3
+    assert spoiled.published().manifest.statistics["worst_published_error"] > 0.85
 
 
 @pytest.mark.parametrize("spoil", SPOILS)

@@ -20,13 +20,13 @@ from graphquilt.settings import DIMENSION
 
 def diffuse(turn: int, arcs: Arcs, table: I8) -> F32:
     """One round, counted from 1. Some rounds whiten the vectors, so that they do not all converge to one."""
-    mixed = _mixed(arcs, table)
+    mixed = _mixed(arcs, table, tuning.OWN_WEIGHT_IN_DIFFUSION)
     return _whitened(mixed) if turn % tuning.DIFFUSIONS_PER_WHITENING == 0 else mixed
 
 
 def blur(arcs: Arcs, table: I8, nodes: I64) -> F32:
     """One of the rounds that leave little but the coarse structure that a cut should follow."""
-    return _without_types(_mixed(arcs, table), nodes[: arcs.nodes])
+    return _without_types(_mixed(arcs, table, tuning.OWN_WEIGHT_IN_BLUR), nodes[: arcs.nodes])
 
 
 def place_newcomers(arcs: Arcs, table: I8, nodes: I64, seed: int) -> F32:
@@ -54,10 +54,10 @@ def agreement(arcs: Arcs, table: I8, nodes: I64) -> float:
     return float(compared.sum(dtype=np.float64) / max(len(compared), len(nearer) / 4, 1))
 
 
-def _mixed(arcs: Arcs, table: I8) -> F32:
+def _mixed(arcs: Arcs, table: I8, own_weight: float) -> F32:
     """Mix each vector with the mean direction of its neighbours."""
     own = fixed_point.as_floats(table[: arcs.nodes])
-    return unit(unit(arcs.sums(table)) + np.float32(tuning.OWN_WEIGHT_IN_DIFFUSION) * own)
+    return unit(unit(arcs.sums(table)) + np.float32(own_weight) * own)
 
 
 def _whitened(vectors: F32) -> F32:

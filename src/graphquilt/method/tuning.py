@@ -137,14 +137,16 @@ NOISE_OF_NEW_LANDMARKS = 0.1
 
 # The cut.
 
-BLURS = 3
-"""More blurring would cut fewer edges, but lose some of the finest structure: see journal/the-cut.md."""
+BLURS = 7
+"""With fewer, the bisection follows noise, and the stitch must gather more: see journal/a-better-cut.md."""
+OWN_WEIGHT_IN_BLUR = 0.1
+"""It is low, since a blur is meant to forget the fine structure."""
 WORK_OF_A_NODE = 40
 """Training a node costs as much as training this many arcs, because of its negatives."""
 LANDMARK_VOTES = 2
 """The bisection cuts through many communities, and so many votes among the landmarks join them again."""
-VOTES = 3
-"""Rounds of votes among all the nodes."""
+VOTES = 4
+"""Rounds of votes among all the nodes. A fifth would cost about as much as it saved in the stitch."""
 OWN_VOTE = 0.08
 """A node's vote for its own partition, as a share of its neighbours' votes. Without it, neighbours would
 often swap partitions in every round."""
