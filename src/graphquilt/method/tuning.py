@@ -30,9 +30,11 @@ WARMEST = 0.14
 COLDEST = 0.0625
 """In a graph of small cliques neighbours stay close at any temperature, so there must be a limit."""
 LEAST_ROOM = 0.11
-ROOM_PER_TEMPERATURE = 2.8
-"""The *room* is how far the mean cosine of neighbours is below 1. It is kept at 0.11 + 2.8 times the
+ROOM_PER_TEMPERATURE = 2.9
+"""The *room* is how far the mean cosine of neighbours is below 1. It is kept at 0.11 + 2.9 times the
 temperature, since a warmer softmax needs wider gaps to tell the same nodes apart."""
+DEGREE_OF_A_FAIR_PROBE = 8
+"""The room is measured between nodes with so many edges. With fewer, a sparse log would train too cold."""
 USUAL_SHARE_OF_TEMPERATURE = 0.92
 """On most graphs the bias does best at about this share of the temperature of training."""
 
