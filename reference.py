@@ -29,6 +29,7 @@ WARMEST = 0.14
 COLDEST = 0.0625
 LEAST_ROOM = 0.11
 ROOM_PER_TEMPERATURE = 2.9
+DEGREE_OF_A_FAIR_PROBE = 8
 USUAL_SHARE_OF_TEMPERATURE = 0.92
 OWN_VOTE = 0.08
 START_NOISE = 0.5
@@ -236,10 +237,13 @@ def stitch(graph: Graph, members: list[ndarray], vectors: ndarray) -> tuple[ndar
     vectors = unit(unit(attention(graph) @ vectors) + OWN_WEIGHT_IN_BLEND * vectors)
     crowding = np.zeros(len(vectors), np.float32)
     temperature = FIRST_TEMPERATURE
+    # A node with few edges lies near its neighbours at any temperature, so its arcs do not judge that.
+    degrees = np.minimum.outer(graph.degrees, graph.degrees) * (graph.arcs > 0)
+    fair_arcs = degrees >= min(degrees.max(), DEGREE_OF_A_FAIR_PROBE)
     for turn, rates in enumerate(RATES_OF_STITCHES):
         if turn > 0:
             # If neighbours have come so close that nothing tells them apart, the next round is colder.
-            room = 1 - np.average(vectors @ vectors.T, weights=graph.arcs)
+            room = 1 - np.average(vectors @ vectors.T, weights=fair_arcs)
             wanted = LEAST_ROOM + ROOM_PER_TEMPERATURE * temperature
             temperature = float(np.clip(temperature * room / wanted, COLDEST, WARMEST))
         exchanged = vectors.copy()

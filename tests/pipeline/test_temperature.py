@@ -7,7 +7,7 @@ import pytest
 
 from graphquilt.method import training, tuning
 from support.inprocess import prepare, run
-from support.shapes import communities, dense_noise, edge_table, write_graph
+from support.shapes import communities, edge_table, noise, write_graph
 from tests.pipeline.embedding import by_id, cosines, embed
 
 MARKETS = communities(20_000, size=50, degree=20, mixing=0)
@@ -34,7 +34,7 @@ def test_many_separate_markets_are_trained_colder_and_so_do_not_shrink(markets):
 @pytest.mark.parametrize("degree", [1, 2])
 def test_a_crowd_of_nodes_with_few_edges_does_not_chill_a_graph(tmp_path, degree):
     leaves = np.stack([np.arange(30_000) % 1000, 1000 + np.arange(30_000) // degree])
-    done = embed(tmp_path, edge_table(*dense_noise(10_000)), edge_table(*leaves), partitions=2)
+    done = embed(tmp_path, edge_table(*noise(1000)), edge_table(*leaves), partitions=2)
     assert temperature_of(done) == tuning.WARMEST
 
 
