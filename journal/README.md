@@ -26,7 +26,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Measurements of version 0.2](measurements-of-version-0.2.md) | Weights, hubs, the cut, thirty nights, and scores by degree |
 | [Publishing a bias and a degree](bias-and-degrees.md) | How popularity is put back, also inside a search |
 | [The bias in a huge graph](the-bias-in-a-huge-graph.md) | Why recall fell at 4 B edges, and the law that shrank the bias |
-| [Fitting the bias](fitting-the-bias.md) | A temperature that each run fits, in place of that law; why results are not re-ranked |
+| [Fitting the bias](fitting-the-bias.md) | A temperature that each run fits, in place of that law; the lift for best sellers; why results are not re-ranked |
 | [Time as an input](time-as-an-input.md) | Recent popularity, new products, queries, and the score on the newest edges |
 | [The real night](the-real-night.md) | Every run at a tenth of production's size, and at full size |
 | [Every node, every night](every-node-every-night.md) | Where a continued night starts, erasing, and the incremental run |

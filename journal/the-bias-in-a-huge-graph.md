@@ -1,5 +1,7 @@
 # The bias in a huge graph
 
+This law has since given way to [a fit](fitting-the-bias.md).
+
 **Problem.** The first run of 4 B edges with the contrastive trainer passed every gate, and scored itself at a Recall@20 of **.082**. The same
 generator gave .211 at 300 M edges, and about .26 at 20 M. No quality floor could have shown this: those that use the bias are on graphs of
 under 100,000 nodes, and the market's use the cosine alone.
