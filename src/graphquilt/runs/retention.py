@@ -51,6 +51,10 @@ def clean_up(ledger: Ledger, blobs: Blobs, fence: int, *, keep_runs: int, thorou
     if ledger.queue():
         make_room(ledger, blobs)
     spaces, runs, needed = _take_stock(ledger, blobs)
+    # A run's tasks leave cached copies of the run that it continues, and `spaces` does not show those.
+    cached = {
+        record.continues for record, _ in runs if record.state != "running" and _remakeable(record, spaces)
+    }
     for stored in runs:
         record = stored.record
         own = {space for space in spaces if record.owns(space)}
@@ -63,8 +67,10 @@ def clean_up(ledger: Ledger, blobs: Blobs, fence: int, *, keep_runs: int, thorou
         elif record.made_room and record.state == "failed":
             if record.space not in ledger.holds.spaces():  # A store that was down may have come back.
                 _empty(sweep, _remakeable(record, own))
-        elif not record.is_resumable and (thorough or _remakeable(record, own) or not record.has_vectors):
-            _drop_scratch(ledger, sweep, record, own)
+        elif not record.is_resumable:
+            is_swept = record.has_vectors and record.id not in cached and not _remakeable(record, own)
+            if thorough or not is_swept:
+                _drop_scratch(ledger, sweep, record, own)
     _sweep_orphans(ledger, sweep, spaces - needed)
 
 
