@@ -25,6 +25,8 @@ from graphquilt.method.landmarks import LINKS, quota
 from graphquilt.pipeline import layout as layouts
 from graphquilt.pipeline.common import Links, Nodes, Owners, Vectors
 from graphquilt.pipeline.frame.vectors import Linked
+from graphquilt.pipeline.history import Changes
+from graphquilt.pipeline.index.numbering import NodeCounts
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import RunSettings
 from graphquilt.storage.folder import FolderBlobs
@@ -59,6 +61,13 @@ def made_up_links(task: Task) -> Linked:
     return Linked(*(Lookup.write(task, rows) for rows in columns))
 
 
+def no_counts(task: Task) -> Result:
+    """`fit_planes` is given the counts of the nodes, but needs them only on a continued night."""
+    changes = Changes(nodes=0, new=0, with_edges=0, agreeing_lanes=0)
+    counts = NodeCounts(by_type_code=[], connected={}, at_hubs={}, changes=changes)
+    return Result(blobs={"counts": outputs.store(task, counts).blobs["result"]})
+
+
 def strays(done: Run, last: str) -> float:
     parts = [result.blobs["result"] for result in done.results[last]]
     labels = (
@@ -90,6 +99,7 @@ def main() -> None:
         steps = [name for name, step in done.steps.items() if step.stage == "frame"]
         done.results = {name: [Result()] for name, step in done.steps.items() if step.stage == "index"}
         tasks = (Task(spec, shard, done.blobs, done.space, {}, {}) for shard in range(layout(spec).shards))
+        done.results["number"] = [no_counts(Task(spec, 0, done.blobs, done.space, {}, {}))]
         done.results["link"] = [outputs.store(task, made_up_links(task)) for task in tasks]
         done.finish(until=steps[-1])
         print_table([
