@@ -145,7 +145,7 @@ OWN_WEIGHT_IN_BLUR = 0.1
 """It is low, since a blur is meant to forget the fine structure."""
 WORK_OF_A_NODE = 40
 """Training a node costs as much as training this many arcs, because of its negatives."""
-LANDMARK_VOTES = 2
+LANDMARK_VOTES = 4
 """The bisection cuts through many communities, and so many votes among the landmarks join them again."""
 VOTES = 4
 """Rounds of votes among all the nodes. A fifth would cost about as much as it saved in the stitch."""
