@@ -63,6 +63,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Production's size](production-size.md) | The projection, and the pieces that were measured at full size |
 | [The estimate](the-estimate.md) | How `plan` prices a night, and its predictions beside the measured runs |
 | [The frame in pieces](the-frame-in-pieces.md) | How the frame and the cut's seeds are spread over the fleet |
+| [A better cut](a-better-cut.md) | Why the two sides of a market went to different partitions, and which steps of the frame earn their place |
 | [Starting a run again under another plan](replanning.md) | What happens when the layout does not suit the graph |
 
 ## Faults

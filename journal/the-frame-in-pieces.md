@@ -94,3 +94,5 @@ No task took more than 1.3 s, so none needs a checkpoint.
 The frame of a small graph was made by one task, which was a second way to do the same thing. It was last used at ab9fcd6. A small graph now has
 one piece, and pays for about 20 more steps. With those, the estimate of that time gave 26 s for 300 M edges on 60 machines, a run that had taken 17 to 19 s.
 We did not time it. A piece now has about 20,000 landmarks, so that the 16,000 of a small graph stay in one.
+
+[A better cut](a-better-cut.md) later removed the regions, the links both ways and the sampling of links to hubs.

@@ -148,7 +148,7 @@ WORK_OF_A_NODE = 40
 LANDMARK_VOTES = 4
 """The bisection cuts through many communities, and so many votes among the landmarks join them again."""
 VOTES = 4
-"""Rounds of votes among all the nodes. A fifth would cost about as much as it saved in the stitch."""
+"""Rounds of votes among all the nodes. A fifth would save the stitch only about 2% of its rows."""
 OWN_VOTE = 0.08
 """A node's vote for its own partition, as a share of its neighbours' votes. Without it, neighbours would
 often swap partitions in every round."""
