@@ -1,7 +1,7 @@
 """Making a run from start to end. `graphquilt.embed` and `graphquilt run` are two doors to `carried_out`."""
 
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, nullcontext
 from typing import Final, NamedTuple
 
 from graphquilt import logs
@@ -74,7 +74,7 @@ def carried_out(
 
         fate = (_STOPPED if embedded else _GOES_ON) + _HOW_TO_CANCEL
         stack.enter_context(_on_ctrl_c(fate.format(run_id=record.id, home=home.location)))
-        with showing_progress(ledger, record) if progress else ExitStack():
+        with showing_progress(ledger, record) if progress else nullcontext():
             if embedded:
                 embedded.carry_out(record)
             record = submitter.wait(record.id)
@@ -94,8 +94,9 @@ def raise_unless_usable(record: RunRecord, home: Home) -> None:
             f"run {record.id} was {record.reason}. To make it current: graphquilt promote {record.id} "
             f"--home {home.location}. If this is another graph, pass fresh=True"
         )
-    errors = {error.exit_code: error for error in (BadInputError, RefusedError)}
-    raise errors.get(record.exit_code, GraphquiltError)(f"run {record.id} {record.state}: {record.reason}")
+    errors = {error.exit_code: error for error in (UsageError, RefusedError)}
+    error = BadInputError if record.bad_input else errors.get(record.exit_code, GraphquiltError)
+    raise error(f"run {record.id} {record.state}: {record.reason}")
 
 
 @contextmanager

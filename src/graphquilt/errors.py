@@ -4,7 +4,8 @@ GraphquiltError                 exit code 1
 ├── UsageError                  exit code 2: the caller can fix it, and a retry cannot
 │   ├── AccessDeniedError
 │   ├── BadInputError
-│   └── UnknownNodeError
+│   ├── UnknownNodeError
+│   └── UnknownRunError
 ├── RefusedError                exit code 3: a partition would not align
 │   └── HeldError               the run is complete, but a check kept it from becoming current
 ├── UnavailableError            a retry may succeed
@@ -51,7 +52,7 @@ class UsageError(GraphquiltError):
 
 
 class AccessDeniedError(UsageError):
-    """An object store does not let these credentials do this."""
+    """An object store or the catalog does not let these credentials do this."""
 
 
 class BadInputError(UsageError):
@@ -60,6 +61,10 @@ class BadInputError(UsageError):
 
 class UnknownNodeError(UsageError, LookupError):
     """The run has no node of this type and id."""
+
+
+class UnknownRunError(UsageError):
+    """No run has this ID, or retention has removed it."""
 
 
 class RefusedError(GraphquiltError):

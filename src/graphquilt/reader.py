@@ -18,7 +18,13 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import ArrayLike
 
-from graphquilt.errors import AccessDeniedError, UnavailableError, UnknownNodeError, UsageError
+from graphquilt.errors import (
+    AccessDeniedError,
+    UnavailableError,
+    UnknownNodeError,
+    UnknownRunError,
+    UsageError,
+)
 from graphquilt.home import Home
 from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.keys import Keys
@@ -101,7 +107,7 @@ def _hold_published(ledger: Ledger, run_id: str | None) -> tuple[RunRecord, Leas
             return record, ledger.hold(record.id)
         except (AccessDeniedError, UnavailableError):  # We may only read, or the catalog is full.
             return record, None
-        except UsageError:  # Retention deleted it between the two calls, so look again.
+        except UnknownRunError:  # Retention deleted it between the two calls, so look again.
             continue
 
 

@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from graphquilt.cluster import gateway
-from graphquilt.errors import GraphquiltError, UsageError
+from graphquilt.errors import AccessDeniedError, GraphquiltError
 from graphquilt.home import Credentials, Home, Port
 from graphquilt.home.authority import create_credentials
 from graphquilt.home.setup import create_reader
@@ -107,7 +107,7 @@ def test_a_reader_writes_nothing_to_the_catalog_but_its_holds(cluster: LocalClus
             lambda: theirs.renew(lease),
             lambda: theirs.revoke(lease),
         ):
-            with pytest.raises(UsageError, match="permission denied"):
+            with pytest.raises(AccessDeniedError, match="permission denied"):
                 attack()
         theirs.revoke(held)
         assert not theirs.renew(held)

@@ -153,6 +153,17 @@ def test_a_task_cannot_ask_for_its_own_part_of_an_output_that_is_divided_otherwi
         received(tmp_path, Numbers, lambda made: made.numbers, "partition")
 
 
+def test_a_saved_step_must_keep_the_name_by_which_its_receipts_are_found():
+    @step("train", per="shard", saved=True)
+    def train(task: Task, numbers: Numbers) -> Numbers:
+        return numbers
+
+    once = train(make().numbers)
+    assert [each.saved for each in build(once, TASKS)] == [False, True]
+    with pytest.raises(PlanError, match="train-1: the saved step"):
+        build(train(once), TASKS)
+
+
 def test_a_column_of_the_wrong_type_is_not_written(tmp_path):
     task = Task(SimpleNamespace(), 0, FolderBlobs(tmp_path), "space", {}, {})
     with pytest.raises(TypeError, match=r"Numbers\.values to be int64"):

@@ -13,7 +13,7 @@ PATIENCE = 60
 
 
 def step(name, tasks, **options):
-    return Step(name, "index", tasks, lambda task: Result(), **options)
+    return Step(name, "index", tasks, lambda task: Result(), saved=name == "train", **options)
 
 
 def ref(step, number=0):

@@ -78,3 +78,17 @@ def test_mistakes_name_the_bucket(s3_url, monkeypatch):
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
     with pytest.raises(UsageError, match="access is denied"):
         graphquilt.open(s3_url)
+
+
+@pytest.mark.parametrize("flaw", ["a link", "open to others", "another user's"])
+def test_a_local_folder_that_someone_else_could_have_prepared_is_refused(s3_url, tmp_path, monkeypatch, flaw):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    folder = Home(s3_url).path
+    if flaw == "a link":
+        folder.symlink_to(folder.rename(tmp_path / "elsewhere"))
+    elif flaw == "open to others":
+        folder.chmod(0o777)
+    else:
+        monkeypatch.setattr("os.geteuid", lambda: folder.stat().st_uid + 1)
+    with pytest.raises(UsageError, match="another user"):
+        Home(s3_url)

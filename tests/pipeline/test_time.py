@@ -6,7 +6,7 @@ import pytest
 from graphquilt.dataflow import Lookup
 from graphquilt.kernels.linalg import unit
 from graphquilt.pipeline.common import Vectors
-from graphquilt.published.format import published_vectors, read_degrees
+from graphquilt.published.format import Manifest, published_vectors, read_degrees
 from graphquilt.published.scan import BiasFormula
 from support.shapes import edge_table
 from tests.pipeline.embedding import embed, keys_of
@@ -157,6 +157,15 @@ def test_the_half_life_is_fitted_to_how_fast_fashions_change(tmp_path, fashion_d
     newest = holdout(embed(tmp_path, dated(events), partitions=2)).newest
     assert half_lives[0] <= newest.half_life_days <= half_lives[1]
     assert newest.recall > newest.popular_recall + 4 * newest.standard_error
+
+
+def test_a_night_continues_one_whose_half_life_is_no_longer_on_offer(tmp_path):
+    nights, edges = Nights(tmp_path), dated(log(size=12_000))
+    blobs = nights.next(edges).blobs
+    manifest = Manifest.read(blobs, nights.manifest)
+    ranking = manifest.ranking.model_copy(update={"half_life_days": 90.0})
+    nights.manifest = manifest.model_copy(update={"ranking": ranking}).write(blobs, "run")
+    assert holdout(nights.next(edges)).newest.half_life_days == 100
 
 
 def test_no_night_has_trained_on_the_newest_edges_that_are_scored(tmp_path):

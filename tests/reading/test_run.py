@@ -1,5 +1,6 @@
 import gc
 from contextlib import closing
+from unittest.mock import Mock
 
 import numpy as np
 import pyarrow as pa
@@ -12,6 +13,7 @@ from graphquilt.published import lookup
 from graphquilt.published.scan import vectors_of
 from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.folder import FolderBlobs
+from graphquilt.storage.holds import Holds
 from tests.published_runs import bias_of, degree_of, publish, random_nodes
 
 NODES = random_nodes(
@@ -187,3 +189,12 @@ def test_only_a_published_run_opens(tmp_path):
         graphquilt.open(tmp_path)
     with pytest.raises(UsageError, match="night-1 is refused"):
         graphquilt.open(tmp_path, "night-1")
+
+
+def test_opening_looks_again_only_if_the_run_has_gone(tmp_path, monkeypatch):
+    publish(tmp_path, random_nodes(shopper=range(10)))
+    monkeypatch.setattr(
+        Holds, "take", Mock(side_effect=[UsageError("no conditional writes"), AssertionError])
+    )
+    with pytest.raises(UsageError, match="no conditional writes"):
+        graphquilt.open(tmp_path)

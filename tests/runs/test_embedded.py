@@ -116,6 +116,12 @@ def test_failures_have_their_exit_codes_and_leave_the_previous_run_current(cli):
     assert cli.current() == "large"
 
 
+def test_a_segmentation_fault_is_not_blamed_on_memory(cli):
+    said = cli.run("a", expect=1, TOY_FAULT="segfault")
+    assert "Segmentation fault" in said
+    assert "memory" not in said
+
+
 def test_a_run_id_stays_with_its_input_and_settings(cli):
     cli.run("a", "--seed", 1)
     assert "seed" in cli.run("a", "--seed", 2, expect=2)

@@ -8,7 +8,10 @@ import pytest
 import graphquilt
 from graphquilt.dataflow.tasks import Result
 from graphquilt.driver.recorder import End
-from graphquilt.errors import UnavailableError
+from graphquilt.driver.requests import ERRORS, TaskFailure
+from graphquilt.embedding import raise_unless_usable
+from graphquilt.errors import AccessDeniedError, BadInputError, UnavailableError, UsageError
+from graphquilt.home import Home
 from graphquilt.runs.copies import Inventory, verify
 from graphquilt.runs.records import Cost, Receipt, TaskId
 from graphquilt.storage.blobs import SCRATCH
@@ -93,3 +96,17 @@ def test_the_embedded_catalog_gives_up_its_ballast_when_the_disk_is_full(tmp_pat
     usual = bytes_after_opening()
     monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(total=1 << 40, free=0))
     assert bytes_after_opening() == usual - (1 << 20)
+
+
+@pytest.mark.parametrize(
+    ("error", "raised", "is_resumed"),
+    [(AccessDeniedError, UsageError, True), (BadInputError, BadInputError, False)],
+)
+def test_only_bad_input_is_reported_as_such_and_makes_a_run_be_forgotten(nights, error, raised, is_resumed):
+    run = nights.submit("mon")
+    from_task = ERRORS[TaskFailure.of(error("no")).kind]("no")
+    nights.writer(run).conclude(End.by(from_task))
+    with pytest.raises(UsageError) as caught:
+        raise_unless_usable(nights.ledger.run("mon"), Home(nights.folder / "home"))
+    assert caught.type is raised
+    assert (nights.submit("mon").space == run.space) == is_resumed

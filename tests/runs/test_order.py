@@ -34,7 +34,7 @@ def test_an_old_night_does_not_come_back_once_retention_has_removed_it(nights):
 
 @pytest.mark.parametrize("keep", [1, 3])
 def test_input_that_is_mended_after_a_later_night_is_held(nights, keep):
-    nights.writer(nights.submit("mon")).conclude(End("failed", "bad input", 2))
+    nights.writer(nights.submit("mon")).conclude(End("failed", "bad input", 2, bad_input=True))
     nights.publish("tue")
     nights.clean_up(keep)
     assert nights.complete(nights.submit("mon", data="mended")) == "held"
@@ -203,7 +203,7 @@ def test_a_forgotten_run_leaks_nothing_even_if_the_catalog_fails_meanwhile(night
 
     run = nights.submit("mon")
     nights.report(run, "parse", {})
-    nights.writer(run).conclude(End("failed", "bad input", 2))
+    nights.writer(run).conclude(End("failed", "bad input", 2, bad_input=True))
     with monkeypatch.context() as patch, suppress(UnavailableError):
         patch.setattr(nights.ledger.catalog, "delete_prefix", unavailable)
         nights.ledger.forget(nights.ledger.find("mon"))

@@ -203,3 +203,10 @@ def test_a_run_is_incremental_only_on_request_and_a_night_cannot_rejoin_one(nigh
         nights.submit("noon")
     with pytest.raises(UsageError, match="both fresh and incremental"):
         nights.submit("confused", fresh=True, incremental=True)
+
+
+def test_a_run_is_rejoined_by_a_setting_that_is_given_as_text(nights):
+    run = nights.submit("mon", overrides={"as_of": "2027-01-05"})
+    assert nights.submit("mon", overrides={"as_of": "2027-01-05"}).space == run.space
+    with pytest.raises(UsageError, match="has as_of = 2027-01-05"):
+        nights.submit("mon", overrides={"as_of": "2027-01-06"})

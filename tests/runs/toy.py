@@ -5,6 +5,7 @@
 
 import hashlib
 import os
+import resource
 import signal
 import time
 from collections.abc import Iterable
@@ -40,6 +41,7 @@ def plan(spec: RunSpec) -> list[Step]:
             reads_all=(Output("frame", "out"),),
             reads_own=(Output("pack", "out"),),
             keeps=("out",),
+            saved=True,
         ),
         Step(
             "stitch",
@@ -96,6 +98,9 @@ def _frame(task: Task) -> Result:
     _wait_for_file("TOY_FRAME_AFTER")
     if os.environ.get("TOY_FAULT") == "out of memory":
         os.kill(os.getpid(), signal.SIGKILL)
+    if os.environ.get("TOY_FAULT") == "segfault":
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        os.kill(os.getpid(), signal.SIGSEGV)
     if os.environ.get("TOY_FAULT") == "hang" and not (flag := Path(os.environ["TOY_HUNG"])).exists():
         flag.touch()
         os.kill(os.getpid(), signal.SIGSTOP)

@@ -1,6 +1,7 @@
 """The process that loads the pipeline once, and forks a task process for each socket that it is sent.
 
-`graphquilt.engines.task_processes` starts it, as `python -m graphquilt.cluster.nursery NAME`.
+`graphquilt.engines.task_processes` starts it, as `python -m graphquilt.cluster.nursery NAME`. Each
+socket comes with a number. Zero asks for a new process, and the ID of one that has died asks how it ended.
 """
 
 import ctypes
@@ -27,6 +28,7 @@ from graphquilt.runs.pipeline_loader import Pipeline, load_pipeline
 from graphquilt.storage.disk import Disk
 
 KEEP_HEAP_SECONDS: Final = 10.0
+_LONGEST_MESSAGE: Final = 16
 
 
 def main() -> None:
@@ -39,9 +41,22 @@ def main() -> None:
     gc.freeze()  # Otherwise each child's garbage collector would touch, and so copy, every page.
     parent = socket.socket(fileno=sys.stdin.fileno())
     children: set[int] = set()
-    while descriptors := socket.recv_fds(parent, 1, 1)[1]:
-        children -= {pid for pid in children if os.waitpid(pid, os.WNOHANG)[0]}
+    exit_codes: dict[int, int] = {}
+    while True:
+        message, descriptors, _, _ = socket.recv_fds(parent, _LONGEST_MESSAGE, 1)
+        if not descriptors:
+            break
+        dead = int(message)
+        for pid in list(children):
+            has_ended, status = os.waitpid(pid, 0 if pid == dead else os.WNOHANG)
+            if has_ended:
+                children.remove(pid)
+                exit_codes[pid] = os.waitstatus_to_exitcode(status)
         with Connection(descriptors[0]) as line:
+            if dead:
+                with suppress(ConnectionError):
+                    line.send_bytes(b"%d" % exit_codes.pop(dead, 0))
+                continue
             if pid := os.fork():
                 children.add(pid)
                 continue

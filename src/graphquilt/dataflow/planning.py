@@ -29,7 +29,7 @@ from typing import (
 
 from graphquilt.dataflow import outputs
 from graphquilt.dataflow.outputs import Field, Outputs, Refused, is_a
-from graphquilt.dataflow.tasks import Output, Replan, Result, Stage, Step, Task
+from graphquilt.dataflow.tasks import PARTITION_STEP, Output, Replan, Result, Stage, Step, Task
 from graphquilt.dataflow.transport import Lookup, Shuffle
 from graphquilt.kernels.columns import Columns
 from graphquilt.settings import Frozen
@@ -97,11 +97,14 @@ class Call:
 class StepFunction(Generic[P, R]):
     """What `step` makes of a function. Calling it adds the step to a plan."""
 
-    def __init__(self, function: Callable[..., object], stage: Stage, per: Per, *, threaded: bool) -> None:
+    def __init__(
+        self, function: Callable[..., object], stage: Stage, per: Per, *, threaded: bool, saved: bool
+    ) -> None:
         self.function = function
         self.stage = stage
         self.per = per
         self.threaded = threaded
+        self.saved = saved
         self.__doc__ = function.__doc__
         self._signature = inspect.signature(partial(function, None))  # The task is not the plan's to pass.
         hint = get_type_hints(function, include_extras=True)["return"]
@@ -129,13 +132,14 @@ class StepFunction(Generic[P, R]):
 
 
 def step(
-    stage: Stage, *, per: Per, threaded: bool = False
+    stage: Stage, *, per: Per, threaded: bool = False, saved: bool = False
 ) -> Callable[[Callable[Concatenate[Task, P], R | Refused | Replan]], StepFunction[P, R]]:
     """Declare a step, which is named after its function. `threaded` says that it can use several cores.
 
+    `saved` marks the one step whose tasks, once they have a receipt, are never repeated.
     The function must be pure: the same inputs must give the same bytes, whatever `task.threads` is.
     """
-    return lambda function: StepFunction(function, stage, per, threaded=threaded)
+    return lambda function: StepFunction(function, stage, per, threaded=threaded, saved=saved)
 
 
 def every(output: R) -> Sequence[R]:
@@ -176,6 +180,8 @@ def build(last: object, tasks: Mapping[Per, int]) -> list[Step]:
         seen[call.name] += 1
         if uses[call.name] > 1:
             call.name += f"-{seen[call.name]}"
+        if call.step.saved != (call.name == PARTITION_STEP):
+            raise PlanError(f"{call.name}: the saved step, and no other, must be named {PARTITION_STEP}")
     steps = [_as_step(call, 1 if call.step.per == "run" else tasks[call.step.per]) for call in calls]
     for position, call in enumerate(calls):
         if call.step.may_replan:
@@ -205,6 +211,7 @@ def _as_step(call: Call, tasks: int) -> Step:
         reads_own=tuple(each.output for each in call.inputs() if each.reading == "own"),
         keeps=tuple(output.name for output in call.step.fields if output.kept),
         threaded=call.step.threaded,
+        saved=call.step.saved,
     )
 
 

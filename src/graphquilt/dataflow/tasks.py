@@ -7,7 +7,7 @@ blobs. Their types are handled by `planning`, which builds these steps from ordi
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Annotated, Any, Literal, NamedTuple, TypeAlias
+from typing import Annotated, Any, Final, Literal, NamedTuple, TypeAlias
 
 from pydantic import BeforeValidator, Field
 
@@ -17,6 +17,9 @@ from graphquilt.storage.blobs import BlobRef, Blobs
 
 Stage: TypeAlias = Literal["snapshot", "index", "frame", "cut", "pack", "train", "align", "stitch", "publish"]
 Continuation: TypeAlias = Literal["incremental", "full", "none"]
+
+PARTITION_STEP: Final = "train"
+"""The name of the saved step, by which its receipts are found where no plan is at hand."""
 
 
 def _as_named_today(continuation: object) -> object:
@@ -120,3 +123,5 @@ class Step:
     """Blobs that stay for as long as the run does. The rest are scratch, freed once nothing needs them."""
     threaded: bool = False
     """Whether a task gains from more than one core."""
+    saved: bool = False
+    """Whether its tasks are the saved partitions, which keep all their blobs and are never repeated."""

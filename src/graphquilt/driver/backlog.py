@@ -11,7 +11,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 
 from graphquilt.dataflow.tasks import Result, Step
-from graphquilt.runs.records import PARTITION_STEP, RunRecord, TaskId
+from graphquilt.runs.records import RunRecord, TaskId
 from graphquilt.storage.blobs import SCRATCH, BlobRef
 
 
@@ -20,7 +20,7 @@ class StepState:
 
     def __init__(self, step: Step, run: RunRecord) -> None:
         self.step = step
-        is_precious = step.keeps or step.name == PARTITION_STEP
+        is_precious = step.keeps or step.saved
         self.space = run.space_of(step.name) + ("" if is_precious else SCRATCH)
         """A task writes all its outputs here, so they are all precious if one of them is."""
         self.results: dict[int, Result] = {}
@@ -50,7 +50,7 @@ class StepState:
 
     def is_retained(self, output: str) -> bool:
         """Whether this output is kept while the run lasts. If it goes missing, we wait for it to return."""
-        return output in self.step.keeps or self.step.name == PARTITION_STEP
+        return output in self.step.keeps or self.step.saved
 
     def needed(self, output: str, numbers: Collection[int]) -> set[int]:
         """Those of the tasks whose output is still needed."""

@@ -19,7 +19,7 @@ from graphquilt.errors import GraphquiltError, UnavailableError, describe
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
-from graphquilt.runs.records import CENSUS_STEP, PARTITION_STEP, HistoryEntry, Progress, RunRecord, State
+from graphquilt.runs.records import CENSUS_STEP, HistoryEntry, Progress, RunRecord, State
 from graphquilt.storage.blobs import BlobRef
 
 T = TypeVar("T")
@@ -200,7 +200,7 @@ class _Bookkeeper:
                 log.info(kind, extra={"machine": machine, "task": task and str(task)})
 
     def _post_unsaved(self) -> None:
-        training = self._schedule.backlog.steps.get(PARTITION_STEP)
+        training = next((state for state in self._schedule.backlog.steps.values() if state.step.saved), None)
         unsaved = training.due.copy() if training else set()
         if unsaved != self._unsaved:
             fleet = self._fleet

@@ -24,7 +24,7 @@ from graphquilt.driver.requests import (
 )
 from graphquilt.errors import BrokenPromiseError, UnavailableError
 from graphquilt.runs.pipeline_loader import Pipeline
-from graphquilt.runs.records import PARTITION_STEP, Stopwatch
+from graphquilt.runs.records import Stopwatch
 from graphquilt.storage.blobs import Blobs, is_scratch
 
 log = logging.getLogger(__name__)
@@ -82,12 +82,6 @@ class Executor:
 
             written = tasks.perform(self._blobs, tasks.ExportTask.model_validate_json(request.export))
             return Result(facts=written.model_dump())
-        # The start was timed before this check, so a pause between the two cannot log a late one.
-        task = request.task
-        if task.step == PARTITION_STEP and not self._permits.allow(request.work_space, task.number):
-            raise UnavailableError(
-                f"waiting for the driver to permit the training of partition {task.number}"
-            )
         return self._run(request, started)
 
     def _run(self, request: TaskRequest, started: float) -> Result:
@@ -95,6 +89,10 @@ class Executor:
             self._steps = {step.name: step for step in self._pipeline.plan(request.spec)}
             self._spec = request.spec
         step = self._steps[request.task.step]
+        number = request.task.number
+        # The start was timed before this check, so a pause between the two cannot log a late one.
+        if step.saved and not self._permits.allow(request.work_space, number):
+            raise UnavailableError(f"waiting for the driver to permit the training of partition {number}")
         with (
             logs.context(run=request.run_id, stage=step.stage, task=str(request.task)),
             self._log.attempt(request, started),
@@ -105,7 +103,7 @@ class Executor:
                 every[source] = self._step_index(ref, outputs)
             task = Task(
                 spec=request.spec,
-                index=request.task.number,
+                index=number,
                 blobs=self._blobs,
                 space=request.space,
                 every=every,

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, Self, cast
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Result, RunSpec
 from graphquilt.driver.election import DeposedError
-from graphquilt.errors import GraphquiltError, RefusedError, brief
+from graphquilt.errors import BadInputError, GraphquiltError, RefusedError, brief
 from graphquilt.pipeline.facts import RunFacts
 from graphquilt.runs import promotion, receipt_batches
 from graphquilt.runs.ledger import (
@@ -39,10 +39,11 @@ class End(NamedTuple):
     reason: str | None = None
     exit_code: int = 0
     manifest: Result | None = None
+    bad_input: bool = False
 
     @classmethod
     def by(cls, error: GraphquiltError) -> Self:
-        return cls("failed", str(error), error.exit_code)
+        return cls("failed", str(error), error.exit_code, bad_input=isinstance(error, BadInputError))
 
 
 class EndedError(Exception):
@@ -138,6 +139,7 @@ class Recorder:
                 return ended.state
             reason = brief(end.reason) if end.reason else stored.record.restarted
             fields: dict[str, Any] = {"state": end.state, "reason": reason, "exit_code": end.exit_code}
+            fields["bad_input"] = end.bad_input
             expect = {}
             if end.manifest:
                 current, expect[CURRENT] = self._ledger.pointer()

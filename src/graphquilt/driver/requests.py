@@ -16,6 +16,7 @@ from pydantic_core import from_json, to_json
 from graphquilt.dataflow.tasks import Result, RunSpec
 from graphquilt.engines import Report
 from graphquilt.errors import (
+    BadInputError,
     BlobLostError,
     BrokenPromiseError,
     GraphquiltError,
@@ -32,9 +33,12 @@ from graphquilt.storage.blobs import BlobRef, Blobs
 RESULTS_PER_PAGE: Final = 512
 _PAGES_AT_ONCE: Final = 16
 
-FailureKind: TypeAlias = Literal["out of reach", "usage", "broken promise", "unavailable", "lost", "crash"]
+FailureKind: TypeAlias = Literal[
+    "out of reach", "bad input", "usage", "broken promise", "unavailable", "lost", "crash"
+]
 ERRORS: Final[Mapping[FailureKind, type[GraphquiltError]]] = {
     "out of reach": OutOfReachError,
+    "bad input": BadInputError,
     "usage": UsageError,
     "broken promise": BrokenPromiseError,
     "unavailable": UnavailableError,

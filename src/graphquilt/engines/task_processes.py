@@ -147,8 +147,7 @@ class TaskProcesses:
             if isinstance(error, HungError):
                 raise TaskProcessError(f"its process {error}, and was killed") from None
             if isinstance(error, EOFError | OSError):
-                advice = "most likely for lack of memory; try more partitions"
-                raise TaskProcessError(f"its process died, {advice}") from None
+                raise TaskProcessError(self._cause_of_death(process.pid, cancelled)) from None
             raise
         self._idle.append(process)
         return answer
@@ -160,16 +159,34 @@ class TaskProcesses:
             return process
         return None
 
+    def _cause_of_death(self, pid: int, cancelled: threading.Event) -> str:
+        exit_code = 0
+        with suppress(TaskProcessError):
+            answer, line = self._ask_nursery(cancelled, dead=pid)
+            line.close()
+            exit_code = int(answer)
+        if exit_code == -signal.SIGKILL:
+            return "its process died of SIGKILL, most likely for lack of memory; try more partitions"
+        if exit_code < 0:
+            return f"its process died of signal {-exit_code} ({signal.strsignal(-exit_code)})"
+        return "its process died; see its log"
+
     def _fork(self, cancelled: threading.Event) -> _TaskProcess:
+        greeting, line = self._ask_nursery(cancelled)
+        pid, self._code_version = greeting.split(" ", 1)
+        return _TaskProcess(int(pid), line)
+
+    def _ask_nursery(self, cancelled: threading.Event, *, dead: int = 0) -> tuple[str, Connection]:
+        """Ask for a new process, or for a dead one's exit code. The answer comes on a line of its own."""
         ours, theirs = Pipe()
         with self._nursery_lock:
             if self._nursery.poll() is not None and not self._closed.is_set():
                 self._socket.close()
                 self._start_nursery()
             with theirs, suppress(OSError):
-                socket.send_fds(self._socket, [b"!"], [theirs.fileno()])
+                socket.send_fds(self._socket, [b"%d" % dead], [theirs.fileno()])
             try:
-                greeting = _receive(ours, self._nursery_hangs, cancelled)
+                return _receive(ours, self._nursery_hangs, cancelled), ours
             except HungError as error:
                 self._nursery.kill()
                 with suppress(subprocess.TimeoutExpired):  # A process that is stuck in the kernel lingers.
@@ -177,8 +194,6 @@ class TaskProcesses:
                 raise TaskProcessError(f"the process that starts tasks {error}, and was killed") from None
             except (EOFError, OSError):
                 raise TaskProcessError("no process could be started for tasks; see its log") from None
-        pid, self._code_version = greeting.split(" ", 1)
-        return _TaskProcess(int(pid), ours)
 
     def _start_nursery(self) -> None:
         environment = os.environ | _ENVIRONMENT | {WORKPLACE_VARIABLE: self._workplace.model_dump_json()}

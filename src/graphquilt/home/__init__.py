@@ -25,7 +25,7 @@ from graphquilt.errors import UsageError
 from graphquilt.home.config import Config
 from graphquilt.home.credentials import Credentials
 from graphquilt.home.description import ClusterDescription, Node, Port, Role
-from graphquilt.paths import local_path
+from graphquilt.paths import local_path, make_private
 from graphquilt.settings import parse_toml, read_toml
 from graphquilt.storage import ownership
 from graphquilt.storage.catalog import Catalog
@@ -44,6 +44,13 @@ DATA_DIR_VARIABLE: Final = "GRAPHQUILT_DATA_DIR"
 _SETTINGS: Final = "graphquilt.toml"
 
 
+def _require_private(folder: Path) -> None:
+    """Anyone can predict this folder's name, and the scratch in it holds the graph."""
+    with suppress(OSError):  # A reader needs no disk.
+        if not make_private(folder):
+            raise UsageError(f"another user could have prepared {folder}: remove it, or use another place")
+
+
 class Home:
     def __init__(self, location: str | os.PathLike[str]) -> None:
         self._bucket: Bucket | None = None
@@ -56,8 +63,7 @@ class Home:
             name = hashlib.sha256(self._bucket.url.encode()).hexdigest()[:16]
             self.path = Path(os.environ.get("TMPDIR") or "/tmp", f"graphquilt-{os.getuid()}-{name}")
             """The home itself if it is a folder, and otherwise what this machine keeps for it."""
-            with suppress(OSError):  # A reader needs no disk.
-                self.path.mkdir(mode=0o700)
+            _require_private(self.path)
         else:
             expected = "a home must be a folder or, unless it is a cluster's, in s3://, gs:// or az://"
             self.path = local_path(location, expected).expanduser().resolve()
@@ -199,6 +205,7 @@ class Home:
         from graphquilt.storage.split import SplitBlobs, fill_from
 
         folder = (self.config.scratch.folder or self.path.parent) / self.path.name / "scratch"
+        _require_private(folder.parent)
         fill = fill_from(precious, Disk(folder)) if for_tasks else None
         return SplitBlobs(home=precious, scratch=FolderBlobs(folder), fill=fill)
 

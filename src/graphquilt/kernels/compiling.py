@@ -24,6 +24,7 @@ import numba
 from numba.extending import typeof_impl
 
 from graphquilt.cores import usable_cores
+from graphquilt.paths import make_private
 
 Function = TypeVar("Function", bound=Callable[..., object])
 
@@ -164,11 +165,9 @@ def _private_temporary_folder() -> Path | None:
     """
     try:
         folder = Path(tempfile.gettempdir(), f"graphquilt-kernels-{os.geteuid()}")
-        folder.mkdir(mode=0o700, exist_ok=True)
-        found = folder.lstat()
+        is_ours = make_private(folder)
         parent = folder.parent.stat()
     except OSError:
         return None
-    is_ours = stat.S_ISDIR(found.st_mode) and found.st_uid == os.geteuid() and not found.st_mode & 0o077
     can_be_swapped = parent.st_mode & stat.S_IWOTH and not parent.st_mode & stat.S_ISVTX
     return folder if is_ours and not can_be_swapped else None

@@ -31,12 +31,12 @@ from typing import Any, Final, NamedTuple
 
 from pydantic import TypeAdapter, ValidationError
 
-from graphquilt.errors import UnreadableRecordError, UsageError
+from graphquilt.dataflow.tasks import PARTITION_STEP
+from graphquilt.errors import UnknownRunError, UnreadableRecordError, UsageError
 from graphquilt.pipeline.facts import RunFacts
 from graphquilt.runs import receipt_batches
 from graphquilt.runs.receipt_batches import lasting_prefix, scratch_prefix
 from graphquilt.runs.records import (
-    PARTITION_STEP,
     HistoryEntry,
     PastRun,
     Progress,
@@ -154,7 +154,7 @@ class Ledger:
     def find(self, run_id: str) -> Stored:
         stored = self.stored(run_id)
         if stored is None or stored.record.retired:
-            raise UsageError(f"there is no run {run_id!r}; `graphquilt runs` lists them")
+            raise UnknownRunError(f"there is no run {run_id!r}; `graphquilt runs` lists them")
         return stored
 
     def run(self, run_id: str) -> RunRecord:
@@ -323,7 +323,7 @@ class Ledger:
 
     def failed_on_bad_input(self, run: RunRecord) -> bool:
         """Whether bad input stopped the run before it had any work that is worth resuming."""
-        return run.exit_code == UsageError.exit_code and not self.receipts(run, PARTITION_STEP)
+        return run.bad_input and not self.receipts(run, PARTITION_STEP)
 
     def forget(self, stored: Stored) -> None:
         """Free the ID of a run that failed on bad input, so that the corrected input can use it.

@@ -12,7 +12,8 @@ from typing import Final
 from pydantic import TypeAdapter
 from xxhash import xxh3_128_hexdigest
 
-from graphquilt.runs.records import PARTITION_STEP, Receipt, RunRecord
+from graphquilt.dataflow.tasks import PARTITION_STEP
+from graphquilt.runs.records import Receipt, RunRecord
 from graphquilt.storage.catalog import Catalog
 
 BYTES_PER_COMMIT: Final = 1 << 20

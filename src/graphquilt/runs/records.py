@@ -20,8 +20,6 @@ from graphquilt.storage.blobs import BlobRef
 
 State: TypeAlias = Literal["running", "published", "held", "refused", "failed", "cancelled"]
 
-PARTITION_STEP: Final = "train"
-"""The step that trains the partitions, with one task for each."""
 CENSUS_STEP: Final = "census"
 """The step that counts the graph. It has one task, whose facts are a `Census`."""
 SPACE_PREFIX: Final = "run-"
@@ -183,6 +181,8 @@ class RunRecord(Frozen):
     concerns: tuple[str, ...] = ()
     """Why it was not made current when it completed. They stay if it is promoted."""
     exit_code: int = 0
+    bad_input: bool = False
+    """Whether it failed because of its input. Other mistakes, such as wrong keys, have the same exit code."""
     ended: float | None = None
     manifest: BlobRef | None = None
     facts: RunFacts | None = None

@@ -4,13 +4,13 @@ import time
 from collections.abc import Sequence
 from typing import get_args
 
-from graphquilt.dataflow.tasks import Stage
+from graphquilt.dataflow.tasks import PARTITION_STEP, Stage
 from graphquilt.errors import UsageError
 from graphquilt.pipeline.facts import Census, Holdout, PartitionFacts
 from graphquilt.runs import promotion
 from graphquilt.runs.exporting.records import Exports, ExportStatus
 from graphquilt.runs.ledger import LEADER, Ledger, progress_key
-from graphquilt.runs.records import PARTITION_STEP, Progress, Receipt, RunRecord, State, StepProgress
+from graphquilt.runs.records import Progress, Receipt, RunRecord, State, StepProgress
 from graphquilt.settings import Frozen, RunSettings
 
 STAGES: tuple[Stage, ...] = get_args(Stage)

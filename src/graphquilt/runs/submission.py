@@ -89,7 +89,7 @@ class Submitter:
             record = self._submit(request, settings, order, holds) if order else None
             if record is None:
                 holds.callback(self._with_retries(partial(self._ledger.hold, request.run_id)).release)
-                record = self._with_retries(partial(self._rejoin, request))
+                record = self._with_retries(partial(self._rejoin, request, settings))
             yield record
 
     def wait(self, run_id: str) -> RunRecord:
@@ -213,9 +213,9 @@ class Submitter:
             )
         return stored.record
 
-    def _rejoin(self, request: Request) -> RunRecord:
+    def _rejoin(self, request: Request, settings: RunSettings) -> RunRecord:
         record = self._ledger.run(request.run_id)
-        _check_settings(request, record)
+        _check_settings(request, settings, record)
         found = fingerprint(request.source, self._config.input, self._blobs, self._ledger.catalog)
         if found != record.spec.snapshot.fingerprint:
             raise UsageError(
@@ -231,6 +231,7 @@ class Submitter:
                 state="running",
                 reason=None,
                 exit_code=0,
+                bad_input=False,
                 ended=None,
                 made_room=False,
                 terms=terms,
@@ -272,9 +273,10 @@ def _amended(terms: RunOptions, request: Request) -> RunOptions:
     return terms.model_copy(update=changes)
 
 
-def _check_settings(request: Request, record: RunRecord) -> None:
+def _check_settings(request: Request, settings: RunSettings, record: RunRecord) -> None:
     recorded = {**record.spec.settings.model_dump(), "partitions": record.partitions}
-    for name, value in request.overrides.items():
+    for name in request.overrides:
+        value = getattr(settings, name)
         if value not in (recorded[name], getattr(record.spec.settings, name)):
             raise UsageError(f"run {record.id} has {name} = {recorded[name]}, not {value}: use a new run ID")
     if record.spec.is_incremental and not request.incremental:

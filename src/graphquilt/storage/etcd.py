@@ -11,7 +11,7 @@ from typing import Any, TypeAlias
 
 import httpx
 
-from graphquilt.errors import OutcomeUnknownError, UnavailableError, UsageError
+from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, UnavailableError, UsageError
 from graphquilt.storage.catalog import Entry
 
 Json: TypeAlias = dict[str, Any]
@@ -160,7 +160,7 @@ def _interpret(message: str) -> Exception:
     if "lease not found" in message:
         return _LeaseEndedError()
     if "permission denied" in message:
-        return UsageError(f"the catalog does not allow this with these credentials: {message}")
+        return AccessDeniedError(f"the catalog does not allow this with these credentials: {message}")
     if re.search(_TOO_LARGE, message):
         return UsageError(f"a commit is too large for the catalog: {message}")
     return _NotAppliedError(message) if re.search(_NOT_PROPOSED, message) else _NoAnswerError(message)

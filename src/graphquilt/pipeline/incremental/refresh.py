@@ -51,7 +51,7 @@ class Refreshed(Outputs):
     facts: PartitionFacts
 
 
-@step("train", per="partition", threaded=True)
+@step("train", per="partition", threaded=True, saved=True)
 def train(
     task: Task,
     sent: Shuffle[Members],

@@ -440,7 +440,9 @@ def score_newest(
     """
     answers = _Answers(task, questions, rivals)
     before = last_run(task).ranking.half_life_days if task.spec.continues else tuning.HALF_LIFE_DAYS
-    column = answers.best_column(answers.fitting, usual=HALF_LIVES.index(before))
+    # Last night's code may have had other half-lives to choose among.
+    nearest = min(HALF_LIVES, key=lambda days: abs(days - before))
+    column = answers.best_column(answers.fitting, usual=HALF_LIVES.index(nearest))
     columns = np.full_like(questions.tickets, column)
     newest = Forecast(
         **answers.recall(answers.scored, columns).model_dump(),

@@ -27,7 +27,7 @@ class Trained(Outputs):
     facts: PartitionFacts
 
 
-@step("train", per="partition", threaded=True)
+@step("train", per="partition", threaded=True, saved=True)
 def train(
     task: Task,
     graph: Graph,
