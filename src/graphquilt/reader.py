@@ -167,7 +167,7 @@ class Run:
         types = np.full(known.sum(), self.manifest.type_names.index(type), np.int32)
         located = lookup.find(self._lookup_blobs, self.manifest, Keys.of(types, asked.drop_null()), formula)
         there = located.rows >= 0
-        known[known.copy()] = there
+        known[np.flatnonzero(known)[~there]] = False
         return known, lookup.Located._make(column[there] for column in located)
 
     def _locate_all(self, type: str, ids: Ids, formula: BiasFormula | None = None) -> lookup.Located:

@@ -13,7 +13,7 @@ from typing import Annotated
 import typer
 
 from graphquilt.cli import cluster, graphs, reading, runs, tools
-from graphquilt.errors import GraphquiltError, UsageError
+from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 
 _BAD_PATH = FileNotFoundError, FileExistsError, NotADirectoryError, IsADirectoryError, PermissionError
 
@@ -60,9 +60,9 @@ def main() -> None:
     try:
         app(prog_name="graphquilt")
     except GraphquiltError as error:
-        # An error that starts with "waiting" is worded as a run's status, so here we say that we gave up.
-        gave_up = "gave up " if str(error).startswith("waiting") else ""
-        print(f"error: {gave_up}{error}", file=sys.stderr)
+        # Many of these are worded as a run's status, "waiting for ...", so here we say that the wait is over.
+        stopped = "stopped: " if isinstance(error, UnavailableError) else ""
+        print(f"error: {stopped}{error}", file=sys.stderr)
         sys.exit(error.exit_code)
     except OSError as error:
         if error.filename is None:

@@ -2,7 +2,8 @@
 
 The leader is whoever has written the catalog's key `leader`, which disappears if its lease is not renewed.
 The revision of that key is the *fence*, or fencing token: each of the leader's commits expects it, so a
-leader that has been replaced can write nothing.
+leader that has been replaced can change no run. Only the key `rosters` is written without the fence, and
+`storage.guest_blobs` says why.
 """
 
 from collections.abc import Callable

@@ -183,7 +183,7 @@ class Home:
             here=Disk(self.data_dir(here) / "store", here) if here else None,
         )
 
-    def precious_blobs(self, catalog_identity: Callable[[], str] = str) -> "Blobs":
+    def precious_blobs(self, catalog_identity: Callable[[], str] = ownership.no_catalog) -> "Blobs":
         """The blobs that lie in the home itself. A cluster's home has none."""
         if self._bucket:
             from graphquilt.storage.bucket_blobs import BucketBlobs

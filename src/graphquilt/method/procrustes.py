@@ -27,7 +27,9 @@ def fit(anchors: F32, frame: F32, weights: F32) -> Fit:
     """Orthogonal Procrustes: the rotation that brings the anchors' directions closest to the frame's."""
     covariance = cross_products(unit(anchors) * weights[:, None], unit(frame))
     # Directions that no anchor reaches, as in a graph of ten nodes, are left as they are.
-    ridge = np.float32(1e-5) * np.abs(covariance).max() or np.float32(1)
+    ridge = np.float32(1e-5) * np.abs(covariance).max()
+    if ridge == 0:
+        ridge = np.float32(1)
     left, singular_values, right = svd(covariance + ridge * np.eye(DIMENSION, dtype=np.float32))
     return Fit(cross_products(left, right), _effective_rank(singular_values))
 

@@ -101,7 +101,7 @@ partition alone sees only some. At full speed it would move them away, for the s
 # The stitch.
 
 STITCHES = 4
-"""Its rounds. Each costs an exchange of vectors, and with many the partitions would be ornaments."""
+"""Its rounds. Each sends vectors between partitions, which is the cost that cutting the graph avoids."""
 OWN_WEIGHT_IN_BLEND = 0.05
 """The first round begins by mixing a node with the mean of its neighbours, which has weight 1."""
 SMOOTHING = 2.7

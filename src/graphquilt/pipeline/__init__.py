@@ -1,5 +1,10 @@
 """The nightly run as a dataflow. Start with `plan`, which shows all of it.
 
-Each stage has a folder of steps: `index`, `frame`, `cut`, `pack`, `train` and `publish`, in that order.
-A stage imports only from earlier ones, and from the modules here, which they all share.
+The steps are in the folders `index`, `frame`, `cut`, `pack`, `train` and `publish`, in that order.
+`incremental` has the steps that replace some of those when only new and changed nodes are trained. A folder
+imports only from earlier ones, and from the modules here, which they all share.
+
+The stage that a step declares says when it runs, and where `status` counts its time. So the stitch is in
+`train`, one step of `pack` counts as "stitch", and two of `publish` count as "index". The stage "align" has
+no step, because the task that trains a partition also aligns it.
 """

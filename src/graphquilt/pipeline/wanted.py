@@ -141,7 +141,14 @@ def _bit(rank: int) -> int:
 
 @kernel("Tuple((i8[::1], i4[::1]))(i8[::1], i8[::1], i8)")
 def _number_rows(own: I64, others: I64, shard_bits: int) -> tuple[I64, I32]:
-    """Takes one shard at a time, and marks its ranks in a bitmap. A rank's row is then a count of marks."""
+    """Give a row to each distinct node. Returns the node in each row, and the row of each of `others`.
+
+    The own nodes keep the first rows. The rest follow shard by shard, in order of rank. A shard's foreign
+    ranks are marked in a bitmap, so a node's row is found by counting the marks below its own.
+
+    With one shard, own ranks [5, 2] and others [7, 2, 3, 7], the marks are 3 and 7. So the rows hold
+    [5, 2, 3, 7], and the others are in rows [3, 1, 2, 3].
+    """
     shift = NUMBER_SHIFT + shard_bits
     mask = (1 << shard_bits) - 1
     grouped, bounds = _by_shard(others, shard_bits)

@@ -104,7 +104,7 @@ class Manifest(Frozen):
 
     @property
     def digests(self) -> list[str]:
-        """Of every blob that a reader may need."""
+        """Of the blobs that a run's digest covers. The search index is made from these, and is left out."""
         return [
             blob.digest
             for shard in self.shards

@@ -13,6 +13,7 @@ leader                         the elected coordinator, whose every commit expec
 unsaved                        the partitions that may be trained now
 failing                        the workers that the leader has rested, and why
 scrub                          the seconds that leaders have counted since the last scrub
+rosters                        which of someone else's workers keep each space; see `storage.guest_blobs`
 progress/SPACE                 the Progress
 timeline/SPACE                 the latest time in the run's history
 clock/SPACE                    the seconds that count towards the run's deadline

@@ -114,7 +114,8 @@ def free_old_directions(ledger: Ledger, blobs: Blobs, fence: int) -> None:
 def make_room(ledger: Ledger, blobs: Blobs) -> None:
     """Delete the scratch and the snapshots of failed runs, which may have failed by filling the disks.
 
-    Call this when another run needs the space. They keep their saved partitions, and can still be resumed.
+    This is done whenever another run is submitted or queued, without looking at the disks. The failed runs
+    keep their saved partitions, and can still be resumed.
     """
     sweep = sweeper(ledger, blobs)
     for stored in ledger.all_stored():

@@ -9,14 +9,14 @@ from pathlib import Path
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed
 from graphquilt.storage.disk import Copies, Disk
-from graphquilt.storage.ownership import check_same_catalog
+from graphquilt.storage.ownership import check_same_catalog, no_catalog
 from graphquilt.storage.readings import Reading, Sections
 
 
 class FolderBlobs(Blobs):
     """Many processes may share the folder."""
 
-    def __init__(self, path: Path | str, catalog_identity: Callable[[], str] = str) -> None:
+    def __init__(self, path: Path | str, catalog_identity: Callable[[], str] = no_catalog) -> None:
         """Without `catalog_identity` it is a temporary folder, which no catalog owns."""
         self._catalog_identity = functools.cache(catalog_identity)
         self._disk = Disk(Path(path))

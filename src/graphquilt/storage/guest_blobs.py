@@ -124,7 +124,11 @@ class GuestBlobs(SplitBlobs):
         super().close()
 
     def _begin_roster(self, roster: Roster) -> None:
-        """A driver that resumes a run finds the rosters in the catalog, and the spaces on the stores."""
+        """A driver that resumes a run finds the rosters in the catalog, and the spaces on the stores.
+
+        The commit is not fenced, because rosters say only where to look for scratch. If a replaced driver
+        overwrites them, the next may miss some scratch and make it again, but never reads a wrong blob.
+        """
         in_use = self._opened | {step_space(space) for space in self._stores.spaces()}
         with closing(self._open_catalog()) as catalog:
             rosters = self._directory.rosters

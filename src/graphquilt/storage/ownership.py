@@ -23,6 +23,11 @@ class WrongOwnerError(UsageError):
     """The folder belongs to another catalog, or to a store of another name."""
 
 
+def no_catalog() -> str:
+    """The identity of a client that only reads, or that writes to a folder which no catalog owns."""
+    return ""
+
+
 def catalog_identity(catalog: Catalog) -> str:
     """The catalog's identity. One that has none yet, because it is new or was just upgraded, is given one."""
     while (entry := catalog.get(IDENTITY_KEY)) is None:
