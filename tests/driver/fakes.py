@@ -116,6 +116,9 @@ class FakeLoop:
     def post(self, action):
         self._agenda.after(0, lambda: self.is_closed or action())
 
+    def after(self, seconds, action):
+        self._agenda.after(seconds, lambda: self.is_closed or action())
+
     def later(self, job, then, *, after=0):
         self._agenda.after(after + self._delay(), lambda: self.is_closed or then(job()))
 

@@ -7,11 +7,13 @@ election     one process becomes the leader: `embedded`, which is the caller's o
 fleet        what it then works with: the engine, the blobs and the catalog
 driver       follows the run's plan to its end, starting again when a step asks for another plan
 schedule     starts the tasks that are ready, makes receipts of their results, and remakes lost blobs
-backlog      the bookkeeping behind that: the tasks that are left, and the blobs that they need
+backlog      the state behind that: the tasks that are left, and the blobs that they need
 dispatcher   sees each task through on the engine, with retries and races
+machines     which of them are fit for a task, and how busy they are
 blame        whether a failure is the fault of the machine or of the task
 requests     what a machine is sent, and what it answers
 executor     runs the task there, if `permits` allows it, and notes it in the `attempt_log`
+bookkeeper   commits the receipts in batches, and then frees the scratch
 recorder     the fenced writes to the catalog: receipts, restarts and, in the end, publication
 
 `chores` sends exports and repairs through a dispatcher too. `loop` has the threads on which all this runs.

@@ -76,12 +76,12 @@ def _perform(
         while len(results) < len(requests):
             fleet.check_term()
             dispatcher.advance()
-            while unstarted and dispatcher.machines:
+            while unstarted and dispatcher.machines.fit:
                 number, request = unstarted.pop()
                 dispatcher.start(Assignment(TaskId(chore, number), request, len(requests)), is_urgent=True)
             dispatcher.submit()
             loop.turn()
-            if dispatcher.machines and not dispatcher.is_troubled:
+            if dispatcher.machines.fit and not dispatcher.is_troubled:
                 last_well = loop.now()
             if loop.now() > min(began + seconds, last_well + PATIENCE_SECONDS):
                 raise UnavailableError(f"gave up {dispatcher.obstacle() or 'waiting for the workers'}")

@@ -1,36 +1,29 @@
 """Takes one run to its end: it follows the plan, records the results, and publishes."""
 
 import logging
-import threading
 from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import partial
 from typing import Final, TypeVar
 
 from graphquilt import logs
-from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Replan, RunSpec
+from graphquilt.driver.bookkeeper import Bookkeeper
 from graphquilt.driver.election import DeposedError
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Loop
 from graphquilt.driver.recorder import Deadlines, End, EndedError, Recorder
 from graphquilt.driver.schedule import Schedule
 from graphquilt.errors import GraphquiltError, UnavailableError, describe
-from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
-from graphquilt.runs.records import CENSUS_STEP, HistoryEntry, Progress, RunRecord, State
+from graphquilt.runs.records import HistoryEntry, Progress, RunRecord, State
 from graphquilt.storage.blobs import BlobRef
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 WATCH_SECONDS: Final = 0.5
-COMMIT_SECONDS: Final = 0.25
-HISTORY_ENTRIES_PER_COMMIT: Final = 5000
-FREE_SECONDS: Final = 0.1
-STORES_FREED_PER_SECOND: Final = 50
-"""Each round of deletions costs a request to every store, so a large fleet gets fewer rounds."""
 TRIES: Final = 3
 """How often to try driving a run when an unexpected error stops the driver."""
 MAX_RESTARTS: Final = 8
@@ -115,11 +108,10 @@ class Driver:
         """Run one schedule, resuming from the receipts in the catalog."""
         loop = Loop()
         schedule = self._schedule = self._patiently(partial(self._resume, loop))
-        bookkeeper = _Bookkeeper(schedule, self._recorder(), self._fleet)
-        self._patiently(bookkeeper.write)
-        loop.repeat(self._watch, lambda: WATCH_SECONDS)
-        loop.repeat(bookkeeper.write, lambda: COMMIT_SECONDS)
-        loop.repeat(bookkeeper.free, bookkeeper.seconds_between_deletions)
+        bookkeeper = Bookkeeper(schedule, self._recorder(), self._fleet, loop)
+        bookkeeper.flush(self._patiently)  # This posts the permits, without which no partition can start.
+        bookkeeper.start()
+        loop.repeat(self._watch, WATCH_SECONDS)
         with closing(loop), closing(schedule.dispatcher):
             while schedule.end is None:
                 self._fleet.check_term()
@@ -128,7 +120,7 @@ class Driver:
                     loop.turn()
                 except GraphquiltError as error:
                     schedule.end = End.by(error)
-        self._patiently(bookkeeper.write)
+        bookkeeper.flush(self._patiently)
         return schedule.end
 
     def _resume(self, loop: Loop) -> Schedule:
@@ -159,63 +151,3 @@ class Driver:
                 self._watch()
 
         return patiently(job, GIVE_UP_SECONDS, meanwhile=meanwhile)
-
-
-class _Bookkeeper:
-    """Works behind a schedule, in other threads. It commits the receipts, and then frees the scratch."""
-
-    def __init__(self, schedule: Schedule, recorder: Recorder, fleet: Fleet) -> None:
-        self._schedule = schedule
-        self._recorder = recorder
-        self._fleet = fleet
-        self._writing = threading.Lock()
-        self._unsaved: set[int] | None = None
-        self._progress: Progress | None = None
-        self._freeable: list[BlobRef] = []
-
-    def write(self) -> None:
-        """Commit what has accumulated. This is safe to repeat after an error."""
-        schedule = self._schedule
-        with self._writing:
-            # The schedule goes on meanwhile. We read in the opposite order to that in which it writes, so
-            # whatever is freed or counted has its receipt, and whatever has a receipt is no longer permitted.
-            unneeded = schedule.unneeded.copy()
-            progress = schedule.progress()
-            receipts = schedule.receipts.copy()
-            self._post_unsaved()
-            history = schedule.dispatcher.history[:HISTORY_ENTRIES_PER_COMMIT]
-            if receipts or history or progress != self._progress:
-                dated = [entry._replace(time=entry.time + schedule.timeline_offset) for entry in history]
-                self._recorder.write(receipts, dated, progress)
-            for receipt in receipts:
-                if receipt.task.step == CENSUS_STEP:  # Only now is it known which relations there are.
-                    Exports(self._fleet.ledger).check_relation(schedule.run, receipt.result.facts["edges"])
-            self._progress = progress
-            self._freeable += unneeded
-            del schedule.unneeded[: len(unneeded)]
-            del schedule.receipts[: len(receipts)]
-            del schedule.dispatcher.history[: len(history)]
-        for _, kind, machine, task in history:
-            if kind != "started":
-                log.info(kind, extra={"machine": machine, "task": task and str(task)})
-
-    def _post_unsaved(self) -> None:
-        training = next((state for state in self._schedule.backlog.steps.values() if state.step.saved), None)
-        unsaved = training.due.copy() if training else set()
-        if unsaved != self._unsaved:
-            fleet = self._fleet
-            fleet.permits.post(fleet.ledger, fleet.term.fence, self._schedule.run.work_space, unsaved)
-            self._unsaved = unsaved
-
-    def seconds_between_deletions(self) -> float:
-        return FREE_SECONDS + len(self._schedule.dispatcher.machines) / STORES_FREED_PER_SECOND
-
-    def free(self) -> None:
-        """Whatever a store misses, or is left when the run ends, is deleted by retention."""
-        batch = self._freeable.copy()
-        del self._freeable[: len(batch)]
-        # While they waited, some may have been written again to restore others.
-        if refs := [ref for ref in batch if ref not in self._schedule.backlog.stored_with(ref.digest)]:
-            crash_point("before-freeing")
-            self._fleet.blobs.delete(refs)
-            crash_point("after-freeing")

@@ -75,9 +75,13 @@ class Loop:
 
         threading.Thread(target=copy_context().run, args=[work], daemon=True).start()
 
-    def repeat(self, job: Callable[[], object], seconds: Callable[[], float]) -> None:
-        """Run a job again and again. `seconds` gives the pause before each time."""
-        self.later(job, lambda _: self.repeat(job, seconds), after=seconds())
+    def after(self, seconds: float, action: Callable[[], object]) -> None:
+        """Take the action at the first `turn` after a pause."""
+        self.later(lambda: None, lambda _: action(), after=seconds)
+
+    def repeat(self, job: Callable[[], object], seconds: float) -> None:
+        """Run a job again and again, with a pause before each time."""
+        self.later(job, lambda _: self.repeat(job, seconds), after=seconds)
 
     def close(self) -> None:
         """Jobs that are under way may finish, and no other is begun or repeated."""

@@ -5,11 +5,12 @@ give the same bytes. So the tasks that read them start at once, and the receipt 
 """
 
 import bisect
+import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Final
+from typing import Final, NamedTuple
 
 from graphquilt.dataflow.tasks import Replan, Step
 from graphquilt.driver import chores
@@ -22,14 +23,36 @@ from graphquilt.driver.requests import Outcome, TaskFailure, TaskRequest, TaskSu
 from graphquilt.errors import BrokenPromiseError, GraphquiltError, RefusedError, brief
 from graphquilt.runs.copies import find_lost, plan_without_lost_blobs, short_of_copies
 from graphquilt.runs.patience import GIVE_UP_SECONDS
-from graphquilt.runs.records import Progress, Receipt, RunRecord, StepProgress, TaskId
+from graphquilt.runs.records import (
+    PARTITION_STEP,
+    HistoryEntry,
+    Progress,
+    Receipt,
+    RunRecord,
+    StepProgress,
+    TaskId,
+)
 from graphquilt.storage.blobs import SCRATCH, BlobRef
 
 INLINE_TASKS: Final = 8
 """A step with this many tasks or fewer needs no step index, since its results fit inside each request."""
+HISTORY_ENTRIES_PER_BATCH: Final = 5000
 CHECK_COPIES_SECONDS: Final = 1.0
 OVERDUE_SECONDS: Final = 900.0
 """How long to wait for the storage nodes that hold a blob which we cannot recompute, or do not want to."""
+
+
+class Batch(NamedTuple):
+    """What a schedule has to record, all as of one moment. The bookkeeper commits it from another thread."""
+
+    run: RunRecord
+    receipts: tuple[Receipt, ...]
+    history: tuple[HistoryEntry, ...]
+    progress: Progress
+    unsaved: frozenset[int]
+    """The partitions that may still be trained."""
+    unneeded: tuple[BlobRef, ...]
+    """The blobs to delete once the receipts are committed. Without those, a new driver would need them."""
 
 
 @dataclass
@@ -55,9 +78,8 @@ class Schedule:
         self.waiting_for: str | None = None
         """What is holding the run up, in words for `status`."""
         self.receipts: list[Receipt] = []
-        """Those that are not yet in the catalog."""
         self.unneeded: list[BlobRef] = []
-        """Blobs that may be deleted once those receipts are. Without them, a new driver would need these."""
+        """These two gather for the next `Batch`."""
         self.timeline_offset = 0.0
         """Adding this to a time of the loop's clock gives a time on the run's timeline."""
 
@@ -88,12 +110,29 @@ class Schedule:
             return
         self.dispatcher.advance()
         for state in self.backlog.steps.values():
-            if state.due and state.candidates and self.dispatcher.machines and self._prepare(state):
+            if state.due and state.candidates and self.dispatcher.machines.fit and self._prepare(state):
                 self._start_ready_tasks(state)
         self.dispatcher.submit()
         if self.backlog.is_empty() and not self._is_checking_copies:
             self._check_copies(after=0)
         self._note_waiting()
+
+    def take_batch(self) -> Batch:
+        """Hand over what has happened since the last batch."""
+        history = self.dispatcher.history[:HISTORY_ENTRIES_PER_BATCH]
+        saved_steps = [state for state in self.backlog.steps.values() if state.step.saved]
+        batch = Batch(
+            run=self.run,
+            receipts=tuple(self.receipts),
+            history=tuple(entry._replace(time=entry.time + self.timeline_offset) for entry in history),
+            progress=self.progress(),
+            unsaved=frozenset(number for state in saved_steps for number in state.due),
+            unneeded=tuple(self.unneeded),
+        )
+        self.receipts = []
+        self.unneeded = []
+        del self.dispatcher.history[: len(history)]
+        return batch
 
     def progress(self) -> Progress:
         """This may be called from any thread."""
@@ -148,8 +187,11 @@ class Schedule:
             name: source.all_results() for name, source in state.reads_all.items() if name not in indexes
         }
         # A task gets more than one core only if its step could not fill the cores otherwise.
-        slots = sum(machine.slots for machine in self.dispatcher.machines.values()) if step.threaded else 0
-        # Going before the rest of the step that it reads, a task that computes runs beside those that fetch.
+        slots = (
+            sum(machine.slots for machine in self.dispatcher.machines.fit.values()) if step.threaded else 0
+        )
+        # If the step that it reads is not finished, a task jumps the queue. Otherwise a machine would run all
+        # of one step and then all of the next, and so use first only its network and then only its cores.
         follows_on = any(source.due for source in state.reads_own.values())
         for number in sorted(state.candidates):
             task = TaskId(step.name, number)
@@ -269,9 +311,10 @@ class Schedule:
     def _audit_previous(self, digests: Collection[str], reason: str) -> None:
         """Go on without the lost parts of the previous run. Anything else that is older is the snapshot's."""
         # One machine's word is not enough, since it may be the only one that cannot reach the blob.
+        absences = [self._absences[digest] for digest in digests]
         overdue = any(
-            self._is_overdue(digest) and self.dispatcher.is_confirmed_by(self._absences[digest].machines)
-            for digest in digests
+            self._is_overdue(absence) and self.dispatcher.machines.confirm(absence.machines, self._loop.now())
+            for absence in absences
         )
 
         def on_audited(replan: Replan | None) -> None:
@@ -291,7 +334,11 @@ class Schedule:
     def _remake(self, missing: list[BlobRef]) -> None:
         """Recompute scratch at once, and anything else when it has been waited for long enough."""
         retained = self.backlog.retained() if missing else ()
-        if not (lost := {ref for ref in missing if ref not in retained or self._is_overdue(ref.digest)}):
+        lost = set()
+        for ref in missing:
+            if ref not in retained or self._is_overdue(self._note_absent(ref.digest)):
+                lost.add(ref)
+        if not lost:
             return
         self._found(ref.digest for ref in lost)  # Their new copies get new clocks.
         self._short_of_copies = None
@@ -306,8 +353,10 @@ class Schedule:
     def _note_absent(self, digest: str) -> _Absence:
         now = self._loop.now()
         absence = self._absences.get(digest)
-        # If nobody has missed it for a long time, it may have been back in between.
-        if absence is None or 0 < self._overdue_seconds / 3 < now - absence.last_noticed:
+        # If nobody has missed it for a long time, it may have been back in between. Where we do not wait at
+        # all, that does not matter, and starting afresh would forget the machines that have missed it.
+        forget_after = self._overdue_seconds / 3 if self._overdue_seconds else math.inf
+        if absence is None or now - absence.last_noticed > forget_after:
             absence = self._absences[digest] = _Absence(first_noticed=now, last_noticed=now)
         absence.last_noticed = now
         return absence
@@ -316,8 +365,7 @@ class Schedule:
         for digest in digests:
             self._absences.pop(digest, None)
 
-    def _is_overdue(self, digest: str) -> bool:
-        absence = self._note_absent(digest)
+    def _is_overdue(self, absence: _Absence) -> bool:
         return absence.last_noticed - absence.first_noticed >= self._overdue_seconds
 
     # Publishing

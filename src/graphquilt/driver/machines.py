@@ -1,0 +1,109 @@
+"""A dispatcher's view of the engine's machines: which can work, which have gone, and how busy each is."""
+
+import itertools
+import math
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping
+from typing import Final
+
+from graphquilt.driver import blame
+from graphquilt.driver.blame import Health
+from graphquilt.driver.fleet import Fleet
+from graphquilt.engines import STARTING, Machine
+
+GONE_SECONDS: Final = 300.0
+"""How long an engine may go on giving calls to a machine that we take for gone."""
+MOST_AVOIDED: Final = 20
+"""Every request names the machines to avoid, so the list must stay short."""
+_MACHINES_NAMED: Final = 3
+
+
+class Machines:
+    """Of the machines that the engine lists, some are `fit`, and of those some are `usable`."""
+
+    def __init__(self, fleet: Fleet, health: Health) -> None:
+        self._fleet = fleet
+        self._health = health
+        self._listed: Mapping[str, Machine] = {}
+        self.fit: dict[str, Machine] = {}
+        """Those that have our code version, and so can run our tasks."""
+        self.usable: Collection[str] = ()
+        """Those that are fit and are not resting."""
+        self.avoided: tuple[str, ...] = ()
+        """Those whose stores a task should use last, because they are resting or have gone."""
+        self.load: Counter[str] = Counter()
+        """How many of our calls are queued or running on each."""
+        self._gone: dict[str, float] = {}
+        """When each machine went, if that was lately."""
+        self._cut_off_since: dict[str, float] = {}
+        """For each machine that cannot reach storage, when the first of its attempts that failed began."""
+        self._storage_worked_at = -math.inf
+        """The latest start of an attempt that has succeeded, or that is going well."""
+
+    def look(self, now: float) -> list[str]:
+        """Ask the engine which machines are fit, and return those that have gone since the last look."""
+        self._listed = self._fleet.engine.machines()
+        candidates = sum(m.problem in ("", STARTING) for m in self._listed.values())
+        self._health.machines = max(self._health.machines, candidates)
+        fit = {name: m for name, m in self._listed.items() if m.code_version == self._fleet.code_version}
+        gone = [name for name, machine in self.fit.items() if fit.get(name) != machine]
+        self.fit = fit
+        self._gone |= dict.fromkeys(gone, now)
+        return gone
+
+    def choose_usable(self, now: float) -> None:
+        """Call this after a `look`, once the machines that have gone have had their strikes."""
+        fit = self.fit
+        self._gone = {
+            name: went for name, went in self._gone.items() if name not in fit and now < went + GONE_SECONDS
+        }
+        # At most half of the machines rest, since a failing machine is better than none.
+        resting = [name for name in self._health.resting(now) if name in fit][: len(fit) // 2]
+        self.usable = dict.fromkeys(name for name in fit if name not in resting)
+        self.avoided = (*resting, *self._gone)[:MOST_AVOIDED]
+
+    @property
+    def are_all_usable(self) -> bool:
+        """Whether we would accept any machine to which the engine might move a call."""
+        return len(self.usable) == len(self._listed) and not self._gone
+
+    def why_none_is_fit(self) -> str:
+        reason = "waiting for a worker"
+        for name, machine in itertools.islice(self._listed.items(), _MACHINES_NAMED):
+            version = f"it has code version {machine.code_version}, not {self._fleet.code_version}"
+            reason += f"; {name}: {machine.problem or version}"
+        return reason
+
+    def busyness(self, machine: str) -> float:
+        return self.load[machine] / self.fit[machine].slots
+
+    def least_busy(self, machines: Iterable[str]) -> str:
+        """The name is empty if there are none."""
+        return min(machines, key=self.busyness, default="")
+
+    def confirm(self, witnesses: Collection[str], now: float, *, since: float = -math.inf) -> bool:
+        """Whether so many machines have seen a fault, for so long, that it cannot be their own."""
+        if len(witnesses) >= blame.MACHINES_TO_TRY:
+            return True
+        has_second_opinion = len(witnesses) >= min(2, self._health.machines)
+        # Another machine that went only a moment ago may be about to return.
+        departures = [went for name, went in self._gone.items() if name not in witnesses]
+        has_waited = now - max([since, *departures]) >= blame.SECOND_MACHINE_SECONDS
+        return set(witnesses).issuperset(self.fit) and (has_second_opinion or has_waited)
+
+    # Who can reach storage. Each of these is told when the attempt began.
+
+    def note_success(self, machine: str, began: float) -> None:
+        self._cut_off_since.pop(machine, None)
+        self.note_going_well(machine, began)
+
+    def note_going_well(self, machine: str, began: float) -> None:
+        if machine not in self._cut_off_since:
+            self._storage_worked_at = max(self._storage_worked_at, began)
+
+    def note_outage(self, machine: str, began: float) -> None:
+        self._cut_off_since.setdefault(machine, began)
+
+    def is_cut_off_alone(self, machine: str) -> bool:
+        """Whether others have reached storage since this machine first could not."""
+        return self._cut_off_since.get(machine, math.inf) <= self._storage_worked_at
