@@ -5,14 +5,14 @@ also safe to repeat, since a commit that got no answer may or may not have been 
 """
 
 import time
-from collections.abc import Callable, Mapping, Sequence
-from datetime import datetime, timedelta
-from typing import Any, NamedTuple, Self, cast
+from collections.abc import Callable, Sequence
+from datetime import timedelta
+from typing import NamedTuple, Self
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Result, RunSpec
 from graphquilt.driver.election import DeposedError
-from graphquilt.errors import BadInputError, GraphquiltError, RefusedError, brief
+from graphquilt.errors import BadInputError, GraphquiltError, brief
 from graphquilt.pipeline.facts import RunFacts
 from graphquilt.runs import promotion, receipt_batches
 from graphquilt.runs.ledger import (
@@ -27,7 +27,6 @@ from graphquilt.runs.ledger import (
     run_key,
     timeline_key,
 )
-from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import HistoryEntry, Progress, Receipt, RunRecord, State
 from graphquilt.runs.submission import continuing
 
@@ -84,7 +83,9 @@ class Recorder:
             previous = current.record
             if run.order < previous.order or self._ledger.receipts(run):
                 return run
-            self._change(stored, expect={run_key(previous.id): current.revision}, **continuing(run, previous))
+            expect = {LEADER: self._fence, run_key(previous.id): current.revision}
+            if not self._ledger.change(stored, expect=expect, **continuing(run, previous)):
+                self._check_leading()
 
     def write(
         self, receipts: Sequence[Receipt], history: Sequence[HistoryEntry], progress: Progress | None
@@ -109,19 +110,10 @@ class Recorder:
     def restart(self, spec: RunSpec, code_version: str, why: str) -> RunRecord:
         """Abandon the run's work and keep its snapshot, in one commit."""
         while (stored := self.running()).record.restarts == self._run.restarts:
-            run = stored.record
-            earlier = f"{run.restarted}, and again" if run.restarted else "started again from its snapshot"
             crash_point("before-restart")
-            self._change(
-                stored,
-                expect={},
-                also_put={progress_key(run): b"{}"},
-                spec=spec,
-                code_version=code_version,
-                partitions=load_pipeline().layout(spec).partitions,
-                restarts=run.restarts + 1,
-                restarted=brief(f"{earlier} {why}"),
-            )
+            fenced = {LEADER: self._fence}
+            if not self._ledger.restart(stored, spec, code_version=code_version, why=why, expect=fenced):
+                self._check_leading()
             crash_point("after-restart")
         self._ledger.delete_earlier_receipts(stored.record)
         return stored.record
@@ -137,40 +129,47 @@ class Recorder:
                 stored = self.running()
             except EndedError as ended:
                 return ended.state
-            reason = brief(end.reason) if end.reason else stored.record.restarted
-            fields: dict[str, Any] = {"state": end.state, "reason": reason, "exit_code": end.exit_code}
-            fields["bad_input"] = end.bad_input
-            expect = {}
-            if end.manifest:
-                current, expect[CURRENT] = self._ledger.pointer()
-                fields |= self._completed(stored.record, end.manifest, current.record if current else None)
-            crash_point("before-publication")
-            if self._change(stored, expect=expect, ended=datetime.now().timestamp(), **fields):
+            state = self._complete(stored, end.manifest) if end.manifest else self._stop(stored, end)
+            if state:
                 crash_point("after-publication")
-                return cast(State, fields["state"])
+                return state
+            self._check_leading()
 
-    def _completed(self, run: RunRecord, result: Result, current: RunRecord | None) -> dict[str, Any]:
-        """The fields to change in the record of a run that has produced all its vectors."""
-        facts = RunFacts.model_validate(result.facts, extra="ignore")
-        fields: dict[str, Any] = {"manifest": result.blobs["manifest"], "facts": facts}
-        fields["compared_with"] = current.id if current else None
-        concerns = promotion.concerns(self._ledger, run.model_copy(update=fields), current)
-        if (reason := promotion.reason_to_hold(run, current, concerns)) is None:
-            return fields | {"make_current": True}
-        exit_code = RefusedError.exit_code if concerns else 0
-        return fields | {
-            "state": "held",
-            "reason": brief(reason),
-            "concerns": concerns,
-            "exit_code": exit_code,
-        }
+    def _complete(self, stored: Stored, result: Result) -> State | None:
+        """Publish a run that has all its vectors, or hold it back. Returns None if the commit failed."""
+        pointer = self._ledger.pointer()
+        current = pointer.run.record if pointer.run else None
+        run = stored.record.changed(
+            manifest=result.blobs["manifest"],
+            facts=RunFacts.model_validate(result.facts, extra="ignore"),
+            compared_with=current.id if current else None,
+        )
+        concerns = promotion.concerns(self._ledger, run, current)
+        reason = promotion.reason_to_hold(run, current, concerns)
+        completed = Stored(run, stored.revision)
+        expect = {LEADER: self._fence, CURRENT: pointer.revision}
+        crash_point("before-publication")
+        if reason is None:
+            return "published" if self._ledger.publish(completed, expect=expect) else None
+        return "held" if self._ledger.hold_back(completed, brief(reason), concerns, expect=expect) else None
 
-    def _change(self, stored: Stored, *, expect: Mapping[str, int], **fields: Any) -> bool:
-        """Returns False if the record or one of the expected keys has changed since it was read."""
-        is_changed = self._ledger.change(stored, expect={LEADER: self._fence, **expect}, **fields)
-        if not (is_changed or self._ledger.is_leader(self._fence)):
+    def _stop(self, stored: Stored, end: End) -> State | None:
+        """End a run that has no vectors. Returns None if the commit failed."""
+        crash_point("before-publication")
+        is_stopped = self._ledger.stop(
+            stored,
+            end.state,
+            brief(end.reason) if end.reason else stored.record.restarted,
+            expect={LEADER: self._fence},
+            exit_code=end.exit_code,
+            bad_input=end.bad_input,
+        )
+        return end.state if is_stopped else None
+
+    def _check_leading(self) -> None:
+        """A commit has failed. It is worth trying again only if that was not because of the fence."""
+        if not self._ledger.is_leader(self._fence):
             raise DeposedError
-        return is_changed
 
 
 class Deadlines:

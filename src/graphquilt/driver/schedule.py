@@ -24,7 +24,6 @@ from graphquilt.errors import BrokenPromiseError, GraphquiltError, RefusedError,
 from graphquilt.runs.copies import find_lost, plan_without_lost_blobs, short_of_copies
 from graphquilt.runs.patience import GIVE_UP_SECONDS
 from graphquilt.runs.records import (
-    PARTITION_STEP,
     HistoryEntry,
     Progress,
     Receipt,

@@ -28,20 +28,23 @@ from collections.abc import Mapping
 from contextlib import suppress
 from datetime import datetime
 from itertools import chain
-from typing import Any, Final, NamedTuple
+from typing import Final, NamedTuple, Unpack
 
 from pydantic import TypeAdapter, ValidationError
 
-from graphquilt.dataflow.tasks import PARTITION_STEP
-from graphquilt.errors import UnknownRunError, UnreadableRecordError, UsageError
+from graphquilt.dataflow.tasks import PARTITION_STEP, RunSpec
+from graphquilt.errors import RefusedError, UnknownRunError, UnreadableRecordError, UsageError, brief
 from graphquilt.pipeline.facts import RunFacts
 from graphquilt.runs import receipt_batches
+from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.receipt_batches import lasting_prefix, scratch_prefix
 from graphquilt.runs.records import (
     HistoryEntry,
     PastRun,
     Progress,
     Receipt,
+    RecordChanges,
+    RunOptions,
     RunOutline,
     RunRecord,
     State,
@@ -93,6 +96,10 @@ def progress_key(run: RunRecord) -> str:
 
 def history_prefix(run: RunRecord) -> str:
     return f"history/{run.space}/"
+
+
+def _now() -> float:
+    return datetime.now().timestamp()  # On a cluster's coordinator, `time.time` is not the wall clock.
 
 
 def _night_key(run_id: str) -> str:
@@ -291,13 +298,14 @@ class Ledger:
         expect: Mapping[str, int],
         make_current: bool = False,
         also_put: Mapping[str, bytes] | None = None,
-        **fields: Any,
+        **changes: Unpack[RecordChanges],
     ) -> bool:
         """Change a record's fields, and update the queue and the current run to match, in one commit.
 
-        Returns False if someone else has changed the record, or any of the keys in `expect`.
+        Returns False if someone else has changed the record, or any of the keys in `expect`. So do the five
+        methods that follow, which are the steps of a run's life.
         """
-        record = stored.record.model_copy(update=fields)
+        record = stored.record.changed(**changes)
         put = {run_key(record.id): record.model_dump_json().encode()}
         delete = []
         expect = {run_key(record.id): stored.revision, **expect}
@@ -317,10 +325,82 @@ class Ledger:
         put.update(also_put or {})
         return self.catalog.commit(expect=expect, put=put, delete=delete) is not None
 
-    def stop(self, stored: Stored, state: State, reason: str, *, expect: Mapping[str, int]) -> None:
-        """End a run that is not complete, unless its record or any of the expected keys has changed."""
-        now = datetime.now().timestamp()  # A coordinator's `time.time` does not follow the wall clock.
-        self.change(stored, expect=expect, state=state, reason=reason, exit_code=1, ended=now)
+    def publish(self, completed: Stored, *, expect: Mapping[str, int]) -> bool:
+        """End a run whose record now has its manifest, and make it current."""
+        return self.change(
+            completed,
+            expect=expect,
+            make_current=True,
+            state="published",
+            reason=completed.record.restarted,
+            ended=_now(),
+        )
+
+    def hold_back(
+        self, completed: Stored, reason: str, concerns: tuple[str, ...], *, expect: Mapping[str, int]
+    ) -> bool:
+        """End a run whose record now has its manifest, and leave it for someone to promote."""
+        return self.change(
+            completed,
+            expect=expect,
+            state="held",
+            reason=reason,
+            concerns=concerns,
+            exit_code=RefusedError.exit_code if concerns else 0,
+            ended=_now(),
+        )
+
+    def stop(
+        self,
+        stored: Stored,
+        state: State,
+        reason: str | None,
+        *,
+        expect: Mapping[str, int],
+        exit_code: int = 1,
+        bad_input: bool = False,
+    ) -> bool:
+        """End a run that is not complete."""
+        return self.change(
+            stored,
+            expect=expect,
+            state=state,
+            reason=reason,
+            exit_code=exit_code,
+            bad_input=bad_input,
+            ended=_now(),
+        )
+
+    def restart(
+        self, stored: Stored, spec: RunSpec, *, code_version: str, why: str, expect: Mapping[str, int]
+    ) -> bool:
+        """Abandon a running run's work, and keep its snapshot."""
+        run = stored.record
+        earlier = f"{run.restarted}, and again" if run.restarted else "started again from its snapshot"
+        return self.change(
+            stored,
+            expect=expect,
+            also_put={progress_key(run): b"{}"},
+            spec=spec,
+            code_version=code_version,
+            partitions=load_pipeline().layout(spec).partitions,
+            restarts=run.restarts + 1,
+            restarted=brief(f"{earlier} {why}"),
+        )
+
+    def reopen(self, stored: Stored, terms: RunOptions) -> bool:
+        """Put a resumable run in the queue, with the work that it has done."""
+        return self.change(
+            stored,
+            expect={},
+            state="running",
+            reason=None,
+            exit_code=0,
+            bad_input=False,
+            ended=None,
+            made_room=False,
+            terms=terms,
+        )
 
     def failed_on_bad_input(self, run: RunRecord) -> bool:
         """Whether bad input stopped the run before it had any work that is worth resuming."""
@@ -352,7 +432,7 @@ class Ledger:
     def delete_earlier_receipts(self, run: RunRecord) -> None:
         """Delete the receipts from before the run's last restart, which nobody will ever read again."""
         for restarts in range(run.restarts):
-            receipt_batches.delete(self.catalog, run.model_copy(update={"restarts": restarts}))
+            receipt_batches.delete(self.catalog, run.changed(restarts=restarts))
 
     def _past_run_entry(self, run: RunRecord) -> dict[str, bytes]:
         past = PastRun.of(run, id_is_free=self.failed_on_bad_input(run))

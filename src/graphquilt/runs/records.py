@@ -8,7 +8,7 @@ wrong cannot distort them.
 import resource
 import time
 from pathlib import PurePosixPath
-from typing import Final, Literal, NamedTuple, Self, TypeAlias
+from typing import Final, Literal, NamedTuple, Self, TypeAlias, TypedDict, Unpack
 
 from pydantic import Field, ValidationError
 
@@ -230,6 +230,34 @@ class RunRecord(Frozen):
 
     def owns(self, space: str) -> bool:
         return space.startswith(self.space)
+
+    def changed(self, **changes: Unpack["RecordChanges"]) -> Self:
+        return self.model_copy(update=changes)
+
+
+class RecordChanges(TypedDict, total=False):
+    """The fields of a `RunRecord` that may change. A record stores any field, so only types catch a slip."""
+
+    first_submitted: int | None
+    spec: RunSpec
+    code_version: str
+    restarts: int
+    restarted: str
+    partitions: int
+    continues: str
+    continued_lineage: str
+    terms: RunOptions
+    state: State
+    reason: str | None
+    compared_with: str | None
+    concerns: tuple[str, ...]
+    exit_code: int
+    bad_input: bool
+    ended: float | None
+    manifest: BlobRef
+    facts: RunFacts
+    made_room: bool
+    retired: bool
 
 
 class StepProgress(Frozen):

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, Final, TypeVar
+from typing import Final, TypeVar
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Continuation, RunSpec
@@ -23,7 +23,7 @@ from graphquilt.runs import promotion
 from graphquilt.runs.ledger import LEADER, Ledger, Stored, clock_key, past_key, run_key
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
-from graphquilt.runs.records import SPACE_PREFIX, PastRun, RunOptions, RunRecord, Stopwatch
+from graphquilt.runs.records import SPACE_PREFIX, PastRun, RecordChanges, RunOptions, RunRecord, Stopwatch
 from graphquilt.runs.retention import make_room
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import Blobs
@@ -200,16 +200,15 @@ class Submitter:
                 hold_key(draft.space, hold): entry.revision,
                 past_key(draft.id): self._refuse_spent_id(draft.id),
             }
-            fields = {}
+            changes = RecordChanges()
             if not draft.terms.fresh and (current := self._ledger.pointer().run):
                 expect[run_key(current.record.id)] = current.revision
-                fields = continuing(draft, current.record)
+                changes = continuing(draft, current.record)
             self._ledger.change(
-                Stored(draft, ABSENT),
+                Stored(draft.changed(**changes), ABSENT),
                 expect=expect,
                 also_put={clock_key(draft): b"%f" % self._stopwatch.cost().seconds},
                 first_submitted=promotion.first_submitted(self._ledger, draft),
-                **fields,
             )
         return stored.record
 
@@ -225,17 +224,7 @@ class Submitter:
             self._restore_snapshot(stored.record, request.source)
             # We write even if it is running, so that a process that took it for abandoned cannot fail it.
             terms = _amended(stored.record.terms, request)
-            if self._ledger.change(
-                stored,
-                expect={},
-                state="running",
-                reason=None,
-                exit_code=0,
-                bad_input=False,
-                ended=None,
-                made_room=False,
-                terms=terms,
-            ):
+            if self._ledger.reopen(stored, terms):
                 return self._ledger.run(request.run_id)
         return stored.record
 
@@ -256,7 +245,7 @@ class Submitter:
             raise GraphquiltError(f"part of {snapshot.source} is lost: store it again, and then repeat this")
 
 
-def continuing(run: RunRecord, previous: RunRecord) -> dict[str, Any]:
+def continuing(run: RunRecord, previous: RunRecord) -> RecordChanges:
     """The fields to change in a run's record, so that it continues this one."""
     spec = run.spec.model_copy(update={"previous": previous.manifest})
     return {
