@@ -5,7 +5,7 @@ from contextlib import ExitStack, closing, contextmanager, nullcontext
 from typing import Final, NamedTuple
 
 from graphquilt import logs
-from graphquilt.driver.embedded import Embedded, Scheduler
+from graphquilt.driver.caller import Caller, Scheduler
 from graphquilt.errors import BadInputError, GraphquiltError, HeldError, RefusedError, UsageError
 from graphquilt.home import Home
 from graphquilt.progress import say, showing_progress
@@ -57,26 +57,26 @@ def carried_out(
         blobs = stack.enter_context(closing(home.blobs()))
         if home.log_file:
             stack.enter_context(logs.diverted_to(home.log_file))
-        embedded = None
+        caller = None
         if not home.cluster:  # This comes first, so that the pipeline loads there and here at the same time.
-            embedded = Embedded(home, ledger, blobs, say, scheduler=scheduler, workers=workers)
-            stack.callback(embedded.close)
-            embedded.start_workers(request.run_id)
+            caller = Caller(home, ledger, blobs, say, scheduler=scheduler, workers=workers)
+            stack.callback(caller.close)
+            caller.start_workers(request.run_id)
         load_pipeline()
 
-        if embedded:  # An interrupted run may hold the space that our snapshot needs.
+        if caller:  # An interrupted run may hold the space that our snapshot needs.
             fail_abandoned(ledger, own_id=request.run_id)
         submitter = Submitter(ledger, blobs, home.config, say)
-        exports = ExportClient(ledger, blobs, say, has_fleet=embedded is None)
+        exports = ExportClient(ledger, blobs, say, has_fleet=caller is None)
         with _on_ctrl_c(_NOT_SUBMITTED.format(run_id=request.run_id)):
             record = stack.enter_context(submitter.submitted(request))
             exported = exports.request_with(record, export)
 
-        fate = (_STOPPED if embedded else _GOES_ON) + _HOW_TO_CANCEL
+        fate = (_STOPPED if caller else _GOES_ON) + _HOW_TO_CANCEL
         stack.enter_context(_on_ctrl_c(fate.format(run_id=record.id, home=home.location)))
         with showing_progress(ledger, record) if progress else nullcontext():
-            if embedded:
-                embedded.carry_out(record)
+            if caller:
+                caller.carry_out(record)
             record = submitter.wait(record.id)
         if record.facts and record.facts.census:
             for line in record.facts.census.skipped:

@@ -96,7 +96,7 @@ def test_runs_that_break_the_coordinator_hold_up_no_later_run(ledger, elect, tmp
     eventually(lambda: ledger.run("r3").state == "failed")
     term.lease.release()
     leading.join()
-    assert ledger.run("r3").reason.startswith("the coordinator failed: RuntimeError")
+    assert ledger.run("r3").reason.startswith("the driver failed: RuntimeError")
 
 
 def test_a_new_leader_continues_the_timeline_without_reading_the_history(ledger, elect, monkeypatch):

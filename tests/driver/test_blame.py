@@ -132,7 +132,7 @@ def test_crashes_of_machines_are_not_held_against_a_task_as_its_own_are():
 
 def test_a_task_that_kills_whole_machines_does_not_loop():
     bench = Bench(step("x", 1))
-    for _ in range(blame.MAX_MACHINES_LOST):
+    for _ in range(blame.MAX_MACHINES_GONE):
         bench.restart(bench.latest("x").worker)
     assert bench.end.state == "failed"
 

@@ -26,7 +26,7 @@ class Workers:
     def submit(self, calls, listener):
         for call in calls:
             if call.machine == "dies":
-                listener(Report(call.id, "lost"))
+                listener(Report(call.id, "dropped"))
             elif call.machine == "hangs":
                 listener(Report(call.id, "started", call.machine))
             elif call.machine.startswith("blind"):

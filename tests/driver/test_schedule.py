@@ -71,7 +71,7 @@ def test_a_call_that_the_engine_has_lost_is_sent_again_and_blames_nobody():
     bench = Bench(step("x", 1))
     [start] = bench.running()
     del bench.engine.running[start.call.id]
-    start.listener(Report(start.call.id, "lost", text="the scheduler was lost"))
+    start.listener(Report(start.call.id, "dropped", text="the scheduler has gone"))
     bench.wait(1)
     assert bench.started() == ["x/0"] * 2
     assert not bench.health.strikes

@@ -1,4 +1,4 @@
-"""The contract between a plan, which says what to compute, and the coordinator that runs it.
+"""The contract between a plan, which says what to compute, and the driver that runs it.
 
 A run is a fixed list of *steps*. A step is a number of *tasks* that call the same pure function, so any
 attempt at a task, on any machine, gives the same `Result`. This module knows outputs only as the names of
@@ -70,7 +70,7 @@ class Replan:
 
 
 class Facts(Frozen):
-    """A few hundred bytes that travel inside a task's result, where the coordinator can read them too."""
+    """A few hundred bytes that travel inside a task's result, where the driver can read them too."""
 
 
 class Result(Frozen):

@@ -3,7 +3,7 @@
 The engine queues calls, places them and tracks its workers. Ours is only the policy that the promises need.
 A night goes through these modules in turn:
 
-election     one process becomes the leader: `embedded`, which is the caller's own, or a cluster's coordinator
+election     one process becomes the leader: the `caller`, which submitted the run, or a cluster's coordinator
 fleet        what it then works with: the engine, the blobs and the catalog
 driver       follows the run's plan to its end, starting again when a step asks for another plan
 schedule     starts the tasks that are ready, makes receipts of their results, and remakes lost blobs

@@ -1,6 +1,6 @@
 """Logs on each machine when its attempts start, and where their time goes.
 
-Fault tests read the starts, so that they need not trust the coordinator's account. The costs are what
+Fault tests read the starts, so that they need not trust the driver's account. The costs are what
 `python -m benchmarks trace` draws. Unlike receipts they include attempts that failed or lost a race, and they
 outlast the run. Errors in writing are ignored, because a full disk must not stop a task.
 """
@@ -20,6 +20,7 @@ from graphquilt.driver.requests import TaskRequest
 from graphquilt.storage.blobs import Blobs
 
 _FILE_BYTES: Final = 64 << 20
+_PUTS: Final = {Blobs.put.__name__, Blobs.put_sections.__name__, Blobs.put_table.__name__}
 
 
 class AttemptLog:
@@ -72,7 +73,7 @@ class _TimedBlobs:
         member = getattr(self._blobs, name)
         if not callable(member):
             return member
-        return _timed(member, self.putting if "put" in name else self.reading)
+        return _timed(member, self.putting if name in _PUTS else self.reading)
 
 
 def _timed(function: Callable[..., object], total: NDArray[np.float64]) -> Callable[..., object]:

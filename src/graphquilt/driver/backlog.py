@@ -48,13 +48,13 @@ class StepState:
         own_sources = self.reads_own.values()
         return number in self.due and not any(number in s.due for s in own_sources) and self.has_shared_inputs
 
-    def is_retained(self, output: str) -> bool:
-        """Whether this output is kept while the run lasts. If it goes missing, we wait for it to return."""
+    def is_protected(self, output: str) -> bool:
+        """Whether this output is kept or saved. We never free it, and if it goes missing we wait for it."""
         return output in self.step.keeps or self.step.saved
 
     def needed(self, output: str, numbers: Collection[int]) -> set[int]:
         """Those of the tasks whose output is still needed."""
-        if self.is_retained(output) or any(reader.due for reader in self.all_readers.get(output, ())):
+        if self.is_protected(output) or any(reader.due for reader in self.all_readers.get(output, ())):
             return set(numbers)
         return {number for reader in self.own_readers[output] for number in reader.due.intersection(numbers)}
 
@@ -95,13 +95,13 @@ class Backlog:
             if output in result.blobs
         ]
 
-    def retained(self) -> set[BlobRef]:
-        """The stored blobs that are kept while the run lasts."""
+    def protected(self) -> set[BlobRef]:
+        """The stored blobs that are kept or saved."""
         return {
             ref
             for state in self.steps.values()
             for output, stored in state.stored.items()
-            if state.is_retained(output)
+            if state.is_protected(output)
             for ref in stored.values()
         }
 
@@ -122,7 +122,14 @@ class Backlog:
         return self._free([state, *state.reads_all.values(), *state.reads_own.values()])
 
     def lose(self, lost: Collection[BlobRef]) -> None:
-        """Mark as due the tasks that can restore these blobs, and the tasks of any inputs that were freed."""
+        """Mark as due the tasks that can restore these blobs, and the tasks of any inputs that were freed.
+
+        Say that c reads b, b reads a, and only c/0 is due, so a's blobs have been freed. Now b/0's blob is
+        lost. We walk from the last step to the first. At b, that blob is needed and is not stored, so b/0
+        becomes due. At a, that makes a/0's blob needed, so a/0 becomes due too. One walk is enough, since
+        what a step needs depends only on later steps. Each task becomes a candidate as it becomes due, and
+        `finish` makes it one again when an input of its own is back.
+        """
         for state in reversed(self.steps.values()):
             for output, stored in state.stored.items():
                 for number in [number for number, ref in stored.items() if ref in lost]:
@@ -144,7 +151,8 @@ class Backlog:
                 continue
             for output, stored in state.stored.items():
                 numbers = set(stored) if only is None else stored.keys() & {only}
-                unneeded += map(stored.pop, sorted(numbers - state.needed(output, numbers)))
+                for number in sorted(numbers - state.needed(output, numbers)):
+                    unneeded.append(stored.pop(number))
         return [ref for ref in unneeded if self._drop_claim(ref)]
 
     def _drop_claim(self, ref: BlobRef) -> bool:

@@ -19,7 +19,7 @@ SECOND_MACHINE_SECONDS: Final = 60.0
 """How long a task that has failed on the only machine that is up waits for another to join."""
 MAX_CRASHES: Final = 4
 """How often a task's own process may crash before the run fails."""
-MAX_MACHINES_LOST: Final = 20
+MAX_MACHINES_GONE: Final = 20
 """How many machines may die while running one task. More cannot be bad luck, so the task is the cause."""
 LONGEST_RETRY_SECONDS: Final = 5.0
 STRIKES_TO_REST: Final = 3
@@ -81,7 +81,7 @@ class Trouble:
     """The latest crash, broken invariant or report of bad input from each machine."""
     tries: int = 0
     crashes: int = 0
-    machines_lost: int = 0
+    machines_gone: int = 0
     waiting_for: str | None = None
     recovered_after: float = 0
     """A retry that runs for this many seconds has got well past the point at which the last one failed."""
@@ -90,7 +90,7 @@ class Trouble:
         """Take in an attempt that failed after so many seconds."""
         self.tries += 1
         if failure.is_outage:
-            prefix = "" if failure.message.startswith("waiting") else "waiting for storage: "
+            prefix = "waiting for storage: " if failure.kind == "lost" else ""  # Others say what they await.
             self.recovered_after = 2 * seconds + LONGEST_RETRY_SECONDS
         else:
             prefix = f"waiting for a worker to retry task {task}, which failed on {machine}: "
@@ -108,7 +108,8 @@ class Trouble:
         """The error that most of the machines reported, or else that the task keeps crashing."""
         where = f" (on {', '.join(self.errors)})" if name_machines else ""
         [(kind, count)] = Counter(error.kind for error in self.errors.values()).most_common(1)
-        *_, message = (error.message for error in self.errors.values() if error.kind == kind)
+        messages = [error.message for error in self.errors.values() if error.kind == kind]
+        message = messages[-1]
         if kind != "crash" and 2 * count > len(self.errors):
             subject = f"task {task}: " if kind == "broken promise" else ""
             return ERRORS[kind](subject + message + where)

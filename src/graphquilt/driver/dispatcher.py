@@ -204,10 +204,10 @@ class Dispatcher:
             self._health.strike(machine, None, f"it went down during task {interrupted[0]}", now)
         for task in interrupted:
             trouble = self._note_trouble(task, machine, now)
-            trouble.machines_lost += 1
+            trouble.machines_gone += 1
             is_confirmed = self.machines.confirm(trouble.machines, now, since=trouble.since)
-            if trouble.machines_lost >= blame.MAX_MACHINES_LOST and is_confirmed:
-                raise GraphquiltError(f"{trouble.machines_lost} workers died while they ran task {task}")
+            if trouble.machines_gone >= blame.MAX_MACHINES_GONE and is_confirmed:
+                raise GraphquiltError(f"{trouble.machines_gone} workers died while they ran task {task}")
 
     def _receive(self, report: Report) -> None:
         if (attempt := self._attempts.get(report.call)) is None:
@@ -231,7 +231,7 @@ class Dispatcher:
         elif attempt.is_loser:
             return  # Its inputs have probably been freed.
         else:
-            self._on_failure(attempt, outcome, now, has_run=report.kind != "lost")
+            self._on_failure(attempt, outcome, now, has_run=report.kind != "dropped")
         self._on_outcome(attempt.assignment.task, attempt.machine, outcome)
 
     def _on_success(self, attempt: _Attempt, success: TaskSuccess, now: float) -> None:

@@ -73,7 +73,7 @@ class Driver:
             except Exception as error:
                 log.exception("cannot drive the run")
                 reason = describe(error)
-        return End("failed", f"the coordinator failed: {reason}", GraphquiltError.exit_code)
+        return End("failed", f"the driver failed: {reason}", GraphquiltError.exit_code)
 
     def _find_end(self) -> End:
         """Follow the plan, starting again for a new code version or a replan, until the run should end."""

@@ -119,7 +119,7 @@ def read_outcome(report: Report) -> Outcome:
     """The outcome of a call that has ended."""
     if report.kind == "crashed":
         return TaskFailure(kind="crash", message=report.text)
-    if report.kind == "lost":
+    if report.kind == "dropped":
         return TaskFailure(kind="unavailable", message=f"waiting for the engine: {report.text}")
     try:
         return OUTCOME.validate_json(report.text)

@@ -332,10 +332,10 @@ class Schedule:
 
     def _remake(self, missing: list[BlobRef]) -> None:
         """Recompute scratch at once, and anything else when it has been waited for long enough."""
-        retained = self.backlog.retained() if missing else ()
+        protected = self.backlog.protected() if missing else ()
         lost = set()
         for ref in missing:
-            if ref not in retained or self._is_overdue(self._note_absent(ref.digest)):
+            if ref not in protected or self._is_overdue(self._note_absent(ref.digest)):
                 lost.add(ref)
         if not lost:
             return

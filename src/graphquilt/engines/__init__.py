@@ -41,11 +41,11 @@ class Call(NamedTuple):
 
 
 class Report(NamedTuple):
-    """News of a call. It may start more than once, since an engine may rerun the calls of a lost machine."""
+    """News of a call. It may start more than once, since an engine may rerun the calls of a dead machine."""
 
     call: int
-    kind: Literal["started", "answered", "crashed", "lost"]
-    """It has *crashed* if its process died or hung, and is *lost* if the engine will never run it."""
+    kind: Literal["started", "answered", "crashed", "dropped"]
+    """It has *crashed* if its process died or hung, and is *dropped* if the engine will never run it."""
     machine: str = ""
     text: str = ""
     """The answer, or the reason that there is none."""

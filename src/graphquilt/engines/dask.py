@@ -69,7 +69,7 @@ class Plugin(distributed.WorkerPlugin):
             self.processes.cancel(key[1])
 
     def perform(self, worker: distributed.Worker, call: int, request: str) -> None:
-        report = Report(call, "lost", text=STARTING)
+        report = Report(call, "dropped", text=STARTING)
         if self.processes and self.machine:
             self._send(worker, report=Report(call, "started", self.processes.name)._asdict())
             report = self.processes.perform(call, request)
@@ -224,7 +224,7 @@ class DaskEngine:
                     self._submit(some)
                 except Exception as error:  # The scheduler has gone, or one of the machines has.
                     for call in some:
-                        self._pass_on(Report(call.id, "lost", text=describe(error)))
+                        self._pass_on(Report(call.id, "dropped", text=describe(error)))
 
     def cancel(self, call: int) -> None:
         self._listeners.pop(call, None)
@@ -272,7 +272,7 @@ class DaskEngine:
             try:
                 self._follow_scheduler()
             except Exception as error:
-                log.warning("lost the scheduler", extra={"reason": describe(error)})
+                log.warning("the scheduler has gone", extra={"reason": describe(error)})
                 self._machines = {"the scheduler": Machine(problem=describe(error))}
                 self._looked = time.monotonic()
                 self._disconnect()
@@ -304,7 +304,7 @@ class DaskEngine:
         client.unsubscribe_topic(self._plugin.name)
 
     def _subscribe(self, client: distributed.Client) -> None:
-        """Dask does not confirm a subscription, and a greeting that came before it would be lost."""
+        """Dask does not confirm a subscription, and a greeting that came before it would be missed."""
         self._echoed.clear()
         client.subscribe_topic(self._plugin.name, self._receive)
         while not (self._echoed.wait(LOOK_SECONDS / 20) or self._closed.is_set()):
@@ -344,10 +344,12 @@ class DaskEngine:
         self._looked = time.monotonic()
 
     def _release_ended(self) -> None:
-        """A call's last report arrives before its future is done. If there was none, the call is lost."""
+        """A call's last report arrives before its future is done. If there was none, it was dropped."""
         for call, future in list(self._futures.items()):
             if future.done():
-                self._pass_on(Report(call, "lost", text=f"Dask ended it with the status {future.status!r}"))
+                self._pass_on(
+                    Report(call, "dropped", text=f"Dask ended it as {future.status!r}")
+                )
                 self.cancel(call)
 
     def _leave(self, client: distributed.Client) -> None:
@@ -361,7 +363,7 @@ class DaskEngine:
     def _disconnect(self) -> None:
         client, self._client = self._client, None
         for call in list(self._listeners):
-            self._pass_on(Report(call, "lost", text="the scheduler was lost"))
+            self._pass_on(Report(call, "dropped", text="the scheduler has gone"))
             self.cancel(call)
         if client and client is not self._scheduler:
             logging.getLogger("distributed.client").addFilter(_is_not_a_cancellation)

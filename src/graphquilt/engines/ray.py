@@ -149,7 +149,7 @@ class RayEngine:
     def _on_done(self, call: int, future: Future[Report]) -> None:
         if submitted := self._submitted.pop(call, None):
             error = future.exception()
-            submitted.listener(Report(call, "lost", text=describe(error)) if error else future.result())
+            submitted.listener(Report(call, "dropped", text=describe(error)) if error else future.result())
 
     def _watch(self) -> None:
         while not self._closed.is_set():

@@ -113,7 +113,7 @@ class TaskProcesses:
         try:
             return Report(call, "answered", self.name, self._ask(request, cancelled))
         except (TaskProcessError, OSError) as error:
-            return Report(call, "lost" if self._closed.is_set() else "crashed", self.name, describe(error))
+            return Report(call, "dropped" if self._closed.is_set() else "crashed", self.name, describe(error))
         finally:
             del self.running[call]
 

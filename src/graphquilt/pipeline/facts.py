@@ -1,4 +1,4 @@
-"""What the pipeline tells the coordinator about a run. The catalog keeps these, so old ones must parse."""
+"""What the pipeline tells the driver about a run. The catalog keeps these, so old ones must parse."""
 
 import math
 

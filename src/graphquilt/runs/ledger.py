@@ -9,7 +9,7 @@ rollback                       what `order` was at the last rollback
 past/ID                        a PastRun, from when the ID is first submitted
 rejected/FINGERPRINT           present if a rollback rejected this input, until a run of it is current again
 queue/ID                       present while the run's state is "running"
-leader                         the elected coordinator, whose every commit expects this key's revision
+leader                         the elected driver, whose every commit expects this key's revision
 unsaved                        the partitions that may be trained now
 failing                        the workers that the leader has rested, and why
 scrub                          the seconds that leaders have counted since the last scrub
@@ -287,7 +287,7 @@ class Ledger:
         return list(dict.fromkeys(refs))
 
     def history(self, run: RunRecord) -> list[HistoryEntry]:
-        """Every start of a task, failure, lost worker and change of coordinator, in order of time."""
+        """Every start of a task, failure, dead worker and change of driver, in order of time."""
         batches = readable_values(self.catalog, history_prefix(run), HISTORY_ENTRIES.validate_json)
         return sorted(chain.from_iterable(batches.values()), key=lambda entry: entry.time)
 
@@ -452,7 +452,7 @@ class Ledger:
         return False
 
     def cancel(self, run_id: str) -> RunRecord:
-        """End a run for good. The coordinator that is driving it notices, and can no longer publish it."""
+        """End a run for good. Its driver notices, and can no longer publish it."""
         while (stored := self.find(run_id)).record.is_resumable:
             reason = "it was stopped by `graphquilt cancel`; to run its input again, use a new run ID"
             self.stop(stored, "cancelled", reason, expect={})

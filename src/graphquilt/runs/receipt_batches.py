@@ -1,7 +1,7 @@
 """How receipts are stored in the catalog: compressed, with many under one key.
 
 A run at production's size has 200,000 receipts. With a key for each, etcd would spend as much time on them as
-the coordinator does, and a new leader would have to read 250 MB before it could start a task.
+the driver does, and a new leader would have to read 250 MB before it could start a task.
 """
 
 import zlib

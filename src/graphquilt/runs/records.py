@@ -84,6 +84,7 @@ class HistoryEntry(NamedTuple):
 
     time: float
     kind: Literal["started", "raced", "failed", "worker lost", "coordinator"]
+    """These words are stored, so they stay: a "coordinator" entry means that a driver took over."""
     machine: str
     task: TaskId | None = None
 

@@ -5,7 +5,7 @@ rollback and a run that would continue it all expect that record to be unchanged
 Only after that do we look for holds again, so we see anyone who got in first, and then delete the run.
 
 Nothing is deleted that is needed and cannot be made again. So all of this is safe to interrupt, and is safe
-even when a coordinator that has lost its leadership does it.
+even when a leader that has been deposed does it.
 """
 
 import logging
@@ -136,7 +136,7 @@ def _empty(sweep: Sweep, spaces: set[str]) -> None:
 
 
 def fail_abandoned(ledger: Ledger, own_id: str) -> None:
-    """Fail the other embedded runs whose client has gone, since nobody else will drive them."""
+    """Fail the other runs whose caller has gone, since nobody else will drive them."""
     running = [stored for stored in ledger.all_stored() if stored.record.state == "running"]
     needed = ledger.holds.spaces()
     for stored in running:

@@ -113,7 +113,7 @@ class GuestBlobs(SplitBlobs):
         try:
             [section] = self._through_own_disk.read_sections([(_REF.validate_json(directions), 0)])
         except BlobLostError as error:
-            raise UnavailableError("the driver that gave this task has ended") from error
+            raise UnavailableError("waiting for a driver: the one that gave this task has ended") from error
         self._use(_Directory.model_validate_json(zlib.decompress(section)))
         self._directions = directions
 

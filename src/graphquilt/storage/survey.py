@@ -31,7 +31,7 @@ def survey(
     """Ask each blob's preferred nodes, and then more and more nodes about those that are short of copies.
 
     We wait for silent nodes only if a blob would otherwise be declared lost, since that may make the
-    coordinator recompute it. The nodes in `without` are never asked. A `quick` survey asks only each
+    driver recompute it. The nodes in `without` are never asked. A `quick` survey asks only each
     blob's likely holders.
     """
     blobs = [Findings(ref, sound=set(), corrupt=set()) for ref in refs]

@@ -149,7 +149,7 @@ def _count(types: I32, degrees: Degrees, labels: Labels, changes: Changes) -> No
 
 @step("index", per="run")
 def census(task: Task, labels: Labels, counts: NodeCounts) -> Census | Replan:
-    """Report the size of the graph, so that the coordinator knows early if tonight's looks wrong.
+    """Report the size of the graph, so that the driver knows early if tonight's looks wrong.
 
     The layout was chosen before the nodes were counted. If they need more tasks, the run starts again.
     So it does if too much has changed for an incremental run.

@@ -172,7 +172,7 @@ class Bucket:
             if any(status in reason for status in _REFUSALS):
                 advice = "check the URL, and the credentials in the environment"
                 raise OutOfReachError(f"cannot export to {self.name}: it was refused; {advice}") from None
-            raise UnavailableError(f"cannot export to {self.name}: {reason}") from None
+            raise UnavailableError(f"waiting to export to {self.name}: {reason}") from None
 
 
 Place = Folder | Bucket

@@ -49,7 +49,9 @@ PING_SECONDS: Final = 5.0
 CONNECT_SECONDS: Final = 30.0
 
 
-class Embedded:
+class Caller:
+    """The process that submitted a run, and that drives it unless the home is a cluster of our own."""
+
     def __init__(
         self,
         home: Home,
@@ -164,7 +166,8 @@ class Embedded:
 
         with closing(Jobs()) as jobs:
             if self._scheduler:
-                jobs.repeat(Repairer(fleet, lasting=list, passing=scratch).repair, REPAIR_SECONDS, share=0.5)
+                repairer = Repairer(fleet, lasting=lambda: [], passing=scratch)
+                jobs.repeat(repairer.repair, REPAIR_SECONDS, share=0.5)
             driver.drive()
 
     def _name_unfit_workers(self, fleet: Fleet) -> None:
