@@ -19,7 +19,7 @@ from typing import Any, NamedTuple, cast
 import numpy as np
 
 from graphquilt.dataflow import Lookup, outputs
-from graphquilt.dataflow.planning import Call
+from graphquilt.dataflow.planning import StepCall
 from graphquilt.dataflow.tasks import Continuation, Output, Result, RunSpec, Step, Task
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.kernels.columns import F32, I32, I64
@@ -83,8 +83,8 @@ class Run:
     def steps(self) -> dict[str, Step]:
         return {step.name: step for step in plan(self.spec)}
 
-    def call(self, step: str) -> Call:
-        return cast(Call, self.steps[step].work)
+    def call(self, step: str) -> StepCall:
+        return cast(StepCall, self.steps[step].work)
 
     def perform(self, step: str, index: int, work: Work | None = None) -> Result:
         """Run one task, without recording its result."""

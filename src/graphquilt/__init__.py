@@ -86,7 +86,7 @@ def embed(
     """
     from graphquilt.embedding import carried_out, raise_unless_usable
     from graphquilt.home import Home
-    from graphquilt.runs.submission import Request, new_run_id
+    from graphquilt.runs.submission import Submission, new_run_id
 
     if workers is not None and workers < 1:
         raise UsageError(f"workers must be at least 1, found {workers}")
@@ -94,7 +94,7 @@ def embed(
     installation = Home(named or _DEFAULT_HOME)
     # As a `Table`, a plain path gets advice in Python's words, and not in those of the command line.
     is_plain_path = isinstance(edges, str | os.PathLike) and not str(edges).endswith(".toml")
-    request = Request(
+    request = Submission(
         source=Table(edges) if is_plain_path else edges,
         run_id=new_run_id() if run_id is None else run_id,
         overrides=settings,

@@ -16,7 +16,7 @@ from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
 from graphquilt.runs.retention import fail_abandoned
-from graphquilt.runs.submission import Request, Submitter
+from graphquilt.runs.submission import Submission, Submitter
 
 _NOT_SUBMITTED: Final = (
     "interrupted while submitting run {run_id}. Unless `graphquilt runs` lists it, it will not start."
@@ -36,7 +36,7 @@ class Outcome(NamedTuple):
 
 @contextmanager
 def carried_out(
-    request: Request,
+    request: Submission,
     home: Home,
     *,
     scheduler: "Scheduler | None" = None,

@@ -10,7 +10,7 @@ from graphquilt.home import Config
 from graphquilt.pipeline.facts import Census, RunFacts
 from graphquilt.runs.records import Cost, Progress, Receipt, TaskId
 from graphquilt.runs.retention import clean_up
-from graphquilt.runs.submission import Request, Submitter
+from graphquilt.runs.submission import Submission, Submitter
 
 FULL = Census(nodes={"shopper": 100}, edges={"bought": 1000})
 HALF = Census(nodes={"shopper": 50}, edges={"bought": 1000})
@@ -31,7 +31,7 @@ class Nights:
         graph = self.folder / f"{path or data or run_id}.csv"
         graph.write_text(f"src,dst\na,{data or run_id}\n")
         submitter = Submitter(self.ledger, self.blobs, Config(), print)
-        with submitter.submitted(Request(str(graph), run_id, **request)) as run:
+        with submitter.submitted(Submission(str(graph), run_id, **request)) as run:
             return run
 
     def writer(self, run):

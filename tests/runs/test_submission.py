@@ -10,7 +10,7 @@ from graphquilt.runs import patience, submission
 from graphquilt.runs.copies import Inventory
 from graphquilt.runs.ledger import history_prefix, run_key
 from graphquilt.runs.retention import unknown_spaces
-from graphquilt.runs.submission import Request, Submitter
+from graphquilt.runs.submission import Submission, Submitter
 from tests.runs.nights import FULL, HALF
 
 
@@ -167,7 +167,7 @@ def test_a_client_does_not_wait_for_ever_for_a_leader(nights, monkeypatch):
     (graph := nights.folder / "g.csv").write_text("src,dst\n1,2\n")
     submitter = Submitter(nights.ledger, nights.blobs, Config(), print)
     with (
-        submitter.submitted(Request(str(graph), "mon")),
+        submitter.submitted(Submission(str(graph), "mon")),
         pytest.raises(GraphquiltError, match="stays queued"),
     ):
         submitter.wait("mon")

@@ -6,7 +6,7 @@ from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Config
 from graphquilt.inputs import sources
 from graphquilt.inputs.stored import Part, StoredGraphs
-from graphquilt.runs.submission import Request, Submitter
+from graphquilt.runs.submission import Submission, Submitter
 
 URL = "store://g"
 
@@ -33,7 +33,7 @@ def upload(nights, graphs):
 
 
 def submit(nights):
-    with Submitter(nights.ledger, nights.blobs, Config(), print).submitted(Request(URL, "mon")):
+    with Submitter(nights.ledger, nights.blobs, Config(), print).submitted(Submission(URL, "mon")):
         pass
 
 

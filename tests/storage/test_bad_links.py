@@ -13,9 +13,9 @@ import pytest
 
 from graphquilt.errors import BlobLostError
 from graphquilt.storage import connections, links
-from graphquilt.storage.connections import Call, RequestGroup, StoreConnections, Timing
+from graphquilt.storage.connections import RequestGroup, StoreCall, StoreConnections, Timing
 from graphquilt.storage.disk import Disk
-from graphquilt.storage.links import Address, Links, Request, Transfer
+from graphquilt.storage.links import Address, HttpRequest, Links, Transfer
 from graphquilt.storage.placement import Ring
 from graphquilt.storage.replicated import ReplicatedBlobs
 from graphquilt.storage.wire import READER, WRITER, request_body
@@ -37,7 +37,9 @@ def worker_cut_off_from_two(
 ) -> ReplicatedBlobs:
     begin = Links.begin
 
-    def begin_unless_dead(links: Links, node: Address, request: Request, relay: Address | None) -> Transfer:
+    def begin_unless_dead(
+        links: Links, node: Address, request: HttpRequest, relay: Address | None
+    ) -> Transfer:
         if (relay or node).name == "store2":
             return begin(links, node, request, relay)
         return begin(
@@ -84,7 +86,7 @@ def test_only_a_node_may_use_a_relay(shared_stores: Stores, role: str, relayed: 
     client = StoreConnections(shared_stores.urls, shared_stores.authority.keys(role), Timing())
     client.routes["store0"] = "store1"
     with closing(client), RequestGroup(client, FOREVER) as group:
-        call: Call = group.start("store0", Request("POST", "/audit", request_body([])))
+        call: StoreCall = group.start("store0", HttpRequest("POST", "/audit", request_body([])))
         list(group)
     assert call.succeeded == relayed
 
@@ -126,7 +128,7 @@ def test_no_store_is_suspected_while_the_others_keep_answering(
     monkeypatch.setattr(connections, "time", SimpleNamespace(monotonic=lambda: next(clock)))
     monkeypatch.setattr(links, "time", connections.time)
     client = StoreConnections(stores.urls, stores.authority.keys(), Timing(late=1))
-    ping = Request("POST", "/audit", request_body([]))
+    ping = HttpRequest("POST", "/audit", request_body([]))
     stores.nodes[0].pause()
     with closing(client), RequestGroup(client, FOREVER) as group:
         slow = group.start("store0", ping)
@@ -147,7 +149,7 @@ def test_probing_a_paused_store_leaves_a_task_its_connections_to_the_others(
     used = defaultdict(set)
     begin = Links.begin
 
-    def note_links(links: Links, node: Address, request: Request, relay: Address | None) -> Transfer:
+    def note_links(links: Links, node: Address, request: HttpRequest, relay: Address | None) -> Transfer:
         used[threading.current_thread().name].add(links)
         return begin(links, node, request, relay)
 

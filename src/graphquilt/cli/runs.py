@@ -67,7 +67,7 @@ def run(
 ) -> None:
     """Give every node of a graph a vector, and publish them."""
     from graphquilt.embedding import carried_out
-    from graphquilt.runs.submission import Request, new_run_id
+    from graphquilt.runs.submission import Submission, new_run_id
 
     reading = options.input_settings(
         home.config.input,
@@ -88,7 +88,7 @@ def run(
         "max_alignment_error": max_alignment_error,
         "as_of": as_of,
     }
-    request = Request(
+    request = Submission(
         source=graph,
         run_id=new_run_id() if run_id is None else run_id,
         overrides={name: value for name, value in flags.items() if value is not None},

@@ -36,7 +36,7 @@ from graphquilt.settings import Frozen
 
 P = ParamSpec("P")
 R = TypeVar("R")
-Rows = TypeVar("Rows", bound=Columns)
+AnyColumns = TypeVar("AnyColumns", bound=Columns)
 Document = TypeVar("Document", bound=Frozen)
 
 Per: TypeAlias = Literal["split", "shard", "piece", "partition", "run"]
@@ -52,7 +52,7 @@ class PlanError(TypeError):
 class Placeholder:
     """Stands for one output of a call, and says how its reader wants it."""
 
-    call: "Call"
+    call: "StepCall"
     field: Field
     reading: Reading
 
@@ -73,7 +73,7 @@ class Placeholder:
 
 
 @dataclass(eq=False)
-class Call:
+class StepCall:
     """One use of a step in a plan. Calling it performs one task."""
 
     step: "StepFunction[..., Any]"
@@ -117,7 +117,7 @@ class StepFunction(Generic[P, R]):
 
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
         arguments = self._signature.bind(*args, **kwargs).arguments
-        call = Call(step=self, arguments=arguments, name=self.function.__name__)
+        call = StepCall(step=self, arguments=arguments, name=self.function.__name__)
         for given in call.inputs():
             if given.reading == "own" and given.call.step.per != self.per:
                 raise PlanError(
@@ -147,7 +147,7 @@ def every(output: R) -> Sequence[R]:
     return cast("Sequence[R]", _read_as("every", output))
 
 
-def joined(output: Rows) -> Rows:
+def joined(output: AnyColumns) -> AnyColumns:
     """The columns of every task of a step, end to end."""
     return _read_as("joined", output)
 
@@ -157,7 +157,7 @@ def total(output: Document) -> Document:
     return _read_as("total", output)
 
 
-def own(output: Lookup[Rows]) -> Lookup[Rows]:
+def own(output: Lookup[AnyColumns]) -> Lookup[AnyColumns]:
     """Only the part of a lookup that was written by the task with the reader's index."""
     return _read_as("own", output)
 
@@ -201,7 +201,7 @@ def _waiting_for(first: str, later: Sequence[Step]) -> Iterator[Step]:
         waiting.add(step.name)
 
 
-def _as_step(call: Call, tasks: int) -> Step:
+def _as_step(call: StepCall, tasks: int) -> Step:
     return Step(
         name=call.name,
         stage=call.step.stage,

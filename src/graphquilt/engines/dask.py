@@ -347,9 +347,7 @@ class DaskEngine:
         """A call's last report arrives before its future is done. If there was none, it was dropped."""
         for call, future in list(self._futures.items()):
             if future.done():
-                self._pass_on(
-                    Report(call, "dropped", text=f"Dask ended it as {future.status!r}")
-                )
+                self._pass_on(Report(call, "dropped", text=f"Dask ended it as {future.status!r}"))
                 self.cancel(call)
 
     def _leave(self, client: distributed.Client) -> None:

@@ -33,7 +33,7 @@ class Tally(Frozen):
         return f"{self.skipped:,} of the {self.rows:,} rows of {self.table}, such as {self.example}"
 
 
-class Rows(NamedTuple):
+class CheckedRows(NamedTuple):
     """Checked rows of one file, in which nothing is null. If all were left out, there are none."""
 
     excerpt: Excerpt
@@ -46,13 +46,13 @@ class Rows(NamedTuple):
     tally: Tally
 
 
-def read_split(blobs: Blobs, snapshot: Snapshot, index: int) -> list[Rows]:
+def read_split(blobs: Blobs, snapshot: Snapshot, index: int) -> list[CheckedRows]:
     """Read one split. Unusable or changed input raises a `BadInputError` that names its file and column."""
     [section] = blobs.read_sections([(snapshot.listing, index)])
     return [read_excerpt(blobs, excerpt) for excerpt in Split.model_validate_json(bytes(section)).excerpts]
 
 
-def read_excerpt(blobs: Blobs, excerpt: Excerpt) -> Rows:
+def read_excerpt(blobs: Blobs, excerpt: Excerpt) -> CheckedRows:
     name = excerpt.file.name
     file_format = text if excerpt.delimiter else parquet
     read_column = file_format.column_reader(excerpt.file.reader(blobs), excerpt)
@@ -72,7 +72,7 @@ def read_excerpt(blobs: Blobs, excerpt: Excerpt) -> Rows:
     for column, field in excerpt.binding.items():
         with as_bad_input(name, field.name):
             columns[column] = values.finished(usable[column] if kept.all() else usable[column].filter(kept))
-    return Rows(excerpt, columns, tally)
+    return CheckedRows(excerpt, columns, tally)
 
 
 def _choose_rows(

@@ -44,7 +44,7 @@ def new_run_id() -> str:
 
 
 @dataclass(frozen=True)
-class Request:
+class Submission:
     """What the user asked for."""
 
     source: Graph
@@ -79,7 +79,7 @@ class Submitter:
         self._reminder_due = 0.0
 
     @contextmanager
-    def submitted(self, request: Request) -> Iterator[RunRecord]:
+    def submitted(self, request: Submission) -> Iterator[RunRecord]:
         """Yield the run, which is queued unless it has ended. Retention spares it inside the block."""
         settings = self._config.run_settings(request.overrides)
         self._stopwatch = Stopwatch()
@@ -121,7 +121,7 @@ class Submitter:
             self._say(str(error))
             self._reminder_due = now + REMINDER_SECONDS
 
-    def _take_order(self, request: Request) -> int | None:
+    def _take_order(self, request: Submission) -> int | None:
         """The new run's place in the order of runs, or None if there is a run with its ID to rejoin."""
         if (stored := self._ledger.stored(request.run_id)) and self._ledger.failed_on_bad_input(
             stored.record
@@ -133,7 +133,7 @@ class Submitter:
         return self._ledger.take_order(request.run_id, name_of(request.source))
 
     def _submit(
-        self, request: Request, settings: RunSettings, order: int, holds: ExitStack
+        self, request: Submission, settings: RunSettings, order: int, holds: ExitStack
     ) -> RunRecord | None:
         """Queue a new run. Returns None if another client used this ID first."""
         for _ in range(SNAPSHOT_TRIES):
@@ -163,7 +163,7 @@ class Submitter:
             raise UsageError(f"run {run_id} ended earlier, and retention has removed it: use a new run ID")
         return entry.revision
 
-    def _draft(self, request: Request, settings: RunSettings, order: int, space: str) -> RunRecord:
+    def _draft(self, request: Submission, settings: RunSettings, order: int, space: str) -> RunRecord:
         """Take the snapshot, and describe a run of it that continues none."""
         self._refuse_spent_id(request.run_id)
         self._ledger.holds.note_begun(space)
@@ -212,7 +212,7 @@ class Submitter:
             )
         return stored.record
 
-    def _rejoin(self, request: Request, settings: RunSettings) -> RunRecord:
+    def _rejoin(self, request: Submission, settings: RunSettings) -> RunRecord:
         record = self._ledger.run(request.run_id)
         _check_settings(request, settings, record)
         found = fingerprint(request.source, self._config.input, self._blobs, self._ledger.catalog)
@@ -256,13 +256,13 @@ def continuing(run: RunRecord, previous: RunRecord) -> RecordChanges:
     }
 
 
-def _amended(terms: RunOptions, request: Request) -> RunOptions:
+def _amended(terms: RunOptions, request: Submission) -> RunOptions:
     """Someone who repeats a run's ID may give it another deadline, or ask for it to be held."""
     changes = {"promote": terms.promote and request.promote, "deadline": request.deadline or terms.deadline}
     return terms.model_copy(update=changes)
 
 
-def _check_settings(request: Request, settings: RunSettings, record: RunRecord) -> None:
+def _check_settings(request: Submission, settings: RunSettings, record: RunRecord) -> None:
     recorded = {**record.spec.settings.model_dump(), "partitions": record.partitions}
     for name in request.overrides:
         value = getattr(settings, name)

@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 from graphquilt.storage import formats
 from graphquilt.storage.disk import Copies
 from graphquilt.storage.formats import SCRATCH, BlobRef, Bytes, Sealed, is_scratch
-from graphquilt.storage.readings import Reading, Rows, Sections, Whole
+from graphquilt.storage.readings import Reading, Sections, TableRows, Whole
 
 __all__ = ["SCRATCH", "BlobRef", "Blobs", "Sealed", "is_scratch"]
 
@@ -56,7 +56,7 @@ class Blobs(Protocol):
 
     def gather_rows(self, wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]]) -> NDArray[np.uint8]:
         """The given rows of one or more tables of one width, in the order asked, as (rows, width)."""
-        reading = Rows(wanted)
+        reading = TableRows(wanted)
         self.read(reading)
         return reading.words.view(np.uint8)
 

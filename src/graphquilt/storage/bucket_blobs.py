@@ -12,7 +12,7 @@ from graphquilt.storage.bucket import Bucket, in_parallel
 from graphquilt.storage.disk import CORRUPT, MISSING, NOTHING, SOUND, Copies, check_space
 from graphquilt.storage.formats import HEADER, OFFSET
 from graphquilt.storage.ownership import check_same_catalog
-from graphquilt.storage.readings import Reading, Rows, Sections
+from graphquilt.storage.readings import Reading, Sections, TableRows
 from graphquilt.storage.wire import grouped
 
 FOLDER: Final = "blobs"
@@ -35,7 +35,7 @@ class BucketBlobs(Blobs):
             ref, items = share
             if isinstance(reading, Sections):
                 self._read_sections(reading, ref, items)
-            elif isinstance(reading, Rows):
+            elif isinstance(reading, TableRows):
                 self._read_rows(reading, ref, items)
             else:
                 reading.offer(0, self._bucket.get(_name(ref), ref.size) or NOTHING)
@@ -98,7 +98,7 @@ class BucketBlobs(Blobs):
             # A view would keep the whole image, and a reader may want one section from each of thousands.
             reading.offer(item, image[offsets[index] : offsets[index + 1]].copy().data)
 
-    def _read_rows(self, reading: Rows, ref: BlobRef, items: list[int]) -> None:
+    def _read_rows(self, reading: TableRows, ref: BlobRef, items: list[int]) -> None:
         image = np.zeros(ref.size, np.uint8)
         wanted = np.unique(np.concatenate([reading.indices(item) for item in items])).astype(np.int64)
         starts = HEADER.size + reading.stride * wanted

@@ -23,7 +23,7 @@ from typing import NamedTuple, Self
 
 from graphquilt.errors import UsageError
 from graphquilt.storage import wire
-from graphquilt.storage.links import Address, Links, Request, StatusError, Transfer
+from graphquilt.storage.links import Address, HttpRequest, Links, StatusError, Transfer
 from graphquilt.storage.wire import Keys
 
 log = logging.getLogger(__name__)
@@ -38,7 +38,7 @@ _UNUSED_SECONDS = 30.0
 """Probing rests once nobody has asked for its findings for this long. Or a hung task would look busy."""
 _PENALTY_SECONDS = 15.0
 _RELAYS_TRIED = 2
-_PING = Request("POST", "/audit", wire.request_body([]))
+_PING = HttpRequest("POST", "/audit", wire.request_body([]))
 
 
 class Timing(NamedTuple):
@@ -109,7 +109,7 @@ class StoreConnections:
             self._keep_probing()
 
     def broadcast(
-        self, requests: Iterable[tuple[str, Request]], *, patient: bool = False, deep: bool = False
+        self, requests: Iterable[tuple[str, HttpRequest]], *, patient: bool = False, deep: bool = False
     ) -> set[str]:
         """Send the requests, and return the nodes that did not answer in full.
 
@@ -180,7 +180,7 @@ class StoreConnections:
                 nodes.remove(call.node)
                 self.routes[call.node] = call.relay
 
-    def _answered(self, routes: Iterable[tuple[str, str | None]]) -> Iterator["Call"]:
+    def _answered(self, routes: Iterable[tuple[str, str | None]]) -> Iterator["StoreCall"]:
         """Ping each node by the given relay, or directly, and yield the calls that are answered in time."""
         with RequestGroup(self, self.timing.patience, is_probe=True) as group:
             for node, relay in routes:
@@ -189,9 +189,9 @@ class StoreConnections:
 
 
 @dataclass(eq=False)
-class Call:
+class StoreCall:
     node: str
-    request: Request
+    request: HttpRequest
     relay: str | None = None
     """The node that relays it, if any."""
     late: bool = False
@@ -217,8 +217,8 @@ class RequestGroup:
         self._patience = patience
         self._is_probe = is_probe
         self._links = Links(stores.keys) if is_probe else stores.borrow()
-        self._waiting: deque[Call] = deque()
-        self._active: dict[Call, Transfer] = {}
+        self._waiting: deque[StoreCall] = deque()
+        self._active: dict[StoreCall, Transfer] = {}
         self._progressed_at = 0.0
         self._moved_since = 0
 
@@ -233,15 +233,15 @@ class RequestGroup:
         else:
             self._stores.give_back(self._links)
 
-    def start(self, node: str, request: Request) -> Call:
-        self._waiting.append(Call(node, request, self._stores.routes.get(node)))
+    def start(self, node: str, request: HttpRequest) -> StoreCall:
+        self._waiting.append(StoreCall(node, request, self._stores.routes.get(node)))
         return self._waiting[-1]
 
-    def __iter__(self) -> Iterator[Call]:
+    def __iter__(self) -> Iterator[StoreCall]:
         while self._waiting or self._active:
             yield from self._advance()
 
-    def until_late(self) -> Iterator[Call]:
+    def until_late(self) -> Iterator[StoreCall]:
         """Like iterating, but it stops once only late calls are left."""
         while self._waiting or self._count_punctual():
             yield from self._advance()
@@ -249,7 +249,7 @@ class RequestGroup:
     def _count_punctual(self) -> int:
         return sum(not call.late for call in self._active)
 
-    def _advance(self) -> list[Call]:
+    def _advance(self) -> list[StoreCall]:
         """Run the calls for a moment, and return those that have ended or become late."""
         for _ in range(min(len(self._waiting), self.in_flight - self._count_punctual())):
             self._begin(self._waiting.popleft())
@@ -280,12 +280,12 @@ class RequestGroup:
         self._progressed_at = time.monotonic()
         self._moved_since = 0
 
-    def _begin(self, call: Call) -> None:
+    def _begin(self, call: StoreCall) -> None:
         node = Address(call.node, self._stores.urls[call.node])
         relay = Address(call.relay, self._stores.urls[call.relay]) if call.relay else None
         self._active[call] = self._links.begin(node, call.request, relay)
 
-    def _follow_route(self, call: Call) -> None:
+    def _follow_route(self, call: StoreCall) -> None:
         """Send an unanswered request again if a new relay for its node has been found."""
         relay = self._stores.routes.get(call.node, call.relay)
         if relay != call.relay and not self._active[call].status and not self._is_probe:
@@ -293,14 +293,14 @@ class RequestGroup:
             self._links.drop(self._active[call])
             self._begin(call)
 
-    def _finish(self, call: Call, error: OSError | None) -> None:
+    def _finish(self, call: StoreCall, error: OSError | None) -> None:
         self._links.drop(self._active.pop(call))
         call.error = error
         call.succeeded = error is None
         if error:
             self._blame(call)
 
-    def _blame(self, call: Call) -> None:
+    def _blame(self, call: StoreCall) -> None:
         """Note a call that has failed or is late."""
         if self._is_probe:
             return

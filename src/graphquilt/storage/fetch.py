@@ -5,8 +5,8 @@ from collections.abc import Iterable, Sequence
 
 from graphquilt.errors import UnavailableError
 from graphquilt.storage import wire
-from graphquilt.storage.connections import Call, RequestGroup, StoreConnections
-from graphquilt.storage.links import Request
+from graphquilt.storage.connections import RequestGroup, StoreCall, StoreConnections
+from graphquilt.storage.links import HttpRequest
 from graphquilt.storage.placement import Ring
 from graphquilt.storage.readings import Reading
 
@@ -17,7 +17,7 @@ def fetch(reading: Reading, stores: StoreConnections, ring: Ring) -> None:
     """Each item tries its blob's nodes in order, and moves on when one lacks it, fails or is late."""
     suspects = stores.suspects()
     tries = [0] * len(reading.refs)
-    unsettled: dict[Call, list[int]] = {}
+    unsettled: dict[StoreCall, list[int]] = {}
     # The first copies of many blobs are spread evenly, and leaving the second copies unread keeps them
     # from crowding the page cache. The readers of only a few blobs share the load between both copies.
     second_copy_first = len(reading.refs) < _FEW_FOR_EACH_NODE * len(ring.names) and random.random() < 0.5
@@ -37,7 +37,7 @@ def fetch(reading: Reading, stores: StoreConnections, ring: Ring) -> None:
     def ask_next(group: RequestGroup, items: Iterable[int]) -> None:
         pairs = ((node, item) for item in items if item in reading.missing for node in next_nodes(item))
         for node, share in wire.shares(pairs, reading.items_per_request):
-            request = Request(
+            request = HttpRequest(
                 "POST", reading.route, reading.request_body(share), on_part=wire.in_turn(share, reading.offer)
             )
             unsettled[group.start(node, request)] = share

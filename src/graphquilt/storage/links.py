@@ -25,7 +25,7 @@ class Address(NamedTuple):
     url: str
 
 
-class Request(NamedTuple):
+class HttpRequest(NamedTuple):
     method: str
     path: str
     body: memoryview
@@ -45,7 +45,7 @@ class StatusError(OSError):
 class Transfer:
     """One request that is under way, and what has arrived of its reply."""
 
-    def __init__(self, curl: pycurl.Curl, request: Request) -> None:
+    def __init__(self, curl: pycurl.Curl, request: HttpRequest) -> None:
         self.curl = curl
         self.pieces: list[bytes | memoryview] = []
         self.ended = False
@@ -113,7 +113,7 @@ class Links:
         self._spare: list[pycurl.Curl] = []
         self._running: dict[pycurl.Curl, Transfer] = {}
 
-    def begin(self, node: Address, request: Request, relay: Address | None) -> Transfer:
+    def begin(self, node: Address, request: HttpRequest, relay: Address | None) -> Transfer:
         curl = self._spare.pop() if self._spare else self._new_handle()
         transfer = Transfer(curl, request)
         self._running[curl] = transfer

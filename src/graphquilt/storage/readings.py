@@ -76,7 +76,7 @@ class Sections(Reading):
         return section is not None
 
 
-class Rows(Reading):
+class TableRows(Reading):
     """Each item is a *block*: rows of one table, few enough for a processor's cache."""
 
     route = "/rows"

@@ -15,7 +15,7 @@ from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
 from graphquilt.storage.connections import RequestGroup, StoreConnections, Timing
 from graphquilt.storage.disk import Copies, Disk, check_space
 from graphquilt.storage.fetch import fetch
-from graphquilt.storage.links import Request
+from graphquilt.storage.links import HttpRequest
 from graphquilt.storage.ownership import WrongOwnerError, check_same_catalog
 from graphquilt.storage.placement import COPIES, Ring
 from graphquilt.storage.readings import Reading
@@ -109,7 +109,7 @@ class ReplicatedBlobs(Blobs):
 
     def spaces(self) -> set[str]:
         found: set[str] = set()
-        request = Request(
+        request = HttpRequest(
             "POST", "/spaces", wire.request_body([]), lambda name: found.add(str(name, "ascii"))
         )
         self._tell((node, request) for node in self._ring.everyone)
@@ -145,8 +145,8 @@ class ReplicatedBlobs(Blobs):
     def close(self) -> None:
         self._stores.close()
 
-    def _change(self, route: str, items: Sequence[object]) -> Request:
-        return Request("POST", route, wire.request_body(items), catalog=self._catalog_identity())
+    def _change(self, route: str, items: Sequence[object]) -> HttpRequest:
+        return HttpRequest("POST", route, wire.request_body(items), catalog=self._catalog_identity())
 
     def _writable(self, ref: BlobRef) -> Iterator[str]:
         suspects = self._stores.suspects()
@@ -155,7 +155,7 @@ class ReplicatedBlobs(Blobs):
     def _store(self, blob: Sealed, nodes: Iterator[str], copies: int) -> None:
         """Write to the first `copies` nodes, and to one more for each node that fails or is late."""
         path = f"/blobs/{blob.ref.space}/{blob.ref.digest}"
-        request = Request("PUT", path, blob.data, catalog=self._catalog_identity())
+        request = HttpRequest("PUT", path, blob.data, catalog=self._catalog_identity())
         late = self._stores.timing.late
         began = time.monotonic()
         chosen = list(itertools.islice(nodes, copies))
@@ -186,7 +186,7 @@ class ReplicatedBlobs(Blobs):
                 f"and {confirmed} of {len(self.nodes)} can{reasons}"
             )
 
-    def _tell(self, requests: Iterable[tuple[str, Request]]) -> None:
+    def _tell(self, requests: Iterable[tuple[str, HttpRequest]]) -> None:
         """Send the requests without insisting on answers. Silent nodes are left out, unless all are."""
         silent = self._stores.silent()
         if silent.issuperset(self.nodes):

@@ -9,7 +9,7 @@ from graphquilt.storage import wire
 from graphquilt.storage.blobs import BlobRef, is_scratch
 from graphquilt.storage.connections import StoreConnections
 from graphquilt.storage.disk import VERDICTS
-from graphquilt.storage.links import Request
+from graphquilt.storage.links import HttpRequest
 from graphquilt.storage.placement import COPIES, LIKELY_HOLDERS, Ring
 
 
@@ -60,7 +60,7 @@ def survey(
 
 def _requests(
     pairs: Iterable[tuple[str, Findings]], *, deep: bool, skipping: Collection[str] = ()
-) -> Iterator[tuple[str, Request]]:
+) -> Iterator[tuple[str, HttpRequest]]:
     for node, blobs in wire.shares(pairs):
 
         def note(blob: Findings, part: memoryview, node: str = node) -> None:
@@ -72,4 +72,4 @@ def _requests(
 
         if node not in skipping:
             body = wire.request_body([(ref.space, ref.digest, ref.size) for ref, _, _ in blobs])
-            yield node, Request("POST", "/scrub" if deep else "/audit", body, wire.in_turn(blobs, note))
+            yield node, HttpRequest("POST", "/scrub" if deep else "/audit", body, wire.in_turn(blobs, note))

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.errors import BadInputError
-from graphquilt.inputs.rows import Rows, Tally, by_table, check_tallies, read_split
+from graphquilt.inputs.rows import CheckedRows, Tally, by_table, check_tallies, read_split
 from graphquilt.inputs.schema import ENDS
 from graphquilt.kernels.columns import I32, I64, Columns, RaggedBy, Weights
 from graphquilt.kernels.grouping import take
@@ -265,7 +265,7 @@ def codes_in(names: Iterable[str], names_by_split: list[list[str]]) -> tuple[I64
     return np.array([len(some) for some in names_by_split], np.int64), np.array(codes, np.int32)
 
 
-def _type_uses(split: list[Rows]) -> Iterator[TypeUse]:
+def _type_uses(split: list[CheckedRows]) -> Iterator[TypeUse]:
     for excerpt, columns, _ in split:
         for ids, label in ENDS[excerpt.file.holds].items():
             field = excerpt.binding[ids]
