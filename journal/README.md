@@ -110,6 +110,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Plainer kernels and readers](plainer-kernels-and-readers.md) | What was taken out, what a library could not replace, and the folders `published` and `tools` |
 | [The run as a typed dataflow](the-typed-dataflow.md) | How steps are declared |
 | [A plainer driver](a-plainer-driver.md) | Tasks that are assigned and withdrawn; what went and what stays; clearing up after a killed driver |
+| [The cold review](the-cold-review.md) | A stranger's verdict and six conditions; the driver's state and words; what we declined |
 | [The tests after the new engine](tests-after-the-new-engine.md) | Which tests went, what took their place, and what the restored ones found |
 | [A reference, and tests that notice](tests-that-notice.md) | The method in plain NumPy beside the pipeline; mutations; the quick tests |
 | [Plainer storage, runs and nodes](plainer-storage-and-runs.md) | What could be deleted there, and why the rest stays |
