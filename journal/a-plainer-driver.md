@@ -57,8 +57,19 @@ by the next driver that uses a scheduler.
 - The tests' zombies were supervisors. `cluster up` detaches them and exits, but a test's process lives on and never waited for them.
 - An embedded run swept every kept run again at its end, which took 3.2 s on a bucket at 20 ms a request. It now sweeps those that still have scratch or a snapshot.
 
-## One stall is unexplained
+## Workers that never came back
 
 At 433d0f2, on a machine with a load of 98, a cluster's only worker was paused for 30 s. After it woke, the run waited for a worker for eight minutes, until we
-stopped it. The logs were not kept, and ten more such pauses with the toy pipeline all ended well. Our guess is that the worker's process, which Dask had told to
-close, hung while asyncio cancelled its tasks. It now exits at once. We have not shown that this was the cause.
+stopped it. The logs were not kept, and ten more such pauses with the toy pipeline all ended well. Reading Dask's code then showed two ways to wait for ever, and
+`tests/cluster/test_rejoining.py` brings about both.
+
+- **A worker that is slow to close.** The scheduler drops a silent worker, which closes when it wakes. If that outlasts our poll of 0.2 s, we returned from `asyncio.run`, which
+  cancelled the task that was closing. Another of Dask's tasks then waited for the close to end. With its nursery stopped, the old worker hung in `_cancel_all_tasks`, and its node still
+  reported that it was ready. This fits the stall, and explains why it needed load. The process now exits at once.
+- **An address that the scheduler still lists**, as when a machine restarts after a power cut before it has been dropped. The scheduler raises "Worker already exists" and never answers.
+  A worker now ends if it has not joined within a minute.
+
+A worker that restarted at the same address also inherited its greeting, and was sent calls while it was loading. Greetings are now known by the worker's folder too.
+
+One way remains. The plugin is sent only once to a worker that has already joined, over a connection that the scheduler opens. If that fails while the worker's own connection lasts, as behind a firewall
+that works one way, the worker stays "still loading" until it restarts.

@@ -27,8 +27,9 @@ class StockDask:
     def start_scheduler(self) -> None:
         self._start("scheduler", "scheduler", "--port", self._port, "--dashboard-address", "127.0.0.1:0")
 
-    def start_worker(self, name: str, threads: int = 1, **environment: str) -> None:
+    def start_worker(self, name: str, threads: int = 1, port: int = 0, **environment: str) -> None:
         options = ["--name", name, "--nthreads", threads, "--local-directory", self.folder / "disks"]
+        options += ["--worker-port", port]
         self._start(name, "worker", self.address, "--no-nanny", *options, **environment)
 
     def client(self) -> distributed.Client:

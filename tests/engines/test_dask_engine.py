@@ -1,5 +1,6 @@
 """The Dask engine alone, on a stock cluster, with tasks that echo their requests."""
 
+import os
 import signal
 import time
 from contextlib import ExitStack, closing
@@ -8,7 +9,7 @@ from types import SimpleNamespace
 import distributed
 import pytest
 
-from graphquilt.engines import Call, Machine, Report
+from graphquilt.engines import STARTING, Call, Machine, Report
 from graphquilt.engines import dask as adapter
 from graphquilt.engines.dask import DaskEngine
 from tests.engines.stock_dask import StockDask
@@ -28,7 +29,8 @@ class Echo:
         self._note("started")
 
     def warm(self, tell):
-        tell(Machine(code_version="toy"))
+        if not os.environ.get("ECHO_KEEPS_LOADING"):
+            tell(Machine(code_version="toy"))
 
     def cancel(self, call):
         pass
@@ -165,6 +167,16 @@ def test_a_worker_without_graphquilt_may_join_and_is_named(dask, elect):
     assert dask.processes["theirs"].poll() is None
     with dask.client() as client:
         assert client.submit(abs, -1, workers=["theirs"]).result() == 1
+
+
+def test_a_worker_that_restarts_at_the_same_address_is_not_used_before_it_has_loaded(dask, elect):
+    driver = elect()
+    address = driver.sees("a").address
+    dask.kill("a")
+    eventually(lambda: not driver.engine.machines())
+    dask.start_worker("a", port=int(address.rpartition(":")[2]), ECHO_KEEPS_LOADING="1")
+    eventually(lambda: driver.sees("a").address == address)
+    assert driver.sees("a").problem == STARTING
 
 
 def test_a_scheduler_that_hangs_is_named_and_waited_for(dask, elect, monkeypatch):

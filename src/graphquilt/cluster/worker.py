@@ -27,6 +27,8 @@ log = logging.getLogger(__name__)
 POLL_SECONDS: Final = 0.2
 FLEET_POLLS_PER_SECOND: Final = 200
 """In a large fleet the workers ask for the leader less often, which also spreads out their joins."""
+JOIN_SECONDS: Final = 60
+"""A scheduler that still lists our address, as after a power cut, never answers. So we end, and try anew."""
 
 
 def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
@@ -37,9 +39,12 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
     address = next(leaders)
 
     def end_with_leader() -> None:
-        while next(leaders) == address:
-            pass
-        log.info("the leader has changed")
+        try:
+            while next(leaders) == address:
+                pass
+            log.info("the leader has changed")
+        except Exception:
+            log.exception("cannot tell who leads")
         os._exit(0)
 
     threading.Thread(target=end_with_leader, daemon=True).start()
@@ -75,6 +80,8 @@ async def _work(home: Home, node: Node, scheduler: str, state: RoleState) -> Non
         state.waiting_for = f"the leader to reach it on a spare port, since another program has taken {port}"
         with wire.listen(node.listen, 0) as spare:
             _, port = spare.getsockname()
+    give_up = threading.Timer(JOIN_SECONDS, os._exit, [0])
+    give_up.start()
     worker = await Worker(
         scheduler,
         name=node.name,
@@ -84,6 +91,7 @@ async def _work(home: Home, node: Node, scheduler: str, state: RoleState) -> Non
         memory_limit=0,  # The tasks' memory is in other processes.
         **dask_setup.server_options(home, node),
     )
+    give_up.cancel()
     worker.http_server.stop()
     until_ready = state.waiting_for
     while worker.status == Status.running:
@@ -91,4 +99,4 @@ async def _work(home: Home, node: Node, scheduler: str, state: RoleState) -> Non
         state.code_version = machine and machine.code_version
         state.waiting_for = None if machine else until_ready
         await asyncio.sleep(POLL_SECONDS)
-    os._exit(0)  # Returning would wait, with no bound, for Dask's tasks to let themselves be cancelled.
+    os._exit(0)  # Returning would cancel Dask's task that closes, and wait for ever for one that awaits it.
