@@ -75,6 +75,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [The coordinator at full size](the-coordinator-at-full-size.md) | Adopting tasks, and the cost of each task. It replaces the Dask tasks and the takeover of the entry above |
 | [The supervisor and the local cluster](supervisor.md) | A node's processes |
 | [Bringing an etcd member back](etcd-membership.md) | Old and empty catalog disks |
+| [Your own etcd](your-own-etcd.md) | A cluster that runs no member of its own |
 | [Whose store, whose catalog, whose disk](identity.md) | Blank, foreign and restored state |
 | [The catalog without a leader](catalog-without-a-leader.md) | An outage on real machines, and its likely cause |
 | [Telling a paused storage node from a busy one](storage-failover.md) | When a reader turns to the other copy |

@@ -26,9 +26,11 @@ FolderOption = Annotated[Home, Option(envvar="GRAPHQUILT_HOME", parser=_folder, 
 @app.command()
 def init(
     home: FolderOption,
-    catalog: Annotated[str, Option(help="Three or five hosts, such as 'm[0-2]' or 'a,b,c'.")],
     stores: Annotated[str, Option(help="The hosts that keep data.")],
     workers: Annotated[str, Option(help="The hosts that compute.")],
+    catalog: Annotated[str, Option(help="Three or five hosts, such as 'm[0-2]' or 'a,b,c'.")] = "",
+    etcd: Annotated[str, Option(help="In place of --catalog, the URLs of your own etcd.")] = "",
+    etcd_prefix: Annotated[str, Option(help="For this cluster's keys alone, such as 'vectors/'.")] = "",
     coordinators: Annotated[str | None, Option(help="By default, the catalog's hosts.")] = None,
     slots: Annotated[int | None, Option(help="Tasks at once on a worker; by default one a core.")] = None,
     port: Annotated[int, Option(help="The first of the seven ports of each machine.")] = DEFAULT_PORT,
@@ -44,14 +46,18 @@ def init(
     }
     roles = defaultdict(list)
     for role, pattern in patterns.items():
-        for host in dict.fromkeys(expand(pattern)):
+        for host in dict.fromkeys(expand(pattern) if pattern else ()):
             roles[host].append(role)
     as_typed = {",".join(expand(pattern)): pattern for pattern in patterns.values()}
     entries: list[dict[str, object]] = []
     for own, hosts in groupby(roles, key=roles.get):
         names = ",".join(hosts)
         entries.append({"name": as_typed.get(names, names), "roles": own, "port": port, "slots": slots})
-    create_cluster(home, entries)
+    if etcd:
+        create_cluster(home, entries, etcd={"endpoints": expand(etcd), "prefix": etcd_prefix})
+        echo(f"Put etcd's ca.pem, and a client's cert.pem and key.pem, in {home.credentials.etcd.folder}.")
+    else:
+        create_cluster(home, entries)
     echo(f"Described {len(roles)} machines. Copy {home.location} to each, and there run:")
     echo(f"  graphquilt node --home {home.location} --name HOST")
 

@@ -9,17 +9,15 @@ import re
 import secrets
 import threading
 import time
-from base64 import b64encode
 from http import HTTPStatus
 from typing import Annotated, Final, Literal, Self
 
 import httpx
-from pydantic import AfterValidator, Base64Bytes, Field, ValidationError, model_validator
+from pydantic import AfterValidator, Base64Bytes, Field, ValidationError, ValidationInfo, model_validator
 
-from graphquilt.cluster import reports
-from graphquilt.home import Home, Node, Port
+from graphquilt.home import Home, Node
 from graphquilt.settings import Frozen
-from graphquilt.storage.etcd import NEEDS_LEADER
+from graphquilt.storage.etcd import NEEDS_LEADER, key_span
 
 _LAST_READER_LEASE: Final = 2**32
 """The IDs that etcd picks for nodes' leases are far larger, so a reader cannot name one of those."""
@@ -31,18 +29,22 @@ _WRITES_PER_SECOND: Final = 500
 MAX_HOLDS: Final = 50_000
 
 _HOLD_KEY: Final = re.compile(rb"holds/[A-Za-z0-9][A-Za-z0-9._-]{0,127}/([0-9]+)")
-_COUNT_HOLDS: Final = {
-    "key": b64encode(b"holds/").decode(),
-    "range_end": b64encode(b"holds0").decode(),
-    "count_only": True,
-}
 
+
+def _require_prefix(key: bytes, info: ValidationInfo) -> bytes:
+    """The context is the cluster's prefix. Whatever else is in a shared etcd is not for our readers."""
+    if not key.startswith(info.context or b""):
+        raise ValueError("not one of our keys")
+    return key
+
+
+_Key = Annotated[Base64Bytes, AfterValidator(_require_prefix)]
 _Lease = Annotated[int, Field(ge=1, le=_LAST_READER_LEASE)]
 
 
 class _Range(Frozen):
-    key: Base64Bytes
-    range_end: Base64Bytes = b""
+    key: _Key
+    range_end: _Key = b""
     limit: int = Field(default=_LARGEST_PAGE, ge=1, le=_LARGEST_PAGE)
     revision: int = 0
 
@@ -57,20 +59,20 @@ class _OwnLease(Frozen):
 
 
 class _Comparison(Frozen):
-    key: Base64Bytes
+    key: _Key
     target: Literal["MOD"]
     result: Literal["EQUAL"]
     mod_revision: int
 
 
 class _Hold(Frozen):
-    key: Base64Bytes
+    key: _Key
     value: Base64Bytes
     lease: _Lease
 
     @model_validator(mode="after")
-    def _is_the_leases_own(self) -> Self:
-        match = _HOLD_KEY.fullmatch(self.key)
+    def _is_the_leases_own(self, info: ValidationInfo) -> Self:
+        match = _HOLD_KEY.fullmatch(self.key.removeprefix(info.context or b""))
         if not match or match[1] != b"%d" % self.lease or self.value not in (b"", b"1"):
             raise ValueError("not a hold")
         return self
@@ -95,34 +97,45 @@ _ALLOWED: Final[dict[str, type[Frozen]]] = {
 
 
 class Gateway:
-    """Forwards to this node's etcd member. Its errors use etcd's phrases, which the client recognises."""
+    """Forwards to this node's etcd member, or to any of an external etcd's.
+
+    Its errors use etcd's phrases, which the client recognises.
+    """
 
     def __init__(self, home: Home, node: Node) -> None:
-        self._http = reports.client(home, _TIMEOUT_SECONDS)
-        self._http.base_url = node.url(Port.CATALOG)
-        self._http.headers.update(NEEDS_LEADER)
+        self._prefix = home.require_cluster().key_prefix
+        self._members, tls = home.etcd_behind([node])
+        self._member = 0
+        self._http = httpx.Client(verify=tls, timeout=_TIMEOUT_SECONDS, trust_env=False, headers=NEEDS_LEADER)
         self._turn = threading.Lock()
 
     def forward(self, path: str, body: bytes) -> tuple[int, bytes]:
         try:
-            request = _ALLOWED[path].model_validate_json(body, extra="forbid")
+            request = _ALLOWED[path].model_validate_json(body, extra="forbid", context=self._prefix.encode())
         except (KeyError, ValidationError):
             return HTTPStatus.FORBIDDEN, b"permission denied: a reader may only read, and hold a run"
         if not isinstance(request, _Range):
             with self._turn:
                 time.sleep(1 / _WRITES_PER_SECOND)
+        # Until this member has answered, requests go to the next. So a reader's retry avoids a paused one.
+        member = self._member
+        self._member = (member + 1) % len(self._members)
+        url = self._members[member]
         try:
-            if isinstance(request, _Transaction) and self._count_holds() >= MAX_HOLDS:
+            if isinstance(request, _Transaction) and self._count_holds(url) >= MAX_HOLDS:
                 return HTTPStatus.TOO_MANY_REQUESTS, b"too many requests: readers have too many runs open"
-            response = self._http.post(path, content=request.model_dump_json())
+            response = self._http.post(url + path, content=request.model_dump_json())
         except httpx.ConnectError:
             return HTTPStatus.SERVICE_UNAVAILABLE, b"no leader: this member is down"
         except httpx.HTTPStatusError as error:
             return HTTPStatus.SERVICE_UNAVAILABLE, b"no leader: " + error.response.content
         except httpx.HTTPError as error:
             return HTTPStatus.GATEWAY_TIMEOUT, repr(error).encode()
+        if response.is_success:
+            self._member = member
         return response.status_code, response.content
 
-    def _count_holds(self) -> int:
-        reply = self._http.post("/v3/kv/range", json=_COUNT_HOLDS).raise_for_status()
+    def _count_holds(self, url: str) -> int:
+        request = {**key_span(f"{self._prefix}holds/"), "count_only": True}
+        reply = self._http.post(f"{url}/v3/kv/range", json=request).raise_for_status()
         return int(reply.json().get("count", 0))

@@ -78,8 +78,8 @@ def cluster_status(home: Home) -> ClusterStatus:
     heard = reports.ask_addresses(home, awake)
     answers = {name: report for name, report in heard.items() if report.name == name}
     serving = {name for name, report in answers.items() if "catalog" not in report.waiting}
-    members = [node for node in nodes if "catalog" in node.roles and node.name in serving]
-    known = _ask_catalog(home, members) if members else _CatalogView()
+    gateways = [node for node in home.require_cluster().gateways if node.name in serving]
+    known = _ask_catalog(home, gateways) if gateways else _CatalogView()
     warnings = list(concerns(home, heard, known.identity))
     if known.unreadable_runs:
         warnings.append(
@@ -112,12 +112,12 @@ def cluster_status(home: Home) -> ClusterStatus:
     return ClusterStatus(nodes=statuses, warnings=warnings)
 
 
-def _ask_catalog(home: Home, members: Sequence[Node]) -> _CatalogView:
+def _ask_catalog(home: Home, gateways: Sequence[Node]) -> _CatalogView:
     """Read the catalog in a thread that we can abandon, since without a quorum a read takes long to fail."""
     view = _CatalogView()
 
     def read() -> None:
-        with closing(home.catalog_through(members)) as catalog, suppress(UnavailableError):
+        with closing(home.catalog_through(gateways)) as catalog, suppress(UnavailableError):
             leader = election.leader(catalog)
             view.leader = leader.name if leader else None
             view.identity = value_of(catalog, IDENTITY_KEY).decode()

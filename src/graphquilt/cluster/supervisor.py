@@ -78,7 +78,7 @@ class Supervisor:
         self._obstacles: dict[Role, str | None] = {}
         """Why each role could not be started at the last try."""
         self._member = Member(home, node, data_dir / "catalog") if "catalog" in node.roles else None
-        self._gateway = Gateway(home, node)
+        self._gateway = Gateway(home, node) if node in home.require_cluster().gateways else None
         self._roles = {
             role: self._member
             if role == "catalog" and self._member
@@ -150,6 +150,8 @@ class Supervisor:
         """Only nodes may send heartbeats and permissions. Anything else is a reader's call to the catalog."""
         route, _, addressee = path.rpartition("/")
         if route not in (HEARTBEAT_PATH, PERMIT_PATH):
+            if self._gateway is None:
+                return HTTPStatus.SERVICE_UNAVAILABLE, b"no leader: this node has no gateway"
             return self._gateway.forward(path, body)
         if not is_from_node:
             return HTTPStatus.FORBIDDEN, b"this needs a node's certificate"

@@ -15,6 +15,7 @@ machine.
 
 import hashlib
 import os
+import ssl
 from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from functools import cached_property
@@ -113,7 +114,7 @@ class Home:
         If there are blobs but the catalog is missing, a new one is created only with `start_over`.
         """
         if self.cluster:
-            return self.catalog_through(self.cluster.having("catalog"))
+            return self.catalog_through(self.cluster.gateways)
         if not (start_over or self._has_catalog()) and self.precious_blobs().spaces():
             catalog = "catalog/" if self._bucket else self.embedded_catalog_file.name
             raise UsageError(
@@ -146,12 +147,22 @@ class Home:
         assert self._bucket
         return BucketCatalog(self._bucket)
 
-    def catalog_through(self, members: Sequence[Node]) -> Catalog:
+    def catalog_through(self, gateways: Sequence[Node]) -> Catalog:
         from graphquilt.storage.etcd import EtcdCatalog
 
-        # etcd admits only nodes. Readers go through the gateway in each member's supervisor.
-        port = Port.CATALOG if self.credentials.is_node else Port.SUPERVISOR
-        return EtcdCatalog([member.url(port) for member in members], self.credentials.client_context())
+        # etcd admits only nodes. Readers go through the gateways, which are in those nodes' supervisors.
+        if self.credentials.is_node:
+            urls, tls = self.etcd_behind(gateways)
+        else:
+            urls = [node.url(Port.SUPERVISOR) for node in gateways]
+            tls = self.credentials.client_context()
+        return EtcdCatalog(urls, tls, prefix=self.require_cluster().key_prefix)
+
+    def etcd_behind(self, gateways: Sequence[Node]) -> tuple[Sequence[str], ssl.SSLContext]:
+        """The URLs of the etcd members that these nodes forward to, and a node's way to connect to them."""
+        if etcd := self.require_cluster().etcd:
+            return etcd.endpoints, self.credentials.etcd.client_context(check_hostname=True)
+        return [node.url(Port.CATALOG) for node in gateways], self.credentials.client_context()
 
     def blobs(
         self,

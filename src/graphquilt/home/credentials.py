@@ -27,6 +27,11 @@ class Credentials:
     def reader(self) -> "Credentials":
         return Credentials(self.folder / "reader")
 
+    @property
+    def etcd(self) -> "Credentials":
+        """For an etcd that someone else runs."""
+        return Credentials(self.folder / "etcd")
+
     def require_node(self) -> None:
         if not self.is_node:
             raise UsageError(f"{self.folder} does not hold a node's credentials")
@@ -36,10 +41,10 @@ class Credentials:
         dates = (ssl.cert_time_to_seconds(str(ca["notAfter"])) for ca in self.client_context().get_ca_certs())
         return datetime.fromtimestamp(min(dates), UTC)
 
-    def client_context(self) -> ssl.SSLContext:
+    def client_context(self, *, check_hostname: bool = False) -> ssl.SSLContext:
         context = self._context(ssl.PROTOCOL_TLS_CLIENT, self.ca)
-        # All machines share one identity, so checking the host name would prove nothing more.
-        context.check_hostname = False
+        # All our machines share one identity, so checking their host names would prove nothing more.
+        context.check_hostname = check_hostname
         return context
 
     def keys(self) -> Keys:

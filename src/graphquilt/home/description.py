@@ -89,15 +89,26 @@ def _expand_entries(entries: object) -> list[object]:
     return nodes
 
 
+class ExternalEtcd(Frozen):
+    """An etcd that someone else runs. Its CA and our certificate are in credentials/etcd."""
+
+    endpoints: tuple[Annotated[str, Field(pattern=r"^https://[^/\s]+$")], ...] = Field(min_length=1)
+    prefix: str = Field(pattern=r"^[A-Za-z0-9._/-]+/$")
+
+
 class ClusterDescription(Frozen):
     nodes: Annotated[tuple[Node, ...], BeforeValidator(_expand_entries)]
+    etcd: ExternalEtcd | None = None
 
     @model_validator(mode="after")
     def _can_keep_the_promises(self) -> Self:
         for name, count in Counter(node.name for node in self.nodes).items():
             if count > 1:
                 raise ValueError(f"{name} is described {count} times")
-        if (members := len(self.having("catalog"))) not in (3, 5):
+        members = len(self.having("catalog"))
+        if self.etcd and members:
+            raise ValueError("expected either catalog nodes or an etcd of your own, found both")
+        if not self.etcd and members not in (3, 5):
             raise ValueError(f"expected 3 or 5 catalog nodes, found {members}")
         if (stores := len(self.having("store"))) < 2:
             raise ValueError(f"two copies need at least 2 store nodes, found {stores}")
@@ -110,6 +121,15 @@ class ClusterDescription(Frozen):
             if node.name == name:
                 return node
         raise UsageError(f"the cluster has no node named {name!r}")
+
+    @property
+    def gateways(self) -> list[Node]:
+        """The nodes through which readers use the catalog."""
+        return self.having("coordinator" if self.etcd else "catalog")
+
+    @property
+    def key_prefix(self) -> str:
+        return self.etcd.prefix if self.etcd else ""
 
     def having(self, role: Role) -> list[Node]:
         return [node for node in self.nodes if role in node.roles]

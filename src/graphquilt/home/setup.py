@@ -10,16 +10,20 @@ from graphquilt.settings import validated
 from graphquilt.storage.durable import replace_file
 
 
-def create_cluster(home: Home, nodes: list[dict[str, object]]) -> None:
-    """Write a new cluster's credentials and description. `nodes` are entries as in cluster.toml."""
-    description = validated(ClusterDescription, {"nodes": nodes})
+def create_cluster(home: Home, nodes: list[dict[str, object]], etcd: dict[str, object] | None = None) -> None:
+    """Write a new cluster's credentials and description. `nodes` and `etcd` are as in cluster.toml."""
+    description = validated(ClusterDescription, {"nodes": nodes, "etcd": etcd})
     _require_unused(home)
     create_credentials(home.credentials)
-    replace_file(
-        home.founding_token, b"This cluster may start its first catalog. The file is then removed.\n"
-    )
+    tables = [_as_toml("[[nodes]]", node) for node in nodes]
+    if etcd:
+        tables.append(_as_toml("[etcd]", etcd))
+    else:
+        replace_file(
+            home.founding_token, b"This cluster may start its first catalog. The file is then removed.\n"
+        )
     # This is written last, and atomically, because it is this file that makes the folder a cluster.
-    replace_file(home.description_file, "\n".join(map(_as_toml, nodes)).encode())
+    replace_file(home.description_file, "\n".join(tables).encode())
     home.cluster = description
 
 
@@ -33,9 +37,9 @@ def create_reader(home: Home, reader: Home) -> None:
     shutil.copyfile(home.description_file, reader.description_file)
 
 
-def _as_toml(entry: dict[str, object]) -> str:
+def _as_toml(heading: str, entry: dict[str, object]) -> str:
     lines = [f"{key} = {json.dumps(value)}\n" for key, value in entry.items() if value is not None]
-    return "[[nodes]]\n" + "".join(lines)
+    return f"{heading}\n" + "".join(lines)
 
 
 def _require_unused(home: Home) -> None:

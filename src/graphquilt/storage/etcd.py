@@ -42,7 +42,7 @@ class _LeaseEndedError(Exception):
 class EtcdCatalog:
     """Implements `Catalog`. It stays with one member until that fails, then tries the next.
 
-    A call gives up after about `patience` seconds.
+    A call gives up after about `patience` seconds. Every key is stored under `prefix`.
     """
 
     def __init__(
@@ -50,22 +50,24 @@ class EtcdCatalog:
         endpoints: Sequence[str],
         tls: ssl.SSLContext,
         *,
+        prefix: str = "",
         patience: float = 10,
     ) -> None:
         self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
+        self._prefix = prefix
         self._patience = patience
         self._http = httpx.Client(verify=tls, trust_env=False, headers=NEEDS_LEADER)
         self._member = 0
 
     def get(self, key: str) -> Entry | None:
-        return _entries(self._call("kv/range", {"key": _text(key.encode())})).get(key)
+        return self._entries(self._call("kv/range", {"key": self._key(key)})).get(key)
 
     def scan(self, prefix: str) -> dict[str, Entry]:
-        request: Json = {**_span(prefix), "limit": _PAGE}
+        request: Json = {**key_span(self._prefix + prefix), "limit": _PAGE}
         found: dict[str, Entry] = {}
         while True:
             page = self._call("kv/range", request)
-            found |= _entries(page)
+            found |= self._entries(page)
             if not page.get("more"):
                 return found
             request.setdefault("revision", page["header"]["revision"])
@@ -80,16 +82,14 @@ class EtcdCatalog:
         lease: int | None = None,
     ) -> int | None:
         compare = [
-            {"key": _text(key.encode()), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
+            {"key": self._key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
             for key, revision in expect.items()
         ]
         put = put or {}
         # etcd refuses a transaction that touches a key twice.
-        deletions = [
-            {"request_delete_range": {"key": _text(key.encode())}} for key in delete if key not in put
-        ]
+        deletions = [{"request_delete_range": {"key": self._key(key)}} for key in delete if key not in put]
         puts = [
-            {"request_put": {"key": _text(key.encode()), "value": _text(value), "lease": lease or 0}}
+            {"request_put": {"key": self._key(key), "value": _text(value), "lease": lease or 0}}
             for key, value in put.items()
         ]
         request = {"compare": compare, "success": [*deletions, *puts]}
@@ -100,7 +100,7 @@ class EtcdCatalog:
         return int(reply["header"]["revision"]) if reply.get("succeeded") else None
 
     def delete_prefix(self, prefix: str) -> None:
-        self._call("kv/deleterange", _span(prefix))
+        self._call("kv/deleterange", key_span(self._prefix + prefix))
 
     def grant(self, seconds: int) -> int:
         # This is safe to repeat, because a lease that nobody heard about holds no keys and soon expires.
@@ -118,6 +118,18 @@ class EtcdCatalog:
 
     def close(self) -> None:
         self._http.close()
+
+    def _key(self, key: str) -> str:
+        return _text((self._prefix + key).encode())
+
+    def _entries(self, reply: Json) -> dict[str, Entry]:
+        """A key that is not UTF-8 is not ours, and must not stop us from reading the others."""
+        return {
+            b64decode(pair["key"]).decode(errors="backslashreplace").removeprefix(self._prefix): Entry(
+                b64decode(pair.get("value", "")), int(pair["mod_revision"])
+            )
+            for pair in reply.get("kvs", ())
+        }
 
     def _call(self, route: str, request: Json, *, repeatable: bool = True) -> Json:
         deadline = time.monotonic() + self._patience
@@ -166,19 +178,9 @@ def _interpret(message: str) -> Exception:
     return _NotAppliedError(message) if re.search(_NOT_PROPOSED, message) else _NoAnswerError(message)
 
 
-def _span(prefix: str) -> Json:
+def key_span(prefix: str) -> Json:
     """No UTF-8 text holds the byte 0xFF, so every key with the prefix sorts before the range's end."""
     return {"key": _text(prefix.encode() or b"\0"), "range_end": _text(prefix.encode() + b"\xff")}
-
-
-def _entries(reply: Json) -> dict[str, Entry]:
-    """Decode a reply. A key that is not UTF-8 is not ours, and must not stop us from reading the others."""
-    return {
-        b64decode(pair["key"]).decode(errors="backslashreplace"): Entry(
-            b64decode(pair.get("value", "")), int(pair["mod_revision"])
-        )
-        for pair in reply.get("kvs", ())
-    }
 
 
 def _text(raw: bytes) -> str:

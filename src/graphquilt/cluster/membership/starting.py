@@ -172,6 +172,8 @@ def resume(home: Home) -> None:
 def _permit(home: Home, chosen: Sequence[Node], permission: str) -> None:
     home.credentials.require_node()
     members = home.require_cluster().having("catalog")
+    if not members:
+        raise UsageError("this cluster's catalog is in an etcd that graphquilt does not run")
     deadline = time.monotonic() + _PATIENCE_SECONDS
     with reports.client(home, timeout=_PERMISSION_SECONDS) as http:
         while time.monotonic() < deadline:
