@@ -77,3 +77,24 @@ The earlier days score .143 again. That warms the other graphs a little, which i
 | 4,096 arcs for a hub, and not 1,024 | Words +.002 |
 | Two bits a number in the first three rounds; signs alone in the first two | ×14 −.001; −.003, and the probe of the room is misled |
 
+## Where it ended
+
+[Quality](../docs/quality.md) has every floor, measured once after the last change. On the test splits, these are means of three seeds:
+
+| | Gowalla | ×14 | ×50 | One catalogue | Words, against ALS | Fewer words, against ALS |
+|---|---|---|---|---|---|---|
+| Before this work, over the seeds tried | .1876 to .1889 | .1817 to .1845 | .181 to .185 | .182 to .184 | Won by .006 to .016 | Lost by .025 |
+| Now | .1906 | .1890 | .1904 | .1883 | .421 against .413 | .494 against .494 |
+
+The graphs of words were made again, from the files that were at hand, so only the gaps compare. The copies owe most of their gain to [the cut](a-better-cut.md).
+
+The old commit, 2985486, and 67946b5 ran side by side on a busy machine, twice. These are the CPU seconds of all processes of `graphquilt run`.
+
+| | Gowalla-14 | Fewer words | Market of 20 M edges |
+|---|---|---|---|
+| Old | 45.2, 44.9 | 38.1, 42.0 | 55.7, 54.2 |
+| New | 57.7, 58.9 | 58.2, 57.9 | 71.4, 66.6 |
+| Ratio, at most 1.6 | 1.29 | 1.45 | 1.26 |
+
+**Still missed.** The market of seed 41 scores .8839 and .7079, under the floors of `community` and `link`. Its `link` was .705 before, and .709 at 2985486. No constant raised the market
+without lowering yelp or blogcatalog. The large market's `fine_link` has a margin of .001, from one run. A fresh run on gowalla does not reach the published .192.
