@@ -96,5 +96,5 @@ The old commit, 2985486, and 67946b5 ran side by side on a busy machine, twice. 
 | New | 57.7, 58.9 | 58.2, 57.9 | 71.4, 66.6 |
 | Ratio, at most 1.6 | 1.29 | 1.45 | 1.26 |
 
-**Still missed.** The market of seed 41 scores .8839 and .7079, under the floors of `community` and `link`. Its `link` was .705 before, and .709 at 2985486. No constant raised the market
-without lowering yelp or blogcatalog. The large market's `fine_link` has a margin of .001, from one run. A fresh run on gowalla does not reach the published .192.
+**Still missed.** The market of seed 41 scores .8839 and .7079, under the floors of `community` and `link`. Its `link` was .705 before, and .709 at 2985486. Less damping would raise both,
+but would take blogcatalog to its floors. The large market's `fine_link` has a margin of .001, from one run. A fresh run on gowalla does not reach the published .192.
