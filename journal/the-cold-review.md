@@ -10,7 +10,7 @@ The rest was "tidy line by line", with its invariants "in terse comments and in 
 | Condition | What we did |
 |---|---|
 | 1. Mend six bugs | Done, [each with a test](six-bugs-from-a-cold-review.md) |
-| 2. Delete the bare-machine mode, or at least let a company bring its own etcd | We keep the mode. Its catalog can now be an etcd that someone else runs |
+| 2. Delete the bare-machine mode, or at least let a company bring its own etcd | We keep the mode. Its catalog can now be [an etcd that someone else runs](your-own-etcd.md) |
 | 3. Make the driver's state safe to change | Done, as below |
 | 4. Do not hide the design in folders and a string | The saved step is declared. The nursery is still in `cluster/`, and the driver still reads the census by name |
 | 5. Make the figures and the docs describe this code | The false statements are corrected, and the version is 0.3.0. The figures for large graphs are a matter for the entries that measure them |
