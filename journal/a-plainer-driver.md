@@ -69,7 +69,8 @@ stopped it. The logs were not kept, and ten more such pauses with the toy pipeli
 - **An address that the scheduler still lists**, as when a machine restarts after a power cut before it has been dropped. The scheduler raises "Worker already exists" and never answers.
   A worker now ends if it has not joined within a minute.
 
-A worker that restarted at the same address also inherited its greeting, and was sent calls while it was loading. Greetings are now known by the worker's folder too.
+A worker that restarted at the same address also inherited its greeting, and was sent calls while it was loading. A plugin now says that it is starting, which drops the old greeting.
+We first told workers apart by their folders (5c2f037), but a worker whose folder was changed after it had joined then stayed unknown for good.
 
 One way remains. The plugin is sent only once to a worker that has already joined, over a connection that the scheduler opens. If that fails while the worker's own connection lasts, as behind a firewall
 that works one way, the worker stays "still loading" until it restarts.

@@ -169,14 +169,14 @@ def test_a_worker_without_graphquilt_may_join_and_is_named(dask, elect):
         assert client.submit(abs, -1, workers=["theirs"]).result() == 1
 
 
-def test_a_worker_that_restarts_at_the_same_address_is_not_used_before_it_has_loaded(dask, elect):
+def test_a_worker_that_restarts_at_the_same_address_does_not_inherit_its_greeting(dask, elect):
     driver = elect()
     address = driver.sees("a").address
     dask.kill("a")
     eventually(lambda: not driver.engine.machines())
     dask.start_worker("a", port=int(address.rpartition(":")[2]), ECHO_KEEPS_LOADING="1")
-    eventually(lambda: driver.sees("a").address == address)
-    assert driver.sees("a").problem == STARTING
+    eventually(lambda: driver.sees("a").problem == STARTING)
+    assert driver.sees("a").address == address
 
 
 def test_a_scheduler_that_hangs_is_named_and_waited_for(dask, elect, monkeypatch):

@@ -55,6 +55,7 @@ class Plugin(distributed.WorkerPlugin):
         self._is_torn_down = False
 
     def setup(self, worker: distributed.Worker) -> None:
+        self._send(worker, starting=True)  # An earlier worker may have greeted from this address.
         threading.Thread(target=self._start, args=[worker], daemon=True).start()
 
     def teardown(self, worker: distributed.Worker) -> None:
@@ -91,7 +92,7 @@ class Plugin(distributed.WorkerPlugin):
     def _greet(self, worker: distributed.Worker, name: str, machine: Machine) -> None:
         if not self._is_torn_down:
             self.machine = None if machine.problem else machine
-            self._send(worker, name=name, folder=worker.local_directory, machine=machine._asdict())
+            self._send(worker, name=name, machine=machine._asdict())
 
     def _send(self, worker: distributed.Worker, **message: object) -> None:
         worker.log_event(self.name, {"token": self.token, **message})
@@ -113,8 +114,8 @@ def _wrapped(plugin: Plugin) -> distributed.WorkerPlugin:
         problem = ""
 
         def setup(self, worker: distributed.Worker) -> None:
-            sender = {"token": token, "name": str(worker.name), "folder": worker.local_directory}
-            worker.log_event(topic, {**sender, "machine": {"problem": self.problem}})
+            machine = {"problem": self.problem}
+            worker.log_event(topic, {"token": token, "name": str(worker.name), "machine": machine})
 
     def unwrap() -> object:
         try:
@@ -197,11 +198,8 @@ class DaskEngine:
         self._futures: dict[int, distributed.Future[None]] = {}
         self._listeners: dict[int, Callable[[Report], None]] = {}
         """The listener of each call that has not ended."""
-        self._greetings: dict[tuple[str, str], tuple[str, Machine]] = {}
-        """The name and the description that each worker has given, by its address and its folder.
-
-        A restarted worker may have the same address, but Dask gives it a new folder.
-        """
+        self._greetings: dict[str, tuple[str, Machine]] = {}
+        """The name and the description that each worker has given, by its address."""
         self._heartbeats: dict[str, tuple[float, int]] = {}
         """The time of each worker's latest heartbeat, and for how many looks that has stayed the same."""
         self._machines: dict[str, Machine] = {}
@@ -259,8 +257,9 @@ class DaskEngine:
                 self._install()  # A driver that has been replaced put its plugin back.
         elif "machine" in message:
             # The scheduler adds the address under which it lists the worker, and that has any name resolved.
-            sender = (message["worker"], message["folder"])
-            self._greetings[sender] = (message["name"], Machine(**message["machine"]))
+            self._greetings[message["worker"]] = (message["name"], Machine(**message["machine"]))
+        elif "starting" in message:
+            self._greetings.pop(message["worker"], None)
         elif "report" in message:
             self._pass_on(Report(**message["report"]))
         else:
@@ -340,8 +339,7 @@ class DaskEngine:
             earlier, looks = self._heartbeats.get(address, (0.0, 0))
             looks = looks + 1 if worker["last_seen"] == earlier else 0
             heartbeats[address] = (worker["last_seen"], looks)
-            starting = (str(worker["name"]), Machine(problem=STARTING))
-            name, machine = self._greetings.get((address, worker["local_directory"]), starting)
+            name, machine = self._greetings.get(address, (str(worker["name"]), Machine(problem=STARTING)))
             if looks < SILENT_LOOKS and worker.get("status", "running") == "running":
                 machines[name] = machine._replace(slots=worker["nthreads"], address=address)
         self._heartbeats = heartbeats
