@@ -1,0 +1,77 @@
+# Keeping the links and the cores busy
+
+**Problem.** Production's links have 1 Gbit/s. The aim was 0.65 of commit 06aeb96's time on such links, and 0.8 on fast ones, at no cost in quality.
+**Both are missed.** The last section has the figures at 4 B edges.
+
+We tried designs on a quarter of that: `synth --edges 1e9 --seed 31 --hub-share 0.03` in 256 partitions, on 15 machines of 4 cores, so that each task and each
+machine had the same load. These are single runs on virtual machines, whose traffic goes through tunnels that use their cores.
+
+## The trace
+
+06aeb96 took 211 s with fast links, and 322 s with each machine held to 1 Gbit/s both ways. The sampler now counts the bytes that a machine sends.
+The table gives them as the seconds for which they would fill such a link.
+
+| Steps | Link, s | Tasks' CPU, s a core | Wall with fast links, s | ... at 1 Gbit/s |
+|---|---|---|---|---|
+| `parse` to `collect` | 36 | 16 | 49 | 64 |
+| The votes and `assign` | 12 | 5 | 13 | 22 |
+| `pack` to `train` | 18 | 19 | 30 | 41 |
+| Four rounds of the stitch | 74 | 41 | 78 | 139 |
+| Publishing and the search index | 21 | 7 | 20 | 36 |
+
+A machine sends 20 GB, or 300 bytes for each edge of its share. A round of the stitch gathers eight rows for every node. Second copies of scratch are over a quarter of the bytes.
+
+**Wrong guess:** that tasks fetch together and then compute together, so that the link idles half of the time. They do so only in a step's first wave.
+After that a machine sends a steady 100 MB/s, of which a tenth is sent twice because the cap drops packets. The last fifth of a step is its tail.
+So there is little wait to hide, and the time follows the bytes.
+
+## More in flight
+
+| Design | At 1 Gbit/s | With fast links | Kept? |
+|---|---|---|---|
+| Eight slots on four cores | The first two rounds took 34 and 41 s, against 32 and 33. Reads passed for late and were sent again, which [has been mended](many-small-machines.md) | | No |
+| ... and one read at a time on a machine, by a file lock | Rounds of 29 to 31 s, against 32 to 34. The other steps gained nothing | | No |
+| Six slots and that lock, with two-bit gathers | 269 s from the first task to the last, against about 290 | | No |
+| Six slots alone | 230 and 236 s, against 244* | 171 and 172 s, against 182 | As advice |
+| A task goes before the rest of the step that it reads (729609d) | From the first `pack` to the stitch: 30 s, against 35* | 26 s, against 27 | Yes |
+
+\* Here only what a machine sends was capped. These runs were side by side on different machines, which differ by up to a tenth.
+
+Six slots gain a twentieth, and need half as much memory again, which the page cache would lose. So the default stays at one for each core. The lock was a
+throwaway patch. A few per cent do not pay for a queue in which one stuck read holds up a machine.
+
+## Fewer bytes
+
+- **The index no longer has the vectors sent back** (224d947). A partition divides its own nodes into cells, and still has their vectors. That saves 7 of the link's seconds.
+- **A gathered row carries about 1.3 bytes besides its own**, and not 8: see [many small machines](many-small-machines.md).
+- **[The better cut](a-better-cut.md)** at first gathered 16% more rows on this graph, which none of the small graphs had shown. It has been mended.
+
+**Two bits a number in the first three rounds** (5f8465d and 6a9fc93, removed by b9420e7) took those rounds from 33 s to 24 at 1 Gbit/s. On gowalla-val it first seemed
+free, once its levels kept a vector's length and not its cosines. More graphs said otherwise. Cells are means of three seeds.
+
+| Rounds in two bits | gowalla-val | 14 copies of it | words, NDCG | market, `link` | yelp, `community` |
+|---|---|---|---|---|---|
+| None | .2004 | .1935 | .3274 | .7118 | .4713 |
+| The first two | .2000 | .1920 | .3248 | .7115 | .4659 |
+| The first three | .1992 | .1906 | .3232 | .7105 | .4661 |
+| None, but a hub keeps 256 arcs and not 1,024 | .1998 | .1948 | .3088 | .7106 | .4706 |
+
+A tenth of the time for up to 1.5% of a score is a trade that we had ruled out, and yelp fell under its floor on one seed. Turning the vectors by another rotation
+in each round, so that the errors would not repeat, gained nothing. Three bits lost nothing on gowalla-val, but would save only 7 of the link's 160 s, by arithmetic.
+
+**Not built.** One copy of scratch is against the design. Sending only what has changed since the last round needs each reader to keep that round's rows, and codes of
+varying length. One gather for a whole machine saves 7% on 600 machines, by an earlier model.
+
+## 600 machines of one core: missed
+
+4 B edges took **678 s** at 2e5864a, in one run. No fault was planned, but the test network supplied them: at each of our looks, one to eight machines had lost links to hundreds of others.
+
+- **A plain all-to-all did not finish there**, so we could not subtract its cost from ours. A script of bare sockets, without TLS, was to connect every host to every other,
+  meet at a barrier, and then exchange messages. It never passed the barrier. Of the ten hosts that reported, four had connected in 3 s, two in 20, and four had given up on some peers after 60.
+- **A lost blob cost 220 s.** In the second vote, one blob of scratch could not be reached, and was taken for lost. Its inputs had been freed, so the run began again at `parse`.
+  Scratch is recomputed at once by design. When it would take minutes, waiting a few seconds first would be the better bet.
+- **The rest was waiting for stragglers.** Of a core's 664 s, tasks used 77, the store 42, and the tunnels, the kernel, the host and Dask's worker 190. It idled for 356.
+  Two thirds of the 30,000 late requests named the same 20 stores, and every exchange waits for its slowest store.
+
+The leader never changed, as it had four times in [the last such run](the-real-night.md). We did not go on to a run with planned crashes, and so have no digest to compare.
+The next things to try are that short wait, and telling all tasks to avoid a store that many of them find late. Each process now finds that out for itself, every 15 s.
