@@ -59,3 +59,18 @@ These are requirements of the design, and not ours to drop. The reviewer's accou
 
 Of the lesser wishes, the code no longer branches on a message's first word or on part of a method's name, and the clever lines and terse comments that they named
 are spelt out. We did not split `Blobs` into its three interfaces, make a table of which timeouts must exceed which, shorten the Dask adapter, or drop what reads the records of 0.2.
+
+## A second reader
+
+Another newcomer read most of the source after those mends, explained a night correctly, and checked the conditions. They found 3 and 6 met, 2 met at its minimum, and 1, 4 and 5 partly.
+**Their verdict too was "not as it is".** For one machine, mending the three bugs would do.
+
+| Condition | What we did |
+|---|---|
+| Mend three bugs: a hung scheduler stalled our cluster; one row dated far ahead ended the scoring of the newest edges for good; a refusal by the input's bucket passed for bad input | Mended, each with a test. After a wrong date, one more night still goes unscored |
+| Measure this code at 40 B edges with faults, and at 4 B on Dask with a bucket. Refit `plan` | `plan` is refitted. Neither night has been run |
+| Someone else must own `cluster/membership/` | That is a decision about staff. With a company's own etcd, none of it runs |
+| Cap Dask's version | Declined. We run inside other people's Dask, and a cap would keep us out of it. `requirements/` pins the release that we test |
+
+Both readers wish that we would stop adding: the method is under a tenth of the source. They also wish for the CA's key to stay off the workers, and for the gate
+to say "not tested" where it now reports an error of 0 for want of anchors.

@@ -267,6 +267,7 @@ class Run:
         If edges have times, this is the source's vector turned towards its latest targets, in any relation.
         Otherwise it is just the vector.
         """
+        self._formula(relation)  # Every relation has the same queries, but an unknown one is a mistake.
         return self._locate_all(type, ids).vectors(self._lookup_blobs, self.manifest.query_tables)
 
     @overload

@@ -4,9 +4,11 @@ from contextlib import closing
 
 import pyarrow as pa
 import pytest
+from obstore import exceptions
 
-from graphquilt.errors import BadInputError, UnavailableError, UsageError
+from graphquilt.errors import AccessDeniedError, BadInputError, UnavailableError, UsageError
 from graphquilt.inputs import sources
+from graphquilt.inputs.files import bucket_errors
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.stored import Part, StoredGraphs
 from graphquilt.settings import InputSettings
@@ -75,7 +77,7 @@ def test_mistakes_with_s3_are_told_apart_from_outages(read, s3_url, monkeypatch)
         with pytest.raises(BadInputError, match=wrong):
             read(wrong)
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
-    with pytest.raises(BadInputError, match="denied"):
+    with pytest.raises(AccessDeniedError, match="denied"):
         read(s3_url)
     monkeypatch.setenv("AWS_ENDPOINT_URL", "http://127.0.0.1:1")
     with pytest.raises(UnavailableError):
@@ -188,3 +190,11 @@ def test_other_stores_are_opened_by_their_urls(bucket, kind):
     """Nothing is sent: there is no server of GCS or Azure to test against."""
     store, key = locate(f"{bucket}/graphs/monday/")
     assert (type(store).__name__, key) == (kind, "graphs/monday")
+
+
+@pytest.mark.parametrize(
+    "refusal", [exceptions.PermissionDeniedError("no"), exceptions.GenericError("listing: 403 Forbidden")]
+)
+def test_input_that_we_may_not_read_is_not_bad_input(refusal):
+    with pytest.raises(AccessDeniedError, match="access is denied"), bucket_errors("s3://graphs/today"):
+        raise refusal

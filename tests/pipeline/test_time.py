@@ -188,6 +188,14 @@ def test_no_night_has_trained_on_the_newest_edges_that_are_scored(tmp_path):
     assert (again.edges, again.recall) == (0, None)
 
 
+def test_a_night_with_a_wrong_date_does_not_end_the_scoring_of_the_newest_edges(tmp_path):
+    nights, events = Nights(tmp_path), log(days=43, size=12_000)
+    in_2099 = np.array([[0], [0], [47_200]])
+    nights.next(dated(np.hstack([events[:, events[2] <= 40], in_2099])))
+    nights.next(dated(events[:, events[2] <= 41]))
+    assert holdout(nights.next(dated(events))).newest.edges > 20
+
+
 def test_the_newest_edges_do_not_give_themselves_away(tmp_path):
     """On the last day, everyone fills a basket from one random aisle, with products that never sold well."""
     rng = np.random.default_rng(0)

@@ -17,7 +17,7 @@ import xxhash
 from obstore import exceptions
 from pydantic import Field
 
-from graphquilt.errors import BadInputError, UnavailableError
+from graphquilt.errors import AccessDeniedError, BadInputError, UnavailableError
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.bucket import in_parallel
@@ -197,12 +197,16 @@ def bucket_errors(url: str) -> Iterator[None]:
     except FileNotFoundError as error:
         raise BadInputError(f"{url}: no such object") from error
     except (exceptions.PermissionDeniedError, exceptions.UnauthenticatedError) as error:
-        raise BadInputError(f"{url}: access is denied; check the credentials in the environment") from error
+        raise AccessDeniedError(
+            f"{url}: access is denied; check the credentials in the environment"
+        ) from error
     except exceptions.BaseError as error:
         reason = str(error).splitlines()[0]
         # The library has no error class for a refused listing, so we look at the message.
-        if any(code in reason for code in ("403 Forbidden", "404 Not Found")):
-            raise BadInputError(f"{url}: no such bucket, or access is denied: {reason}") from error
+        if "403 Forbidden" in reason:
+            raise AccessDeniedError(f"{url}: access is denied: {reason}") from error
+        if "404 Not Found" in reason:
+            raise BadInputError(f"{url}: no such bucket: {reason}") from error
         raise UnavailableError(f"waiting for {url}: {reason}") from error
 
 

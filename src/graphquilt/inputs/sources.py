@@ -6,7 +6,7 @@ from functools import partial
 from pathlib import Path, PurePosixPath
 from typing import get_args
 
-from graphquilt.errors import BadInputError
+from graphquilt.errors import AccessDeniedError, BadInputError
 from graphquilt.inputs import naming, text
 from graphquilt.inputs.files import (
     DATA_SUFFIXES,
@@ -145,6 +145,6 @@ def _refuse_enclosing_tables(source: str, folders: Iterable[str]) -> None:
     for log in (f"{folder}/{name}" for folder in folders for name in naming.LOG_FOLDERS):
         try:
             entries = _entries(log)
-        except (OSError, BadInputError):  # We may have no access to what is around the source.
+        except (OSError, AccessDeniedError, BadInputError):  # We may not see what is around the source.
             continue
         naming.refuse_table_formats(source, (f"{log}/{entry}" for entry in entries))

@@ -50,6 +50,11 @@ def threshold(spec: RunSpec) -> int:
     return int(_HELD_OUT_FOR_EACH_SCORED * share * _TICKETS)
 
 
+_LONGEST_STEP_BACK = 7 * 24 * 3600
+"""Tonight's edges may end so many seconds before last night's. If they end earlier still, last night probably
+had a wrong date, and remembering that would leave every later night with no newest edges."""
+
+
 class EdgeSample(Columns):
     """The sampled edges of one split."""
 
@@ -193,7 +198,7 @@ class Period(Frozen):
     """Where a run stands in time, in seconds since the epoch."""
 
     latest: int
-    """The time of the latest edge that any night since the last fresh run has had."""
+    """The time of the latest edge that any night since the last fresh run has had, unless it looks wrong."""
     now: int
     """Ages are reckoned from here."""
     cutoff: int
@@ -208,7 +213,8 @@ class Period(Frozen):
         times = np.sort(np.array(sampled_times, np.int64))
         if task.spec.continues and task.spec.snapshot.has_times:
             since = last_run(task).latest
-            latest = max(latest, since)
+            if latest < since <= latest + _LONGEST_STEP_BACK:
+                latest = since
         else:
             since = _before_the_newest(times[times != UNDATED])
         # One more than were seen, so that a rare kind of edge is not taken for none at all.
