@@ -173,4 +173,6 @@ class History:
         return len(successors) < KEEP_RUNS
 
     def rightly_retired(self, status: Event) -> bool:
-        return status.got["state"] == "unknown" and not self.reason_to_keep(status.got["run"], status.end)
+        """A status that names no run asks for the current one, which retention never takes."""
+        run = status.got["run"]
+        return bool(run) and status.got["state"] == "unknown" and not self.reason_to_keep(run, status.end)

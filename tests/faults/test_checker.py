@@ -44,6 +44,7 @@ def leaders(at: float, *names: str) -> Event:
 
 
 FAILING = {"alignment_error": 0.9, "attempts": 3, "saved": False}
+NO_RUN = {"run": None, "state": "unknown", "partitions": []}
 SOUND = [
     *(reference("a"), reference("b")),
     *(client(0, 10, "a"), status(5, "a", "running"), started(3, "a"), status(11, "a"), exported(12, "a")),
@@ -68,6 +69,7 @@ def test_a_sound_history_passes() -> None:
         ("atomic_publication", Event("await", 23, 24, {"run": "b"}, {"state": "published"})),
         ("atomic_publication", status(28, "b", "running")),
         ("atomic_publication", status(70, "a", "unknown", partitions=[])),
+        ("atomic_publication", Event("status", 70, 71, {"run": None}, NO_RUN)),
         ("monotonic_publication", opened(28, 29, "a")),
         ("unmixed_reads", Event("lookup", 40, 41, {"run": "a", "probe": 0}, {"answer": "b"})),
         ("unmixed_reads", exported(40, "b", vectors="a")),
