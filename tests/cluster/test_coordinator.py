@@ -9,6 +9,7 @@ from unittest.mock import Mock
 import psutil
 import pytest
 
+from graphquilt.cluster import dask_setup
 from graphquilt.driver import chores
 from graphquilt.engines.local import LocalEngine
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
@@ -24,6 +25,12 @@ def is_running(pid):
     with suppress(psutil.NoSuchProcess):
         return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
     return False
+
+
+def process_of(cluster, name, argument):
+    """The node's process that was started with this argument."""
+    descendants = psutil.Process(cluster.pgid(name)).children(recursive=True)
+    return next(process for process in descendants if argument in process.cmdline())
 
 
 def is_sound(cli):
@@ -46,6 +53,31 @@ def test_a_standby_finishes_the_run_without_the_client(cli, cluster, gate, fault
     cli.run("b", "--fresh")
     assert cluster.leader() == first
     assert cli.status("a")["digest"] == cli.status("b")["digest"] == DIGEST
+    assert train_starts(cli) == starts
+
+
+def test_a_paused_scheduler_is_replaced_on_the_leader_and_on_a_standby(cli, cluster, gate):
+    client, starts = run_until_saved(cli), train_starts(cli)
+    schedulers = [process_of(cluster, name, dask_setup.__name__) for name in cluster.names("coordinator")]
+    for scheduler in schedulers:
+        scheduler.suspend()
+    gate.touch()
+    cli.finish(client)
+    eventually(lambda: not any(scheduler.is_running() for scheduler in schedulers))
+    cluster.kill(cluster.leader())
+    cli.run("b", "--fresh")
+    assert cli.status("a")["digest"] == cli.status("b")["digest"] == DIGEST
+    assert train_starts(cli) == starts
+
+
+@pytest.mark.parametrize("role", ["coordinator", "store", "worker"])
+def test_a_role_that_is_paused_alone_does_not_hold_up_the_run(cli, cluster, gate, role):
+    client, starts = run_until_saved(cli), train_starts(cli)
+    name = cluster.leader() if role == "coordinator" else f"{role}-0"
+    process_of(cluster, name, role).suspend()
+    gate.touch()
+    cli.finish(client)
+    assert cli.status()["digest"] == DIGEST
     assert train_starts(cli) == starts
 
 

@@ -23,6 +23,7 @@ from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Jobs
 from graphquilt.driver.permits import Permits
+from graphquilt.engines.hangs import HangDetector, HungError
 from graphquilt.engines.task_processes import TaskProcesses
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port
@@ -95,12 +96,22 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
 
 
 def _keep_scheduler_running(home: Home, node: Node) -> None:
-    """A standby's scheduler is running too, so that the workers can join it as soon as it is elected."""
+    """A standby's scheduler is running too, so that the workers can join it as soon as it is elected.
+
+    One that hangs is killed and replaced, because we would go on renewing our lease while no task ran.
+    """
     for _ in processes.attempts():
         if processes.is_taken(node.listen, node.port_of(Port.SCHEDULER)):
             os._exit(1)  # We must not lead without a scheduler. The supervisor will say what is wrong.
         with processes.child([sys.executable, "-m", dask_setup.__name__, home.location, node.name]) as child:
-            log.warning("the scheduler has stopped", extra={"exit_code": child.wait()})
+            hangs = HangDetector(child.pid)
+            try:
+                while child.poll() is None:
+                    hangs.look()
+                    time.sleep(POLL_SECONDS)
+            except HungError as error:
+                log.warning("killing the scheduler", extra={"reason": str(error)})
+        log.warning("the scheduler has stopped", extra={"exit_code": child.returncode})
 
 
 def _ping_stores(blobs: Blobs, state: RoleState) -> None:

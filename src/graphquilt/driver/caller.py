@@ -225,8 +225,13 @@ def _connect(scheduler: "Scheduler | None", invitation: Invitation, term: Term) 
 
 
 def _pid_namespace() -> str:
-    """A name for the machine or the container in which our process ID means something."""
-    return f"{socket.gethostname()}:{Path('/proc/self/ns/pid').stat().st_ino}"
+    """A name for the machine or the container in which our process ID means something.
+
+    Two machines may have one host name, and the root namespace has the same number on all of them.
+    """
+    boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    namespace = Path("/proc/self/ns/pid").stat().st_ino
+    return f"{socket.gethostname()}:{boot}:{namespace}"
 
 
 def _has_exited(leader: election.Leader) -> bool:
