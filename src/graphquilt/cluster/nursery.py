@@ -27,7 +27,8 @@ from graphquilt.home.guest import guest_blobs
 from graphquilt.runs.pipeline_loader import Pipeline, load_pipeline
 from graphquilt.storage.disk import Disk
 
-KEEP_HEAP_SECONDS: Final = 10.0
+KEEP_HEAP_SECONDS: Final = 60.0
+"""Pages that were given back must be cleared again. Doing so every ten seconds cost a tenth of the CPU."""
 _LONGEST_MESSAGE: Final = 16
 
 
