@@ -30,6 +30,8 @@ class Meter:
         ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
         self.cores = sorted(os.sched_getaffinity(0))[:cores]
         self.peak_rss = self.peak_disk = 0
+        self.peak_memory = 0
+        """Of all the processes together, without mapped files. `peak_rss` is of the largest alone."""
         self._folder = folder
 
     def run(self, *command: object) -> Cost:
@@ -58,13 +60,18 @@ class Meter:
         return total
 
     def _sample(self, spare: int) -> None:
+        private = shared = 0
         for process in psutil.Process().children(recursive=True):
             with suppress(OSError):
                 status = Path(f"/proc/{process.pid}/status").read_text()
-                if high_water := re.search(r"VmHWM:\s*(\d+) kB", status):
-                    self.peak_rss = max(self.peak_rss, int(high_water[1]) * 1024)
+                sizes = {name: int(size) * 1024 for name, size in re.findall(r"(\w+):\s*(\d+) kB", status)}
+                if sizes:
+                    self.peak_rss = max(self.peak_rss, sizes["VmHWM"])
+                    private += sizes["RssAnon"]
+                    shared = max(shared, sizes["RssShmem"])
                 elif process.pid != spare:
                     os.waitpid(process.pid, os.WNOHANG)  # An adopted daemon has ended.
+        self.peak_memory = max(self.peak_memory, private + shared)
         self.peak_disk = max(self.peak_disk, _disk_bytes(self._folder))
 
 

@@ -36,21 +36,19 @@ PEERS = {
 SCORES = ("community", "department", "link", "fine_link")
 
 
-def run_peer(system: str, graph: Path, vectors: Path, options: argparse.Namespace) -> Cost:
+def run_peer(system: str, graph: Path, vectors: Path, meter: Meter, python: str) -> Cost:
     name, *settings = system.split(",")
     script, peer = PEERS[name]
-    meter = Meter(options.cores, vectors.parent)
     command = [REFEREE / script, peer, graph, vectors, f"--threads={len(meter.cores)}"]
-    return meter.run(options.peers_python, *command, *(f"--set={setting}" for setting in settings))
+    return meter.run(python, *command, *(f"--set={setting}" for setting in settings))
 
 
-def run_graphquilt(system: str, graph: Path, vectors: Path, options: argparse.Namespace) -> Cost:
+def run_graphquilt(system: str, graph: Path, vectors: Path, meter: Meter) -> Cost:
     """`system` may name the interpreter of another version."""
     _, _, python = system.partition(",")
     graphquilt = (python, "-m", "graphquilt") if python else GRAPHQUILT
     home = vectors.with_name("home")
     nightly.warm_up(vectors.with_name("warm-up"), graphquilt)
-    meter = Meter(options.cores, home)
     run = meter.run(*graphquilt, "run", graph, "--home", home)
     export = meter.run(*graphquilt, "export", vectors, "--home", home)
     return Cost(run.seconds + export.seconds, run.cpu_seconds + export.cpu_seconds)
@@ -62,18 +60,22 @@ def recall(graph: Path, vectors: Path, options: argparse.Namespace, *ranking: st
 
 
 def measure(system: str, graph: Path, options: argparse.Namespace) -> dict[str, object]:
-    run = run_graphquilt if system.startswith("graphquilt") else run_peer
     with tempfile.TemporaryDirectory(dir=options.work) as scratch:
         vectors = Path(scratch, "vectors")
-        cost = run(system, graph, vectors, options)
+        meter = Meter(options.cores, Path(scratch))
+        if system.startswith("graphquilt"):
+            cost = run_graphquilt(system, graph, vectors, meter)
+        else:
+            cost = run_peer(system, graph, vectors, meter, options.peers_python)
         row: dict[str, object] = {
             "system": system,
             "wall_seconds": round(cost.seconds, 1),
             "cpu_seconds": round(cost.cpu_seconds),
+            "peak_gb": round(meter.peak_memory / 1e9, 1),
             "recall": recall(graph, vectors, options),
         }
-        for prior in options.priors:
-            row[f"with prior {prior}"] = recall(graph, vectors, options, "--unit", f"--prior={prior}")
+        for ranking in options.rankings:
+            row[ranking] = recall(graph, vectors, options, *(f"--{flag}" for flag in ranking.split(",")))
         if (graph / "truth/labels.parquet").exists():
             scores = score(graph, vectors)
             row |= {name: scores[name] for name in SCORES if name in scores}
@@ -94,7 +96,10 @@ def main() -> None:
     parser.add_argument("--cores", type=int, default=8)
     parser.add_argument("--sources", type=int, default=6000, help="how many are asked about, for the recall")
     parser.add_argument(
-        "--priors", nargs="+", default=[], help="also rank by cosine, plus so much of log popularity"
+        "--rankings",
+        nargs="+",
+        default=[],
+        help="more ways to rank, for vectors with no bias: options of recall.py, such as unit,prior=0.03",
     )
     options = parser.parse_args()
 
