@@ -31,6 +31,7 @@ _SPAN = struct.Struct("<QQ")
 _ONE_READ = 1 << 30
 _BLOCK_BYTES = 256 << 10
 """Linux may read megabytes ahead in each file of a shuffle, and then evict them before they are wanted."""
+_PARTS_AHEAD = 4
 _LARGE_BYTES = 1 << 20
 _ABANDONED_SECONDS = 600
 """Other processes write to the folder too, so a draft must be this old to count as abandoned."""
@@ -151,7 +152,8 @@ class Disk:
                 table = _read_table(path, width, first, count)
                 indices = indices - first
             else:
-                table = self._open_table(path, width)
+                # Huge pages are for a gather that would bring nearly every block from the disk anyway.
+                table = self._open_table(path, width, huge=count * width <= _BLOCK_BYTES * len(indices))
             return table.take(indices, axis=0).reshape(-1).data
         except (OSError, ValueError, IndexError):
             return NOTHING
@@ -222,9 +224,10 @@ class Disk:
 
 
 def _read(fd: int, start: int, end: int) -> memoryview:
-    """The rest of a small part's block is read ahead, because the next tasks will ask for it."""
+    """The blocks that follow a small part are read ahead, because the next tasks will ask for them."""
     if end - start < _BLOCK_BYTES:
-        os.posix_fadvise(fd, start, end - start + _BLOCK_BYTES - end % _BLOCK_BYTES, os.POSIX_FADV_WILLNEED)
+        soon = end + min(_PARTS_AHEAD * (end - start), _BLOCK_BYTES)
+        os.posix_fadvise(fd, start, soon - start + _BLOCK_BYTES - soon % _BLOCK_BYTES, os.POSIX_FADV_WILLNEED)
     elif end - start > _LARGE_BYTES:
         os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_NORMAL)
     if end - start <= _ONE_READ:
@@ -257,24 +260,28 @@ def _read_table(path: str, width: int, first: int, count: int) -> NDArray[np.uin
     return np.frombuffer(stored, np.uint8).reshape(count, stride)
 
 
-def _map_table(path: str, width: int) -> NDArray[np.uint8]:
+def _map_table(path: str, width: int, *, huge: bool) -> NDArray[np.uint8]:
     """The rows that the file has now, each with its checksum. The map ends when the array is dropped."""
     descriptor = os.open(path, os.O_RDONLY)
     try:
         mapped = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
     finally:
         os.close(descriptor)
+    if huge:
+        # By default an evicted table comes back in small pages, which every later map pays for one by one.
+        with suppress(OSError):
+            mapped.madvise(mmap.MADV_HUGEPAGE)
     stride = width + ROW_CHECKSUM_BYTES
     return np.ndarray(((len(mapped) - HEADER.size) // stride, stride), np.uint8, mapped, HEADER.size)
 
 
-def _cached_table(path: str, width: int) -> NDArray[np.uint8]:
+def _cached_table(path: str, width: int, *, huge: bool) -> NDArray[np.uint8]:
     """Thousands of tasks each gather a few rows. Through a new map, nearly every one costs a page fault."""
     # The file may have been deleted, repaired or cut short, and reading past its end would kill us.
     status = os.stat(path)  # noqa: PTH116  # A Path would take longer than reading the rows.
-    return map_table_once(path, width, (status.st_ino, status.st_size))
+    return map_table_once(path, width, (status.st_ino, status.st_size), huge=huge)
 
 
 @functools.lru_cache(_MOST_TABLES)
-def map_table_once(path: str, width: int, _version: tuple[int, int]) -> NDArray[np.uint8]:
-    return _map_table(path, width)
+def map_table_once(path: str, width: int, _version: tuple[int, int], *, huge: bool) -> NDArray[np.uint8]:
+    return _map_table(path, width, huge=huge)
