@@ -28,7 +28,7 @@ from graphquilt.runs.pipeline_loader import Pipeline, load_pipeline
 from graphquilt.storage.disk import Disk
 
 KEEP_HEAP_SECONDS: Final = 60.0
-"""Pages that were given back must be cleared again. Doing so every ten seconds cost a tenth of the CPU."""
+"""Pages that were given back must be cleared again. The value matters little: ten seconds cost the same."""
 _LONGEST_MESSAGE: Final = 16
 
 
