@@ -77,7 +77,7 @@ def main() -> None:
     parser = make_parser(__doc__)
     add_graph_options(parser)
     parser.add_argument("--cores", type=int, help="pin every process to this many cores")
-    parser.add_argument("--low-memory", action="store_true", help="turn on the setting `low_memory`")
+    parser.add_argument("--set", nargs="*", default=[], help="settings of the run, such as low_memory=true")
     parser.add_argument("--then", type=Path, nargs="*", default=[], help="the graphs of the following nights")
     options = parser.parse_args()
 
@@ -86,8 +86,7 @@ def main() -> None:
         nightly.warm_up(Path(scratch, "warm-up"))
         home = Path(scratch, "home")
         home.mkdir()
-        if options.low_memory:
-            (home / "graphquilt.toml").write_text("[run]\nlow_memory = true\n")
+        (home / "graphquilt.toml").write_text("\n".join(["[run]", *options.set]))
         for night in [graph, *options.then]:
             for log in home.rglob("task-costs.*"):
                 log.unlink()
