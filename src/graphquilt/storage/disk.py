@@ -43,7 +43,6 @@ _DENSE = 2
 """If at least one row in so many is wanted, a gather reads all from its first to its last."""
 _MOST_TABLES = 4096
 """Each mapped table holds a file descriptor."""
-TRIED = os.environ.get("GRAPHQUILT_TRY", "").split(",")
 NOTHING = memoryview(b"")
 """What a read gives for a part that is missing or unreadable. No stored part is empty."""
 
@@ -89,7 +88,7 @@ class Disk:
         self.name = name
         self.stamp = Stamp(self.root, name)
         self._incoming = self.root / ".incoming"
-        self._open_table = _cached_table if cache_tables or "kept" in TRIED else _map_table
+        self._open_table = _cached_table if cache_tables else _map_table
 
     def put(self, blob: Sealed, catalog: str) -> None:
         self.stamp.claim(catalog)
@@ -268,11 +267,7 @@ def _map_table(path: str, width: int, *, huge: bool) -> NDArray[np.uint8]:
         mapped = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
     finally:
         os.close(descriptor)
-    if "random" in TRIED:
-        mapped.madvise(mmap.MADV_RANDOM)
-    elif "sequential" in TRIED:
-        mapped.madvise(mmap.MADV_SEQUENTIAL)
-    elif huge:
+    if huge:
         # By default an evicted table comes back in small pages, which every later map pays for one by one.
         with suppress(OSError):
             mapped.madvise(mmap.MADV_HUGEPAGE)
