@@ -160,3 +160,23 @@ def test_probing_a_paused_store_leaves_a_task_its_connections_to_the_others(
     eventually(lambda: read_back(blobs, refs) and used["probe-stores"])
     assert read_back(blobs, refs)
     assert len(used[threading.current_thread().name]) == 1
+
+
+@pytest.mark.parametrize(("section_bytes", "at_once"), [(1000, 12), (1_000_000, 8)])
+def test_fewer_stores_are_asked_at_once_for_large_replies(
+    tmp_path: Path, authority: Authority, monkeypatch: pytest.MonkeyPatch, section_bytes: int, at_once: int
+) -> None:
+    running: list[int] = []
+    advance = Links.advance
+
+    def count_and_advance(links: Links, seconds: float) -> int:
+        running.append(len(links._running))
+        return advance(links, seconds)
+
+    with closing(Stores(tmp_path, authority, 12, cores=1)) as stores:
+        blobs = stores.client(Timing(FOREVER, FOREVER, FOREVER))
+        sections = [bytes([task]) * section_bytes for task in range(48)]
+        refs = [blobs.put_sections("run", [section], task) for task, section in enumerate(sections)]
+        monkeypatch.setattr(Links, "advance", count_and_advance)
+        assert blobs.read_sections([(ref, 0) for ref in refs]) == sections
+    assert max(running) == at_once

@@ -29,6 +29,9 @@ from graphquilt.storage.wire import Keys
 log = logging.getLogger(__name__)
 
 _IN_FLIGHT = 64
+_FEWEST_IN_FLIGHT = 8
+_BYTES_IN_FLIGHT = 4 << 20
+"""Large replies from many nodes at once overflow the queue before a slow link, and are then sent twice."""
 _DEEP_IN_FLIGHT = 2048
 """Such a request keeps a node busy for long and has a tiny answer, so all the nodes are asked at once."""
 _TICK_SECONDS = 0.1
@@ -236,6 +239,11 @@ class RequestGroup:
     def start(self, node: str, request: HttpRequest) -> StoreCall:
         self._waiting.append(StoreCall(node, request, self._stores.routes.get(node)))
         return self._waiting[-1]
+
+    def expect(self, reply_bytes: int) -> None:
+        """The calls that have been started will bring so much in all. The larger, the fewer run at once."""
+        fitting = len(self._waiting) * _BYTES_IN_FLIGHT // max(reply_bytes, 1)
+        self.in_flight = min(max(fitting, _FEWEST_IN_FLIGHT), _IN_FLIGHT)
 
     def __iter__(self) -> Iterator[StoreCall]:
         while self._waiting or self._active:

@@ -46,6 +46,7 @@ def fetch(reading: Reading, stores: StoreConnections, ring: Ring) -> None:
     anyone_answered = False
     with RequestGroup(stores, stores.timing.patience) as group:
         ask_next(group, sorted(reading.missing))
+        group.expect(reading.expected_bytes())
         for call in group:
             anyone_answered |= call.succeeded
             if call.error:

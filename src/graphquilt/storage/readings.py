@@ -35,6 +35,10 @@ class Reading(ABC):
             raise BlobLostError(sorted({self.refs[item].digest for item in self.missing}), unreached)
 
     @abstractmethod
+    def expected_bytes(self) -> int:
+        """About how large all the parts are together."""
+
+    @abstractmethod
     def request_body(self, items: list[int]) -> memoryview:
         """Asks a storage node for these items."""
 
@@ -58,6 +62,9 @@ class Sections(Reading):
                 raise UsageError(f"{ref} has no section {index}")
         self.indices = [int(index) for _, index in wanted]
         self.sections = [NOTHING] * len(wanted)
+
+    def expected_bytes(self) -> int:
+        return sum(ref.size // ref.count for ref in self.refs)
 
     def request_body(self, items: list[int]) -> memoryview:
         refs = self.refs
@@ -109,6 +116,9 @@ class TableRows(Reading):
                 raise UsageError(f"{ref} has no row {last}")
         self.words = np.empty((len(self._indices), width // 4), np.uint32)
 
+    def expected_bytes(self) -> int:
+        return self.words.nbytes
+
     def indices(self, item: int) -> NDArray[np.uint32]:
         return self._indices[self._starts[item] : self._starts[item + 1]]
 
@@ -142,6 +152,9 @@ class Whole(Reading):
 
     route = "/blobs"
     data = NOTHING
+
+    def expected_bytes(self) -> int:
+        return self.refs[0].size
 
     def request_body(self, items: list[int]) -> memoryview:
         return wire.request_body([(ref.space, ref.digest) for ref in self.refs])
