@@ -174,7 +174,7 @@ def test_fewer_stores_are_asked_at_once_for_large_replies(
         return advance(links, seconds)
 
     with closing(Stores(tmp_path, authority, 12, cores=1)) as stores:
-        blobs = stores.client(Timing(FOREVER, FOREVER, FOREVER))
+        blobs = stores.client(timing=Timing(FOREVER, FOREVER, FOREVER))
         sections = [bytes([task]) * section_bytes for task in range(48)]
         refs = [blobs.put_sections("run", [section], task) for task, section in enumerate(sections)]
         monkeypatch.setattr(Links, "advance", count_and_advance)
