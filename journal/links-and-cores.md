@@ -1,7 +1,7 @@
 # Keeping the links and the cores busy
 
 **Problem.** Production's links have 1 Gbit/s. The aim was 0.65 of commit 06aeb96's time on such links, and 0.8 on fast ones, at no cost in quality.
-**Both are missed.** The last section has the figures at 4 B edges.
+**Both are missed:** at 4 B edges we reached [0.80 and about 0.92](#at-4-b-edges).
 
 We tried designs on a quarter of that: `synth --edges 1e9 --seed 31 --hub-share 0.03` in 256 partitions, on 15 machines of 4 cores, so that each task and each
 machine had the same load. These are single runs on virtual machines, whose traffic goes through tunnels that use their cores.
@@ -62,6 +62,39 @@ in each round, so that the errors would not repeat, gained nothing. Three bits l
 **Not built.** One copy of scratch is against the design. Sending only what has changed since the last round needs each reader to keep that round's rows, and codes of
 varying length. One gather for a whole machine saves 7% on 600 machines, by an earlier model.
 
+## Fewer replies at once
+
+On 60 machines a capped night took half as long again as on 15, with the same load on each, and its stitch sent a third more bytes than with fast links.
+A task asked all 60 stores at once for a megabyte each. Four tasks did so on every machine, the queue before its link overflowed, and TCP sent the rest again.
+On 15 machines that had cost only a tenth, which is how we overlooked it. We changed the limit between the rounds of one run, since the rounds are alike.
+
+| A round of the stitch at 1 Gbit/s: wall s, and the link's | 64 requests at once | 10 | 4 | 2 |
+|---|---|---|---|---|
+| 15 machines, eight slots | 28.4, 18.2 | | 25.4, 16.3 | 24.7, 15.8 |
+| 60 machines, four slots | 51.3, 28.4 | 31.2, 20.3 | About 33, in a round that overlaps another step | |
+
+A flat limit of ten would be no code at all, but a read of 600 tiny sections would then take 60 round trips. That is arithmetic, and we did not time it.
+So a read now keeps about 4 MB in flight, in 8 to 64 requests. It costs time when many stores fall silent at once: a process finds eight of them every 2 s, and no longer 64.
+
+On 15 machines, eight slots with four requests each took 275 s, where four slots with 64 took 297 s. Both gave the same digest.
+
+## At 4 B edges
+
+`synth --edges 4e9 --hub-share 0.01` has a hub of 40 M edges. It ran in 1,024 partitions on 60 machines of 4 cores. **These are single runs, and not three a side.**
+
+| Links | Seed | 06aeb96, s | Later, s | Ratio | Aim |
+|---|---|---|---|---|---|
+| 1 Gbit/s | 32 | 429.6 | 342.1, at 6be0ae0 | **0.80** | 0.65 |
+| ... with the limits that were tried above | 32 | | 368.5 | | |
+| ... with 64 requests at once, on other machines | 31 | | 602, of which 448 from the first task to the last, at dce91df | | |
+| Fast | 31 | 277.9 | 255.7 at dce91df; 337 when the command had first to compile | **0.92** | 0.8 |
+
+The run's own Recall@20 is .229 on seed 32. On seed 31 it rose from .212 to .226. The worst alignment errors were .18 and .14.
+A last run with fast links was lost with the machine that ran the command, for a reason that we could not learn. Its tasks went on without that machine, and had reached the stitch after 115 s.
+
+Of the 340 s at 1 Gbit/s, a link is full for 184 and the tasks compute for 86. Those two still add up rather than overlap, in part, and each of 18 large steps has a tail of
+several seconds. The aim was 279 s. Eight slots might give 320. The rest would need fewer barriers, which here means training on staler vectors.
+
 ## 600 machines of one core: missed
 
 4 B edges took **678 s** at 2e5864a, in one run. No fault was planned, but the test network supplied them: at each of our looks, one to eight machines had lost links to hundreds of others.
@@ -69,9 +102,9 @@ varying length. One gather for a whole machine saves 7% on 600 machines, by an e
 - **A plain all-to-all did not finish there**, so we could not subtract its cost from ours. A script of bare sockets, without TLS, was to connect every host to every other,
   meet at a barrier, and then exchange messages. It never passed the barrier. Of the ten hosts that reported, four had connected in 3 s, two in 20, and four had given up on some peers after 60.
 - **A lost blob cost 220 s.** In the second vote, one blob of scratch could not be reached, and was taken for lost. Its inputs had been freed, so the run began again at `parse`.
-  Scratch is recomputed at once by design. When it would take minutes, waiting a few seconds first would be the better bet.
+  Scratch is recomputed at once by design, and never waited for. To keep that rule and save the time, the driver would have to call the work off when the blob turns up again.
 - **The rest was waiting for stragglers.** Of a core's 664 s, tasks used 77, the store 42, and the tunnels, the kernel, the host and Dask's worker 190. It idled for 356.
   Two thirds of the 30,000 late requests named the same 20 stores, and every exchange waits for its slowest store.
 
 The leader never changed, as it had four times in [the last such run](the-real-night.md). We did not go on to a run with planned crashes, and so have no digest to compare.
-The next things to try are that short wait, and telling all tasks to avoid a store that many of them find late. Each process now finds that out for itself, every 15 s.
+The next things to try are that, and telling all tasks to avoid a store that many of them find late. Each process now finds that out for itself, every 15 s.

@@ -45,6 +45,7 @@ even a silent store's: 2 s for each read. With one machine gone, `parse` took 92
 Suspects are now asked only in that last round, and a reader that has what it needs waits for none of them.
 
 Commit e81cbf8 also stopped using `http.server`, which gives the gain of the third shuffle. We kept 64 requests in flight, since fewer gained nothing and would hide less delay.
+On a slow link that was [wrong for large replies](links-and-cores.md#fewer-replies-at-once).
 
 ## Talking to fewer machines
 

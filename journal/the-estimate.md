@@ -100,3 +100,17 @@ That is as good as the large model wherever either is any good, so the large one
 incremental run, crashes, the export's time and "the fewest machines", which answered with fleets whose disks had never been measured.
 The last two rows were not fitted to. All the runs are of earlier commits, before the search index and the stock engine, so this is a weak check:
 add today's nights to `benchmarks/runs.csv` and fit the one constant again.
+
+## Fitted to version 0.3
+
+`benchmarks/runs.csv` now has only nights of this version; the rows above are in commit 7faf2d7. The tasks' 5.2 µs and the 345 bytes were read from the trace of the 4 B night
+at 1 Gbit/s. The fleet's 5.3 µs was fitted, and is a compromise: that night alone says 4.0, and the one with fast links, on other machines, 8.7.
+
+| Edges | Fleet | Measured, s | Estimate, s |
+|---|---|---|---|
+| 1 B | 15 × 4 cores, 1 Gbit/s | 297 | 366 |
+| 4 B | 60 × 4, 1 Gbit/s | 342 | 366 |
+| 4 B | 60 × 4 | 256 | 199 |
+| 4 B | 600 × 1 | 678 | 78, with two warnings |
+
+No row is a prediction. The warnings now begin beyond 60 machines and 4 B edges, because the full size has not run on this version.

@@ -62,12 +62,13 @@ def test_the_command_counts_a_graph(tmp_path):
 @pytest.mark.parametrize(
     ("flags", "warning"),
     [
-        (["--machines=200"], "the number of nodes is a guess"),
-        (["--nodes=2.1e9", "--machines=600", "--cores=4"], "outside what was measured: over 250 machines"),
-        (["--nodes=2.1e9", "--machines=1"], "outside what was measured: more scratch than memory"),
-        (["--nodes=2.1e9", "--machines=200", "--memory-gib=8"], "would not fit in 8 GiB"),
+        (["--machines=20"], "the number of nodes is a guess"),
+        (["--nodes=2.1e8", "--machines=61", "--cores=4"], "outside what was measured: over 60 machines"),
+        (["--nodes=2.1e9", "--machines=60"], "outside what was measured: a graph of over 4 B edges"),
+        (["--nodes=2.1e8", "--machines=1"], "outside what was measured: more scratch than memory"),
+        (["--nodes=2.1e8", "--machines=20", "--memory-gib=8"], "would not fit in 8 GiB"),
     ],
 )
 def test_the_command_warns(flags, warning):
-    [line] = [line for line in plan_command("--edges=40e9", *flags).splitlines() if "warning" in line]
+    [line] = [line for line in plan_command("--edges=4e9", *flags).splitlines() if "warning" in line]
     assert warning in line

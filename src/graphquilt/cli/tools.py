@@ -77,7 +77,7 @@ def plan(
     cores: Annotated[int, Option(min=1, help="Of each machine.")] = 8,
     memory_gib: Annotated[float, Option(min=0.1, help="Of each machine.")] = 32,
     gbit: Annotated[float, Option(min=0.001, help="Each machine's link, in Gbit/s.")] = 1,
-    slowness: Annotated[float, Option(min=0.1, help="CPU time against Zen 5's; 1.6 for a 2023 Xeon.")] = 1,
+    slowness: Annotated[float, Option(min=0.1, help="CPU time against that of the measured fleets.")] = 1,
     partitions: Annotated[int | None, Option(help="By default, chosen from the graph's size.")] = None,
     home: OptionalHome = None,
     as_json: JsonOption = False,

@@ -1,8 +1,8 @@
 """What a night would cost on a fleet, from a few measured totals for each edge.
 
-The reference is `synth`'s graph on machines of Zen 5 cores that are each a store and a worker. Disk and
-memory follow from the layout. The time is that of the cores plus that of the links, and holds only for fleets
-like those in benchmarks/runs.csv.
+The reference is `synth`'s graph on virtual machines of AMD EPYC cores that are each a store and a worker.
+Disk and memory follow from the layout. The time is that of the cores plus that of the links, and holds only
+for fleets like those in benchmarks/runs.csv.
 """
 
 from typing import Final, NamedTuple
@@ -15,10 +15,10 @@ EDGES_PER_NODE: Final = 19
 """The shape of the reference graph."""
 
 # For each edge.
-_TASK_SECONDS: Final = 2.8e-6
-_EXCHANGE_SECONDS: Final = 4.7e-6
+_TASK_SECONDS: Final = 5.2e-6
+_EXCHANGE_SECONDS: Final = 5.3e-6
 """What a fleet's cores spend besides, on moving data and on waiting for stragglers. Only this was fitted."""
-_MOVED_BYTES: Final = 295
+_MOVED_BYTES: Final = 345
 _PARTITION_BYTES: Final = 265
 _SHARD_BYTES: Final = 105
 """These two are the memory of a task, for each edge of its share."""
@@ -34,8 +34,8 @@ _STORED_INPUTS: Final = 2
 """Tonight's graph is uploaded while last night's is still there."""
 _EXPORT_BYTES_PER_NODE: Final = 541
 
-_MOST_MEASURED_MACHINES: Final = 250
-_MOST_MEASURED_EDGES: Final = 41e9
+_MOST_MEASURED_MACHINES: Final = 60
+_MOST_MEASURED_EDGES: Final = 4.1e9
 _FEWEST_MEASURED_EDGES_PER_CORE: Final = 16e6
 
 
@@ -95,11 +95,11 @@ def estimate(nodes: int, edges: int, fleet: Fleet, settings: RunSettings, kept_r
 def _beyond_the_measured(size: int, fleet: Fleet) -> list[str]:
     reasons = []
     if fleet.machines > _MOST_MEASURED_MACHINES:
-        reasons.append(f"over {_MOST_MEASURED_MACHINES} machines (a run on 600 took seven times as long)")
+        reasons.append(f"over {_MOST_MEASURED_MACHINES} machines (a run on 600 took nine times as long)")
     if fleet.machines > 1 and size / (fleet.machines * fleet.cores) < _FEWEST_MEASURED_EDGES_PER_CORE:
         reasons.append("so little work for each core that waiting decides the time")
     if size > _MOST_MEASURED_EDGES:
-        reasons.append("a graph of over 40 B edges or 2.1 B nodes")
+        reasons.append("a graph of over 4 B edges or 210 M nodes")
     if size * _PEAK_BYTES / fleet.machines > fleet.memory_gib * 2**30:
         reasons.append("more scratch than memory, so that the disks may decide the time")
     return [f"the time lies outside what was measured: {reason}" for reason in reasons]
