@@ -12,6 +12,7 @@ import pytest
 
 import graphquilt
 from graphquilt.home import DATA_DIR_VARIABLE, Home
+from graphquilt.storage.object_stores import locate
 from tests.engines.stock_dask import StockDask
 from tests.local_cluster import eventually
 from tests.runs.calm_run import DIGEST, PARTITIONS, train_starts
@@ -82,6 +83,29 @@ def test_a_run_shows_its_steps_disturbs_nobody_and_leaves_nothing(cli, dask, gat
     assert cli.status()["digest"] == DIGEST
     cli.call("verify")
     assert_nothing_is_left(dask)
+
+
+def test_no_key_reaches_a_disk_a_log_or_the_bucket(cli, dask, gate):
+    driver = run_until_saved(cli, dask)
+    # Look while the run is under way, since it clears up after itself.
+    bucket, prefix = locate(cli.home.location)
+    objects = [each["path"] for each in bucket.list(prefix).collect()]
+    files = [path for folder in (dask.folder, cli.home.path) for path in folder.rglob("*") if path.is_file()]
+    written = []
+    for name in objects:
+        with suppress(FileNotFoundError):
+            written.append(bytes(bucket.get(name).bytes()))
+    for path in files:
+        with suppress(FileNotFoundError):
+            written.append(path.read_bytes())
+    gate.touch()
+    written += [output.encode() for output in driver.communicate()]
+
+    assert driver.returncode == 0
+    assert objects
+    assert any("graphquilt-" in str(path) for path in files)
+    for secret in (b"PRIVATE KEY", os.environ["AWS_SECRET_ACCESS_KEY"].encode()):
+        assert not [content for content in written if secret in content]
 
 
 def test_every_worker_may_be_replaced_during_a_run(cli, dask, gate):
