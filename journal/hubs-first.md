@@ -98,3 +98,19 @@ The old commit, 2985486, and 67946b5 ran side by side on a busy machine, twice. 
 
 **Still missed.** The market of seed 41 scores .8839 and .7079, under the floors of `community` and `link`. Its `link` was .705 before, and .709 at 2985486. Less damping would raise both,
 but would take blogcatalog to its floors. The large market's `fine_link` has a margin of .001, from one run. A fresh run on gowalla does not reach the published .192.
+
+## A second try at the market's floors
+
+A new large market, of seed 101, missed two floors too: `community` was .8927 and `fine_link` .5887, where 2985486 scores .8955 and .5946. So we tried again.
+The markets are single runs, and the real graphs are means of three seeds. Nothing was kept.
+
+| Change | Seed 41: community, link | Seed 101, 20 M: community | Yelp: community | Blogcatalog: community, link |
+|---|---|---|---|---|
+| None | .8839, .7079 | .8855 | .475 | .310, .147 |
+| Damping of −0.21 | .8880, .7090 | .8903 | .470 | **.305, .144** |
+| ... and a warmest τ of .16 | The same | The same | **.466** | **.304**, .149 |
+| ... with −0.15, and more room | .8905, .7099 | .8933 | **.463** | **.301**, .146 |
+| One of: half as many epochs again in a phase, two thirds more negatives, or more smoothing | .8846 to .8853, .7075 to .7086 | .8856 to .8864 | | |
+
+Less damping helps a generated graph and harms two real ones, to or under their floors, so it would be tuning to the generator. More CPU time buys about .001.
+On the large market, three of those changes together gave .8938 and .5881. Weighing the negatives as in a smaller graph at first, and a larger one at the end, gave .8940 and .5887.

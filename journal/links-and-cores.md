@@ -108,3 +108,17 @@ several seconds. The aim was 279 s. Eight slots might give 320. The rest would n
 
 The leader never changed, as it had four times in [the last such run](the-real-night.md). We did not go on to a run with planned crashes, and so have no digest to compare.
 The next things to try are that, and telling all tasks to avoid a store that many of them find late. Each process now finds that out for itself, every 15 s.
+
+## Crashes on small machines
+
+We tried the crashes on 30 machines of one core instead, at b0411de, with the same load on each: 200 M edges with a hub of 30 M, in 64 partitions.
+A fresh night took 128 s, so by that measure our 600 machines lost 550 s to their number and their network. These are single runs of the next night.
+
+| Faults | Seconds | Digest |
+|---|---|---|
+| None | 122 | 0d447dfc |
+| A power loss every 20 s, eight in all, each for 5 s | 150 | The same |
+| Those go on, and the leader is cut off from all the others for 54 s | 169 | The same |
+
+`verify` then found two sound copies of every blob of the first night and of both troubled ones. The leader had one core, which was 99% busy when we looked, so give it several.
+The first night also warned that it would be held, and was not: its watcher had compared it with itself at the moment of publication. That has been mended.

@@ -7,6 +7,7 @@ import psutil
 import pytest
 
 from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.status import concerns
 from tests.local_cluster import eventually
 from tests.runs.calm_run import DIGEST, PARTITIONS
 from tests.runs.commands import Commands
@@ -40,6 +41,16 @@ def test_a_run_is_published_and_leaves_only_what_it_keeps(cli):
     assert "a: published" in cli.call("status", "--watch")
     cli.run("a")
     assert set(cli.starts("a").values()) == {1}
+
+
+def test_a_watcher_is_not_warned_by_comparing_a_run_with_itself_as_it_is_published(cli):
+    process = stop_before_stitching(cli, "a")
+    with closing(cli.home.catalog()) as catalog:
+        ledger = Ledger(catalog)
+        last_seen = ledger.run("a")
+        cli.graph.with_name("go").touch()
+        cli.finish(process)
+        assert concerns(ledger, last_seen) == ()
 
 
 def test_the_digest_does_not_depend_on_the_workers(cli):

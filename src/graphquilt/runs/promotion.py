@@ -14,7 +14,8 @@ _CONCERNS_KEPT: Final = 10
 
 def concerns(ledger: Ledger, run: RunRecord, current: RunRecord | None) -> tuple[str, ...]:
     """The reasons why `run` should not replace `current`, as far as they are known yet."""
-    if current is None:
+    # Someone who watches a run may have read its record just before it became the current one.
+    if current is None or current.id == run.id:
         return ()
     found = list(_out_of_order(ledger, run, current))
     if not run.terms.fresh:
