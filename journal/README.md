@@ -48,7 +48,7 @@ written, so the older ones describe code that has since changed, in words that h
 
 | Entry | What it decides |
 |---|---|
-| [Against the baseline and the peers](against-baseline-and-peers.md) | Time and quality beside PyTorch-BigGraph and Cleora |
+| [Against the baseline and the peers](against-baseline-and-peers.md) | Time and quality beside our older versions, PyTorch-BigGraph, Cleora and ALS |
 | [Moving data between tasks](exchanges.md) | Shuffles and gathers |
 | [A cheaper cut](a-cheaper-cut.md) | Exchanging bare labels, prices without a barrier, and the gate at 8,192 partitions |
 | [How bytes move between workers and storage nodes](storage-transport.md) | The storage protocol, and HTTP libraries against our own code |
