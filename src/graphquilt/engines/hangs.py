@@ -67,7 +67,10 @@ class HangDetector:
 
 def _sample(pid: int) -> Sample:
     process = psutil.Process(pid)
-    states = {psutil.Process(thread.id).status() for thread in process.threads()}
+    states = {process.status()}
+    # Asking every thread is dear. With a task on each of 32 cores, it kept half of them waiting for us.
+    if psutil.STATUS_RUNNING not in states:
+        states = {psutil.Process(thread.id).status() for thread in process.threads()}
     cpu = process.cpu_times()
     stopped = not states.isdisjoint({psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP})
     return Sample(cpu.user + cpu.system, psutil.STATUS_RUNNING in states, stopped)
