@@ -60,6 +60,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Keeping the links and the cores busy](links-and-cores.md) | Slow links, more slots, two-bit gathers, and 600 machines of one core |
 | [Where the cores go](where-the-cores-go.md) | A trace of a run on real machines, the allocator, and the number of slots |
 | [A run with little memory](little-memory.md) | What read the disk many times over; gathering against handing out; 1.5 B edges on one machine |
+| [A watchdog that held the lock](a-watchdog-that-held-the-lock.md) | Why half of 32 cores were idle |
 | [Indexing within the cache](indexing-within-the-cache.md) | The speed and the bytes of the steps that every night runs, and the number of shards |
 | [Production's size](production-size.md) | The projection, and the pieces that were measured at full size |
 | [The estimate](the-estimate.md) | How `plan` prices a night, and its predictions beside the measured runs |

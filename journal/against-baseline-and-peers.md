@@ -24,7 +24,7 @@ Bold scores are under today's floors. A commit gave one digest in all its runs o
 
 - **At 300e6 we take 1.71 times as long as version 0.2, with 1.26 times the CPU, and miss two floors that it meets.** By the medians the stitch
   went from 25 to 65 s (767 to 1,197 CPU s), publishing from 3 to 13 s and the export from 13 to 23 s. Training fell from 560 to 406 CPU s.
-  The cores were busy for 53% of the time, against 71%. We have not traced why.
+  The cores were busy for 53% of the time, against 71%. The largest cause [has since been mended](a-watchdog-that-held-the-lock.md).
 - At 20e6 we take 1.16 times as long as version 0.2, and 0.92 times as long as the baseline. The same commit differed by 14% between two sittings.
 - Our gain over version 0.2 does not show on the market. It is recall in a large catalogue: .187 on 14 copies of Gowalla, where version 0.2 had .161.
 - A wrong guess: `pack` lasts 25 to 41 s for 70 CPU s, so we suspected the disk. At 20e6 a home in memory changed nothing (19.4 s).
