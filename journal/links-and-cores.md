@@ -74,7 +74,10 @@ On 15 machines that had cost only a tenth, which is how we overlooked it. We cha
 | 60 machines, four slots | 51.3, 28.4 | 31.2, 20.3 | About 33, in a round that overlaps another step | |
 
 A flat limit of ten would be no code at all, but a read of 600 tiny sections would then take 60 round trips. That is arithmetic, and we did not time it.
-So a read now keeps about 4 MB in flight, in 8 to 64 requests. It costs time when many stores fall silent at once: a process finds eight of them every 2 s, and no longer 64.
+So a read now keeps about 4 MB in flight, in 8 to 64 requests.
+
+**What that broke.** With many silent stores a read asks all the others, and now did so eight at a time. A reviewer measured 941 s for a read from 15 silent stores, against 135 s before.
+So the limit is lifted as soon as one of a read's requests is late or fails. The nights below were calm, and ran before that mend.
 
 On 15 machines, eight slots with four requests each took 275 s, where four slots with 64 took 297 s. Both gave the same digest.
 

@@ -180,3 +180,19 @@ def test_fewer_stores_are_asked_at_once_for_large_replies(
         monkeypatch.setattr(Links, "advance", count_and_advance)
         assert blobs.read_sections([(ref, 0) for ref in refs]) == sections
     assert max(running) == at_once
+
+
+def test_large_replies_are_no_reason_to_find_silent_stores_a_few_at_a_time(
+    authority: Authority, dead_end: socket.socket
+) -> None:
+    url = f"https://127.0.0.1:{dead_end.getsockname()[1]}"
+    urls = {f"store{number}": url for number in range(40)}
+    client = StoreConnections(urls, authority.keys(), PATIENT)
+    with closing(client), RequestGroup(client, FOREVER) as group:
+        for node in urls:
+            group.start(node, HttpRequest("POST", "/audit", request_body([])))
+        group.expect(1 << 30)
+        late = iter(group)
+        for _ in range(9):
+            next(late)
+        assert client.silent() == set(urls)

@@ -312,6 +312,8 @@ class RequestGroup:
         """Note a call that has failed or is late."""
         if self._is_probe:
             return
+        # Many nodes may be silent. Finding that out a few at a time would take minutes.
+        self.in_flight = max(self.in_flight, _IN_FLIGHT)
         if not call.error:
             log.info("%s is late to answer %s", call.node, call.request.path)
         status = call.error.status if isinstance(call.error, StatusError) else None
