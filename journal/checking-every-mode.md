@@ -92,3 +92,16 @@ These planted bugs were caught: `forgetful`, `no-fencing`, `blames-the-run`, `wa
   stack trace. Both exit with 1, and repeating the command resumes.
 - No history has dead links, stepped clocks or mixed versions on a stock engine, a driver on another machine than its rival, or Ray Client.
   `oversleep` is not in the cluster's decks.
+
+## The check repeated for version 0.3
+
+Checkers who had written none of the code recorded the same twelve histories twice, in all five modes. None was run again to make it pass.
+
+| Commit | Faults | Calls | Rules broken | Planted bugs caught |
+|---|---|---|---|---|
+| 7faf2d7 | 127 | 81,159 | None of 27 | 2 of 2 |
+| 11aee8e | 118 | 76,890 | None | 2 of 2 |
+
+Seven of them ended before they had drawn every kind of fault, so the other five have the missing kinds. No history takes a worker's port: a test does.
+Reading the change found what no history did, [a stall with many silent stores](links-and-cores.md#fewer-replies-at-once). After its mend, a cluster's history with 17 faults kept every rule.
+If all of 60 stores are silent, a large read still takes 47 minutes to fail, in a simulation. That is older, and is not mended.
