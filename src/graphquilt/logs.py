@@ -9,6 +9,8 @@ Modules log through `logging.getLogger(__name__)` as usual:
 import json
 import logging
 import os
+import time
+from collections import Counter
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from contextvars import ContextVar
@@ -16,6 +18,9 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 LEVEL_VARIABLE = "GRAPHQUILT_LOG_LEVEL"
+
+MOST_REPEATS = 100
+"""How many warnings or errors one line of code may log in a minute."""
 
 _context: ContextVar[Mapping[str, object]] = ContextVar("context")
 _STANDARD_FIELDS = {*vars(logging.makeLogRecord({})), "message", "asctime"}
@@ -35,6 +40,7 @@ def configure(file: Path | None = None, **fields: object) -> None:
     """Send this process's logs to the file, or else to standard error, with these fields on every line."""
     handler = logging.FileHandler(file) if file else logging.StreamHandler()
     handler.setFormatter(_JsonLines(fields))
+    handler.addFilter(_Repeats())
     # Libraries log only warnings and errors, because some would log every request.
     logging.basicConfig(handlers=[handler], level=logging.WARNING, force=True)
     logging.getLogger("graphquilt").setLevel(os.environ.get(LEVEL_VARIABLE, "INFO").upper())
@@ -57,6 +63,27 @@ def diverted_to(file: Path) -> Iterator[None]:
         logger.removeHandler(handler)
         logger.setLevel(level)
         handler.close()
+
+
+class _Repeats(logging.Filter):
+    """Keeps a fault, or a stranger, from filling the disk with one complaint."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._began = time.monotonic()
+        self._counts: Counter[tuple[str, int]] = Counter()
+
+    def filter(self, record: logging.LogRecord) -> bool:
+        if record.levelno < logging.WARNING:
+            return True
+        if time.monotonic() - self._began > 60:
+            self._began = time.monotonic()
+            self._counts.clear()
+        place = (record.pathname, record.lineno)
+        self._counts[place] += 1
+        if self._counts[place] == MOST_REPEATS:
+            record.repeats = "more of these are left out, for up to a minute"
+        return self._counts[place] <= MOST_REPEATS
 
 
 class _JsonLines(logging.Formatter):

@@ -3,10 +3,16 @@
 import os
 import re
 import stat
+import sys
+import tempfile
 from contextlib import suppress
 from pathlib import Path
+from typing import Final
 
 from graphquilt.errors import UsageError
+
+PYTHON: Final = (sys.executable, "-P")
+"""How we start Python. Without the flag it would import from the current folder, which may be anyone's."""
 
 _URL = re.compile(r"([A-Za-z][A-Za-z0-9+.-]+):(/|$)")
 """One slash is enough, because `Path("s3://bucket")` has already become "s3:/bucket" when we see it."""
@@ -20,8 +26,20 @@ def local_path(given: str | os.PathLike[str], expected: str) -> Path:
     if not os.fspath(given):  # An unset shell variable gives this, and the system would take it for ".".
         raise UsageError(f"an empty name was given, but {expected}")
     if url := _URL.match(os.fspath(given)):
+        refuse_secrets(os.fspath(given))
         raise UsageError(f"{given}: this is taken for a URL ({url[1]}://), but {expected}")
     return Path(given)
+
+
+def refuse_secrets(location: str) -> None:
+    """A URL goes into the catalog, the logs and messages, so this message must not quote it either."""
+    if not (url := _URL.match(location)):
+        return
+    rest = location[url.end() :].lstrip("/")
+    authority = rest.partition("/")[0]
+    names_a_user = "@" in authority and url[1] not in ("az", "abfs", "abfss")  # There it names a container.
+    if ":" in authority or names_a_user or "?" in rest:
+        raise UsageError("a URL takes no credentials, port or options: put them in environment variables")
 
 
 def make_private(folder: Path) -> bool:
@@ -34,3 +52,22 @@ def make_private(folder: Path) -> bool:
         return False
     folder.chmod(0o700)
     return True
+
+
+def private_folder(parent: Path, name: str) -> Path:
+    """A folder that only this user can enter, and which later calls find again.
+
+    If someone else has taken the name, ours gets a random suffix. So they can neither use nor block it.
+    """
+    for folder in [*sorted(parent.glob(f"{name}+*")), parent / name]:
+        if make_private(folder):
+            return folder
+    return Path(tempfile.mkdtemp(prefix=f"{name}+", dir=parent))
+
+
+def close_to_others(folder: Path) -> None:
+    """Make a folder of our data, or take other users' rights to it away. One like /tmp is left as it is."""
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    found = folder.stat()
+    if found.st_uid == os.geteuid() and found.st_mode & 0o077 and not found.st_mode & stat.S_ISVTX:
+        folder.chmod(0o700)

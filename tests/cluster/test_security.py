@@ -5,7 +5,9 @@ import socket
 import ssl
 from base64 import b64encode
 from collections.abc import Iterator
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
+from functools import partial
+from pathlib import Path
 
 import httpx
 import psutil
@@ -16,6 +18,8 @@ from graphquilt.errors import AccessDeniedError, GraphquiltError
 from graphquilt.home import Credentials, Home, Port
 from graphquilt.home.authority import create_credentials
 from graphquilt.home.setup import create_reader
+from graphquilt.storage import wire
+from support.services import eventually
 from tests.local_cluster import LocalCluster
 
 
@@ -187,3 +191,49 @@ def test_a_readers_home_holds_no_secret_of_the_nodes(cluster: LocalCluster, read
     secrets = {path.read_bytes() for path in (node.key, node.ca_key)}
     assert not secrets & {path.read_bytes() for path in reader.path.rglob("*") if path.is_file()}
     assert not any(path.stat().st_mode & 0o077 for path in node.folder.rglob("*"))
+
+
+def test_other_users_can_neither_read_a_nodes_data_nor_prepare_what_dask_imports(
+    cluster: LocalCluster,
+) -> None:
+    for node in cluster.description.nodes:
+        folder = cluster.home.data_dir(node.name)
+        assert folder.stat().st_mode & 0o077 == 0
+        for role, prefix in (("worker", "worker"), ("coordinator", "scheduler")):
+            if role in node.roles:
+                eventually(partial(any_in, folder, f"dask/*/{prefix}-*"))
+
+
+def any_in(folder: Path, pattern: str) -> bool:
+    return any(folder.glob(pattern))
+
+
+@pytest.mark.parametrize(
+    ("name", "port"),
+    [
+        ("catalog-0", Port.SUPERVISOR),
+        ("store-0", Port.STORE),
+        ("coordinator-0", Port.SCHEDULER),
+        ("worker-0", Port.WORKER),
+    ],
+)
+def test_idle_strangers_use_up_no_ports_descriptors(cluster: LocalCluster, name: str, port: Port) -> None:
+    wire.allow_many_sockets()
+    address = ("127.0.0.1", cluster.description.node(name).port_of(port))
+    eventually(lambda: address in listeners(cluster))
+    supervisor = psutil.Process(cluster.pgid(name))
+    serving = [
+        process
+        for process in (supervisor, *supervisor.children(recursive=True))
+        if any(each.laddr == address for each in process.net_connections())
+    ]
+    _, most = serving[0].rlimit(psutil.RLIMIT_NOFILE)
+    with ExitStack() as stack:
+        for process in serving:
+            stack.callback(process.rlimit, psutil.RLIMIT_NOFILE, process.rlimit(psutil.RLIMIT_NOFILE))
+            process.rlimit(psutil.RLIMIT_NOFILE, (256, most))
+        idle = [stack.enter_context(socket.create_connection(address)) for _ in range(300 * len(serving))]
+        assert is_admitted(address, cluster.home.credentials.client_context())
+        # The newest are kept, so nobody has merely waited for them all to time out.
+        with pytest.raises(BlockingIOError):
+            idle[-1].recv(1, socket.MSG_DONTWAIT)

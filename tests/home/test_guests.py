@@ -262,3 +262,27 @@ def test_a_worker_without_a_disk_or_a_port_is_named(fleet, tmp_path):
         )
         with pytest.raises(UsageError, match="worker w7 cannot serve"):
             WorkerStore(invitation, name="w7", host="127.0.0.1", default_folder=tmp_path)
+
+
+@pytest.mark.parametrize("how", ["link", "open to all"])
+def test_a_scratch_folder_that_another_user_could_have_prepared_is_passed_over(tmp_path, how):
+    invitation = invite(Home(tmp_path / "home"))
+    precious = tmp_path / "precious" / "shard"
+    precious.parent.mkdir()
+    precious.touch()
+    prepared = tmp_path / f"graphquilt-{invitation.catalog}-w"
+    if how == "link":
+        prepared.symlink_to(precious.parent)
+    else:
+        prepared.mkdir()
+        prepared.chmod(0o777)
+        (prepared / ".incoming").symlink_to(precious.parent)
+    folders = set()
+    for _ in range(2):
+        store = WorkerStore(invitation, name="w", host="127.0.0.1", default_folder=tmp_path)
+        store.close(remove=False)
+        folders.add(store.folder)
+    [folder] = folders  # A later store finds the scratch again.
+    assert folder != prepared
+    assert folder.stat().st_mode & 0o077 == 0
+    assert precious.exists()

@@ -7,6 +7,8 @@ import sys
 import uuid
 import zlib
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 from pyiceberg.catalog import load_catalog
@@ -19,6 +21,7 @@ from graphquilt.errors import BadInputError, UsageError
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.settings import InputSettings
+from graphquilt.storage.object_stores import locate
 from tests.inputs.reading import all_rows, edges, write
 
 PLAIN = InputSettings()
@@ -164,3 +167,46 @@ def test_iceberg_delete_files_are_refused(iceberg, rows_of, monkeypatch):
     monkeypatch.setattr(DataScan, "plan_files", lambda _: tasks)
     with pytest.raises(BadInputError, match="delete files"):
         rows_of(iceberg.metadata_location)
+
+
+def test_an_iceberg_tables_properties_run_nothing(iceberg, rows_of, tmp_path):
+    store, key = locate(iceberg.metadata_location.removeprefix("file://").rpartition("/")[0])
+    key = f"{key}/{iceberg.metadata_location.rpartition('/')[2]}".lstrip("/")
+    metadata = json.loads(bytes(store.get(key).bytes()))
+    metadata["properties"] |= {"py-io-impl": "sys.exit", "s3.endpoint": "http://127.0.0.1:9"}
+    store.put(key, json.dumps(metadata).encode())
+    store.put(f"{key.rpartition('/')[0]}/version-hint.text".lstrip("/"), key.rpartition("/")[2].encode())
+    for source in ("iceberg://shop/sales.orders", iceberg.metadata_location, iceberg.location()):
+        assert rows_of(source) == ROWS
+
+
+def test_an_iceberg_log_may_name_no_file_outside_its_table(iceberg, place, rows_of, monkeypatch):
+    store, key = locate(f"{place}/private")
+    file = pa.BufferOutputStream()
+    pq.write_table(edges(1, first=9), file)
+    store.put(f"{key}/secret.parquet".lstrip("/"), file.getvalue().to_pybytes())
+    iceberg.add_files([f"{place}/private/secret.parquet"])
+    for source in ("iceberg://shop/sales.orders", iceberg.metadata_location):
+        with pytest.raises(BadInputError, match="outside the table"):
+            rows_of(source)
+    monkeypatch.setenv("GRAPHQUILT_TABLE_FOLDERS", f"/elsewhere,{place}/private")
+    assert len(rows_of(iceberg.metadata_location)) == len(ROWS) + 1
+
+
+@pytest.mark.parametrize("form", ["file://{secret}", "../graph-secret.parquet", "link.parquet"])
+def test_a_delta_log_may_name_no_file_outside_its_table(graph, rows_of, form):
+    write_deltalake(graph, ORDERS)
+    secret = write(graph.with_name("graph-secret.parquet"), ORDERS)
+    (graph / "link.parquet").symlink_to(secret)
+    added = {"path": form.format(secret=secret), "size": secret.stat().st_size, "partitionValues": {}}
+    commit(graph, 1, {"add": added | {"modificationTime": 0, "dataChange": True}})
+    with pytest.raises(BadInputError, match="outside the table"):
+        rows_of(graph)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file to another user")
+def test_another_users_iceberg_configuration_is_not_obeyed(rows_of, tmp_path, monkeypatch):
+    os.chown(write(tmp_path / ".pyiceberg.yaml", "catalog: {}"), 65534, 65534)
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(BadInputError, match="belongs to another user"):
+        rows_of("iceberg://shop/sales.orders")

@@ -170,3 +170,16 @@ def test_a_gathered_row_costs_the_network_little_more_than_itself(node: Store) -
     body = wire.request_body([["run", TABLE.ref.digest, 8, 1000]], wire.pack_indices(indices))
     status, reply = ask(node, "POST", "/rows", body)
     assert status == 200 and len(body) + len(reply) < 1000 * (8 + 1)
+
+
+def test_a_long_listing_is_refused_without_an_error_for_each_item(node: Store) -> None:
+    status, reason = ask(node, "POST", "/blobs", wire.request_body([0] * 10_000), role=wire.READER)
+    assert status == 400
+    assert reason.startswith(b"1 validation error")
+    for route in ("/sections", "/rows", "/blobs", "/audit", "/scrub"):
+        refusal = ask(node, "POST", route, wire.request_body([[]] * 1_000_000), role=wire.READER)
+        assert refusal == (400, b"too many items in one request")
+
+
+def test_only_its_owner_can_read_a_stores_disk(node: Store) -> None:
+    assert node.folder.stat().st_mode & 0o077 == 0

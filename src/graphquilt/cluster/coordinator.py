@@ -3,7 +3,6 @@
 import gc
 import logging
 import os
-import sys
 import threading
 import time
 from collections import Counter as Tally
@@ -27,6 +26,7 @@ from graphquilt.engines.hangs import HangDetector, HungError
 from graphquilt.engines.task_processes import TaskProcesses
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port
+from graphquilt.paths import PYTHON
 from graphquilt.runs import retention
 from graphquilt.runs.copies import Inventory
 from graphquilt.runs.exporting.exporter import end_due
@@ -103,7 +103,7 @@ def _keep_scheduler_running(home: Home, node: Node) -> None:
     for _ in processes.attempts():
         if processes.is_taken(node.listen, node.port_of(Port.SCHEDULER)):
             os._exit(1)  # We must not lead without a scheduler. The supervisor will say what is wrong.
-        with processes.child([sys.executable, "-m", dask_setup.__name__, home.location, node.name]) as child:
+        with processes.child([*PYTHON, "-m", dask_setup.__name__, home.location, node.name]) as child:
             hangs = HangDetector(child.pid)
             try:
                 while child.poll() is None:

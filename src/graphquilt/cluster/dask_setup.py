@@ -5,13 +5,18 @@
 
 import asyncio
 import logging
+import os
 import sys
+import tempfile
 import time
 import warnings
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, Final
 
 from graphquilt import logs
 from graphquilt.home import Credentials, Home, Node, Port
+from graphquilt.paths import private_folder
+from graphquilt.storage import handshakes
 
 if TYPE_CHECKING:
     from distributed import Security
@@ -42,6 +47,7 @@ def configure() -> None:
     logger.handlers.clear()
     logger.propagate = True
     logger.setLevel(logging.ERROR)
+    logging.getLogger("tornado.general").setLevel(logging.ERROR)  # It warns of each stranger that it refuses.
     warnings.filterwarnings("ignore", "Couldn't detect a suitable IP address")
 
 
@@ -58,12 +64,19 @@ def mutual_tls(credentials: Credentials) -> "Security":
     """Dask unpickles what it is sent, so this trusts only the CA that signs for nodes."""
     from distributed import Security
 
+    class Guarded(Security):
+        def get_listen_args(self, role: str) -> dict[str, Any]:
+            """Dask would wait for ever for a caller who sends nothing."""
+            arguments: dict[str, Any] = super().get_listen_args(role)  # type: ignore[no-untyped-call]
+            handshakes.guarded(arguments["ssl_context"])
+            return arguments
+
     files = {
         f"tls_{role}_{kind}": str(path)
         for role in ("client", "scheduler", "worker")
         for kind, path in (("cert", credentials.cert), ("key", credentials.key))
     }
-    return Security(require_encryption=True, tls_ca_file=str(credentials.ca), **files)
+    return Guarded(require_encryption=True, tls_ca_file=str(credentials.ca), **files)  # type: ignore[no-untyped-call]
 
 
 def server_options(home: Home, node: Node) -> dict[str, Any]:
@@ -72,9 +85,21 @@ def server_options(home: Home, node: Node) -> dict[str, Any]:
         "protocol": "tls",
         "host": node.listen,
         "security": mutual_tls(home.credentials),
+        # Dask imports from this folder, and its default is one that any user of the machine may prepare.
+        "local_directory": str(_own_folder(home, node)),
         "dashboard": False,
         "dashboard_address": "127.0.0.1:0",
     }
+
+
+def _own_folder(home: Home, node: Node) -> Path:
+    """Dask needs room for a folder and a lock. A node whose disk is full or has failed can still serve."""
+    try:
+        folder = private_folder(home.data_dir(node.name), "dask")
+        with tempfile.TemporaryDirectory(dir=folder):
+            return folder
+    except OSError:
+        return private_folder(Path(tempfile.gettempdir()), f"graphquilt-dask-{os.geteuid()}")
 
 
 async def _schedule(home: Home, name: str) -> None:

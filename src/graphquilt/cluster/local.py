@@ -20,6 +20,7 @@ from graphquilt.cluster.membership.etcd import find_etcd
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home, Port
 from graphquilt.home.setup import create_cluster
+from graphquilt.paths import PYTHON, private_folder
 
 LOOPBACK: Final = "127.0.0.1"
 DEFAULT_WORKERS: Final = 4
@@ -97,7 +98,7 @@ def kill_groups(groups: set[int]) -> None:
 def start(home: Home, name: str) -> int:
     """Start one node's supervisor, detached. Returns its pid, which is also its group's."""
     log_file(home, name).parent.mkdir(exist_ok=True)
-    command = [sys.executable, "-m", "graphquilt", "node", "--home", str(home.path), "--name", name]
+    command = [*PYTHON, "-m", "graphquilt", "node", "--home", str(home.path), "--name", name]
     streams = [
         (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
         (os.POSIX_SPAWN_OPEN, 1, str(log_file(home, name)), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644),
@@ -144,7 +145,8 @@ def take_base_ports(count: int) -> list[int]:
 
     A port that is free now may belong to a cluster that is just starting, or to a node that is down.
     """
-    with _locked(Path(tempfile.gettempdir()) / f"graphquilt-last-port-{os.getuid()}") as cursor:
+    folder = private_folder(Path(tempfile.gettempdir()), f"graphquilt-ports-{os.getuid()}")
+    with _locked(folder / "last") as cursor:
         last = cursor.read()
         after = int(last) if last.isdigit() else random.choice(_BASE_PORTS)
         free = filter(_is_free, sorted(_BASE_PORTS, key=lambda port: port <= after))

@@ -19,6 +19,7 @@ from graphquilt import logs
 from graphquilt.cluster import processes
 from graphquilt.cluster.reports import RoleState
 from graphquilt.home import DATA_DIR_VARIABLE, Home, Node, Port, Role
+from graphquilt.paths import PYTHON
 
 log = logging.getLogger(__name__)
 
@@ -29,7 +30,7 @@ _SILENT_SECONDS: Final = 2.0
 class RoleProcess:
     def __init__(self, home: Home, node: Node, role: Role, data_dir: Path) -> None:
         self._role = role
-        self._command = [sys.executable, "-m", __name__, role, home.location, node.name]
+        self._command = [*PYTHON, "-m", __name__, role, home.location, node.name]
         self._environment = os.environ | {DATA_DIR_VARIABLE: str(data_dir)}
         self.state = RoleState()
         self._metrics: list[Metric] = []

@@ -5,15 +5,17 @@ There is no orderly shutdown. Every role must survive a power cut anyway, so it 
 
 import logging
 import os
+import socket
 import ssl
 import threading
+import time
 from contextlib import suppress
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
 from importlib.metadata import version
 from pathlib import Path
 from socketserver import ThreadingTCPServer
-from typing import Final
+from typing import Any, Final
 
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, PROCESS_COLLECTOR, Metric, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
@@ -27,7 +29,8 @@ from graphquilt.cluster.reports import REPORT_PATH, NodeReport
 from graphquilt.cluster.role_process import RoleProcess
 from graphquilt.errors import GraphquiltError
 from graphquilt.home import Home, Node, Port, Role
-from graphquilt.storage import wire
+from graphquilt.paths import close_to_others
+from graphquilt.storage import handshakes, wire
 from graphquilt.storage.ownership import Stamp
 
 log = logging.getLogger(__name__)
@@ -59,7 +62,7 @@ def supervise(home: Home, name: str, data_dir: Path) -> None:
         raise GraphquiltError(f"{name} cannot listen on port {node.port}: {error}") from error
     endpoint.supervisor = supervisor
     # Each handshake is left to its request's thread, so that a silent caller holds up nobody.
-    tls = home.credentials.server_context()
+    tls = handshakes.guarded(home.credentials.server_context())
     endpoint.socket = tls.wrap_socket(endpoint.socket, server_side=True, do_handshake_on_connect=False)
     for role in node.services:
         threading.Thread(target=supervisor.keep_running, args=[role], name=role, daemon=True).start()
@@ -90,7 +93,7 @@ class Supervisor:
         for _ in processes.attempts():
             self._starts[role] += 1
             try:
-                self._data_dir.mkdir(parents=True, exist_ok=True)
+                close_to_others(self._data_dir)
                 obstacle = self._obstacles[role] = self._find_obstacle(role)
                 if obstacle:
                     log.warning("waiting for %s", obstacle, extra={"role": role})
@@ -186,6 +189,16 @@ class _Endpoint(ThreadingTCPServer):
     daemon_threads = True
     request_queue_size = 1024
 
+    def get_request(self) -> tuple[socket.socket, Any]:
+        try:
+            return super().get_request()
+        except OSError:
+            time.sleep(0.01)  # If descriptors have run out, asking again at once would only spin.
+            raise
+
+    def handle_error(self, request: object, client_address: object) -> None:
+        log.exception("could not answer a request")
+
 
 class _Handler(BaseHTTPRequestHandler):
     server: _Endpoint
@@ -196,6 +209,7 @@ class _Handler(BaseHTTPRequestHandler):
 
     def handle(self) -> None:
         with suppress(OSError):  # The caller is a stranger, or has gone.
+            self.connection.do_handshake()
             super().handle()
 
     def do_GET(self) -> None:

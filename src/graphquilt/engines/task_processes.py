@@ -9,7 +9,6 @@ import os
 import signal
 import socket
 import subprocess
-import sys
 import threading
 from collections.abc import Callable
 from contextlib import suppress
@@ -21,6 +20,7 @@ from graphquilt.engines import STARTING, Machine, Report
 from graphquilt.engines.hangs import HangDetector, HungError
 from graphquilt.errors import GraphquiltError, describe
 from graphquilt.home.guest import Invitation, WorkerStore
+from graphquilt.paths import PYTHON
 from graphquilt.settings import Frozen
 
 WORKPLACE_VARIABLE: Final = "GRAPHQUILT_WORKPLACE"
@@ -197,7 +197,7 @@ class TaskProcesses:
 
     def _start_nursery(self) -> None:
         environment = os.environ | _ENVIRONMENT | {WORKPLACE_VARIABLE: self._workplace.model_dump_json()}
-        command = [sys.executable, "-m", "graphquilt.cluster.nursery", self.name]
+        command = [*PYTHON, "-m", "graphquilt.cluster.nursery", self.name]
         self._socket, theirs = socket.socketpair()
         with theirs:
             self._nursery = subprocess.Popen(command, stdin=theirs.fileno(), env=environment)

@@ -26,7 +26,7 @@ from graphquilt.errors import UsageError
 from graphquilt.home.config import Config
 from graphquilt.home.credentials import Credentials
 from graphquilt.home.description import ClusterDescription, Node, Port, Role
-from graphquilt.paths import local_path, make_private
+from graphquilt.paths import local_path, make_private, refuse_secrets
 from graphquilt.settings import parse_toml, read_toml
 from graphquilt.storage import ownership
 from graphquilt.storage.catalog import Catalog
@@ -54,6 +54,7 @@ def _require_private(folder: Path) -> None:
 
 class Home:
     def __init__(self, location: str | os.PathLike[str]) -> None:
+        refuse_secrets(os.fspath(location))
         self._bucket: Bucket | None = None
         if isinstance(location, str) and is_object_url(location):
             from graphquilt.storage import bucket

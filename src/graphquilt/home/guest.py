@@ -25,6 +25,7 @@ from graphquilt.errors import UsageError
 from graphquilt.home import Home
 from graphquilt.home.authority import self_signed
 from graphquilt.home.config import ScratchSettings
+from graphquilt.paths import PYTHON, private_folder
 from graphquilt.settings import Frozen
 from graphquilt.storage import wire
 from graphquilt.storage.blobs import Blobs
@@ -85,9 +86,8 @@ class WorkerStore:
     def __init__(self, invitation: Invitation, *, name: str, host: str, default_folder: Path) -> None:
         self.name = _safe(name)
         root = invitation.scratch.folder or default_folder
-        self.folder = root.absolute() / f"graphquilt-{invitation.catalog}-{self.name}"
         try:
-            self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self.folder = private_folder(root.absolute(), f"graphquilt-{invitation.catalog}-{self.name}")
             with tempfile.TemporaryFile(dir=self.folder, buffering=0) as probe:
                 probe.write(b"room")
         except OSError as error:
@@ -115,7 +115,7 @@ class WorkerStore:
 
     def _start(self) -> "subprocess.Popen[bytes]":
         listener = self._listener.fileno()
-        command = [sys.executable, "-m", __name__, self.name, str(self.folder), str(listener)]
+        command = [*PYTHON, "-m", __name__, self.name, str(self.folder), str(listener)]
         child = subprocess.Popen(
             command, stdin=subprocess.PIPE, bufsize=0, pass_fds=[listener], process_group=0
         )

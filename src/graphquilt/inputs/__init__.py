@@ -5,6 +5,7 @@ The client takes a snapshot:
 tables         what the user may give as a graph
 sources        lists a table's files; `naming` refuses the folders that would be misread
 table_formats  does the same for Delta, Iceberg and tables in memory
+iceberg        opens an Iceberg table without obeying its properties
 files          reads a file's bytes from a disk, a bucket or blobs, and copies them into blobs
 stored         keeps a graph's files in the home, for many runs
 schema         decides which of a file's columns supplies each value

@@ -19,7 +19,7 @@ from graphquilt.inputs.files import (
     open_object,
 )
 from graphquilt.inputs.table_formats import delta_files, iceberg_files
-from graphquilt.paths import local_path
+from graphquilt.paths import local_path, refuse_secrets
 from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.object_stores import is_object_url, locate
 
@@ -29,6 +29,7 @@ def find_files(source: str, holds: FileKind = "edges", version: int | None = Non
 
     The files are in the order of their names, which begin with the name of the table's own folder.
     """
+    refuse_secrets(source)
     try:
         files = _find(source.rstrip("/"), holds, version)
     except OSError as error:

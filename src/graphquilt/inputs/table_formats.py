@@ -5,7 +5,8 @@ version that deletes rows without rewriting their files is refused.
 """
 
 import os
-from collections.abc import Iterator, Mapping
+import posixpath
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path, PurePosixPath
@@ -19,10 +20,13 @@ import pyarrow.parquet as pq
 from graphquilt.errors import BadInputError, UsageError
 from graphquilt.inputs.files import FileKind, SourceFile, open_file
 from graphquilt.inputs.schema import as_bad_input
+from graphquilt.paths import refuse_secrets
 from graphquilt.settings import InputColumn, InputSettings
 from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.object_stores import is_object_url
 
+TRUSTED_VARIABLE = "GRAPHQUILT_TABLE_FOLDERS"
+"""Folders or URLs, with commas between them, in which a table's files may lie besides its own folder."""
 _DELTA_ID = "delta.columnMapping.id"
 _ROWS_PER_GROUP = 250_000
 
@@ -59,23 +63,16 @@ def delta_files(folder: str, holds: FileKind, version: int | None) -> list[Sourc
         path = unquote(action["path"])
         constants[path if ":/" in path else f"{root}/{path}"] = nulls | action.get("partition", {})
     names_by_id = {field.metadata[_DELTA_ID]: field.name for field in fields if _DELTA_ID in field.metadata}
+    _refuse_files_outside(root, constants)
     return _open_logged(root, holds, table.version(), names_by_id, constants)
 
 
 def iceberg_files(source: str, holds: FileKind, snapshot_id: int | None) -> list[SourceFile]:
     """`source` is iceberg://CATALOG/NAME, a metadata file, or a folder whose version hint names one."""
     with _our_errors(source, "Iceberg"):
-        from pyiceberg.catalog import load_catalog
-        from pyiceberg.table import StaticTable
+        from graphquilt.inputs import iceberg
 
-        if source.startswith("iceberg://"):
-            catalog, _, name = source.removeprefix("iceberg://").partition("/")
-            table = load_catalog(catalog).load_table(name)
-        else:
-            # The library would not look for these in the environment, as all our other readers do.
-            variables = {"s3.endpoint": "AWS_ENDPOINT_URL", "s3.region": "AWS_REGION"}
-            properties = {key: os.environ[name] for key, name in variables.items() if name in os.environ}
-            table = StaticTable.from_metadata(source, properties)
+        table = iceberg.load_table(source)
         scan = table.scan(snapshot_id=snapshot_id)
         if (snapshot := scan.snapshot()) is None:
             raise ValueError(f"it has no snapshot {snapshot_id or 'yet'}")
@@ -87,7 +84,28 @@ def iceberg_files(source: str, holds: FileKind, snapshot_id: int | None) -> list
             )
         names_by_id = {field.field_id: field.name for field in scan.projection().fields}
     constants = {task.file.file_path: dict.fromkeys(names_by_id.values()) for task in tasks}
+    _refuse_files_outside(iceberg.folder_of(source, table), constants)
     return _open_logged(table.location(), holds, snapshot.snapshot_id, names_by_id, constants)
+
+
+def _refuse_files_outside(folder: str, locations: Iterable[str]) -> None:
+    """Otherwise whoever writes a table's log could have us publish any file that we may read."""
+    trusted = filter(None, os.environ.get(TRUSTED_VARIABLE, "").split(","))
+    allowed = tuple(f"{_real(each).rstrip('/')}/" for each in [folder, *trusted])
+    for location in locations:
+        refuse_secrets(location)
+        if not _real(location).startswith(allowed):
+            raise BadInputError(
+                f"{folder}: its log names {location}, which is outside the table. If that is meant, list the "
+                f"folder of such files in the environment variable {TRUSTED_VARIABLE}"
+            )
+
+
+def _real(location: str) -> str:
+    if not is_object_url(location):
+        return os.path.realpath(location.removeprefix("file:"))
+    scheme, _, path = location.partition("://")
+    return f"{scheme.replace('s3a', 's3')}://{posixpath.normpath(path)}"
 
 
 def _open_logged(

@@ -11,7 +11,7 @@ from typing import Any, Literal, Protocol, TypeAlias, get_args
 from pydantic import Field, ValidationError
 
 from graphquilt.errors import UsageError
-from graphquilt.paths import local_path
+from graphquilt.paths import local_path, refuse_secrets
 from graphquilt.settings import (
     IGNORED,
     Frozen,
@@ -113,6 +113,7 @@ def location(table: Table) -> str | None:
     if not isinstance(table.source, str | os.PathLike):
         return None
     given = str(table.source)
+    refuse_secrets(given)
     return str(Path(given).expanduser()) if given.startswith("~/") else given
 
 

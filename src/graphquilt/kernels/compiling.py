@@ -24,7 +24,7 @@ import numba
 from numba.extending import typeof_impl
 
 from graphquilt.cores import usable_cores
-from graphquilt.paths import make_private
+from graphquilt.paths import PYTHON, make_private
 
 Function = TypeVar("Function", bound=Callable[..., object])
 
@@ -96,7 +96,7 @@ def _compile_in_helpers() -> None:
     modules = {kernel.function.__module__ for kernel in _kernels} - {"__main__"}
     with tempfile.TemporaryDirectory() as claims, ExitStack() as helpers:
         for _ in range(min(usable_cores(), _MOST_HELPERS)):
-            command = [sys.executable, "-c", _HELPER, claims, *sorted(modules)]
+            command = [*PYTHON, "-c", _HELPER, claims, *sorted(modules)]
             helpers.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
 
 

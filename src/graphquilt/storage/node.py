@@ -22,18 +22,19 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from http import HTTPStatus
 from pathlib import Path
-from typing import Annotated, NoReturn
+from typing import Annotated, NoReturn, TypeVar
 from urllib.parse import urlsplit
 
 import numpy as np
 from prometheus_client import REGISTRY, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
-from pydantic import Field, TypeAdapter
+from pydantic import FailFast, Field, TypeAdapter
 
 from graphquilt.cores import usable_cores
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import GraphquiltError, UsageError
-from graphquilt.storage import wire
+from graphquilt.paths import close_to_others
+from graphquilt.storage import handshakes, wire
 from graphquilt.storage.disk import CORRUPT, NOTHING, VERDICTS, Disk, Fill, map_table_once
 from graphquilt.storage.formats import BlobRef, is_scratch
 from graphquilt.storage.ownership import WrongOwnerError
@@ -41,7 +42,6 @@ from graphquilt.storage.ownership import WrongOwnerError
 log = logging.getLogger(__name__)
 
 _MAX_PROCESSES = 8
-_HANDSHAKE_SECONDS = 30
 _RELAY_CONNECT_SECONDS = 5
 _TLS_RECORD_BYTES = 16 << 10
 _LONGEST_LINE = 8192
@@ -52,6 +52,8 @@ _CHUNK_SECONDS = 0.25
 _MAPPED_SECONDS = 5
 _MAX_BLOB_BYTES = 1 << 40
 _MAX_PART_OF_ROWS = 32 << 20
+_MOST_VALUES = 600_000
+"""In the listing of a read, which is twice what our client sends. Parsing takes memory for each value."""
 _DISK_FULL = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _READING_ROUTES = ("GET", "/sections", "/rows", "/blobs", "/audit", "/scrub", "/spaces")
 _COUNTERS = {
@@ -63,11 +65,14 @@ _COUNTERS = {
 }
 
 _Number = Annotated[int, Field(ge=0, le=_MAX_BLOB_BYTES)]
-_NAMES = TypeAdapter(list[str])
-_REFS = TypeAdapter(list[BlobRef])
-_BLOBS = TypeAdapter(list[tuple[str, str]])
-_NUMBERED = TypeAdapter(list[tuple[str, str, _Number]])
-_ROW_BLOCKS = TypeAdapter(list[tuple[str, str, _Number, _Number]])
+_Item = TypeVar("_Item")
+_Listing = Annotated[list[_Item], FailFast()]
+"""An error for every bad item would take hundreds of times the request's size."""
+_NAMES = TypeAdapter(_Listing[str])
+_REFS = TypeAdapter(_Listing[BlobRef])
+_BLOBS = TypeAdapter(_Listing[tuple[str, str]])
+_NUMBERED = TypeAdapter(_Listing[tuple[str, str, _Number]])
+_ROW_BLOCKS = TypeAdapter(_Listing[tuple[str, str, _Number, _Number]])
 
 _Parts = Iterator[memoryview]
 
@@ -115,6 +120,9 @@ def serve(
     wire.allow_many_sockets()
     tls.verify_mode = ssl.CERT_REQUIRED
     tls.num_tickets = 0  # Clients keep their connections and never resume a session.
+    handshakes.guarded(tls)
+    with suppress(OSError):  # A disk that cannot be written can still be read.
+        close_to_others(Path(data_dir))
     store = _Store(name, Path(data_dir), fill)
     with suppress(OSError):  # A disk too full for a stamp can still be read.
         store.disk.stamp.claim()
@@ -126,7 +134,6 @@ def serve(
     def handle(plain: socket.socket) -> None:
         # The handshake runs in the connection's own thread, so a stranger who stalls holds up nobody.
         with suppress(OSError), plain:
-            plain.settimeout(_HANDSHAKE_SECONDS)
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             with tls.wrap_socket(plain, server_side=True) as connection:
                 connection.settimeout(wire.IDLE_SECONDS)
@@ -196,6 +203,10 @@ class _Session:
             self._refuse(HTTPStatus.CONFLICT, error)
         except (UsageError, ValueError, zlib.error) as error:
             self._refuse(HTTPStatus.BAD_REQUEST, error)
+        except OSError:
+            raise
+        except Exception:  # Whatever a request causes, it ends only its own connection.
+            log.exception("could not answer a request")
         finally:
             self._incoming.close()
 
@@ -224,6 +235,8 @@ class _Session:
             case _:
                 listing, tail = wire.split_request(self._incoming.read(self._unread))
                 self._unread = 0
+                if route in _READING_ROUTES and sum(map(listing.count, b",[{")) > _MOST_VALUES:
+                    raise UsageError("too many items in one request")
                 self._send_parts(self._reply(route, listing, tail))
 
     def _admit(self, route: str, headers: dict[str, str]) -> None:

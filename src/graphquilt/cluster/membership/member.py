@@ -181,7 +181,7 @@ class Member:
 
     def _while_sound(self, etcd: Process, pause: float) -> Iterator[None]:
         for _ in _while_running(etcd, pause):
-            if self.disk.state() != "sound":
+            if self.disk.has_changed():
                 raise UnavailableError("its disk was changed under it")
             yield
 

@@ -4,6 +4,7 @@ The folder has two slots, each with its own data and peer port. A member that re
 the free slot, so it can catch up while its old identity is still there to fall back on.
 """
 
+import errno
 import shutil
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -13,6 +14,7 @@ from graphquilt.home import Port
 from graphquilt.storage.durable import overwrite_checked, read_checked, replace_file, sync_folder
 
 SLOTS: Final = {"a": Port.CATALOG_PEER_A, "b": Port.CATALOG_PEER_B}
+_SHORTAGES: Final = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 
 class Count(NamedTuple):
@@ -44,8 +46,17 @@ class MemberDisk:
             return "empty"
         try:
             return "sound" if self._read_seal() == self._imprint(slot) else "suspect"
-        except OSError:
+        except OSError as error:
+            if error.errno in _SHORTAGES:
+                raise
             return "suspect"
+
+    def has_changed(self) -> bool:
+        """Whether a disk that was sound no longer is. That we are short of something says nothing of it."""
+        try:
+            return self.state() != "sound"
+        except OSError as error:
+            return error.errno not in _SHORTAGES
 
     def seal(self, slot: str) -> None:
         """Make this slot the one to resume from, and drop the other."""

@@ -4,7 +4,7 @@ import os
 from typing import Literal, TypeAlias
 
 from graphquilt.errors import UsageError
-from graphquilt.paths import local_path
+from graphquilt.paths import local_path, refuse_secrets
 from graphquilt.settings import Frozen
 from graphquilt.storage.object_stores import is_object_url
 
@@ -26,14 +26,12 @@ class ExportOptions(Frozen):
 def place_named(given: str | os.PathLike[str], run_id: str) -> str:
     """The one spelling of a destination, which means the same on every machine that can see it."""
     text = os.fspath(given).replace("{run}", run_id)
+    refuse_secrets(text)
     if not text or not text.isprintable():
         raise UsageError(f"{text!r} is not a usable name for an export")
     if not is_object_url(text):
         return str(local_path(text, "an export goes to a folder or a bucket").expanduser().resolve())
     bucket = text.split("/")[2]
-    if ":" in bucket.rpartition("@")[0] or "?" in text:
-        # The URL goes into the catalog and the logs, so this message must not quote it either.
-        raise UsageError("a URL takes no credentials or options: put them in environment variables")
     if not bucket:
         raise UsageError(f"{text} names no bucket")
     return text.rstrip("/")

@@ -1,0 +1,11 @@
+# x1: an Iceberg table's metadata ran any command
+
+**How it showed.** Two small files in an input folder made `run` and `plan` execute a command. A Delta or Iceberg log could also name any Parquet file that the client may read, which was then published.
+
+**Cause.** PyIceberg builds a table's file reader from the table's own properties, and `py-io-impl` names a class that it calls. Its catalogs do the same inside `load_table`.
+
+**Fix.** `inputs/iceberg.py` reads the metadata itself, with a reader made from our environment. For `iceberg://` it keeps the catalog from seeing the table's properties, which takes one private method of the library; if that is renamed, the read fails. Another user's `.pyiceberg.yaml` in the current folder is refused. Every data file must resolve to a place inside the folder where the table was found.
+
+**Test.** `test_an_iceberg_tables_properties_run_nothing`, `test_an_iceberg_log_may_name_no_file_outside_its_table`, `test_a_delta_log_may_name_no_file_outside_its_table`, `test_another_users_iceberg_configuration_is_not_obeyed`. Only the SQL catalog was tried.
+
+**Cost.** A table that relied on its own `s3.*` properties needs them in the environment or the catalog's configuration. One with files elsewhere needs `GRAPHQUILT_TABLE_FOLDERS`.

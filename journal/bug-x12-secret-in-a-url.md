@@ -1,0 +1,11 @@
+# x12: a secret in an input's URL went to every reader
+
+**How it showed.** `s3://KEY:SECRET@bucket/` and a presigned URL were refused, but only after they had been written to the catalog for good.
+
+**Cause.** Only exports checked their URLs.
+
+**Fix.** `paths.refuse_secrets` checks inputs, homes, exports and the files that a table's log names, and quotes nothing. It also catches a password with a slash in it.
+
+**Test.** `test_a_url_with_a_secret_is_refused_before_anything_names_it`.
+
+**Cost.** A source's URL may not contain `?`. What an older version recorded is not removed: change that key.

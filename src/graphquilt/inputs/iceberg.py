@@ -1,0 +1,78 @@
+"""Opening an Iceberg table as mere data.
+
+PyIceberg builds a table's file reader from the table's own properties. Those may name a class to call, or a
+server to send our keys to, and whoever writes the table chooses them. Here they are never looked at.
+"""
+
+import os
+import posixpath
+from pathlib import Path
+
+import pyiceberg.catalog
+from pyiceberg.catalog.noop import NoopCatalog
+from pyiceberg.io import FileIO, load_file_io
+from pyiceberg.serializers import FromInputFile
+from pyiceberg.table import StaticTable, Table
+from pyiceberg.typedef import EMPTY_DICT, Properties
+
+_CATALOG_SCHEME = "iceberg://"
+_METADATA_SUFFIX = ".metadata.json"
+
+
+def load_table(source: str) -> Table:
+    """`source` is iceberg://CATALOG/NAME, a metadata file, or a folder whose version hint names one."""
+    if source.startswith(_CATALOG_SCHEME):
+        catalog, _, name = source.removeprefix(_CATALOG_SCHEME).partition("/")
+        return _from_catalog(catalog, name)
+    # The library would not look for these in the environment, as all our other readers do.
+    variables = {"s3.endpoint": "AWS_ENDPOINT_URL", "s3.region": "AWS_REGION"}
+    io = load_file_io(
+        {key: os.environ[name] for key, name in variables.items() if name in os.environ}, source
+    )
+    location = source if source.endswith(_METADATA_SUFFIX) else _hinted(source, io)
+    return StaticTable(
+        identifier=("static-table", location),
+        metadata_location=location,
+        metadata=FromInputFile.table_metadata(io.new_input(location)),
+        io=io,
+        catalog=NoopCatalog("static-table"),
+    )
+
+
+def folder_of(source: str, table: Table) -> str:
+    """Where the table was found. What it says of its own location proves nothing."""
+    if not source.startswith(_CATALOG_SCHEME) and not source.endswith(_METADATA_SUFFIX):
+        return source
+    folder = posixpath.dirname(table.metadata_location)
+    if "://" not in folder:
+        folder = str(Path(folder.removeprefix("file:")).resolve())
+    return folder.removesuffix("/metadata")
+
+
+def _hinted(folder: str, io: FileIO) -> str:
+    with io.new_input(f"{folder}/metadata/version-hint.text").open() as file:
+        hint = file.read().decode().strip()
+    if "/" in hint:
+        raise ValueError("its version hint names a file in another folder")
+    name = f"v{hint}" if hint.isdigit() else hint.removesuffix(_METADATA_SUFFIX)
+    return f"{folder}/metadata/{name}{_METADATA_SUFFIX}"
+
+
+def _from_catalog(catalog_name: str, name: str) -> Table:
+    # The library looks for its configuration in the current folder too, and that may name classes as well.
+    configuration = Path(".pyiceberg.yaml")
+    if configuration.exists() and configuration.lstat().st_uid not in (0, os.geteuid()):
+        raise ValueError(f"{configuration.absolute()} belongs to another user; run from another folder")
+    catalog = pyiceberg.catalog.load_catalog(catalog_name)
+    # There is no public way to do this. If the library renames the method, we fail here, and so safely.
+    load_io = catalog._load_file_io
+
+    def without_the_tables(properties: Properties = EMPTY_DICT, location: str | None = None) -> FileIO:
+        return load_io(EMPTY_DICT, location)
+
+    catalog._load_file_io = without_the_tables  # type: ignore[method-assign]
+    table = catalog.load_table(name)
+    # A REST catalog may grant keys for this one table.
+    granted = {key: value for key, value in table.config.items() if not key.endswith("-impl")}
+    table.io = load_io(granted, table.metadata_location)
+    return table

@@ -1,0 +1,84 @@
+"""What other users of a machine, and readers of its logs, must not be able to do."""
+
+import errno
+import logging
+import re
+import subprocess
+import sys
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from graphquilt import logs
+from graphquilt.cluster.membership.member_disk import MemberDisk
+from graphquilt.errors import UsageError
+from graphquilt.home import Home
+from graphquilt.inputs.sources import find_files
+from graphquilt.inputs.tables import name_of
+from graphquilt.published.export.options import place_named
+
+ROOT = Path(__file__).parents[1]
+
+
+def test_a_run_imports_nothing_from_the_current_folder(tmp_path):
+    for module in ("secrets", "random", "numpy"):
+        (tmp_path / f"{module}.py").write_text("open('imported', 'w').close()\nraise SystemExit(1)")
+    columns = ["--column", "src=customer", "--column", "dst=product"]
+    command = [sys.executable, "-P", "-m", "graphquilt", "run", ROOT / "examples/orders.csv", *columns]
+    subprocess.run([*command, "--home", "home", "--deadline", "5m"], cwd=tmp_path, check=True)
+    assert not (tmp_path / "imported").exists()
+
+
+def test_every_child_is_started_without_the_current_folder_on_its_path():
+    for path in (ROOT / "src").rglob("*.py"):
+        assert not re.search(r"\[sys\.executable", path.read_text()), f"{path} should use paths.PYTHON"
+
+
+@pytest.mark.parametrize("take", [name_of, find_files, Home, lambda url: place_named(url, "run")])
+@pytest.mark.parametrize(
+    "url",
+    [
+        "https://bucket.example/edges.parquet?X-Amz-Signature=SECRET",
+        "s3://KEY:SECRET@bucket/graph",
+        "s3://KEY:SECRET/WITH/SLASHES@bucket/graph",
+        "https://SECRET@bucket.example/graph",
+        "az://container/graph?sig=SECRET",
+        Path("s3://KEY:SECRET@bucket/graph"),
+    ],
+)
+def test_a_url_with_a_secret_is_refused_before_anything_names_it(take, url):
+    with pytest.raises(UsageError, match="takes no credentials") as refusal:
+        take(str(url))
+    assert "SECRET" not in str(refusal.value)
+
+
+def test_a_container_of_azure_is_no_secret():
+    url = "abfss://container@account.dfs.core.windows.net/day=2027-01-05T09:30/a@b"
+    assert name_of(url) == url
+
+
+def test_one_complaint_cannot_fill_the_log(tmp_path):
+    program = f"""
+import logging, pathlib
+from graphquilt import logs
+logs.configure(pathlib.Path("log"))
+for number in range(10_000):
+    logging.getLogger("tornado").log({logging.ERROR}, "no descriptor for caller %d", number)
+logging.getLogger("tornado").error("something else")
+"""
+    subprocess.run([sys.executable, "-c", program], cwd=tmp_path, check=True)
+    lines = (tmp_path / "log").read_text().splitlines()
+    assert len(lines) == logs.MOST_REPEATS + 1
+    assert "left out" in lines[-2]
+
+
+def test_a_lack_of_descriptors_is_no_changed_disk(tmp_path):
+    disk = MemberDisk(tmp_path)
+    (tmp_path / "a/member/wal").mkdir(parents=True)
+    (tmp_path / "a/member/wal/0.wal").touch()
+    disk.seal("a")
+    with mock.patch.object(Path, "read_text", side_effect=OSError(errno.EMFILE, "Too many open files")):
+        assert not disk.has_changed()
+    disk.break_seal()
+    assert disk.has_changed()
