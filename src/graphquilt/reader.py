@@ -10,7 +10,7 @@ import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
-from functools import cache, partial
+from functools import cached_property
 from itertools import compress
 from typing import Any, NamedTuple, Self, overload
 
@@ -25,6 +25,7 @@ from graphquilt.errors import (
     UnknownRunError,
     UsageError,
 )
+from graphquilt.forks import Heirs, after_fork, never_finalise
 from graphquilt.home import Home
 from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.keys import Keys
@@ -65,35 +66,111 @@ def connected(home: Home) -> Iterator[tuple[Ledger, Blobs]]:
         yield Ledger(catalog), blobs
 
 
+class _Connections:
+    """One process's clients of a home. The catalog is opened on first use, since reads do not need it."""
+
+    def __init__(self, location: str | os.PathLike[str]) -> None:
+        self.home = Home(location)
+        self._stack = ExitStack()
+
+    @cached_property
+    def ledger(self) -> Ledger:
+        return Ledger(self._stack.enter_context(closing(self.home.existing_catalog())))
+
+    def blobs(self, late: float | None = None) -> Blobs:
+        return self._stack.enter_context(closing(self.home.blobs(late=late)))
+
+    def close(self) -> None:
+        self._stack.close()
+
+
 class Pin:
-    """Stops retention from deleting a run until it is closed. The reads themselves never use the catalog."""
+    """Stops retention from deleting a run until it is closed. The reads themselves never use the catalog.
+
+    A forked child leaves all that it inherits alone, and gets connections and a hold of its own.
+    """
 
     def __init__(self, home: str | os.PathLike[str], run_id: str | None) -> None:
-        self.home = Home(home)
         self.closed = threading.Event()
-        with ExitStack() as stack:
-            self.ledger, self.blobs = stack.enter_context(connected(self.home))
-            self.lookup_blobs = stack.enter_context(closing(self.home.blobs(late=_LATE_LOOKUP_SECONDS)))
-            self.record, self._hold = _hold_published(self.ledger, run_id)
-            self._connections = stack.pop_all()
+        self._connecting = threading.Lock()
         self._changing = threading.Lock()
+        self._connections = _Connections(home)
+        self._is_inherited = False
+        with ExitStack() as undo:
+            undo.callback(self._connections.close)
+            ledger = self.ledger
+            self._open_blobs()
+            self.record, self._hold = _hold_published(ledger, run_id)
+            undo.pop_all()
+        self._heirs = Heirs()
+        """The forked children that still count on our hold."""
+        self._forebears: list[Heirs] = []
+        """Those among whom this process is, until it has a hold of its own."""
+        after_fork(self, Pin._inherit)
         threading.Thread(target=self._keep_holding, name="pin", daemon=True).start()
+
+    @property
+    def home(self) -> Home:
+        return self._connections.home
+
+    @property
+    def ledger(self) -> Ledger:
+        return self._connections.ledger
+
+    def connect(self) -> None:
+        """Call this before each use. It does nothing, except the first time in a forked child."""
+        with self._connecting:
+            if self._is_inherited:
+                self._connections = _Connections(self.home.location)
+                self._open_blobs()
+                self._is_inherited = False
 
     def close(self) -> None:
         with self._changing:
             self.closed.set()
-            if self._hold:
+            self._leave_forebears()
+            has_heirs = self._heirs.close()
+            if self._hold and has_heirs:
+                self._hold.let_lapse()
+            elif self._hold:
                 self._hold.release()
-            self._connections.close()
+            if not self._is_inherited:
+                self._connections.close()
+
+    def _open_blobs(self) -> None:
+        self.blobs = self._connections.blobs()
+        self.lookup_blobs = self._connections.blobs(late=_LATE_LOOKUP_SECONDS)
+
+    def _inherit(self) -> None:
+        is_closed = self.closed.is_set()
+        # A thread of the parent may have held any of these.
+        self.closed = threading.Event()
+        self._connecting = threading.Lock()
+        self._changing = threading.Lock()
+        self._hold = None
+        self._is_inherited = True
+        never_finalise(self._connections)
+        if is_closed:
+            self.closed.set()
+            return
+        self._forebears.append(self._heirs)
+        self._heirs = Heirs()
+        threading.Thread(target=self._keep_holding, name="pin", daemon=True).start()
+
+    def _leave_forebears(self) -> None:
+        while self._forebears:
+            self._forebears.pop().close()
 
     def _keep_holding(self) -> None:
         """Take a lease if there is none, or if it ran out while this reader was paused or cut off."""
         while not self.closed.wait(_CHECK_SECONDS):
             with self._changing, suppress(UnavailableError, UsageError):
                 if not self.closed.is_set() and not (self._hold and self._hold.alive):
+                    self.connect()
                     if self._hold:
                         self._hold.release()
                     self._hold = self.ledger.hold(self.record.id)
+                    self._leave_forebears()
 
 
 def _hold_published(ledger: Ledger, run_id: str | None) -> tuple[RunRecord, Lease | None]:
@@ -127,7 +204,7 @@ class Run:
         self.manifest = Manifest.read(self.blobs, record.manifest)
         self.types = {kind.name: kind for kind in self.manifest.types}
         self.relations = self.manifest.relations
-        self._indexes = cache(partial(index.TypeIndex, self.blobs, self.manifest))
+        self._indexes: dict[tuple[NodeType, str | None], index.TypeIndex] = {}
 
     def vectors(self, type: str, ids: Ids) -> F32:
         """The nodes' unit vectors, of shape (len(ids), 128). An unknown id raises `UnknownNodeError`.
@@ -351,8 +428,11 @@ class Run:
         return rankings
 
     def _index(self, kind: NodeType, relation: str | None) -> index.TypeIndex:
-        self._open_pin()  # A closed reader is refused, even if its index is in memory.
-        return self._indexes(kind, relation)
+        blobs = self.blobs  # A closed reader is refused, even if its index is in memory.
+        if (found := self._indexes.get((kind, relation))) is None:
+            found = self._indexes[kind, relation] = index.TypeIndex(blobs, self.manifest, kind, relation)
+        found.blobs = blobs  # A forked child keeps what is in memory, and reads the rest by its own client.
+        return found
 
     def _candidates(self, kind: NodeType, ids: Ids, formula: BiasFormula) -> Candidates:
         """Those of these nodes that the run has."""
@@ -406,6 +486,7 @@ class Run:
     def _open_pin(self) -> Pin:
         if self._pin.closed.is_set():
             raise UsageError(f"this reader of run {self._pin.record.id} has been closed")
+        self._pin.connect()
         return self._pin
 
     def close(self) -> None:

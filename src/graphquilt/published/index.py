@@ -30,7 +30,7 @@ class TypeIndex:
 
     def __init__(self, blobs: Blobs, manifest: Manifest, kind: NodeType, relation: str | None) -> None:
         assert manifest.directory
-        self._blobs = blobs
+        self.blobs = blobs
         self._parts = manifest.cells
         self._kind = kind
         self._formula = BiasFormula.of(manifest, relation)
@@ -88,7 +88,7 @@ class TypeIndex:
     def _read(self, cells: I64) -> Candidates:
         parts = [self._parts[partition] for partition in self._directory.partitions[cells].tolist()]
         wanted = list(zip(parts, self._directory.sections[cells].tolist(), strict=True))
-        nodes = unpack_sections(CellNodes, self._blobs.read_sections(wanted)).rows
+        nodes = unpack_sections(CellNodes, self.blobs.read_sections(wanted)).rows
         return Candidates(
             ids=nodes.keys.ids(textual=self._kind.textual).to_numpy(zero_copy_only=False),
             codes=nodes.codes,

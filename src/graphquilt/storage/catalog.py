@@ -89,9 +89,13 @@ class Lease:
         """This turns False slightly early, because our clock starts before the catalog's does."""
         return time.monotonic() < self._deadline
 
-    def release(self) -> None:
+    def let_lapse(self) -> None:
+        """Stop renewing it, so that it ends when its time is up."""
         self._released.set()
         self._deadline = 0
+
+    def release(self) -> None:
+        self.let_lapse()
         with suppress(UnavailableError):
             self._catalog.revoke(self.id)
 

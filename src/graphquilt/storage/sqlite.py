@@ -1,11 +1,13 @@
 """The embedded catalog: one SQLite file, which the processes of one machine may share."""
 
 import fcntl
+import os
 import random
 import shutil
 import sqlite3
 import threading
 import time
+import weakref
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -44,6 +46,20 @@ def _adjust_ballast(ballast: Path) -> None:
             ballast.write_bytes(random.randbytes(_BALLAST_BYTES))
 
 
+_LOCK = threading.RLock()
+_CATALOGS: "weakref.WeakSet[SqliteCatalog]" = weakref.WeakSet()
+
+
+def _disconnect_all() -> None:
+    """A child would inherit SQLite's record of its locks, but not the locks, and so corrupt the file."""
+    _LOCK.acquire()
+    for catalog in _CATALOGS:
+        catalog.close()
+
+
+os.register_at_fork(before=_disconnect_all, after_in_parent=_LOCK.release, after_in_child=_LOCK.release)
+
+
 class SqliteCatalog:
     """Implements `Catalog`."""
 
@@ -51,13 +67,23 @@ class SqliteCatalog:
         self._path = Path(path)
         self._path.parent.mkdir(parents=True, exist_ok=True)
         _adjust_ballast(Path(f"{path}-ballast"))
-        self._lock = threading.Lock()
-        self._db = sqlite3.connect(path, timeout=60, isolation_level=None, check_same_thread=False)
-        self._db.create_function("monotonic", 0, lambda: time.monotonic())
-        # SQLite does not wait for its lock while it switches a new file to WAL, so openers take turns.
-        with Path(f"{path}-open").open("a") as turn, self._errors():
-            fcntl.flock(turn, fcntl.LOCK_EX)
-            self._db.executescript(_SCHEMA)
+        self._lock = _LOCK
+        self._connection: sqlite3.Connection | None = None
+        with self._lock:
+            _CATALOGS.add(self)
+            _ = self._db
+
+    @property
+    def _db(self) -> sqlite3.Connection:
+        if self._connection is None:
+            db = sqlite3.connect(self._path, timeout=60, isolation_level=None, check_same_thread=False)
+            db.create_function("monotonic", 0, lambda: time.monotonic())
+            # SQLite does not wait for its lock while it switches a new file to WAL, so openers take turns.
+            with Path(f"{self._path}-open").open("a") as turn, self._errors():
+                fcntl.flock(turn, fcntl.LOCK_EX)
+                db.executescript(_SCHEMA)
+            self._connection = db
+        return self._connection
 
     def get(self, key: str) -> Entry | None:
         return self._between(key, key).get(key)
@@ -107,7 +133,9 @@ class SqliteCatalog:
 
     def close(self) -> None:
         with self._lock:
-            self._db.close()
+            if self._connection:
+                self._connection.close()
+                self._connection = None
 
     def _between(self, first: str, last: str) -> dict[str, Entry]:
         """Read without a write lock. Expired entries are hidden, and the next write removes them."""

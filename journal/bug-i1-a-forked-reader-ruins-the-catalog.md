@@ -1,0 +1,11 @@
+# i1: a reader that forked destroyed a folder home's catalog
+
+**How it showed.** A service opened a reader, forked, and closed its own. After the next night, every command ended in `database disk image is malformed`.
+
+**Cause.** The child inherited SQLite's record of its locks, but not the locks. The parent's close deleted the write-ahead log, and the child later copied its stale pages over the file.
+
+**Fix.** No connection crosses a fork. A forked reader makes connections of its own, and never closes those that it inherited, on a cluster either.
+
+**Test.** `test_a_child_that_outlives_its_parents_reader_shares_the_catalog_with_everyone`.
+
+**Cost.** None that can be measured.

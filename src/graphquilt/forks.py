@@ -1,0 +1,51 @@
+"""What an object needs in order to outlive a fork of the user's process, as in a server that preloads."""
+
+import ctypes
+import os
+import weakref
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+
+_renewals: weakref.WeakKeyDictionary[Any, Callable[[Any], None]] = weakref.WeakKeyDictionary()
+
+
+def after_fork(owner: T, renew: Callable[[T], None]) -> None:
+    """Call `renew(owner)` in every child that is forked while the owner exists."""
+    _renewals[owner] = renew
+
+
+def _renew_all() -> None:
+    for owner, renew in list(_renewals.items()):
+        renew(owner)
+
+
+os.register_at_fork(after_in_child=_renew_all)
+
+
+def never_finalise(inherited: object) -> None:
+    """Keep an object past the exit, at which a connection would say goodbye in the parent's name."""
+    ctypes.pythonapi.Py_IncRef(ctypes.py_object(inherited))
+
+
+class Heirs:
+    """A pipe that forked children inherit. Each is an heir until it closes its copy, or ends."""
+
+    def __init__(self) -> None:
+        self._ends: tuple[int, int] | None = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
+
+    def close(self) -> bool:
+        """Returns whether another process still has it open."""
+        if self._ends is None:
+            return False
+        reading, writing = self._ends
+        self._ends = None
+        os.close(writing)
+        try:
+            os.read(reading, 1)
+        except BlockingIOError:
+            return True
+        finally:
+            os.close(reading)
+        return False

@@ -1,0 +1,118 @@
+"""A service opens a reader and then forks. Each scene runs in a process of its own, which is what forks."""
+
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+from tests.published_runs import publish, random_nodes
+
+PRELUDE = """
+import os, sys, time, traceback
+import graphquilt
+from graphquilt import reader
+from graphquilt.home import Home
+
+home = sys.argv[1]
+
+def holds():
+    return Home(home).catalog().scan("holds/")
+
+def fork(work):
+    if pid := os.fork():
+        return pid
+    work()
+    sys.exit(0)
+
+def join(pid):
+    assert os.waitpid(pid, 0)[1] == 0
+
+class Signal:
+    def __init__(self):
+        self.ends = os.pipe()
+    def send(self):
+        os.write(self.ends[1], b"x")
+    def wait(self):
+        os.read(self.ends[0], 1)
+"""
+
+
+def play(home, scene):
+    command = [sys.executable, "-W", "ignore", "-c", PRELUDE + textwrap.dedent(scene), str(home)]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+    assert (done.returncode, done.stderr) == (0, "")
+
+
+@pytest.fixture
+def home(tmp_path):
+    publish(tmp_path, random_nodes(shopper=range(10)))
+    return tmp_path
+
+
+def test_a_child_that_outlives_its_parents_reader_shares_the_catalog_with_everyone(home):
+    play(
+        home,
+        """
+        import subprocess
+        run = graphquilt.open(home)
+        opened, closed = Signal(), Signal()
+
+        def work():
+            catalog = Home(home).catalog()
+            opened.send()
+            closed.wait()
+            catalog.commit(expect={}, put={"child": b"1"})
+            other = "from graphquilt.home import Home; import sys; c = Home(sys.argv[1]).catalog();"
+            other += "assert c.get('child'); c.commit(expect={}, put={'other': b'1'}); c.close()"
+            subprocess.run([sys.executable, "-c", other, home], check=True)
+            assert catalog.get("other")
+
+        child = fork(work)
+        opened.wait()
+        run.close()
+        closed.send()
+        join(child)
+        """,
+    )
+
+
+def test_a_child_that_ends_leaves_its_parents_hold_alone(home):
+    play(
+        home,
+        """
+        run = graphquilt.open(home)
+        before = holds()
+        join(fork(lambda: run.vectors("shopper", [1])))
+        join(fork(run.close))
+        assert before and holds() == before
+        run.close()
+        assert not holds()
+        """,
+    )
+
+
+def test_an_inherited_reader_keeps_its_run_after_the_parent_has_closed_its_own(home):
+    play(
+        home,
+        """
+        reader._CHECK_SECONDS = 0.01
+        run = graphquilt.open(home)
+        parents = holds().keys()
+        closed = Signal()
+
+        def work():
+            closed.wait()
+            for _ in range(6000):
+                if holds().keys() - parents:
+                    return
+                assert holds(), "there was a moment without a hold"
+                time.sleep(0.01)
+            raise AssertionError("the child took no hold")
+
+        child = fork(work)
+        run.close()
+        closed.send()
+        join(child)
+        """,
+    )
