@@ -2,18 +2,21 @@
 
 import shutil
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 import graphquilt
 from graphquilt.dataflow.tasks import Result
-from graphquilt.driver.recorder import End
+from graphquilt.driver.recorder import End, EndedError
 from graphquilt.driver.requests import ERRORS, TaskFailure
 from graphquilt.embedding import raise_unless_usable
 from graphquilt.errors import AccessDeniedError, BadInputError, UnavailableError, UsageError
 from graphquilt.home import Home
+from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.runs.copies import Inventory, verify
 from graphquilt.runs.records import Cost, Receipt, TaskId
+from graphquilt.runs.retention import make_room
 from graphquilt.storage.blobs import SCRATCH
 from graphquilt.storage.sqlite import SqliteCatalog
 from tests.published_runs import publish, random_nodes
@@ -59,7 +62,7 @@ def test_a_failed_run_keeps_its_scratch_until_another_is_submitted(nights, faile
     assert {ref for ref in inventory.refs() if failed.run.owns(ref.space)} == set(failed.saved.values())
     nights.submit("big")
     nights.clean_up(keep=3)
-    assert failed.run.space in spaces_of(nights, failed.run)
+    assert nights.ledger.run("big").snapshot_space in spaces_of(nights, failed.run)
 
 
 def test_a_run_that_fails_with_another_queued_behind_it_makes_room_too(nights):
@@ -110,3 +113,69 @@ def test_only_bad_input_is_reported_as_such_and_makes_a_run_be_forgotten(nights,
         raise_unless_usable(nights.ledger.run("mon"), Home(nights.folder / "home"))
     assert caught.type is raised
     assert (nights.submit("mon").space == run.space) == is_resumed
+
+
+def test_partitions_that_a_run_saves_with_no_change_to_its_record_are_repaired(nights):
+    inventory, run = Inventory(nights.ledger, nights.blobs), nights.submit("big")
+    inventory.refs()
+    saved = nights.blobs.put_sections(run.space_of("train"), [b"vectors"])
+    cost = Cost(started=1, seconds=1, cpu_seconds=1)
+    receipt = Receipt(task=TaskId("train", 0), result=Result(blobs={"vectors": saved}), worker="w", cost=cost)
+    nights.writer(run).write([receipt], [], None)
+    nights.writer(run).conclude(End("failed", "its deadline passed", 1))
+    nights.submit("big")
+    assert saved in inventory.refs()
+
+
+def has_whole_snapshot(nights, run_id):
+    refs = snapshot_blobs(nights.blobs, nights.ledger.run(run_id).spec.snapshot)
+    return all(nights.blobs.audit(refs, deep=True))
+
+
+def test_a_late_sweep_takes_nothing_from_a_run_that_has_been_resumed(nights, failed, monkeypatch):
+    """Twice, since the second snapshot may be given up as the first was."""
+    for _ in range(2):
+        delayed = []
+        with monkeypatch.context() as patch:
+            patch.setattr(nights.blobs, "sweep", lambda space, *_, late=delayed, **__: late.append(space))
+            make_room(nights.ledger, nights.blobs)
+        run = nights.submit("big")
+        assert delayed
+        for space in delayed:
+            nights.blobs.sweep(space)
+        assert has_whole_snapshot(nights, "big")
+        nights.writer(run).conclude(End("failed", "its deadline passed", 1))
+    nights.submit("next")
+    assert spaces_of(nights, failed.run) == {failed.run.space_of("train")}
+
+
+def test_a_snapshot_that_was_taken_for_a_resume_that_failed_makes_room_too(nights, failed, monkeypatch):
+    make_room(nights.ledger, nights.blobs)
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        patch.setattr(nights.ledger, "reopen", Mock(side_effect=InterruptedError))
+        nights.submit("big")
+    nights.submit("next")
+    assert spaces_of(nights, failed.run) == {failed.run.space_of("train")}
+    nights.submit("big")
+    assert has_whole_snapshot(nights, "big")
+
+
+def test_a_driver_does_not_go_on_with_a_snapshot_that_was_given_up(nights, failed):
+    make_room(nights.ledger, nights.blobs)
+    nights.submit("big")
+    with pytest.raises(EndedError):
+        nights.writer(failed.run).running_on_our_snapshot()
+
+
+def test_a_snapshot_that_lost_a_blob_while_it_was_taken_is_taken_again(nights, monkeypatch):
+    put, written = nights.blobs.put, []
+
+    def put_and_lose_the_first(blob):
+        written.append(put(blob))
+        if len(written) == 2:
+            nights.blobs.delete(written[:1])
+        return blob.ref
+
+    monkeypatch.setattr(nights.blobs, "put", put_and_lose_the_first)
+    nights.submit("mon")
+    assert has_whole_snapshot(nights, "mon")

@@ -5,7 +5,9 @@ import pytest
 from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Config
 from graphquilt.inputs import sources
+from graphquilt.inputs.files import SourceFile
 from graphquilt.inputs.stored import Part, StoredGraphs
+from graphquilt.runs.copies import Inventory
 from graphquilt.runs.submission import Submission, Submitter
 
 URL = "store://g"
@@ -76,3 +78,34 @@ def test_a_graph_is_not_removed_while_a_run_needs_it(nights, graphs, upload):
     nights.ledger.cancel("mon")
     nights.command("graphs", "--remove", URL)
     assert graphs.urls() == []
+
+
+def test_an_upload_writes_again_what_was_lost_while_it_ran(nights, graphs, upload):
+    spaces_to_lose = [nights.blobs.spaces, set]
+
+    def lose_everything_once():
+        for space in spaces_to_lose.pop(0)():
+            nights.blobs.sweep(space)
+
+    upload(lose_everything_once)
+    assert all(nights.blobs.audit(graphs.blobs(URL), deep=True))
+
+
+def test_a_part_whose_list_is_lost_does_not_stop_the_repair_of_the_others(nights, graphs):
+    for index in range(2):
+        file = SourceFile.of_bytes(f"{index}.csv", "edges", memoryview(b"src,dst\na,b\n"))
+        graphs.add_part(URL, Part(index=index, of=2), lambda copy, file=file: copy([file]))
+    refs = graphs.blobs(URL)
+    lost = refs[0]
+    nights.blobs.delete([lost])
+    wanted = {lost, *(ref for ref in refs if ref.space != lost.space)}
+    assert set(Inventory(nights.ledger, nights.blobs).refs()) == wanted
+
+
+def test_retention_frees_what_the_removal_of_a_graph_could_not_reach(nights, graphs, upload, monkeypatch):
+    upload()
+    with monkeypatch.context() as patch:
+        patch.setattr(nights.blobs, "spaces", set)
+        graphs.remove(URL)
+    nights.clean_up(keep=1)
+    assert not nights.blobs.spaces()

@@ -279,3 +279,16 @@ def test_a_suspect_among_a_blobs_likely_holders_does_not_hold_up_the_search(
         blobs = stores.client(timing=Timing(FOREVER, FOREVER, FOREVER))
         blobs.avoid([paused.folder.name])
         assert read_back(blobs, [ref])
+
+
+def test_blobs_are_secured_only_with_all_their_copies(stores: Stores) -> None:
+    blobs = stores.client()
+    lost, *others = put_some(blobs)
+    blobs.delete([lost])
+    shutil.rmtree(stores.nodes[0].folder / "run")
+    assert blobs.secure([lost, *others]) == [lost]
+    assert min(len(stores.holders(ref)) for ref in others) >= 2
+    for node in stores.nodes[1:]:
+        node.kill()
+    with pytest.raises(UnavailableError, match="waiting for 2 storage nodes"):
+        blobs.secure(others)

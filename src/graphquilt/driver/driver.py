@@ -140,7 +140,7 @@ class Driver:
     def _watch(self) -> None:
         """Raise `EndedError` if the run has been cancelled, or its deadline has passed."""
         self._deadlines.keep_time()
-        self._recorder().running()
+        self._recorder().running_on_our_snapshot()
 
     def _patiently(self, job: Callable[[], T]) -> T:
         """Repeat a job until the machines that it needs answer, unless the run or the term ends first."""

@@ -69,6 +69,13 @@ class Recorder:
             raise EndedError(stored.record.state)
         return stored
 
+    def running_on_our_snapshot(self) -> Stored:
+        """A run that has failed and been resumed from a new snapshot, unknown to us, must be driven anew."""
+        stored = self.running()
+        if stored.record.spec.snapshot.listing != self._run.spec.snapshot.listing:
+            raise EndedError("failed")
+        return stored
+
     def continue_current(self) -> RunRecord:
         """Make a run that has done no work yet continue the run that is current now.
 
@@ -109,7 +116,7 @@ class Recorder:
 
     def restart(self, spec: RunSpec, code_version: str, why: str) -> RunRecord:
         """Abandon the run's work and keep its snapshot, in one commit."""
-        while (stored := self.running()).record.restarts == self._run.restarts:
+        while (stored := self.running_on_our_snapshot()).record.restarts == self._run.restarts:
             crash_point("before-restart")
             fenced = {LEADER: self._fence}
             if not self._ledger.restart(stored, spec, code_version=code_version, why=why, expect=fenced):

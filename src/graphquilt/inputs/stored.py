@@ -15,7 +15,14 @@ from typing import NamedTuple, TypeAlias
 
 from pydantic import TypeAdapter
 
-from graphquilt.errors import BadInputError, BlobLostError, GraphquiltError, OutcomeUnknownError, UsageError
+from graphquilt.errors import (
+    BadInputError,
+    BlobLostError,
+    GraphquiltError,
+    OutcomeUnknownError,
+    UnavailableError,
+    UsageError,
+)
 from graphquilt.inputs import parquet, sources
 from graphquilt.inputs.files import InputFile, Metadata, Put, SourceFile, copy_files, is_text
 from graphquilt.settings import Frozen
@@ -27,6 +34,7 @@ SCHEME = "store://"
 SPACE_PREFIX = "graph-"
 """Spaces with this prefix belong to stored graphs, and not to runs."""
 _KEYS = "graphs/"
+_WRITE_TRIES = 3
 
 
 class StoredFile(NamedTuple):
@@ -80,6 +88,10 @@ def _copy(files: Sequence[SourceFile], put: Put | None) -> list[StoredFile]:
 
 def _contents(files: Sequence[StoredFile]) -> list[tuple[str, int, str]]:
     return [(file.name, file.size, file.checksum) for file, _ in files]
+
+
+def _blobs_of(files: Sequence[StoredFile]) -> list[BlobRef]:
+    return list(dict.fromkeys(extent.blob for file, _ in files for extent in file.extents))
 
 
 class StoredGraphs:
@@ -148,13 +160,21 @@ class StoredGraphs:
     def _write(
         self, space: str, produce: Callable[[Copy], list[StoredFile]]
     ) -> tuple[list[StoredFile], BlobRef]:
-        """Copy a part's files into a space. Returns them, and the blob that lists them."""
-        files = produce(partial(_copy, put=partial(self._blobs.put_sections, space)))
-        return files, self._blobs.put_sections(space, [_FILE_LIST.dump_json(files)])
+        """Copy a part's files into a space. Returns them, and the blob that lists them.
+
+        That may take hours, in which stores may be replaced. So the copies are counted at the end.
+        """
+        for _ in range(_WRITE_TRIES):
+            files = produce(partial(_copy, put=partial(self._blobs.put_sections, space)))
+            listing = self._blobs.put_sections(space, [_FILE_LIST.dump_json(files)])
+            if not (lost := self._blobs.secure([listing, *_blobs_of(files)])):
+                return files, listing
+        raise UnavailableError(f"{len(lost)} blob(s) were lost again as soon as they had been stored")
 
     def _is_intact(self, entry: _Entry) -> bool:
+        """Whether all of the part is there, once what can be repaired has been."""
         try:
-            return all(self._blobs.audit(self._refs([entry]), deep=True))
+            return not self._blobs.secure([entry.files, *_blobs_of(self._files([entry]))], deep=True)
         except BlobLostError:
             return False
 
@@ -184,16 +204,19 @@ class StoredGraphs:
         return {entry.files.space for url in self.urls() for entry in self._entries(url)}
 
     def blobs(self, url: str) -> list[BlobRef]:
-        """List the blobs of the parts stored so far, so that lost copies of them can be repaired."""
-        return self._refs(self._entries(url))
-
-    def _refs(self, entries: Sequence[_Entry]) -> list[BlobRef]:
-        copies = (extent.blob for file, _ in self._files(entries) for extent in file.extents)
-        return list(dict.fromkeys([*(entry.files for entry in entries), *copies]))
+        """List the blobs of the parts stored so far. A part whose list of files is lost has only that."""
+        entries = self._entries(url)
+        readable = entries
+        while True:
+            try:
+                return [*(entry.files for entry in entries), *_blobs_of(self._files(readable))]
+            except BlobLostError as error:
+                readable = [entry for entry in readable if entry.files.digest not in error.digests]
 
     def remove(self, url: str) -> None:
-        """The name is deleted first, so an interruption leaves only blobs, which a second try frees."""
+        """Notes come first, so that retention frees what a store that is down, or a crash, leaves behind."""
         spaces = self._unheld_spaces(_space_prefix(url))
+        self._holds.note_freed([entry.files.space for entry in self._entries(url)])
         self._catalog.delete_prefix(_key_prefix(url))
         for space in spaces:
             self._blobs.sweep(space)

@@ -9,7 +9,7 @@ from graphquilt.errors import BlobLostError
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.records import RunRecord, State
+from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
 
 SHORT_PING_SECONDS: Final = 1.0
@@ -92,33 +92,38 @@ def plan_without_lost_blobs(
 
 
 class Inventory:
-    """Lists the blobs that the leader must keep repaired. It caches each run's list until the run changes."""
+    """Lists the blobs that the leader must keep repaired. It caches only lists that can never change."""
 
     def __init__(self, ledger: Ledger, blobs: Blobs) -> None:
         self._ledger = ledger
         self._blobs = blobs
-        self._known: dict[tuple[str, State, float | None, bool], list[BlobRef]] = {}
+        self._of_ended_runs: dict[str, list[BlobRef]] = {}
+        self._of_snapshots: dict[BlobRef, list[BlobRef]] = {}
 
     def refs(self) -> list[BlobRef]:
-        """All such blobs, except the new ones of the run that is being driven, which its driver knows."""
-        known = {}
+        """All the precious blobs that the catalog names. A run's driver may already know of more."""
+        of_ended_runs = {}
+        of_snapshots = {}
         needed = self._ledger.holds.spaces()
         refs: list[BlobRef] = []
         for run, _ in self._ledger.all_stored():
-            key = (run.work_space, run.state, run.ended, run.made_room)
-            if not run.retired or run.space in needed:
-                try:
-                    known[key] = self._known.get(key) or self._of_run(run)
-                except BlobLostError:  # Its snapshot cannot be listed, but its partitions still need repair.
-                    refs += self._ledger.kept(run)
-        self._known = known
+            if run.retired and run.space not in needed:
+                continue
+            if not run.is_resumable:
+                of_ended_runs[run.space] = self._of_ended_runs.get(run.space) or self._ledger.kept(run)
+                refs += of_ended_runs[run.space]
+                continue
+            refs += self._ledger.kept(run)  # It gains receipts with no change to its record.
+            if not run.made_room:
+                snapshot = run.spec.snapshot
+                listing = snapshot.listing
+                with suppress(BlobLostError):
+                    known = self._of_snapshots.get(listing)
+                    of_snapshots[listing] = known or snapshot_blobs(self._blobs, snapshot)
+                refs += of_snapshots.get(listing, [listing])
+        self._of_ended_runs = of_ended_runs
+        self._of_snapshots = of_snapshots
         graphs = StoredGraphs(self._ledger.catalog, self._blobs)
         for url in graphs.urls():
-            with suppress(BlobLostError):
-                refs += graphs.blobs(url)
-        return refs + [ref for listed in known.values() for ref in listed]
-
-    def _of_run(self, run: RunRecord) -> list[BlobRef]:
-        if run.is_resumable and not run.made_room:
-            return self._ledger.kept(run) + snapshot_blobs(self._blobs, run.spec.snapshot)
-        return self._ledger.kept(run)
+            refs += graphs.blobs(url)
+        return refs

@@ -156,7 +156,7 @@ class RunRecord(Frozen):
     first_submitted: int | None = None
     """The `order` of an earlier run that had the same input, ID or source, if there was one."""
     space: str
-    """The space that holds its snapshot, and prefixes its other spaces. Unlike an ID, it is never reused."""
+    """The space of its first snapshot, which prefixes its other spaces. Unlike an ID, it is never reused."""
     spec: RunSpec
     code_version: str
     """The version of the pipeline that produced all its receipts."""
@@ -228,6 +228,24 @@ class RunRecord(Frozen):
     def space_of(self, step: str) -> str:
         """Each step has its own space, so freeing its scratch cannot delete an equal blob of another step."""
         return f"{self.work_space}-{step}"
+
+    @property
+    def snapshot_space(self) -> str:
+        return self.spec.snapshot.listing.space
+
+    @property
+    def next_snapshot_space(self) -> str:
+        """Where its snapshot goes if it is resumed after it has made room."""
+        return f"{self.space}.{self._snapshots_given_up + 1}"
+
+    def snapshot_spaces(self) -> set[str]:
+        """The spaces that its snapshot has had, including the present one."""
+        later = range(1, self._snapshots_given_up + 1)
+        return {self.space, *(f"{self.space}.{generation}" for generation in later)}
+
+    @property
+    def _snapshots_given_up(self) -> int:
+        return int(self.snapshot_space.partition(".")[2] or 0)
 
     def owns(self, space: str) -> bool:
         return space.startswith(self.space)

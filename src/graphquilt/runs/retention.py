@@ -14,12 +14,13 @@ from functools import partial
 from typing import Final, TypeAlias
 
 from graphquilt.crashpoints import crash_point
+from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored
 from graphquilt.runs.receipt_batches import scratch_prefix
-from graphquilt.runs.records import SPACE_PREFIX, RunRecord
+from graphquilt.runs.records import SPACE_PREFIX, RecordChanges, RunRecord
 from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, is_scratch
 from graphquilt.storage.catalog import value_of
 from graphquilt.storage.holds import FREED, space_key
@@ -29,6 +30,8 @@ log = logging.getLogger(__name__)
 
 NOTES_KEPT: Final = 200
 """A store that is down for more runs than this keeps its leftovers until `adopt --delete-unknown`."""
+GRAPH_NOTES_KEPT: Final = 10_000
+"""Removing one stored graph leaves a note for each of its parts."""
 _PRUNED_AT_ONCE: Final = 100
 
 Sweep: TypeAlias = Callable[[str, Sequence[BlobRef]], None]
@@ -66,7 +69,7 @@ def clean_up(ledger: Ledger, blobs: Blobs, fence: int, *, keep_runs: int, thorou
                 ledger.erase(stored, fence)
         elif record.made_room and record.state == "failed":
             if record.space not in ledger.holds.spaces():  # A store that was down may have come back.
-                _empty(sweep, _remakeable(record, own))
+                _give_up_room(ledger, sweep, record, own)
         elif not record.is_resumable:
             is_swept = record.has_vectors and record.id not in cached and not _remakeable(record, own)
             if thorough or not is_swept:
@@ -120,14 +123,37 @@ def make_room(ledger: Ledger, blobs: Blobs) -> None:
     sweep = sweeper(ledger, blobs)
     for stored in ledger.all_stored():
         record = stored.record
-        is_in_the_way = record.state == "failed" and not record.made_room
-        if is_in_the_way and ledger.change(stored, expect={}, made_room=True):
-            _empty(sweep, _remakeable(record, blobs.spaces()))
+        if record.state != "failed":
+            continue
+        changes = RecordChanges(made_room=True)
+        if record.made_room:
+            # Someone may have begun to resume it, and failed or died. That snapshot is given up in its turn.
+            if record.space in ledger.holds.spaces() or record.next_snapshot_space not in blobs.spaces():
+                continue
+            changes["spec"] = _with_snapshot_in(record.next_snapshot_space, record.spec)
+        if ledger.change(stored, expect={}, **changes):
+            _give_up_room(ledger, sweep, record.changed(**changes), blobs.spaces())
+
+
+def _with_snapshot_in(space: str, spec: RunSpec) -> RunSpec:
+    snapshot = spec.snapshot.model_copy(update={"listing": spec.snapshot.listing._replace(space=space)})
+    return spec.model_copy(update={"snapshot": snapshot})
+
+
+def _give_up_room(ledger: Ledger, sweep: Sweep, record: RunRecord, spaces: set[str]) -> None:
+    """The run may be resumed at any moment. Its snapshot then has a new space, which this cannot name.
+
+    Its scratch has the same spaces as before, so we stop. A sweep that is already on its way costs only time.
+    """
+    for space in _remakeable(record, spaces):
+        if not is_scratch(space) or ((now := ledger.stored(record.id)) and now.record.made_room):
+            sweep(space, ())
 
 
 def _remakeable(record: RunRecord, spaces: set[str]) -> set[str]:
     """The run's snapshot and scratch. With only these deleted, its partitions are safe even if it resumes."""
-    return {space for space in spaces if space == record.space or (record.owns(space) and is_scratch(space))}
+    scratch = {space for space in spaces if record.owns(space) and is_scratch(space)}
+    return scratch | (spaces & record.snapshot_spaces())
 
 
 def _empty(sweep: Sweep, spaces: set[str]) -> None:
@@ -197,7 +223,9 @@ def _sweep_orphans(ledger: Ledger, sweep: Sweep, orphans: set[str]) -> None:
     _empty(sweep, orphans - unknown)
     if unknown:
         log.warning("keeping spaces that this catalog knows nothing of", extra={"spaces": len(unknown)})
-    if old := list(notes)[:-NOTES_KEPT][:_PRUNED_AT_ONCE]:
+    of_runs = [space for space in notes if not space.startswith(GRAPH_SPACE_PREFIX)]
+    of_graphs = [space for space in notes if space.startswith(GRAPH_SPACE_PREFIX)]
+    if old := (of_runs[:-NOTES_KEPT] + of_graphs[:-GRAPH_NOTES_KEPT])[:_PRUNED_AT_ONCE]:
         ledger.catalog.commit(expect={}, delete=[space_key(space) for space in old])
 
 
@@ -218,4 +246,4 @@ def _is_accounted_for(space: str, notes: dict[str, bytes]) -> bool:
 
 
 def _is_within(space: str, run_space: str) -> bool:
-    return space == run_space or space.startswith(f"{run_space}-")
+    return space == run_space or space.startswith((f"{run_space}-", f"{run_space}."))

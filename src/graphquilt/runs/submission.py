@@ -189,7 +189,15 @@ class Submitter:
         )
 
     def _snapshot(self, source: Graph, space: str) -> Snapshot:
-        return take_snapshot(source, self._blobs, space, self._config.input, self._ledger.catalog)
+        """This may take hours, in which stores may be replaced. So the copies are counted at the end."""
+        snapshot = take_snapshot(source, self._blobs, space, self._config.input, self._ledger.catalog)
+        try:
+            lost = self._blobs.secure([r for r in snapshot_blobs(self._blobs, snapshot) if r.space == space])
+        except BlobLostError:
+            lost = [snapshot.listing]
+        if lost:
+            raise UnavailableError(f"{len(lost)} blob(s) of the snapshot were lost, so it is taken again")
+        return snapshot
 
     def _queue(self, draft: RunRecord, hold: Lease) -> RunRecord:
         """Record the run, as one that continues the current one. Returns whichever run then has its ID."""
@@ -221,28 +229,34 @@ class Submitter:
                 f"{name_of(request.source)} has changed since run {record.id} began: use a new run ID"
             )
         while (stored := self._ledger.find(request.run_id)).record.is_resumable:
-            self._restore_snapshot(stored.record, request.source)
+            stored = stored._replace(record=self._with_whole_snapshot(stored.record, request.source))
             # We write even if it is running, so that a process that took it for abandoned cannot fail it.
             terms = _amended(stored.record.terms, request)
             if self._ledger.reopen(stored, terms):
                 return self._ledger.run(request.run_id)
         return stored.record
 
-    def _restore_snapshot(self, record: RunRecord, source: Graph) -> None:
-        """If the snapshot's blobs are lost, take it again from the unchanged input."""
-        snapshot = record.spec.snapshot
-        try:
-            refs = snapshot_blobs(self._blobs, snapshot)
-            # Reading every byte is worthwhile only after a failure, which a corrupt blob may have caused.
-            if all(self._blobs.audit(refs, deep=record.state == "failed")):
-                return
-        except BlobLostError:
-            log.warning("the snapshot's listing is lost")
-        if self._snapshot(source, record.space).listing != snapshot.listing:
+    def _with_whole_snapshot(self, record: RunRecord, source: Graph) -> RunRecord:
+        """If the snapshot is lost or was given up, take it again from the unchanged input."""
+        old = record.spec.snapshot
+        if not record.made_room:
+            try:
+                refs = snapshot_blobs(self._blobs, old)
+                # Reading every byte is worthwhile only after a failure, which a corrupt blob may have caused.
+                if not self._blobs.secure(refs, deep=record.state == "failed"):
+                    return record
+            except BlobLostError:
+                log.warning("the snapshot's listing is lost")
+        # A space that was given up is never used again, since a sweep of it may still be on its way.
+        space = record.next_snapshot_space if record.made_room else record.snapshot_space
+        snapshot = self._snapshot(source, space)
+        if _outline(snapshot) != _outline(old):
             raise GraphquiltError(f"the snapshot of run {record.id} is lost: use a new run ID")
+        snapshot = old.model_copy(update={"listing": snapshot.listing})
         refs = snapshot_blobs(self._blobs, snapshot)
         if is_stored(snapshot.source) and not all(self._blobs.audit(refs, deep=True)):
             raise GraphquiltError(f"part of {snapshot.source} is lost: store it again, and then repeat this")
+        return record.changed(spec=record.spec.model_copy(update={"snapshot": snapshot}))
 
 
 def continuing(run: RunRecord, previous: RunRecord) -> RecordChanges:
@@ -254,6 +268,11 @@ def continuing(run: RunRecord, previous: RunRecord) -> RecordChanges:
         "continues": previous.id,
         "continued_lineage": previous.lineage,
     }
+
+
+def _outline(snapshot: Snapshot) -> tuple[object, ...]:
+    """What two snapshots of one input have in common, wherever they lie."""
+    return snapshot.source, snapshot.fingerprint, snapshot.splits, snapshot.edge_rows, snapshot.node_rows
 
 
 def _amended(terms: RunOptions, request: Submission) -> RunOptions:

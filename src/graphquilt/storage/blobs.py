@@ -18,6 +18,7 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from graphquilt.errors import BlobLostError
 from graphquilt.storage import formats
 from graphquilt.storage.disk import Copies
 from graphquilt.storage.formats import SCRATCH, BlobRef, Bytes, Sealed, is_scratch
@@ -113,6 +114,21 @@ class Blobs(Protocol):
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
         """Bring each blob back to `copies` sound copies if possible, and return those that have none."""
         return [ref for ref, sound in zip(refs, self.audit(refs, deep=deep), strict=True) if not sound]
+
+    def secure(self, refs: Sequence[BlobRef], *, deep: bool = False) -> list[BlobRef]:
+        """Like `repair`, but it raises `UnavailableError` unless all the others end up with all their copies.
+
+        Nobody repairs a blob until the catalog names it. So a writer calls this just before that commit.
+        """
+        lost = set(self.repair(refs, deep=deep))
+        others = [ref for ref in refs if ref not in lost]
+        for ref, sound in zip(others, self.audit(others, deep=False), strict=True):
+            try:
+                if sound < self.copies:
+                    self.put(self.read_whole(ref))
+            except BlobLostError:
+                lost.add(ref)
+        return [ref for ref in refs if ref in lost]
 
     def note_stores(self, urls: Mapping[str, str]) -> None:
         """On the driver: these are now the workers' stores, by name. A fixed cluster already knows."""

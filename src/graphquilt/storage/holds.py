@@ -4,7 +4,7 @@ A writer holds its space and notes that it has begun. If it dies, the hold ends 
 proves that the space is a leftover and not something that the catalog has merely never heard of.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from typing import Final
 
@@ -15,6 +15,7 @@ BEGUN: Final = b"begun"
 FREED: Final = b"freed"
 HOLD_SECONDS: Final = 120
 HOLD_TRIES: Final = 3
+_NOTES_AT_ONCE: Final = 100
 
 
 def hold_key(space: str, lease: Lease) -> str:
@@ -55,6 +56,12 @@ class Holds:
     def note_begun(self, space: str) -> None:
         """Note that this space is about to be written, so that it can be deleted if no record follows."""
         self._catalog.commit(expect={space_key(space): ABSENT}, put={space_key(space): BEGUN})
+
+    def note_freed(self, spaces: Sequence[str]) -> None:
+        """Note that these spaces can be deleted as soon as no record owns them."""
+        for start in range(0, len(spaces), _NOTES_AT_ONCE):
+            keys = map(space_key, spaces[start : start + _NOTES_AT_ONCE])
+            self._catalog.commit(expect={}, put=dict.fromkeys(keys, FREED))
 
     def notes(self) -> dict[str, bytes]:
         """The note for each space, which is BEGUN or FREED, oldest first."""

@@ -70,7 +70,7 @@ def store_part(
 
         own = chunks(market)[index::of]
         with _pool(threads) as pool:
-            counts.extend(pool.map(lambda chunk: _generate(market, chunk, save).written, own))
+            counts[:] = pool.map(lambda chunk: _generate(market, chunk, save).written, own)
         return sorted(files, key=lambda kept: kept.file.name)
 
     graphs.add_part(url, Part(index=index, of=of, origin=recipe.model_dump_json()), generate)
