@@ -36,12 +36,19 @@ def broken_join(edges: pa.Table, share: float) -> pa.Table:
     return _with_targets(edges, lambda ids: ids * (np.random.default_rng(0).random(len(ids)) >= share))
 
 
-def permuted(edges: pa.Table) -> pa.Table:
+def permuted(edges: pa.Table, share: float = 1) -> pa.Table:
     def permute(ids: I64) -> I64:
         distinct, places = np.unique(ids, return_inverse=True)
-        return np.random.default_rng(0).permutation(distinct)[places]
+        chosen = np.random.default_rng(1).random(len(distinct)) < share
+        distinct[chosen] = np.random.default_rng(0).permutation(distinct[chosen])
+        return distinct[places]
 
     return _with_targets(edges, permute)
+
+
+def rekeyed(edges: pa.Table, every: int) -> pa.Table:
+    """One target in `every` has an id that no other night knows."""
+    return _with_targets(edges, lambda ids: np.where(ids % every, ids, ids + 10**12))
 
 
 def repeated(edges: pa.Table, share: float) -> pa.Table:
@@ -54,6 +61,9 @@ WRECKS: dict[str, Callable[[pa.Table], pa.Table]] = {
     "every target is 0": partial(broken_join, share=1),
     "a tenth of the targets are 0": partial(broken_join, share=0.1),
     "targets permuted": permuted,
+    "three tenths of the targets permuted": partial(permuted, share=0.3),
+    "every target has another id": partial(rekeyed, every=1),
+    "half of the targets have another id": partial(rekeyed, every=2),
     "nine tenths repeat the rest": partial(repeated, share=0.9),
     "three tenths repeat the rest": partial(repeated, share=0.3),
     "every row twice": lambda edges: pa.concat_tables([edges, edges]),

@@ -2,9 +2,12 @@
 
 import re
 
+import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from graphquilt.pipeline.layout import layout
 from graphquilt.runs.checks import concerns
 from graphquilt.settings import CheckSettings
 from graphquilt.tools.synth import Recipe, write_graph
@@ -16,6 +19,9 @@ CONCERNS = {
     "every target is 0": "nodes of type 'product' with edges of relation 'bought' fell",
     "a tenth of the targets are 0": "a few nodes have gained",
     "targets permuted": "drifted|started afresh",
+    "three tenths of the targets permuted": "type 'product' that have several edges, .* drifted far",
+    "every target has another id": "type 'product' that had edges of relation 'bought', only 0%",
+    "half of the targets have another id": "type 'product' that had edges of relation 'bought', only",
     "nine tenths repeat the rest": "repeat each other",
     "three tenths repeat the rest": "repeat each other",
     "every row twice": "repeat each other",
@@ -66,3 +72,32 @@ def test_products_that_nobody_buys_do_not_hide_permuted_ids(run_night):
     monday = run_night(0, idle_products=5000)
     tuesday = run_night(1, monday, "targets permuted", idle_products=5000)
     assert figures(tuesday).drift_by_type["product"] > CheckSettings().max_drift
+
+
+def purchases(folder, items, last=None, **settings):
+    """Each of 400 shoppers buys the next ten of the items."""
+    shoppers = np.arange(len(items)) // 10
+    labels = {"src_type": "shopper", "relation": "bought", "dst_type": "item"}
+    edges = {"src": shoppers, "dst": items} | {name: [label] * len(items) for name, label in labels.items()}
+    pq.write_table(pa.table(edges), folder / "edges.parquet")
+    return run(*prepare(folder / "edges.parquet", folder / "blobs", last and last.manifest, **settings))
+
+
+ITEMS = np.random.default_rng(0).integers(0, 120, 4000)
+
+
+def test_a_type_whose_ids_have_become_strings_is_held(tmp_path):
+    monday = purchases(tmp_path, ITEMS)
+    tuesday = purchases(tmp_path, ITEMS.astype(str), monday)
+    assert "the ids of type 'item' have changed between integers and strings" in judge(tuesday, monday)
+
+
+def test_survivors_are_counted_once_however_the_shards_change(tmp_path):
+    last = purchases(tmp_path, ITEMS)
+    shards = set()
+    for memory in (0.0004, 0.0006, 2):
+        last = purchases(tmp_path, ITEMS, last, task_memory_gib=memory, partitions=2)
+        shards.add(layout(last.spec).shards)
+        survivors = figures(last).census.survivors["bought"]
+        assert [(each.nodes_before, each.share) for each in survivors.values()] == [(120, 1), (400, 1)]
+    assert len(shards) == 3

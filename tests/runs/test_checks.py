@@ -3,7 +3,7 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from graphquilt.pipeline.facts import Census, DistinctEdges, Recall
+from graphquilt.pipeline.facts import Census, DistinctEdges, Recall, Survivors
 from graphquilt.runs.checks import Figures, concerns
 from graphquilt.settings import CheckSettings
 
@@ -113,3 +113,43 @@ def test_only_an_earlier_night_that_is_like_tonight_excuses_it():
 
     assert not concerns(shoppers(100), shoppers(200), CheckSettings(), [shoppers(95)])
     assert concerns(shoppers(100), shoppers(200), CheckSettings(), [shoppers(50)])
+
+
+def test_a_relation_that_was_there_for_two_nights_is_missed_though_the_week_before_lacked_it():
+    without = night(edges={"bought": 900})
+    assert concerns(without, night(), CheckSettings(), [without] * 6 + [night()])
+    assert not concerns(without, night(), CheckSettings(), [without] * 7)
+
+
+def test_a_wreck_that_was_once_current_does_not_excuse_the_same_wreck():
+    half = night(edges={"bought": 450, "rated": 50})
+    assert concerns(half, night(), CheckSettings(), [half, night()])
+    assert concerns(half, night(), CheckSettings(), [half, night(), night(), half, night()])
+    assert not concerns(half, night(), CheckSettings(), [half, half, half, night(), night()])
+
+
+def surviving(share, nodes=1000):
+    counts = Survivors(nodes_before=nodes, weight_before=1000, weight=round(1000 * share))
+    return night(survivors={"bought": {"shopper": counts}})
+
+
+@pytest.mark.parametrize(
+    ("shares", "is_held"),
+    [
+        ([0.99, 0.99, 0.7], True),
+        ([0.86, 0.86, 0.55], False),
+        ([0.86, 0.86, 0.1], True),
+        ([0, 0, 0], False),
+        ([0.99, 0, 0], True),
+    ],
+    ids=["some ids", "a window after missed nights", "in a window", "always new", "after a planned change"],
+)
+def test_the_nodes_that_are_lost_are_judged_by_how_many_usually_are(shares, is_held):
+    earlier, last_night, tonight = map(surviving, shares)
+    assert bool(concerns(tonight, last_night, CheckSettings(), [earlier])) == is_held
+    assert not concerns(tonight, last_night, CheckSettings(max_shrink=1), [earlier])
+
+
+def test_a_tiny_type_is_held_only_if_none_of_its_nodes_is_left():
+    assert not concerns(surviving(0.3, nodes=8), night(), CheckSettings())
+    assert concerns(surviving(0, nodes=8), night(), CheckSettings())

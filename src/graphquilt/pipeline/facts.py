@@ -36,6 +36,27 @@ class DistinctEdges(Frozen):
         return math.sqrt(sampled * (1 - self.sampled_share)) / self.sampled_share
 
 
+class Survivors(Frozen):
+    """Of a type's nodes that had edges of a relation in the continued run, those that still have some."""
+
+    nodes_before: int
+    weight_before: int
+    weight: int
+    """A node weighs as much as it had edges, up to a limit. So neither passers-by nor hubs decide."""
+
+    @property
+    def share(self) -> float:
+        return self.weight / self.weight_before
+
+
+class Moved(Frozen):
+    """A sample of one type's nodes that have several edges on both nights."""
+
+    sampled: int
+    far: int
+    """Those whose vector has little to do with last night's."""
+
+
 class Census(Facts):
     """The facts of the step "census": how large the graph is, known long before any training."""
 
@@ -50,6 +71,12 @@ class Census(Facts):
     distinct: DistinctEdges | None = None
     tables: list[Tally] = Field(default_factory=list)
     """How many rows each table of the input gave, and how many of them were skipped as bad."""
+    checksum: str | None = None
+    """A hash of the rows that were read. It does not depend on their order, or on the files that had them."""
+    survivors: dict[str, dict[str, Survivors]] = Field(default_factory=dict)
+    """For each of the largest relations, and by type."""
+    other_kind_of_id: list[str] = Field(default_factory=list)
+    """The types whose ids were integers in the run that is continued and are now strings, or the reverse."""
 
     @property
     def skipped(self) -> list[str]:
@@ -118,6 +145,8 @@ class RunFacts(Facts):
     """1 - the mean cosine with last night's vectors, over the nodes with edges, if the run continues one."""
     drift_by_type: dict[str, float] = Field(default_factory=dict)
     """The same, for each type that had enough nodes on both nights to tell."""
+    moved: dict[str, Moved] = Field(default_factory=dict)
+    """By type."""
     census: Census | None = None
     holdout: Holdout | None = None
     """This and the census are None for runs that were published before there was one."""

@@ -13,11 +13,13 @@ from graphquilt.method import signatures
 from graphquilt.pipeline.common import Vectors
 from graphquilt.pipeline.graph_sample import quota_of_shard
 from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.survivors import SEVERAL_EDGES, Survey
 from graphquilt.published.format import (
     Outline,
     Shard,
     read_degrees,
     read_outline,
+    read_relations,
     read_shard,
     read_shards,
 )
@@ -38,6 +40,8 @@ class History(Columns):
     """Whether the node is new, or its edges are noticeably other than they were."""
     shrunken: Mask
     """Whether it has lost most of its edges."""
+    settled: Mask
+    """Whether it has several edges, and had several last night."""
     stale: Mask
     """Whether it is trained tonight, as every node is unless the run is incremental.
 
@@ -101,10 +105,10 @@ def night_number(task: Task) -> int:
 
 
 def compare_with_last_run(
-    task: Task, keys: Keys, types: dict[str, bool], degrees: I64, signed: U8
+    task: Task, keys: Keys, types: dict[str, bool], degrees: I64, signed: U8, survey: Survey
 ) -> tuple[History, Changes]:
     """For the nodes of one shard, which have these degrees and signatures tonight."""
-    before = _find(task, keys, types)
+    before = _find(task, keys, types, survey)
     new = before.rows == NEW
     agreeing = signatures.agreeing_lanes(before.signatures, signed) * ~new
     changed = signatures.have_changed(agreeing, before.degrees, degrees)
@@ -126,6 +130,7 @@ def compare_with_last_run(
         base_bias=before.base_bias,
         changed=changed,
         shrunken=2 * degrees < before.degrees,
+        settled=np.minimum(degrees, before.degrees) >= SEVERAL_EDGES,
         stale=stale,
     )
     return history, counts
@@ -137,12 +142,13 @@ def _controls(task: Task, unchanged: I64) -> I64:
     return unchanged[np.arange(count) * len(unchanged) // max(count, 1)]
 
 
-def _find(task: Task, keys: Keys, types: dict[str, bool]) -> _Before:
+def _find(task: Task, keys: Keys, types: dict[str, bool], survey: Survey) -> _Before:
     """Look the keys up in the last run. Only its shards that cover the same hashes as this one are read."""
     found = _Before.of_new_nodes(len(keys))
     if task.spec.previous is None:
         return found
     manifest = last_run(task)
+    survey.compare_with(manifest.types, read_relations(task.blobs, task.spec.previous))
     shards = layout(task.spec).shards
     old_code_of = {(kind.name, kind.textual): code for code, kind in enumerate(manifest.types)}
     old_codes = np.array([old_code_of.get(kind, len(old_code_of)) for kind in types.items()], np.int32)
@@ -166,6 +172,8 @@ def _find(task: Task, keys: Keys, types: dict[str, bool]) -> _Before:
             found.base_bias[known] = base_bias[rows]
             found.degrees[known] = degrees.of()[rows]
             found.signatures[known] = np.frombuffer(signed, np.uint8).reshape(-1, signatures.LANES)[rows]
+            is_first = number * shards // count == task.index
+            survey.add(entries.keys.types, degrees, known=known, rows=rows, is_first=is_first)
     return found
 
 

@@ -59,6 +59,8 @@ class Outline(Frozen):
     """What the next night needs of a `Manifest`, besides its shards."""
 
     types: tuple[NodeType, ...]
+    relations: tuple[str, ...] | None = None
+    """Version 0.3 did not write this."""
     shard_count: int
     partition_count: int
     night: int
@@ -152,6 +154,11 @@ _whole_manifest: Callable[..., Manifest] = lru_cache(1)(Manifest.read)
 def read_outline(blobs: Blobs, manifest: BlobRef) -> Outline:
     """The manifest grows to megabytes and lies on two stores, so a fleet must not read all of it."""
     return Outline.model_validate_json(bytes(blobs.read_sections([(manifest, 1)])[0]))
+
+
+def read_relations(blobs: Blobs, manifest: BlobRef) -> tuple[str, ...]:
+    relations = read_outline(blobs, manifest).relations
+    return _whole_manifest(blobs, manifest).relations if relations is None else relations
 
 
 def read_shards(blobs: Blobs, manifest: BlobRef, numbers: Sequence[int]) -> list[Shard]:

@@ -10,7 +10,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Final, Self
 
-from graphquilt.pipeline.facts import Census, Recall, RunFacts
+from graphquilt.pipeline.facts import Census, Moved, Recall, RunFacts, Survivors
 from graphquilt.settings import CheckSettings
 
 _LONGEST_NAME: Final = 60
@@ -20,6 +20,13 @@ _FEWEST_SCORED_EDGES: Final = 100
 """With fewer, the standard error is itself too uncertain to go by."""
 _CLEARLY_MORE_SHARED: Final = 0.05
 """Sound nights share more edges with last night than with any other, so only noise could cross this."""
+_LONG_WEEKEND: Final = 3
+_USUAL_SURVIVAL: Final = 0.95
+"""The share of a type's nodes that is expected to keep some edges, until the home's own nights tell."""
+_NIGHTS_OF_TURNOVER: Final = 4
+"""A sound night may lose as many nodes as usually go in so many, since the nights before it may be missed."""
+_MOVED_PER_DRIFT: Final = 0.25
+"""The share of a type's settled nodes that may move far, for each unit of `max_drift`."""
 
 
 @dataclass(frozen=True)
@@ -31,39 +38,66 @@ class Figures:
     holdout: Recall | None = None
     drift: float | None = None
     drift_by_type: Mapping[str, float] = field(default_factory=dict)
+    moved: Mapping[str, Moved] = field(default_factory=dict)
     unrelated: str | None = None
     """Why its vectors have nothing to do with those that they would replace, whatever its drift."""
 
     @classmethod
     def of(cls, facts: RunFacts) -> Self:
-        return cls(facts.edges, facts.census, facts.holdout, facts.drift, facts.drift_by_type)
+        return cls(facts.edges, facts.census, facts.holdout, facts.drift, facts.drift_by_type, facts.moved)
 
 
 def concerns(
     tonight: Figures, last_night: Figures, limits: CheckSettings, earlier_nights: Sequence[Figures] = ()
 ) -> list[str]:
-    """A change from last night is no concern if it is a return to how one of the `earlier_nights` was.
+    """A change from last night is no concern if it ends a short spell, and returns to how things were.
 
-    Last night may have been the bad one, and it must not hold the good nights after it.
+    Last night may have been the bad one, and it must not hold the good nights after it. The `earlier_nights`
+    are those before it, oldest first.
     """
     changes = _changes(tonight, last_night, limits)
-    drift = list(_drift(tonight, limits))
-    for earlier in earlier_nights:
-        if _changes(tonight, earlier, limits) or _changes(earlier, tonight, limits):
-            continue
+    strangeness = [
+        *_drift(tonight, limits),
+        *_lost_nodes(tonight, [*earlier_nights, last_night], limits),
+    ]
+    alike = [
+        not _changes(tonight, earlier, limits) and not _changes(earlier, tonight, limits)
+        for earlier in earlier_nights
+    ]
+    if _ends_a_spell(alike, longest=_longest_spell(tonight, last_night, limits, sum(alike))):
         changes = []
-        # Permuted ids change no count, so only the edges themselves can tell which night is the odd one.
-        if _shared_edges(tonight, earlier) > _shared_edges(tonight, last_night) + _CLEARLY_MORE_SHARED:
-            drift = []
-    return changes + drift
+    # Permuted ids change no count, so only the edges themselves can tell which night is the odd one.
+    enough = _shared_edges(tonight, last_night) + _CLEARLY_MORE_SHARED
+    closer = [
+        is_alike and _shared_edges(tonight, earlier) > enough
+        for is_alike, earlier in zip(alike, earlier_nights, strict=True)
+    ]
+    if _ends_a_spell(closer, longest=sum(closer)):
+        strangeness = []
+    return changes + strangeness
+
+
+def _ends_a_spell(alike: list[bool], *, longest: int) -> bool:
+    """Whether few nights, counting last night, have been unlike tonight since the first that was like it."""
+    return any(alike) and alike[alike.index(True) :].count(False) + 1 <= longest
+
+
+def _longest_spell(tonight: Figures, last_night: Figures, limits: CheckSettings, alike: int) -> int:
+    """A feed that fails looks like the end of a flood. So the more is lost, the less is taken on trust."""
+    if not (tonight.census and last_night.census):
+        return alike
+    if any(count and not tonight.census.edges.get(name) for name, count in last_night.census.edges.items()):
+        return 1
+    if _worse_edges(tonight.census, last_night.census, limits):
+        return alike
+    return max(alike, _LONG_WEEKEND)
 
 
 def _changes(tonight: Figures, before: Figures, limits: CheckSettings) -> list[str]:
     if tonight.census and before.census:
         found = [
-            *_fewer(tonight.census, before.census, limits),
-            *_larger_hubs(tonight.census, before.census, limits),
-            *_repeats(tonight.census, before.census, limits),
+            *_fewer_nodes(tonight.census, before.census, limits),
+            *_worse_edges(tonight.census, before.census, limits),
         ]
     else:  # The rows are known from the snapshot, so they give the first warning.
         found = list(_shrinkage("rows of edges", limits, before=before.edge_rows, after=tonight.edge_rows))
@@ -72,10 +106,21 @@ def _changes(tonight: Figures, before: Figures, limits: CheckSettings) -> list[s
     return found
 
 
-def _fewer(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[str]:
+def _worse_edges(tonight: Census, before: Census, limits: CheckSettings) -> list[str]:
+    return [
+        *_fewer_edges(tonight, before, limits),
+        *_larger_hubs(tonight, before, limits),
+        *_repeats(tonight, before, limits),
+    ]
+
+
+def _fewer_nodes(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[str]:
     for kind, count in before.nodes.items():
         what = f"nodes of type {_quoted(kind)}"
         yield from _shrinkage(what, limits, before=count, after=tonight.nodes.get(kind, 0))
+
+
+def _fewer_edges(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[str]:
     for relation, count in before.edges.items():
         what = f"edges of relation {_quoted(relation)}"
         yield from _shrinkage(what, limits, before=count, after=tonight.edges.get(relation, 0))
@@ -151,14 +196,79 @@ def _drift(tonight: Figures, limits: CheckSettings) -> Iterator[str]:
         for kind, drift in tonight.drift_by_type.items():
             if drift > limits.max_drift:
                 yield f"the vectors of type {_quoted(kind)} drifted by {drift:.3f} {allowed}"
+            elif kind in tonight.moved and limits.max_drift < 1:
+                yield from _moved_far(kind, tonight.moved[kind], limits)
+
+
+def _moved_far(kind: str, moved: Moved, limits: CheckSettings) -> Iterator[str]:
+    """If only some of a type's ids are permuted, the others hide that in the mean."""
+    allowed = _MOVED_PER_DRIFT * limits.max_drift
+    if moved.far > max(allowed * moved.sampled, limits.ignored_loss):
+        yield (
+            f"of the nodes of type {_quoted(kind)} that have several edges, {moved.far / moved.sampled:.0%} "
+            f"have drifted far from where they were ({100 * allowed:g}% is allowed)"
+        )
+
+
+def _lost_nodes(tonight: Figures, nights: Sequence[Figures], limits: CheckSettings) -> Iterator[str]:
+    """Ids from the wrong column change no count, and leave no node that could drift."""
+    if tonight.census is None:
+        return
+    for kind in tonight.census.other_kind_of_id if limits.max_drift < 1 else ():
+        yield f"the ids of type {_quoted(kind)} have changed between integers and strings"
+    for relation, by_type in tonight.census.survivors.items():
+        for kind, survivors in by_type.items():
+            least = _least_survival(survivors, _usual_survival(relation, kind, nights), limits)
+            if survivors.share < least and kind not in tonight.census.other_kind_of_id:
+                yield (
+                    f"of the nodes of type {_quoted(kind)} that had edges of relation {_quoted(relation)}, "
+                    f"only {survivors.share:.0%} still have any ({least:.0%} must): have their ids changed?"
+                )
+
+
+def _least_survival(survivors: Survivors, usual: float, limits: CheckSettings) -> float:
+    is_wiped_out = survivors.weight == 0 and usual >= _USUAL_SURVIVAL
+    if (usual - survivors.share) * survivors.nodes_before <= limits.ignored_loss and not is_wiped_out:
+        return 0
+    return (1 - limits.max_shrink) * max(usual**_NIGHTS_OF_TURNOVER, usual / _NIGHTS_OF_TURNOVER)
+
+
+def _usual_survival(relation: str, kind: str, nights: Sequence[Figures]) -> float:
+    """Some types, such as orders in a short window, are largely new on every night.
+
+    It takes two nights to show that, so that one planned change of ids does not excuse the next.
+    """
+    known = [night.census.survivors.get(relation, {}).get(kind) for night in nights if night.census]
+    shares = [survivors.share for survivors in known if survivors]
+    return max(shares[-2:], default=_USUAL_SURVIVAL)
+
+
+def moves_on(tonight: Figures, last_night: Figures, night_before: Figures) -> bool:
+    """Whether tonight's edges show that it comes after both of those nights, and not before the last.
+
+    A later night keeps what last night changed, and changes more. An earlier one lacks those changes.
+    """
+    sketches = [_sketch(night) for night in (tonight, last_night, night_before)]
+    if not all(sketches):
+        return False
+    kept = undone = new = 0
+    for now, last, before in zip(*sketches, strict=True):
+        kept += now == last != before
+        undone += now == before != last
+        new += now not in (last, before)
+    return min(kept, new) > 2 * undone
+
+
+def _sketch(night: Figures) -> bytes:
+    return bytes.fromhex(night.census.distinct.sketch) if night.census and night.census.distinct else b""
 
 
 def _shared_edges(one: Figures, other: Figures) -> float:
     """The distinct edges that both nights have, as a share of those that either has. It is 0 if unknown."""
-    if not (one.census and one.census.distinct and other.census and other.census.distinct):
+    ours = _sketch(one)
+    theirs = _sketch(other)
+    if not (ours and theirs):
         return 0
-    ours = bytes.fromhex(one.census.distinct.sketch)
-    theirs = bytes.fromhex(other.census.distinct.sketch)
     return float(sum(map(operator.eq, ours, theirs)) / len(ours))
 
 

@@ -18,12 +18,13 @@ from graphquilt.method.arcs import neighbourhoods
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import ages_of
 from graphquilt.pipeline.common import Adjacency, Nodes, ShardSize, Signed, is_landmark, locate
-from graphquilt.pipeline.facts import Census
+from graphquilt.pipeline.facts import Census, Survivors
 from graphquilt.pipeline.history import Changes, History, compare_with_last_run, last_run
 from graphquilt.pipeline.index.holdout import spared_edges
 from graphquilt.pipeline.index.parse import LabelCodes, Labels, SplitKeys
 from graphquilt.pipeline.index.route import Replies, RoutedArcs
 from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.survivors import Survey
 from graphquilt.pipeline.wanted import ShardNodes, Wanted, number_rows
 from graphquilt.settings import Frozen
 
@@ -38,7 +39,8 @@ class NodeCounts(Frozen):
     by_type_code: list[int]
     connected: dict[str, dict[str, int]]
     at_hubs: dict[str, int]
-    """This and `connected` are as in the `Census`."""
+    survivors: dict[str, dict[str, Survivors]]
+    """This, `at_hubs` and `connected` are as in the `Census`."""
     changes: Changes
 
 
@@ -80,8 +82,10 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
     keys = keys.take(order)
     local = handles.make(np.arange(len(keys)), keys.types, degrees[order])
     signed = signatures.merge(sent.rows.signatures, node_of_key, len(keys)).take(order, axis=0)
+    by_relation = by_relation.take(order)
+    survey = Survey(by_relation, labels.relations_with_edges, _surveyed(labels))
     history, changes = compare_with_last_run(
-        task, keys, labels.types, degrees=(degrees + spared)[order], signed=signed
+        task, keys, labels.types, degrees=(degrees + spared)[order], signed=signed, survey=survey
     )
 
     # Each split is told about its keys in the order in which it sent them.
@@ -95,7 +99,6 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
         established=take(established, ranks),
         stale=take(history.stale, ranks),
     )
-    by_relation = by_relation.take(order)
     return Numbered(
         keys=keys,
         nodes=Nodes(handles.in_shard(local, task.index, shards)),
@@ -103,7 +106,7 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
         signed=Signed(signed),
         history=history,
         replies=Shuffle(replies, sent.bounds),
-        counts=_count(keys.types, by_relation, labels, changes),
+        counts=_count(keys.types, by_relation, labels, changes, survey),
         size=ShardSize(nodes=len(keys), landmarks=int(chosen.sum())),
     )
 
@@ -127,24 +130,34 @@ def _add_degrees(sent: Shuffle[SplitKeys], codes: LabelCodes, node_of_key: I32, 
     return Degrees.count(node_of_key.repeat(counts)[None], relations, sent.rows.edge_counts, nodes)
 
 
-def _count(types: I32, degrees: Degrees, labels: Labels, changes: Changes) -> NodeCounts:
+def _surveyed(labels: Labels) -> list[str]:
+    by_size = sorted(labels.relations_with_edges, key=lambda name: -labels.relations[name].count)
+    return by_size[:_SURVEYED_RELATIONS]
+
+
+def _count(types: I32, degrees: Degrees, labels: Labels, changes: Changes, survey: Survey) -> NodeCounts:
     """Count the shard's nodes, and how the edges are spread over them.
 
     The spread shows up a broken join in the input, which keeps the totals but gives the edges to a few nodes.
     """
     relations = labels.relations_with_edges
-    largest = sorted(relations, key=lambda name: -labels.relations[name].count)[:_SURVEYED_RELATIONS]
     type_of_entry = types.repeat(degrees.relation_counts)
     connected = {}
     at_hubs = {}
-    for name in largest:
+    for name in _surveyed(labels):
         entries = np.flatnonzero(degrees.relations == relations.index(name))
         counts = np.bincount(type_of_entry[entries]).tolist()
         connected[name] = {kind: count for kind, count in zip(labels.types, counts, strict=False) if count}
         excess = degrees.edge_counts[entries] - labels.relations[name].count // 100
         at_hubs[name] = int(excess.clip(min=0).sum())
     by_type_code = np.bincount(types, minlength=len(labels.types)).tolist()
-    return NodeCounts(by_type_code=by_type_code, connected=connected, at_hubs=at_hubs, changes=changes)
+    return NodeCounts(
+        by_type_code=by_type_code,
+        connected=connected,
+        at_hubs=at_hubs,
+        survivors=survey.counts(),
+        changes=changes,
+    )
 
 
 @step("index", per="run")
@@ -170,7 +183,15 @@ def census(task: Task, labels: Labels, counts: NodeCounts) -> Census | Replan:
         at_hubs=counts.at_hubs,
         distinct=labels.distinct,
         tables=labels.tables,
+        checksum=labels.checksum,
+        survivors=counts.survivors,
+        other_kind_of_id=_types_with_other_ids(task, labels),
     )
+
+
+def _types_with_other_ids(task: Task, labels: Labels) -> list[str]:
+    before = last_run(task).types if task.spec.continues else ()
+    return [kind.name for kind in before if labels.types.get(kind.name, kind.textual) != kind.textual]
 
 
 def _reason_for_a_full_night(task: Task, changes: Changes) -> str | None:

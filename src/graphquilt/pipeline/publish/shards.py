@@ -5,6 +5,7 @@ import math
 from collections.abc import Collection, Sequence
 
 import numpy as np
+from pydantic import Field
 
 from graphquilt.dataflow import Facts, Kept, Lookup, Outputs, Refused, Task, step
 from graphquilt.errors import BrokenPromiseError
@@ -16,7 +17,7 @@ from graphquilt.kernels.linalg import row_dots
 from graphquilt.method.bias import Ranking
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Addresses, Embedding, Signed, Vectors
-from graphquilt.pipeline.facts import Census, Holdout, PartitionFacts, RunFacts
+from graphquilt.pipeline.facts import Census, Holdout, Moved, PartitionFacts, RunFacts
 from graphquilt.pipeline.history import NEW, History, last_codes, night_number
 from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.layout import layout
@@ -42,6 +43,8 @@ _DRIFT_SAMPLE = 256
 """The most nodes of one type that a shard compares with last night's."""
 _FEWEST_NODES_FOR_DRIFT = 10
 """In a smaller type, a few nodes that have really changed would pass for a wreck."""
+_FAR = 0.5
+"""A vector has moved far if its cosine with last night's is below this."""
 
 
 class Likeness(Frozen):
@@ -51,6 +54,7 @@ class Likeness(Frozen):
     """The nodes that have edges, and that last night had too."""
     sum_of_cosines: dict[str, float]
     """Over all of those nodes, as estimated from a sample."""
+    moved: dict[str, Moved] = Field(default_factory=dict)
 
     def drift(self, types: Collection[str]) -> float:
         nodes = sum(self.returning[name] for name in types)
@@ -134,6 +138,9 @@ def _compare_with_last_night(task: Task, nodes: NodeRows, history: History, labe
             cosines = row_dots(published_vectors(nodes.codes[sample]), before)
             likeness.returning[name] = len(returning)
             likeness.sum_of_cosines[name] = math.fsum(cosines) * len(returning) / len(sample)
+            settled = history.settled[sample]
+            far = int((cosines[settled] < _FAR).sum())
+            likeness.moved[name] = Moved(sampled=int(settled.sum()), far=far)
     return likeness
 
 
@@ -215,6 +222,7 @@ def write_manifest(
             for name, count in likeness.returning.items()
             if count >= _FEWEST_NODES_FOR_DRIFT
         },
+        moved=likeness.moved,
         census=census,
         holdout=holdout,
     )

@@ -1,0 +1,77 @@
+"""Counting how many of last night's nodes still have edges, in each relation.
+
+If a join takes its ids from the wrong column, this falls, and every other count stays as it was.
+"""
+
+from collections.abc import Sequence
+from typing import Final
+
+import numpy as np
+
+from graphquilt.kernels.columns import I32, I64
+from graphquilt.method.degrees import Degrees
+from graphquilt.pipeline.facts import Survivors
+from graphquilt.published.format import NodeType
+
+SEVERAL_EDGES: Final = 5
+"""A node with fewer may come, go or move far on any sound night."""
+
+
+class Survey:
+    """The counts for one of tonight's shards. They mean something once those of all shards are added up."""
+
+    def __init__(self, degrees: Degrees, relations: Sequence[str], surveyed: Sequence[str]) -> None:
+        """The codes in `degrees` are places in `relations`. At most 63 of those can be `surveyed`."""
+        self._surveyed = list(surveyed)
+        self._last_types: list[str] = []
+        self._last_relations: list[str] = []
+        self._sums: dict[tuple[str, str], I64] = {}
+        self._relations_of = np.zeros(len(degrees.relation_counts), np.int64)
+        """For each node, a bit for each surveyed relation in which it has edges tonight."""
+        np.add.at(self._relations_of, _nodes_of_entries(degrees), self._bits(relations)[degrees.relations])
+
+    def compare_with(self, types: Sequence[NodeType], relations: Sequence[str]) -> None:
+        """Say what the codes in last night's shards stand for."""
+        self._last_types = [kind.name for kind in types]
+        self._last_relations = list(relations)
+
+    def add(self, types: I32, degrees: Degrees, *, known: I64, rows: I32, is_first: bool) -> None:
+        """Count one of last night's shards, which has our `known` nodes in these `rows`.
+
+        Several of tonight's shards may read it. Only the first of them counts what it had.
+        """
+        tonight = np.zeros(len(types), np.int64)
+        tonight[rows] = self._relations_of[known]
+        nodes = _nodes_of_entries(degrees)
+        survives = tonight[nodes] & self._bits(self._last_relations)[degrees.relations] != 0
+        weights = np.minimum(degrees.edge_counts, SEVERAL_EDGES)
+        pairs = degrees.relations.astype(np.int64) * len(self._last_types) + types[nodes]
+        counts = np.bincount(pairs)
+        sums = np.stack(
+            [
+                counts * is_first,
+                np.bincount(pairs, weights) * is_first,
+                np.bincount(pairs, weights * survives),
+            ]
+        ).astype(np.int64)
+        for pair in np.flatnonzero(counts):
+            relation, kind = divmod(pair, len(self._last_types))
+            if self._last_relations[relation] in self._surveyed:
+                key = (self._last_relations[relation], self._last_types[kind])
+                self._sums[key] = self._sums.get(key, 0) + sums[:, pair]
+
+    def counts(self) -> dict[str, dict[str, Survivors]]:
+        """By relation and by type."""
+        found: dict[str, dict[str, Survivors]] = {}
+        for (relation, kind), (nodes, before, weight) in sorted(self._sums.items()):
+            survivors = Survivors(nodes_before=nodes, weight_before=before, weight=weight)
+            found.setdefault(relation, {})[kind] = survivors
+        return found
+
+    def _bits(self, relations: Sequence[str]) -> I64:
+        bit_of = {name: 1 << place for place, name in enumerate(self._surveyed)}
+        return np.array([bit_of.get(name, 0) for name in relations], np.int64)
+
+
+def _nodes_of_entries(degrees: Degrees) -> I64:
+    return np.arange(len(degrees.relation_counts)).repeat(degrees.relation_counts)
