@@ -214,18 +214,25 @@ class Leader:
         end_due(self._ledger, self._fleet.blobs, partial(chores.export, self._fleet), self._fleet.term.fence)
 
     def _follow_the_workers(self) -> None:
-        """While machines are upgraded in turn, step down for a standby that has most workers' version."""
+        """While machines are upgraded in turn, step down for a standby that has the version that is needed.
+
+        That is the version of the next run if it has a saved partition, and otherwise that of most workers.
+        """
         ours = self._fleet.code_version
         machines = self._fleet.engine.machines().values()
         versions = Tally(machine.code_version for machine in machines if machine.code_version)
         commonest = max(versions, key=lambda version: (versions[version], version == ours), default=None)
         self._versions_seen = [*self._versions_seen[1:], commonest]
-        if commonest in (None, ours) or set(self._versions_seen) != {commonest}:
+        needed = commonest if commonest and set(self._versions_seen) == {commonest} else ours
+        for run in self._ledger.queue()[:1]:
+            if run.code_version != needed and self._ledger.keeps_its_version(run):
+                needed = run.code_version
+        if needed == ours:
             return
         coordinators = self._home.require_cluster().having("coordinator")
         answers = reports.ask(self._home, coordinators).values()
-        if any(each.code_version == commonest and "coordinator" not in each.waiting for each in answers):
-            log.warning("standing aside for a standby", extra={"code_version": commonest})
+        if any(each.code_version == needed and "coordinator" not in each.waiting for each in answers):
+            log.warning("standing aside for a standby", extra={"code_version": needed})
             self.stood_aside = True
             self._fleet.term.lease.release()
 

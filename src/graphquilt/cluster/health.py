@@ -69,6 +69,8 @@ class _CatalogView:
     """Empty if the catalog has never written to a store."""
     failing: dict[str, str] = field(default_factory=dict)
     unreadable_runs: list[str] = field(default_factory=list)
+    kept_versions: dict[str, str] = field(default_factory=dict)
+    """The code version of each queued run that has a saved partition, by its ID."""
 
 
 def cluster_status(home: Home) -> ClusterStatus:
@@ -86,6 +88,12 @@ def cluster_status(home: Home) -> ClusterStatus:
             f"this version cannot read the record of {_some(known.unreadable_runs)}. A coordinator of this "
             "version keeps such a run, but neither drives nor repairs it: finish the upgrade"
         )
+    for run_id, version in known.kept_versions.items():
+        if others := [name for name, each in answers.items() if each.code_version not in (None, version)]:
+            warnings.append(
+                f"run {run_id} has saved partitions of code version {version}, and cannot use "
+                f"{_some(others)}: keep a coordinator and workers on that version until it ends"
+            )
 
     def status(node: Node) -> NodeStatus:
         report = answers.get(node.name) or NodeReport(
@@ -125,6 +133,9 @@ def _ask_catalog(home: Home, gateways: Sequence[Node]) -> _CatalogView:
             view.failing = ledger.failing_workers()
             _, unreadable = ledger.records()
             view.unreadable_runs = list(unreadable)
+            view.kept_versions = {
+                run.id: run.code_version for run in ledger.queue() if ledger.keeps_its_version(run)
+            }
 
     reader = threading.Thread(target=read, daemon=True)
     reader.start()

@@ -32,9 +32,13 @@ MAX_RESTARTS: Final = 8
 
 class Driver:
     def __init__(
-        self, run: RunRecord, fleet: Fleet, *, may_change_version: Callable[[], bool] = lambda: True
+        self, run: RunRecord, fleet: Fleet, *, may_change_version: Callable[[], bool] | None = None
     ) -> None:
-        """A run that another code version began must start again. `may_change_version` says when it may."""
+        """A run that another code version began starts again, unless it has a saved partition.
+
+        A coordinator gives `may_change_version`, which says when. It waits with a run that it cannot drive,
+        since a coordinator of the right version may yet take over.
+        """
         self._run = run
         self._fleet = fleet
         self._may_change_version = may_change_version
@@ -90,12 +94,25 @@ class Driver:
         return ending
 
     def _require_version(self) -> None:
-        if not self._may_change_version():
-            versions = f"the run has {self._run.code_version}, and the leader has {self._fleet.code_version}"
-            reason = f"waiting for a coordinator and workers with one code version: {versions}"
-            progress = self._fleet.ledger.progress(self._run)
+        """Return only if the run may start again under our code version."""
+        needed = self._run.code_version
+        ours = self._fleet.code_version
+        if self._fleet.ledger.keeps_its_version(self._run):
+            versions = (
+                f"the run has saved partitions of code version {needed}, and the driver has {ours}. "
+                f"Finish it with code version {needed}, or give it up with `graphquilt cancel`"
+            )
+            if self._may_change_version is None:
+                raise GraphquiltError(versions)
+        elif self._may_change_version is None or self._may_change_version():
+            return
+        else:
+            versions = f"the run has {needed}, and the leader has {ours}"
+        reason = f"waiting for a coordinator and workers with one code version: {versions}"
+        progress = self._fleet.ledger.progress(self._run)
+        if progress.waiting_for != reason:
             self._recorder().write([], [], progress.model_copy(update={"waiting_for": reason}))
-            raise UnavailableError(reason)
+        raise UnavailableError(reason)
 
     def _restart(self, spec: RunSpec, why: str) -> None:
         self._run = self._patiently(partial(self._recorder().restart, spec, self._fleet.code_version, why))

@@ -274,6 +274,10 @@ class Ledger:
         within = f"{step}/" if step else ""
         return receipt_batches.read(self.catalog, lasting_prefix(run) + within, scratch_prefix(run) + within)
 
+    def keeps_its_version(self, run: RunRecord) -> bool:
+        """Whether the run has a saved partition, which another code version would have to train again."""
+        return any(receipt.result.refusal is None for receipt in self.receipts(run, PARTITION_STEP))
+
     def kept(self, run: RunRecord, *, saved_partitions: bool = True) -> list[BlobRef]:
         """The blobs that must last. Until the run has ended for good, that is all of a saved partition's."""
         if run.state == "cancelled":
