@@ -205,3 +205,25 @@ def test_a_lost_snapshot_fails_the_run_at_once_where_there_is_no_storage_node_to
     bench.loop.now = lambda: bench.now + 1e-9 * next(readings)  # A real clock never reads the same twice.
     play_missing(bench, lambda start: True, 1)
     assert "of the snapshot" in bench.end.reason
+
+
+@pytest.mark.parametrize("struck", ["", "bcd"])
+def test_after_an_outage_the_retries_do_not_stay_on_the_one_worker_that_is_still_cut_off(struck):
+    health = Health(4)
+    for name in struck:
+        health.strike(name, "another step", "oh dear", 0)
+    bench = Bench(step("x", 1), workers=fleet("abcd"), health=health)
+    play(bench, lambda start: bench.now < 30 or start.worker == "a", "unavailable", seconds=1)
+    assert not has_failed(bench)
+    assert bench.now < 60
+
+
+def test_silent_stores_get_no_worker_blamed_though_each_attempt_takes_long_to_fail():
+    bench = Bench(step("x", 4), workers=fleet("abcd"))
+    seconds, began = {"a": 15, "b": 20, "c": 30, "d": 34}, {}
+    while bench.now < 600:
+        for start in bench.running():
+            if bench.now >= began.setdefault(start.call.id, bench.now) + seconds[start.worker]:
+                bench.fail(start, "unavailable")
+        bench.wait(1)
+        assert not bench.health.strikes

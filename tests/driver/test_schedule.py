@@ -1,5 +1,7 @@
 """The schedule's behaviour, with each race written out in order."""
 
+import pytest
+
 from graphquilt.dataflow.tasks import Output
 from graphquilt.driver import dispatcher
 from graphquilt.driver.requests import read_step_index
@@ -335,3 +337,62 @@ def test_a_new_driver_remakes_scratch_that_the_last_one_freed():
     second.lost = {ref("z")}
     second.fail(second.latest("w"), "lost", ref("z"))
     assert second.started()[-1] == "x/0"
+
+
+def test_making_lost_scratch_again_is_progress_however_long_it_takes():
+    names = [f"x{n}" for n in range(6)]
+    plan = [
+        step(name, 1, reads_all=(Output(f"x{n - 1}", "out"),) if n else ()) for n, name in enumerate(names)
+    ]
+    bench = Bench(*plan, workers=[("a", 1)])
+    for name in names[:-1]:
+        bench.finish(bench.latest(name))
+    bench.lost = {ref("x4")}
+    bench.fail(bench.latest("x5"), "lost", ref("x4"))
+    bench.lost = set()
+    for name in names:
+        bench.wait(GIVE_UP_SECONDS / 3)
+        assert (bench.end, bench.schedule.waiting_for) == (None, None)
+        bench.finish(bench.latest(name))
+    assert bench.end.state == "published"
+
+
+@pytest.mark.parametrize("fault", ["restart", "unavailable", "crash"])
+def test_a_straggler_is_raced_again_on_a_machine_where_its_racer_failed(fault):
+    bench = Bench(step("x", 1))
+    bench.wait(dispatcher.RACE_BLIND_SECONDS + 1)
+    bench.restart("b") if fault == "restart" else bench.fail(bench.latest("x"), fault)
+    bench.wait(dispatcher.THIRD_ATTEMPT_SECONDS / 2)
+    assert workers_tried(bench) == list("ab")
+    bench.wait(dispatcher.THIRD_ATTEMPT_SECONDS)
+    assert workers_tried(bench) == list("abb")
+
+
+@pytest.mark.parametrize("machines", ["a", "abcd"])
+def test_a_task_that_loops_fails_the_run(machines):
+    bench = Bench(step("x", 2), workers=[(name, 1) for name in machines])
+    bench.finish(bench.latest("x", 0))
+    bench.wait(0.99 * GIVE_UP_SECONDS)
+    assert not bench.end
+    bench.wait(0.1 * GIVE_UP_SECONDS)
+    assert "task x/1 did not end in 60 minutes" in bench.end.reason
+
+
+def test_a_lone_task_that_loops_is_given_a_day(monkeypatch):
+    monkeypatch.setattr(dispatcher, "LONGEST_TICK_SECONDS", dispatcher.ENDLESS_SECONDS)
+    bench = Bench(step("x", 1), workers=[("a", 1)])
+    for hour in range(24):
+        assert not bench.end, hour
+        bench.agenda.now += 3600
+        bench.settle()
+    assert "endless loop" in bench.end.reason
+
+
+def test_a_task_is_not_taken_to_loop_because_everything_was_paused_or_its_step_is_slow():
+    paused, slow = Bench(step("x", 2), workers=[("a", 1)]), Bench(step("x", 2), workers=[("a", 1)])
+    paused.finish(paused.latest("x", 0))
+    paused.agenda.now += 2 * dispatcher.ENDLESS_SECONDS
+    paused.wait(10)
+    slow.finish(slow.latest("x", 0), cost=COST.model_copy(update={"seconds": 600.0}))
+    slow.wait(2 * GIVE_UP_SECONDS)
+    assert not (paused.end or slow.end)

@@ -21,6 +21,7 @@ from graphquilt.driver.driver import Driver
 from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Jobs
+from graphquilt.driver.ordered_key import OrderedKey
 from graphquilt.driver.permits import Permits
 from graphquilt.engines.hangs import HangDetector, HungError
 from graphquilt.engines.task_processes import TaskProcesses
@@ -155,6 +156,7 @@ class Leader:
         self._set_aside: dict[str, float] = {}
         """When each run that was set aside may be tried again, by its space."""
         self._failing: dict[str, str] | None = None
+        self._failing_key = OrderedKey(FAILING)
         self._versions_seen: list[str | None] = [None] * 3
         """The code version that most workers had, at each of the last few looks."""
         self._scrub_counted_until = time.monotonic()
@@ -251,7 +253,8 @@ class Leader:
         BLOBS_LOST.set(self._repairer.lost)
         if failing != self._failing:  # This is for `cluster status`. It ends with our lease, as strikes do.
             put = {FAILING: REASONS.dump_json(failing)}
-            self._ledger.catalog.commit(expect=self._fenced, put=put, lease=self._fleet.term.lease.id)
+            term = self._fleet.term
+            self._failing_key.commit(self._ledger, term.fence, put, lease=term.lease.id)
             self._failing = failing
 
     def _scrub(self) -> None:

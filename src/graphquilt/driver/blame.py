@@ -75,8 +75,8 @@ class Trouble:
     """Everything that has gone wrong with one task since it last succeeded."""
 
     since: float
-    machines: set[str] = field(default_factory=set)
-    """Every machine on which it went wrong in any way."""
+    machines: dict[str, float] = field(default_factory=dict)
+    """Every machine on which it went wrong in any way, and when it last did."""
     errors: dict[str, TaskFailure] = field(default_factory=dict)
     """The latest crash, broken invariant or report of bad input from each machine."""
     tries: int = 0
@@ -103,6 +103,10 @@ class Trouble:
     def pause(self) -> float:
         """The seconds to wait before the next try."""
         return min(0.05 * 2.0 ** min(self.tries, 10), LONGEST_RETRY_SECONDS)
+
+    @property
+    def is_last_try(self) -> bool:
+        return self.crashes + 1 >= MAX_CRASHES
 
     def verdict(self, task: TaskId, *, name_machines: bool) -> GraphquiltError | None:
         """The error that most of the machines reported, or else that the task keeps crashing."""

@@ -49,9 +49,13 @@ FIRST_STUCK_SECONDS: Final = 2.0
 LOSER_SECONDS: Final = 5.0
 """How long the loser of a race may go on. If it ends in that time, the two results are compared."""
 LONG_TASK_MINUTES: Final = 60
-"""`status` names a task that has run for this long. It may be in an endless loop, which nothing stops."""
-GOING_WELL_SECONDS: Final = 5.0
-"""An attempt that has run for this long has probably read its inputs."""
+"""`status` names a task that has run for this long. No task is taken to be in an endless loop any sooner."""
+ENDLESS_RATIO: Final = 50
+"""A task is taken to loop once it has run for this many times the longest that its step has finished."""
+ENDLESS_SECONDS: Final = 24 * 3600.0
+"""The limit for a task whose step has too few finished tasks to tell."""
+LONGEST_TICK_SECONDS: Final = 10.0
+"""Of a longer gap between two looks, no more counts against a task. Its machine may have been paused too."""
 
 AssignmentState: TypeAlias = Literal["new", "under way", "waiting", "done", "withdrawn"]
 
@@ -87,6 +91,8 @@ class _Attempt:
     since: float
     """When it was sent, or once it has started, when that was."""
     has_started: bool = False
+    watched_seconds: float = 0
+    """For how long we have seen it run."""
     cancel_at: float = math.inf
     """If it has lost a race, when to stop it."""
 
@@ -121,6 +127,7 @@ class Dispatcher:
         """How long each step's tasks took, shortest first."""
         self._idle_since = math.inf
         self._tick_due = -math.inf
+        self._ticked = loop.now()
 
     def start(self, assignment: Assignment, *, preferred: str | None = None, is_urgent: bool) -> None:
         """Begin a task that is not under way. Some machine must be fit."""
@@ -148,8 +155,10 @@ class Dispatcher:
         for machine in self.machines.look(now):
             self._on_gone(machine, now)
         self.machines.choose_usable(now)
+        passed = min(now - self._ticked, LONGEST_TICK_SECONDS)
+        self._ticked = now
         for attempt in list(self._attempts.values()):
-            self._look_at(attempt, now)
+            self._look_at(attempt, now, passed)
         if self.machines.usable:
             self._start_retries(now)
             self._use_idle_machines(now)
@@ -178,7 +187,9 @@ class Dispatcher:
         if not self.machines.fit:
             return self.machines.why_none_is_fit()
         for task, trouble in self._troubles.items():
-            attempts = self.assignments[task].attempts if task in self.assignments else []
+            if task not in self.assignments:
+                continue  # It was withdrawn, and its inputs are being made again.
+            attempts = self.assignments[task].attempts
             has_recovered = any(self._seconds_running(each) > trouble.recovered_after for each in attempts)
             if trouble.waiting_for and not has_recovered:
                 return trouble.waiting_for
@@ -257,6 +268,7 @@ class Dispatcher:
         reason = f"task {task}: {failure.message}"
         if failure.is_outage:
             if has_run:
+                self.machines.note_failure(attempt.since, now)
                 # A machine that cannot reach storage is at fault only if others have reached it meanwhile.
                 if self.machines.is_cut_off_alone(machine):
                     self._health.strike(machine, task.step, reason, now)
@@ -275,12 +287,12 @@ class Dispatcher:
 
     def _note_trouble(self, task: TaskId, machine: str, now: float) -> Trouble:
         trouble = self._troubles.setdefault(task, Trouble(since=now))
-        trouble.machines.add(machine)
+        trouble.machines[machine] = now
         return trouble
 
     # Retries and races
 
-    def _look_at(self, attempt: _Attempt, now: float) -> None:
+    def _look_at(self, attempt: _Attempt, now: float, passed: float) -> None:
         task = attempt.assignment.task
         if attempt.cancel_at <= now:
             self._cancel(attempt)
@@ -290,8 +302,27 @@ class Dispatcher:
         elif not attempt.has_started:
             if attempt.machine not in self.machines.usable and task not in self._troubles:
                 self._give_up(attempt)  # Its machine has begun to rest.
-        elif now - attempt.since >= GOING_WELL_SECONDS:
-            self.machines.note_going_well(attempt.machine, attempt.since)
+        else:
+            self.machines.note_running(attempt.machine, attempt.since, now)
+            attempt.watched_seconds += min(passed, now - attempt.since)
+            if attempt.watched_seconds >= 60 * LONG_TASK_MINUTES and not attempt.is_loser:
+                self._end_if_endless(attempt.assignment)
+
+    def _end_if_endless(self, assignment: Assignment) -> None:
+        """A task that loops is never taken for hung, and would block every later run."""
+        limit = ENDLESS_SECONDS
+        seconds = self._seconds[assignment.task.step]
+        if 2 * len(seconds) >= assignment.step_size:
+            limit = min(limit, max(60 * LONG_TASK_MINUTES, ENDLESS_RATIO * seconds[-1]))
+        overdue = [attempt for attempt in assignment.attempts if attempt.watched_seconds >= limit]
+        # One machine may merely be slow. If no other has tried the task, there may yet be one that does.
+        has_second_opinion = len(overdue) >= min(2, self._health.machines)
+        if has_second_opinion or any(attempt.watched_seconds >= 2 * ENDLESS_SECONDS for attempt in overdue):
+            where = ", ".join(attempt.machine for attempt in overdue)
+            raise GraphquiltError(
+                f"task {assignment.task} did not end in {limit / 60:.0f} minutes (on {where}), "
+                "and seems to be in an endless loop. Repeat the command to resume"
+            )
 
     def _start_retries(self, now: float) -> None:
         for task, assignment in list(self._waiting.items()):
@@ -304,13 +335,14 @@ class Dispatcher:
             without_error = [name for name in self.machines.fit if name not in trouble.errors]
             without_strikes = [name for name in without_error if name not in self._health.strikes]
             untried = [name for name in without_strikes if name not in trouble.machines]
-            for candidates in (untried, without_strikes, without_error):
-                if machine := self.machines.least_busy(candidates):
+            # After an outage it may have failed everywhere, and then each machine gets its turn again.
+            for candidates in (untried, without_error):
+                if machine := self.machines.next_in_turn(candidates, trouble.machines):
                     return machine
             # The last try is kept until it can be decisive, which gives a second machine time to turn up.
-            is_last_try = trouble.crashes + 1 >= blame.MAX_CRASHES
-            if is_last_try and not self.machines.confirm(trouble.errors, now, since=trouble.since):
+            if trouble.is_last_try and not self.machines.confirm(trouble.errors, now, since=trouble.since):
                 return None
+            return self.machines.next_in_turn(self.machines.usable, trouble.machines)
         return self.machines.least_busy(self.machines.usable)
 
     def _use_idle_machines(self, now: float) -> None:
@@ -362,9 +394,15 @@ class Dispatcher:
         """Choose one of the `idle` machines, and take it off the list if this fills it."""
         unfit = {other.machine for other in attempt.assignment.attempts}
         trouble = self._troubles.get(attempt.assignment.task)
-        if trouble and (trouble.errors or attempt.has_started):
+        failed_at = trouble.machines if trouble else {}
+        if trouble and self._seconds_running(attempt) > THIRD_ATTEMPT_SECONDS:
+            # An idle machine can never clear its name, and a doubtful racer is better than none.
+            lately = self._loop.now() - THIRD_ATTEMPT_SECONDS
+            unfit.update(name for name, when in failed_at.items() if when > lately)
+            unfit.update(trouble.errors if trouble.is_last_try else ())
+        elif trouble and (trouble.errors or attempt.has_started):
             unfit.update(trouble.machines, self._health.strikes)
-        machine = self.machines.least_busy(name for name in idle if name not in unfit)
+        machine = self.machines.next_in_turn((name for name in idle if name not in unfit), failed_at)
         if machine and self.machines.load[machine] + 1 >= self.machines.fit[machine].slots:
             idle.remove(machine)
         return machine

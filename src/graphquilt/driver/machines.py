@@ -15,6 +15,10 @@ GONE_SECONDS: Final = 300.0
 """How long an engine may go on giving calls to a machine that we take for gone."""
 MOST_AVOIDED: Final = 20
 """Every request names the machines to avoid, so the list must stay short."""
+GOING_WELL_SECONDS: Final = 5.0
+"""An attempt has probably read its inputs once it has run this much longer than two failures."""
+SLOWEST_FAILURE_SECONDS: Final = 120.0
+"""No request to a silent store takes longer to fail. A longer attempt had done other work first."""
 _MACHINES_NAMED: Final = 3
 
 
@@ -37,8 +41,11 @@ class Machines:
         """When each machine went, if that was lately."""
         self._cut_off_since: dict[str, float] = {}
         """For each machine that cannot reach storage, when the first of its attempts that failed began."""
-        self._storage_worked_at = -math.inf
-        """The latest start of an attempt that has succeeded, or that is going well."""
+        self._failure_seconds = 0.0
+        """The longest that an attempt has taken to fail for want of storage, since all could reach it."""
+        self._succeeded_since = -math.inf
+        self._going_well_since = -math.inf
+        """The latest start of an attempt that has succeeded, and of one that has outlasted the failures."""
 
     def look(self, now: float) -> list[str]:
         """Ask the engine which machines are fit, and return those that have gone since the last look."""
@@ -81,6 +88,12 @@ class Machines:
         """The name is empty if there are none."""
         return min(machines, key=self.busyness, default="")
 
+    def next_in_turn(self, machines: Iterable[str], failed_at: Mapping[str, float]) -> str:
+        """The least busy of those on which a task has not failed, or else where it failed longest ago."""
+        return min(
+            machines, key=lambda name: (failed_at.get(name, -math.inf), self.busyness(name)), default=""
+        )
+
     def confirm(self, witnesses: Collection[str], now: float, *, since: float = -math.inf) -> bool:
         """Whether so many machines have seen a fault, for so long, that it cannot be their own."""
         if len(witnesses) >= blame.MACHINES_TO_TRY:
@@ -95,15 +108,25 @@ class Machines:
 
     def note_success(self, machine: str, began: float) -> None:
         self._cut_off_since.pop(machine, None)
-        self.note_going_well(machine, began)
+        self._succeeded_since = max(self._succeeded_since, began)
+        if not self._cut_off_since:
+            self._failure_seconds = 0.0
 
-    def note_going_well(self, machine: str, began: float) -> None:
-        if machine not in self._cut_off_since:
-            self._storage_worked_at = max(self._storage_worked_at, began)
+    def note_running(self, machine: str, began: float, now: float) -> None:
+        has_outlasted = now - began >= 2 * self._failure_seconds + GOING_WELL_SECONDS
+        if has_outlasted and machine not in self._cut_off_since:
+            self._going_well_since = max(self._going_well_since, began)
+
+    def note_failure(self, began: float, now: float) -> None:
+        """An attempt that seemed to be going well may only have been waiting for a store, as this one was."""
+        if (seconds := min(now - began, SLOWEST_FAILURE_SECONDS)) > self._failure_seconds:
+            self._failure_seconds = seconds
+            self._going_well_since = -math.inf
 
     def note_outage(self, machine: str, began: float) -> None:
         self._cut_off_since.setdefault(machine, began)
 
     def is_cut_off_alone(self, machine: str) -> bool:
         """Whether others have reached storage since this machine first could not."""
-        return self._cut_off_since.get(machine, math.inf) <= self._storage_worked_at
+        worked_since = max(self._succeeded_since, self._going_well_since)
+        return self._cut_off_since.get(machine, math.inf) <= worked_since

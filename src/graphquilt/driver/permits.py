@@ -11,8 +11,9 @@ from functools import cached_property
 from typing import Final
 
 from graphquilt.driver.election import DeposedError
+from graphquilt.driver.ordered_key import OrderedKey
 from graphquilt.home import Home
-from graphquilt.runs.ledger import LEADER, UNSAVED, Ledger
+from graphquilt.runs.ledger import UNSAVED, Ledger
 from graphquilt.settings import Frozen
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import Catalog
@@ -34,6 +35,7 @@ class Permits:
     def __init__(self, home: Home) -> None:
         self._open_catalog = home.catalog
         self._files: Bucket | None = None if home.cluster else home.files()
+        self._key = OrderedKey(UNSAVED)
         self._numbers = itertools.count()
 
     def allow(self, work_space: str, partition: int) -> bool:
@@ -48,8 +50,7 @@ class Permits:
         bits = sum(1 << partition for partition in partitions)
         value = _Unsaved(work_space=work_space, partitions=f"{bits:x}").model_dump_json().encode()
         if self._files is None:
-            if ledger.catalog.commit(expect={LEADER: fence}, put={UNSAVED: value}) is None:
-                raise DeposedError
+            self._key.commit(ledger, fence, {UNSAVED: value})
             return
         # Files that are there while we still lead are not a later driver's, so they may go.
         earlier = self._files.list(_FOLDER)

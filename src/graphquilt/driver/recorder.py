@@ -12,6 +12,7 @@ from typing import NamedTuple, Self
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Result, RunSpec
 from graphquilt.driver.election import DeposedError
+from graphquilt.driver.ordered_key import OrderedKey
 from graphquilt.errors import BadInputError, GraphquiltError, brief
 from graphquilt.pipeline.facts import RunFacts
 from graphquilt.runs import promotion, receipt_batches
@@ -59,6 +60,7 @@ class Recorder:
         self._ledger = ledger
         self._run = run
         self._fence = fence
+        self._progress = OrderedKey(progress_key(run))
 
     def running(self) -> Stored:
         """The run's record as it is now. Raises `EndedError` unless it is running."""
@@ -109,8 +111,7 @@ class Recorder:
         if receipts:
             crash_point("before-receipts")
         for put in commits:
-            if self._ledger.catalog.commit(expect={LEADER: self._fence}, put=put) is None:
-                raise DeposedError
+            self._progress.commit(self._ledger, self._fence, put)
         if receipts:
             crash_point("after-receipts")
 

@@ -6,7 +6,7 @@ give the same bytes. So the tasks that read them start at once, and the receipt 
 
 import bisect
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -36,6 +36,8 @@ from graphquilt.storage.blobs import SCRATCH, BlobRef
 INLINE_TASKS: Final = 8
 """A step with this many tasks or fewer needs no step index, since its results fit inside each request."""
 HISTORY_ENTRIES_PER_BATCH: Final = 5000
+MOST_REMAKES: Final = 3
+"""Running a task again counts as progress only so often between two receipts. More is going in a circle."""
 CHECK_COPIES_SECONDS: Final = 1.0
 OVERDUE_SECONDS: Final = 900.0
 """How long to wait for the storage nodes that hold a blob which we cannot recompute, or do not want to."""
@@ -89,6 +91,7 @@ class Schedule:
         self._step_indexes: dict[str, BlobRef | None] = {}
         """The step index of each large step that has finished, or None while it is being written."""
         self._well_at = loop.now()
+        self._remakes: Counter[TaskId] = Counter()
 
         self._overdue_seconds = OVERDUE_SECONDS if fleet.blobs.nodes else 0
         self._absences: dict[str, _Absence] = {}
@@ -248,6 +251,10 @@ class Schedule:
         if known is None:
             self.receipts.append(receipt)
             self._count(receipt)
+            self._remakes.clear()
+        else:
+            self._remakes[task] += 1
+        if self._remakes[task] <= MOST_REMAKES:
             self._well_at = now
         self.unneeded += unneeded
 

@@ -1,0 +1,11 @@
+# Making scratch again for over an hour failed the run
+
+**How it showed.** A resumed run had to make all its scratch again. It finished tasks all the while, said that it was waiting for storage, and gave up after the hour. Each repeat began anew.
+
+**Cause.** Only a task's first result counted as progress, and the task that had missed its input was still reported as an obstacle once it was withdrawn.
+
+**Fix.** A repeated result counts too, up to three times for each task between two receipts, so a blob that is lost each time that it is made still ends the run. A withdrawn task is no obstacle.
+
+**Test.** `test_making_lost_scratch_again_is_progress_however_long_it_takes`.
+
+**Cost.** A run that goes in such a circle fails three rounds later.
