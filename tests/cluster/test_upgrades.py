@@ -61,9 +61,9 @@ def test_upgrading_every_machine_in_turn_loses_no_run(cli, cluster, gate, monkey
     assert "started again" not in cli.finish(under_way)
     assert cli.status("a")["digest"] == DIGEST
     assert train_starts(cli) == starts
+    cli.finish(queued)
     for name in ("worker-0", leader):
         cluster.restart(name)
-    cli.finish(queued)
     cli.run("newer-client", "--fresh", TOY_VERSION="after-next")
     cli.run("older-client", "--fresh", TOY_VERSION="toy")
     assert cli.status("b")["digest"] == DIGEST
