@@ -323,6 +323,7 @@ class Run:
             k: How many targets to give for each source, if there are so many.
             exclude: The targets to leave out: a list for each source, in the order of `ids`, or a dict from
                 sources to lists, or what pandas gives for `orders.groupby("shopper")["product"].agg(list)`.
+                A Series goes by its index, and is refused if it could as well go by position.
             only: The targets that are allowed, such as those in stock. Unknown ones are ignored.
             relation: The kind of edge to predict, such as "bought". By default, any.
             exact: Compare with every target. Otherwise a type of over 250,000 nodes is searched through the

@@ -203,3 +203,29 @@ def test_a_new_node_needs_a_known_neighbour(run, edges):
 def test_a_new_nodes_weights_are_checked(run, weight):
     with pytest.raises(UsageError, match="finite and not negative"):
         run.fold_in([("product", 1, weight)])
+
+
+@pytest.mark.parametrize("name", [None, 0, "customer"])
+def test_a_series_of_exclusions_goes_by_its_index_whatever_that_is_called(run, name):
+    exclude = pd.Series([[5], [6]], pd.Index([1, 2], name=name))
+    found = run.recommend("product", [2, 1], among="product", only=[5, 6, 7], exclude=exclude)
+    assert [set(ids) for ids in ids_of(found)] == [{5, 7}, {6, 7}]
+    joined = pd.concat([exclude, pd.Series([[7]], pd.Index([1], name=name))])
+    assert ids_of(run.recommend("product", [1], among="product", only=[5, 6, 7], exclude=joined)) == [[6]]
+
+
+@pytest.mark.parametrize(
+    "index", [pd.Index([1, 40], name="order_id"), pd.RangeIndex(2, name="order_id"), None]
+)
+def test_a_series_of_exclusions_that_might_go_by_position_is_refused(run, index):
+    with pytest.raises(UsageError, match=r"to_dict\(\).*tolist\(\)"):
+        run.recommend("product", [1, 0], among="product", exclude=pd.Series([[5], [6]], index))
+
+
+def test_the_command_excludes_only_edges_of_the_right_types_however_an_id_is_padded(run, tmp_path):
+    rows = ["product,007,product,05", "product,7,seller,6", "term,7,product,8", "product,7.0,product,9.0"]
+    (tmp_path / "edges.csv").write_text("\n".join(["src_type,src,dst_type,dst", *rows]))
+    (tmp_path / "stock.txt").write_text("5\n6\n8\n9\n")
+    command = ["recommend", "product", "7", "--among=product", f"--home={tmp_path}", "--json"]
+    command += [f"--exclude-edges={tmp_path}/edges.csv", f"--only={tmp_path}/stock.txt"]
+    assert {row["id"] for row in json.loads(CliRunner().invoke(app, command).stdout)} == {6, 8}

@@ -2,6 +2,7 @@
 
 import json
 import re
+import sys
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -11,6 +12,7 @@ from typer import Argument, Option, echo
 import graphquilt
 from graphquilt.cli.options import (
     Columns,
+    Defaults,
     HomeOption,
     JsonOption,
     PrecisionOption,
@@ -20,9 +22,11 @@ from graphquilt.cli.options import (
 )
 from graphquilt.errors import UsageError
 from graphquilt.published.export.options import Format, place_named
-from graphquilt.settings import InputSettings
+from graphquilt.settings import IGNORED, InputSettings
 
 if TYPE_CHECKING:
+    import pyarrow as pa
+
     from graphquilt.published.format import NodeType
     from graphquilt.published.search import Rankings
 
@@ -49,6 +53,7 @@ def recommend(
         Option(help="A CSV or Parquet file of edges, such as orders, not to recommend again."),
     ] = None,
     column: Columns = None,
+    default: Defaults = None,
     only: Annotated[Path | None, Option(help="A file of the allowed ids, one on a line.")] = None,
     exact: ExactOption = False,
     run_id: RunOption = None,
@@ -57,10 +62,14 @@ def recommend(
     """List what each node is most likely to have an edge to next."""
     with graphquilt.open(home.location, run_id) as run:
         targets = run.kind(among)
-        excluded = {source: list(exclude or []) for source in ids}
+        sources = _parsed(run.kind(type), ids)
+        excluded = {source: _parsed(targets, exclude or []) for source in sources}
         if exclude_edges:
-            settings = input_settings(InputSettings.model_validate({}), columns=column, defaults=None)
-            for source, target in _edges_from(exclude_edges, ids, settings):
+            settings = input_settings(home.config.input, columns=column, defaults=default)
+            edges = list(_edges_from(exclude_edges, settings, run.kind(type), targets, sources))
+            if not edges:
+                echo(f"warning: no row of {exclude_edges} leads from one of these ids to a {among}", err=True)
+            for source, target in edges:
                 excluded[source].append(target)
         for name in exclude or []:
             if Path(name).is_file() and not run.find(among, _parsed(targets, [name])).known.any():
@@ -72,10 +81,10 @@ def recommend(
                 raise UsageError(f"{only}: no line is the id of a {among}; the first is {allowed[0]!r}")
         rankings = run.recommend(
             type,
-            _parsed(run.kind(type), ids),
+            sources,
             among=among,
             k=k,
-            exclude=[_parsed(targets, excluded[source]) for source in ids],
+            exclude=[excluded[source] for source in sources],
             only=allowed,
             relation=relation,
             exact=exact,
@@ -99,32 +108,57 @@ def similar(
     _print(rankings, as_json=as_json)
 
 
-def _edges_from(path: Path, sources: Sequence[str], settings: InputSettings) -> Iterator[tuple[str, str]]:
-    """The file's edges that start at these sources, with their ids as text."""
+def _edges_from(
+    path: Path, settings: InputSettings, source: "NodeType", target: "NodeType", ids: Sequence[int | str]
+) -> Iterator[tuple[int | str, int | str]]:
+    """The file's edges from these ids to any target, read as a run reads them. Types it lacks are assumed."""
     import pyarrow as pa
-    from pyarrow import csv, dataset
+    import pyarrow.compute as pc
 
-    from graphquilt.inputs.schema import as_bad_input
+    from graphquilt.inputs.schema import ENDS, UNTYPED
+    from graphquilt.inputs.snapshot import read_rows
 
-    src = settings.columns.get("src", "src")
-    dst = settings.columns.get("dst", "dst")
-    as_text = {src: pa.string(), dst: pa.string()}
-    text_format = dataset.CsvFileFormat(convert_options=csv.ConvertOptions(column_types=as_text))
-    with as_bad_input(str(path)):
-        table = dataset.dataset(path, format=text_format if ".csv" in path.suffixes else "parquet")
-        if not as_text.keys() <= set(table.schema.names):
-            raise UsageError(f"{path} lacks {src!r} or {dst!r}; say --column src=NAME --column dst=NAME")
-        wanted = dataset.field(src).cast(pa.string()).isin(sources)
-        edges = table.to_table(columns=[src, dst], filter=wanted).drop_null().cast(pa.schema(as_text))
-    if not len(edges):
-        echo(f"warning: no row of {path} has one of these ids as its {src!r}", err=True)
-    return zip(edges[src].to_pylist(), edges[dst].to_pylist(), strict=True)
+    only_the_ends = {
+        "columns": settings.columns | dict.fromkeys(("relation", "weight", "time"), IGNORED),
+        "defaults": settings.defaults | {"relation": "any"},
+        "since": None,
+        "until": None,
+        "max_bad_rows": sys.maxsize,
+        "csv_ids": "string",
+    }
+    for excerpt, columns, tally in read_rows(path, settings.model_copy(update=only_the_ends)):
+        if excerpt.file.holds != "edges":
+            continue
+        if tally.skipped:
+            echo(f"warning: skipped {tally.describe()}", err=True)
+        edges = pa.table(columns)
+        for label, kind in zip(ENDS["edges"].values(), (source, target), strict=True):
+            field = excerpt.binding[label]
+            is_untyped = field.constant == UNTYPED[label] and label not in excerpt.settings.defaults
+            if not is_untyped:
+                edges = edges.filter(pc.equal(edges[label].cast(pa.string()), kind.name))
+        starts = _as_text(source, edges["src"])
+        wanted = pc.is_in(starts, pa.array(map(str, ids), starts.type))
+        ends = _as_text(target, edges["dst"].filter(wanted))
+        for start, end in zip(starts.filter(wanted).to_pylist(), ends.to_pylist(), strict=True):
+            yield _id(source, start), _id(target, end)
+
+
+def _as_text(kind: "NodeType", ids: "pa.ChunkedArray") -> "pa.ChunkedArray":
+    """An integer gets its one spelling, whether it was written 007, or 7.0 as pandas does beside a gap."""
+    import pyarrow as pa
+    import pyarrow.compute as pc
+
+    texts = ids.cast(pa.large_string())
+    return texts if kind.textual else pc.replace_substring_regex(texts, r"^(-?)0*(\d+)(\.0)?$", r"\1\2")
 
 
 def _parsed(kind: "NodeType", texts: Sequence[str]) -> list[int | str]:
-    if kind.textual:
-        return list(texts)
-    return [int(text) if re.fullmatch(r"-?[0-9]{1,19}", text) else text for text in texts if text]
+    return [_id(kind, text) for text in texts if text or kind.textual]
+
+
+def _id(kind: "NodeType", text: str) -> int | str:
+    return int(text) if not kind.textual and re.fullmatch(r"-?[0-9]{1,19}", text) else text
 
 
 def _print(rankings: "Rankings", *, as_json: bool) -> None:

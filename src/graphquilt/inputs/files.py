@@ -112,6 +112,20 @@ class Metadata(Frozen):
         return sum(block.rows for block in self.blocks)
 
 
+class ColumnNames(NamedTuple):
+    """What a table with a log now calls the columns of its files. It no longer has those that are missing."""
+
+    by_id: Mapping[int, str]
+    """This is empty if the table does not go by `Metadata.field_ids`."""
+    by_stored_name: Mapping[str, str]
+
+    def of(self, metadata: Metadata) -> dict[str, str | None]:
+        """By each name in the file."""
+        if self.by_id and metadata.field_ids:
+            return {name: self.by_id.get(metadata.field_ids.get(name, -1)) for name in metadata.columns}
+        return {name: self.by_stored_name.get(name) for name in metadata.columns}
+
+
 @dataclass(frozen=True)
 class SourceFile:
     """A file that has been listed, and not yet read."""
@@ -126,8 +140,8 @@ class SourceFile:
     """This is set if it is known without reading the file."""
     constants: Mapping[str, object] = field(default_factory=dict)
     """In a table with a log, the value that all the file's rows have in each column that it lacks."""
-    names_by_id: Mapping[int, str] = field(default_factory=dict)
-    """What its table calls each of the `Metadata.field_ids` now."""
+    names: ColumnNames | None = None
+    """This is set in a table with a log, whose columns may have been renamed or dropped."""
     version: int | None = None
     """That of its Delta or Iceberg table."""
 
@@ -167,11 +181,16 @@ def open_local(path: Path, name: str, holds: FileKind) -> SourceFile:
                 now = os.fstat(file.fileno())
         except OSError as error:
             raise BadInputError(f"{name}: {error.strerror}") from error
-        if (now.st_size, now.st_mtime_ns) != (listed.st_size, listed.st_mtime_ns):
+        if _version_of(now) != _version_of(listed):
             raise BadInputError(f"{name}: it changed while the snapshot was being taken")
         return memoryview(data)
 
     return SourceFile(name, holds, listed.st_size, read)
+
+
+def _version_of(found: os.stat_result) -> tuple[int, ...]:
+    """A tool such as rsync keeps the size and the time of modification, but cannot keep the other two."""
+    return found.st_size, found.st_mtime_ns, found.st_ino, found.st_ctime_ns
 
 
 def open_object(url: str, listed: "ObjectMeta", name: str, holds: FileKind) -> SourceFile:

@@ -6,6 +6,7 @@ server to send our keys to, and whoever writes the table chooses them. Here they
 
 import os
 import posixpath
+from collections import Counter
 from pathlib import Path
 
 import pyiceberg.catalog
@@ -47,6 +48,17 @@ def folder_of(source: str, table: Table) -> str:
     if "://" not in folder:
         folder = str(Path(folder.removeprefix("file:")).resolve())
     return folder.removesuffix("/metadata")
+
+
+def ids_by_stored_name(table: Table) -> dict[str, int]:
+    """For files that have no field IDs. With no name mapping, only a name that had one meaning counts."""
+    if (mapping := table.name_mapping()) is not None:
+        return {name: field.field_id for field in mapping if field.field_id for name in field.names}
+    meanings = {
+        (field.name, field.field_id) for schema in table.schemas().values() for field in schema.fields
+    }
+    counts = Counter(name for name, _ in meanings)
+    return {name: field_id for name, field_id in meanings if counts[name] == 1}
 
 
 def _hinted(folder: str, io: FileIO) -> str:

@@ -103,3 +103,14 @@ def refuse_misnamed(source: str, holds: FileKind, entries: Iterable[str]) -> Non
                 f"{source}: {entry} would not be read, because a graph's {holds} must be in a folder named "
                 f"{holds}/. Move them there, or out of the graph"
             )
+
+
+def refuse_stray_edges(source: str, entries: Iterable[str]) -> None:
+    """For a graph with files only under nodes/. Any other data beside it is probably meant as its edges."""
+    for entry in entries:
+        is_known = entry in ("edges/", "nodes/", "truth/") or entry.startswith((".", "_"))
+        if not is_known and (entry.endswith("/") or format_suffix(entry) in DATA_SUFFIXES):
+            raise BadInputError(
+                f"{source}: it has nodes but no edges, and {entry} would not be read. If that holds the "
+                "edges, move them into a folder named edges/. If not, move it out of the graph"
+            )

@@ -1,7 +1,7 @@
 """Reading Parquet files. The snapshot reads each file's footer, and a task reads some of its rows."""
 
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 
@@ -119,9 +119,12 @@ def column_reader(read: ReadRange, excerpt: Excerpt) -> Callable[[str], pa.Chunk
     source.prefetch(size - excerpt.tail_bytes, size)
     labels = (excerpt.binding[label].stored_as for label in LABELS[excerpt.file.holds])
     with as_bad_input(excerpt.file.name):
+        footer = pq.ParquetFile(source, pre_buffer=False).metadata
+        unfit = _not_for_dictionaries(footer, excerpt.blocks)
         file = pq.ParquetFile(
             source,
-            read_dictionary=list(filter(None, labels)),
+            metadata=footer,
+            read_dictionary=[label for label in labels if label and label not in unfit],
             pre_buffer=False,
             buffer_size=1 << 22,
             page_checksum_verification=True,
@@ -134,6 +137,12 @@ def column_reader(read: ReadRange, excerpt: Excerpt) -> Callable[[str], pa.Chunk
     if stop - start <= PREFETCH_BYTES and not is_wide:
         source.prefetch(start, stop)
     return partial(_read_column, file, excerpt)
+
+
+def _not_for_dictionaries(footer: pq.FileMetaData, groups: Iterable[int]) -> set[str]:
+    """Arrow cannot decode Parquet's newer encodings of strings straight into a dictionary."""
+    chunks = (footer.row_group(group).column(at) for group in groups for at in range(footer.num_columns))
+    return {chunk.path_in_schema for chunk in chunks if any("DELTA" in each for each in chunk.encodings)}
 
 
 def _read_column(file: pq.ParquetFile, excerpt: Excerpt, column: str) -> pa.ChunkedArray:

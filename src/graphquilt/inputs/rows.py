@@ -5,10 +5,12 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from graphquilt.errors import BadInputError
 from graphquilt.inputs import parquet, text, values
+from graphquilt.inputs.files import ReadRange
 from graphquilt.inputs.schema import as_bad_input
 from graphquilt.inputs.splits import Excerpt, Snapshot, Split
 from graphquilt.settings import Frozen, InputColumn
@@ -28,6 +30,8 @@ class Tally(Frozen):
     """The table's `max_bad_rows`."""
     example: str | None
     """What was wrong with one of the skipped rows."""
+    had_edges: bool = False
+    """Whether any rows were edges, be they bad or outside the window."""
 
     def describe(self) -> str:
         return f"{self.skipped:,} of the {self.rows:,} rows of {self.table}, such as {self.example}"
@@ -53,9 +57,13 @@ def read_split(blobs: Blobs, snapshot: Snapshot, index: int) -> list[CheckedRows
 
 
 def read_excerpt(blobs: Blobs, excerpt: Excerpt) -> CheckedRows:
+    return checked_rows(excerpt.file.reader(blobs), excerpt)
+
+
+def checked_rows(read: ReadRange, excerpt: Excerpt) -> CheckedRows:
     name = excerpt.file.name
     file_format = text if excerpt.delimiter else parquet
-    read_column = file_format.column_reader(excerpt.file.reader(blobs), excerpt)
+    read_column = file_format.column_reader(read, excerpt)
     given = {}
     usable = {}
     for column, field in excerpt.binding.items():
@@ -68,6 +76,8 @@ def read_excerpt(blobs: Blobs, excerpt: Excerpt) -> CheckedRows:
                 column, given[column], integer_ids=field.kind == "integer", unit=excerpt.settings.time_unit
             )
     kept, tally = _choose_rows(excerpt, given, usable)
+    if "time" in usable:
+        usable["time"] = pc.floor(usable["time"])
     columns = {}
     for column, field in excerpt.binding.items():
         with as_bad_input(name, field.name):
@@ -103,6 +113,7 @@ def _choose_rows(
         edges=good_rows if excerpt.file.holds == "edges" else 0,
         limit=excerpt.settings.max_bad_rows,
         example=example,
+        had_edges=excerpt.file.holds == "edges",
     )
 
 
@@ -113,7 +124,10 @@ def by_table(tallies: Iterable[Tally]) -> list[Tally]:
             counts = {
                 name: getattr(earlier, name) + getattr(tally, name) for name in ("rows", "skipped", "edges")
             }
-            tally = tally.model_copy(update=counts | {"example": earlier.example or tally.example})
+            either = {
+                name: getattr(earlier, name) or getattr(tally, name) for name in ("example", "had_edges")
+            }
+            tally = tally.model_copy(update=counts | either)
         sums[tally.table] = tally
     return list(sums.values())
 
@@ -123,7 +137,7 @@ def check_tallies(tables: Iterable[Tally]) -> None:
         allowed = int(tally.limit * tally.rows if tally.limit < 1 else tally.limit)
         if tally.skipped > allowed:
             raise BadInputError(f"too many bad rows: {tally.describe()}. Its max_bad_rows allows {allowed:,}")
-        if tally.rows == tally.skipped:
+        if tally.rows == tally.skipped or (tally.had_edges and not tally.edges):
             raise BadInputError(
                 f"{tally.table}: no row is left, since all are bad or outside the window on time"
             )

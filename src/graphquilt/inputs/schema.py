@@ -59,13 +59,12 @@ def fields_of(file: SourceFile, metadata: Metadata) -> dict[str, Field]:
         # A log knows whether "12" is a string. A folder's name does not, and is read like a field of CSV.
         is_string = isinstance(value, str) and (file.constants or not _CANONICAL_INTEGER.fullmatch(value))
         fields[name] = Field(name, "string" if is_string else "integer", is_text=True, constant=text)
+    names = file.names.of(metadata) if file.names else {}
     for stored_as, kind in metadata.columns.items():
-        name = stored_as
-        if file.names_by_id and stored_as in metadata.field_ids:
-            # The column may have been renamed or dropped since this file was written.
-            name = file.names_by_id.get(metadata.field_ids[stored_as], "")
-        if name:
-            fields[name] = Field(name, kind, is_text=metadata.delimiter is not None, stored_as=stored_as)
+        if present := names.get(stored_as, stored_as):
+            fields[present] = Field(
+                present, kind, is_text=metadata.delimiter is not None, stored_as=stored_as
+            )
     if metadata.positional and len(metadata.columns) == len(ENDS[file.holds]):
         fields |= {
             ids: fields[position] for ids, position in zip(ENDS[file.holds], metadata.columns, strict=True)

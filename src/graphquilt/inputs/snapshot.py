@@ -30,7 +30,7 @@ from graphquilt.inputs.files import (
     is_text,
     span_of,
 )
-from graphquilt.inputs.rows import read_excerpt
+from graphquilt.inputs.rows import CheckedRows, checked_rows, read_excerpt
 from graphquilt.inputs.splits import Excerpt, RowRange, Snapshot, Split, divide
 from graphquilt.inputs.table_formats import memory_file
 from graphquilt.inputs.tables import Graph, location, tables_of
@@ -126,6 +126,16 @@ def count_rows(
     return _rows(files, "edges"), _rows(files, "nodes")
 
 
+def read_rows(graph: Graph, settings: InputSettings) -> Iterator[CheckedRows]:
+    """Read a graph in this process, as a run would, but with no snapshot and no limit on the bad rows."""
+    files = _inspect(graph, settings, blobs=None, catalog=None)
+    for ranges in divide([file.metadata.blocks for file in files]):
+        for rows in ranges:
+            source = files[rows.file].source
+            unpinned = InputFile(name=source.name, holds=source.holds, size=source.size, checksum="")
+            yield checked_rows(source.read, _excerpt(files[rows.file], unpinned, rows))
+
+
 def snapshot_blobs(blobs: Blobs, snapshot: Snapshot) -> list[BlobRef]:
     """List every blob that `read_split` may need. Those of a stored graph are in that graph's spaces."""
     [section] = blobs.read_sections([(snapshot.listing, snapshot.splits)])
@@ -201,10 +211,17 @@ def _apply_windows(files: list[_BoundFile]) -> list[_BoundFile]:
         table = windowed[0].table
         advice = schema.how_to_name(table.settings, "time")
         raise BadInputError(f"{table.name}: a window needs a column of times; say {advice}")
-    kept = [file for file in in_parallel(_within_window, files) if file.metadata.rows]
-    tables_left = {file.table for file in kept}
+    timed = {file.table for file in windowed if "time" in file.binding}
     for file in windowed:
-        if file.table not in tables_left:
+        if file.table in timed and file.source.holds == "edges" and "time" not in file.binding:
+            raise BadInputError(
+                f"{file.source.name}: it has no times, unlike the table's other files, so the window cannot "
+                "apply to it. To keep it whole, give it as a table of its own"
+            )
+    kept = [file for file in in_parallel(_within_window, files) if file.metadata.rows]
+    left = {(file.table, file.source.holds) for file in kept}
+    for file in windowed:
+        if (file.table, file.source.holds) not in left:
             raise BadInputError(
                 f"{file.table.name}: no row is left, since all are outside the window on time"
             )
@@ -265,7 +282,21 @@ def _fingerprint(files: Sequence[_BoundFile], pinned: Sequence[InputFile]) -> st
     facts: list[object] = [(file.name, file.size, file.checksum) for file in pinned]
     for table, count in Counter(file.table for file in files).items():
         facts.append([count, table.versions, table.settings.model_dump(mode="json")])
+    facts += _renamed_columns(files)
     return hashlib.sha256(json.dumps(facts, sort_keys=True).encode()).hexdigest()
+
+
+def _renamed_columns(files: Sequence[_BoundFile]) -> list[tuple[str, str]]:
+    """Iceberg renames or drops a column without a new file or a new version."""
+    return sorted(
+        {
+            (stored_as, name or "")
+            for file in files
+            if file.source.names
+            for stored_as, name in file.source.names.of(file.metadata).items()
+            if name != stored_as
+        }
+    )
 
 
 def _excerpt(file: _BoundFile, pinned: InputFile, rows: RowRange) -> Excerpt:

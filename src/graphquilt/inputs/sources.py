@@ -14,6 +14,7 @@ from graphquilt.inputs.files import (
     SourceFile,
     bucket_errors,
     format_suffix,
+    is_text,
     open_file,
     open_local,
     open_object,
@@ -51,13 +52,15 @@ def _find(source: str, holds: FileKind, version: int | None) -> list[SourceFile]
     if not is_object_url(source):
         path = local_path(source, "a graph must be on this machine, in an object store or at store://NAME")
         if path.is_file():
-            return [open_local(path, name, holds)]
+            return [_alone(source, open_local(path, name, holds))]
         if not path.is_dir():
             raise BadInputError(f"{source}: no such file or folder")
     elif format_suffix(source) in DATA_SUFFIXES:
+        file = None
         with suppress(BadInputError):  # Spark gives such names to folders.
-            if (file := open_file(source, name, holds)).size:
-                return [file]
+            file = open_file(source, name, holds)
+        if file and file.size:
+            return [_alone(source, file)]
     top = _entries(source)
     if not any(naming.resembles(kind, entry) for kind in get_args(FileKind) for entry in top):
         _refuse_enclosing_tables(source, _parents(source))
@@ -68,7 +71,16 @@ def _find(source: str, holds: FileKind, version: int | None) -> list[SourceFile]
         if not found:
             naming.refuse_misnamed(source, kind, top)
         files += found
+    if files and all(file.holds == "nodes" for file in files):
+        naming.refuse_stray_edges(source, top)
     return files
+
+
+def _alone(source: str, file: SourceFile) -> SourceFile:
+    """One file of a table with a log may have been replaced, or hold rows that were deleted."""
+    if not is_text(file.name):
+        _refuse_enclosing_tables(source, _parents(source))
+    return file
 
 
 def _in_table(folder: str, table: str, holds: FileKind, version: int | None) -> list[SourceFile]:
@@ -125,12 +137,15 @@ def _walk(folder: Path, seen: dict[Path, Path]) -> Iterator[Path]:
 
 def _check_links(folder: str, names: Iterable[str]) -> None:
     """A link may lead to a file that is read already, or into a table whose log lies outside the graph."""
-    targets: dict[Path, str] = {}
-    for name in names:
-        if (first := targets.setdefault(Path(folder, name).resolve(), name)) != name:
+    targets = {name: Path(folder, name).resolve() for name in names}
+    seen: dict[object, str] = {}
+    for name, target in targets.items():
+        found = Path(folder, name).stat()
+        identity = (found.st_dev, found.st_ino) if found.st_nlink > 1 else target
+        if (first := seen.setdefault(identity, name)) != name:
             raise BadInputError(f"{folder}: {first} and {name} are one file, which would be read twice")
     graph = Path(folder).parent.resolve()
-    elsewhere = {parent for target in targets for parent in target.parents} - {graph, *graph.parents}
+    elsewhere = {parent for target in targets.values() for parent in target.parents} - {graph, *graph.parents}
     _refuse_enclosing_tables(folder, map(str, elsewhere))
 
 

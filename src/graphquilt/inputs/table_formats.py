@@ -18,7 +18,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphquilt.errors import BadInputError, UsageError
-from graphquilt.inputs.files import FileKind, SourceFile, open_file
+from graphquilt.inputs.files import ColumnNames, FileKind, SourceFile, open_file
 from graphquilt.inputs.schema import as_bad_input
 from graphquilt.paths import refuse_secrets
 from graphquilt.settings import InputColumn, InputSettings
@@ -27,7 +27,9 @@ from graphquilt.storage.object_stores import is_object_url
 
 TRUSTED_VARIABLE = "GRAPHQUILT_TABLE_FOLDERS"
 """Folders or URLs, with commas between them, in which a table's files may lie besides its own folder."""
+_DELTA_MAPPING = "delta.columnMapping.mode"
 _DELTA_ID = "delta.columnMapping.id"
+_DELTA_NAME = "delta.columnMapping.physicalName"
 _ROWS_PER_GROUP = 250_000
 
 
@@ -62,9 +64,15 @@ def delta_files(folder: str, holds: FileKind, version: int | None) -> list[Sourc
     for action in actions.select({"path", "partition"} & set(actions.column_names)).to_pylist():
         path = unquote(action["path"])
         constants[path if ":/" in path else f"{root}/{path}"] = nulls | action.get("partition", {})
-    names_by_id = {field.metadata[_DELTA_ID]: field.name for field in fields if _DELTA_ID in field.metadata}
+    mapping = table.metadata().configuration.get(_DELTA_MAPPING, "none").lower()
+    names = ColumnNames(
+        by_id={field.metadata[_DELTA_ID]: field.name for field in fields} if mapping == "id" else {},
+        by_stored_name={
+            field.name if mapping == "none" else field.metadata[_DELTA_NAME]: field.name for field in fields
+        },
+    )
     _refuse_files_outside(root, constants)
-    return _open_logged(root, holds, table.version(), names_by_id, constants)
+    return _open_logged(root, holds, table.version(), names, constants)
 
 
 def iceberg_files(source: str, holds: FileKind, snapshot_id: int | None) -> list[SourceFile]:
@@ -82,10 +90,11 @@ def iceberg_files(source: str, holds: FileKind, snapshot_id: int | None) -> list
                 f"snapshot {snapshot.snapshot_id} marks rows as deleted with delete files. "
                 "Rewrite their data files first, with rewrite_data_files"
             )
-        names_by_id = {field.field_id: field.name for field in scan.projection().fields}
-    constants = {task.file.file_path: dict.fromkeys(names_by_id.values()) for task in tasks}
+        by_id = {field.field_id: field.name for field in scan.projection().fields}
+        stored = {name: by_id[id_] for name, id_ in iceberg.ids_by_stored_name(table).items() if id_ in by_id}
+    constants = {task.file.file_path: dict.fromkeys(by_id.values()) for task in tasks}
     _refuse_files_outside(iceberg.folder_of(source, table), constants)
-    return _open_logged(table.location(), holds, snapshot.snapshot_id, names_by_id, constants)
+    return _open_logged(table.location(), holds, snapshot.snapshot_id, ColumnNames(by_id, stored), constants)
 
 
 def _refuse_files_outside(folder: str, locations: Iterable[str]) -> None:
@@ -112,7 +121,7 @@ def _open_logged(
     root: str,
     holds: FileKind,
     version: int,
-    names_by_id: dict[int, str],
+    names: ColumnNames,
     constants: Mapping[str, dict[str, Any]],
 ) -> list[SourceFile]:
     """`constants` has, by each file's location, the values of the table's columns that the file may lack.
@@ -123,7 +132,7 @@ def _open_logged(
     def open_logged(location: str) -> SourceFile:
         name = f"{PurePosixPath(root).name}/{location.removeprefix(root).lstrip('/')}"
         file = open_file(location, name, holds)
-        return replace(file, constants=constants[location], names_by_id=names_by_id, version=version)
+        return replace(file, constants=constants[location], names=names, version=version)
 
     return in_parallel(open_logged, constants)
 
@@ -139,6 +148,12 @@ def memory_file(given: Any, name: str, holds: FileKind, settings: InputSettings)
     names = list(table.columns if is_pandas else table.column_names)
     if len(set(names)) < len(names):
         raise UsageError(f"{name}: a column's name is repeated in {', '.join(map(str, names))}")
+    for level in given.index.names if is_pandas else ():
+        if level in wanted and level not in names:
+            raise UsageError(
+                f"{name}: '{level}' is its index, which is not read. Make it a column with .reset_index(), "
+                "or drop it with .reset_index(drop=True)"
+            )
     columns = dict.fromkeys(map(str, names), pa.nulls(len(table)))
     for column in names:
         if str(column) in wanted:
@@ -153,16 +168,20 @@ def memory_file(given: Any, name: str, holds: FileKind, settings: InputSettings)
 
 def _from_pandas(series: Any) -> pa.Array:
     """With one value missing, pandas holds integers as floats. We undo that, unless digits may be lost."""
-    if series.dtype.kind == "f":
-        exact_below = 2 ** np.finfo(f"f{series.dtype.itemsize}").nmant
-        if (series.abs() >= exact_below).any():
-            return pa.array(series)
     try:
-        return pa.array(series.convert_dtypes())
-    except (pa.ArrowTypeError, pa.ArrowInvalid) as error:
+        values = pa.array(series, from_pandas=True)
+    except (pa.ArrowTypeError, pa.ArrowInvalid, OverflowError) as error:
         raise ValueError(
-            f'{error}. If it mixes numbers and text, convert it with .astype("string")'
+            f'{error}. If it mixes numbers and text, or is beyond int64, convert it with .astype("string")'
         ) from error
+    if pa.types.is_string(values.type):
+        return values.cast(pa.large_string())
+    if pa.types.is_floating(values.type):
+        numbers = values.drop_null().to_numpy(zero_copy_only=False)
+        is_exact = np.abs(numbers) < 2 ** np.finfo(numbers.dtype).nmant
+        if (is_exact & (numbers == np.floor(numbers))).all():
+            return values.cast(pa.int64())
+    return values
 
 
 def _plain(values: pa.ChunkedArray) -> pa.ChunkedArray:

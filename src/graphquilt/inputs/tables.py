@@ -6,9 +6,9 @@ from collections.abc import Sequence
 from dataclasses import KW_ONLY, dataclass, replace
 from datetime import date
 from pathlib import Path
-from typing import Any, Literal, Protocol, TypeAlias, get_args
+from typing import Annotated, Any, Literal, Protocol, TypeAlias, get_args
 
-from pydantic import Field, ValidationError
+from pydantic import Field, SkipValidation, ValidationError
 
 from graphquilt.errors import UsageError
 from graphquilt.paths import local_path, refuse_secrets
@@ -25,6 +25,9 @@ from graphquilt.settings import (
 
 LabelSource: TypeAlias = str | dict[Literal["column"], str]
 """The name of a type or a relation, or `{"column": NAME}` if each row gives its own."""
+
+Bound: TypeAlias = Annotated[str | date | None, SkipValidation]
+"""Text, a date or a datetime. It is left to `InputSettings`, since pydantic would drop a midnight's zone."""
 
 
 class InMemory(Protocol):
@@ -80,8 +83,8 @@ class Table:
     dst_type: LabelSource | None = None
     id: str | None = None
     type: LabelSource | None = None
-    since: str | date | None = None
-    until: str | date | None = None
+    since: Bound = None
+    until: Bound = None
     time_unit: TimeUnit | None = None
     max_bad_rows: float | None = None
     version: int | None = None

@@ -9,11 +9,13 @@ from collections.abc import Callable, Sequence
 from pathlib import PurePosixPath
 from typing import NamedTuple
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
 from graphquilt.errors import BadInputError
+from graphquilt.inputs import values
 from graphquilt.inputs.files import (
     CODECS,
     Block,
@@ -24,7 +26,7 @@ from graphquilt.inputs.files import (
     format_suffix,
     is_text,
 )
-from graphquilt.inputs.schema import ENDS, as_bad_input, how_to_name
+from graphquilt.inputs.schema import ENDS, LABELS, as_bad_input, how_to_name
 from graphquilt.inputs.splits import Excerpt
 from graphquilt.settings import InputSettings
 
@@ -77,18 +79,23 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
     delimiter, columns, header, start = _layout(file, settings)
     blocks = []
     integers = set(columns)
+    ids = {settings.columns.get(column, column) for column in ENDS[file.holds]} & integers or set(columns[:2])
     while start < file.size:
         lines = bytes(file.read(start, min(start + BLOCK_BYTES, file.size)))
         if start + len(lines) < file.size:
             lines = lines[: lines.rfind(b"\n") + 1]
         if not lines:
             raise BadInputError(f"{name}: the line at byte {start} is over {BLOCK_BYTES} bytes long")
-        if header and header in lines and header in lines.replace(BOM_UTF8, b"").splitlines():
-            raise BadInputError(f"{name}: its header appears again among its rows, as if files were joined")
-        table = _parse(name, lines, delimiter, columns, settings)
         if b'"' in lines:
-            _refuse_line_breaks(name, table)
-        integers = {column for column in integers if _are_canonical_integers(table[column])}
+            _refuse_stray_quotes(name, lines, delimiter, columns)
+        table = _parse(name, lines, delimiter, columns, settings)
+        if header:
+            _refuse_second_header(name, table)
+        doubtful = {column for column in integers if not _are_canonical_integers(table[column])}
+        if doubtful & ids and (settings.max_bad_rows or settings.has_window):
+            table_used = _rows_that_are_used(file, table, ids, settings)
+            doubtful = {column for column in doubtful if not _are_canonical_integers(table_used[column])}
+        integers -= doubtful
         blocks.append(Block(rows=len(table), start=start, stop=start + len(lines)))
         start += len(lines)
     return Metadata(
@@ -144,8 +151,10 @@ def _parse(
 
     def set_aside(row: pyarrow.csv.InvalidRow) -> str:
         malformed.append(row.number)
-        return "error" if "\n" in row.text else "skip"  # A stray quote may have swallowed many rows.
+        return "skip"
 
+    if settings.max_bad_rows:
+        lines = _with_legible_mistakes(bytes(lines), delimiter, len(columns))
     with as_bad_input(name):
         table = pyarrow.csv.read_csv(
             pa.BufferReader(lines),
@@ -164,6 +173,24 @@ def _parse(
     return pa.concat_tables([table, nulls]) if malformed else table
 
 
+def _with_legible_mistakes(lines: bytes, delimiter: str, fields: int) -> bytes:
+    """Arrow cannot set a malformed line aside unless it is UTF-8, so such a one is replaced by another."""
+
+    def is_utf8(text: bytes) -> bool:
+        return text.isascii() or text.decode(errors="ignore").encode() == text
+
+    def is_malformed(line: bytes) -> bool:
+        unquoted = re.sub(rb'(^|%b)"([^"]|"")*"' % re.escape(mark), rb"\1", line)
+        return unquoted.count(mark) != fields - 1
+
+    if is_utf8(lines):
+        return lines
+    mark = delimiter.encode()
+    return b"\n".join(
+        mark * fields if not is_utf8(line) and is_malformed(line) else line for line in lines.splitlines()
+    )
+
+
 def decompressed(file: SourceFile) -> SourceFile:
     """Compressed text can only be read from its start, so it is unpacked once, into a temporary file.
 
@@ -180,21 +207,61 @@ def decompressed(file: SourceFile) -> SourceFile:
             return SourceFile.of_bytes(file.name, file.holds, memoryview(mapped.read_buffer()))
 
 
-def _refuse_line_breaks(name: str, table: pa.Table) -> None:
-    """Refuse a field that spans lines.
+def _refuse_stray_quotes(name: str, lines: bytes, delimiter: str, columns: Sequence[str]) -> None:
+    """Arrow would drop them from an id, or let one swallow the rows after it.
 
-    We cut files into blocks at line ends, so such a field could be torn in two. It may also be the result
-    of a stray quote, which would swallow the rows after it.
+    A field may not span lines either, since we cut files into blocks at line ends.
     """
-    for column in table.column_names:
-        if pc.any(pc.match_substring(table[column], "\n")).as_py():
-            raise BadInputError(f"{name}: column '{column}': a quote is not closed by the end of its line")
+    mark = f"\\x{ord(delimiter):02x}"
+    field = f'("([^"]|"")*"|[^"{mark}][^{mark}]*|)'
+    each = pa.array(lines.removeprefix(BOM_UTF8).splitlines(), pa.large_binary())
+    stray = each.filter(pc.invert(pc.match_substring_regex(each, f"^{field}({mark}{field})*$")))
+    if not len(stray):
+        return
+    line = stray[0].as_py().decode(errors="replace")
+    position = 0
+    for column in columns:  # noqa: B007  The first that is not sound is named.
+        if not (sound := re.compile(field + mark).match(line, position)):
+            break
+        position = sound.end()
+    raise BadInputError(
+        f"{name}: column '{column}': a quote is not closed at the end of its field, in {line[:100]!r}. "
+        'A field that begins with a quote ends with one on the same line, and one inside it is written "". '
+        "Rewrite the file so, or as Parquet"
+    )
 
 
-def _are_canonical_integers(values: pa.ChunkedArray) -> bool:
+def _refuse_second_header(name: str, table: pa.Table) -> None:
+    """It may be quoted differently, or list the columns in another order."""
+    names = {column.encode() for column in table.column_names}
+    suspects = table.filter(pc.is_in(table.columns[-1], pa.array(names, pa.large_binary())))
+    for row in suspects.to_pylist():
+        if {(field or b"").removeprefix(BOM_UTF8).strip(b'"') for field in row.values()} == names:
+            raise BadInputError(f"{name}: its header appears again among its rows, as if files were joined")
+
+
+def _rows_that_are_used(
+    file: SourceFile, table: pa.Table, ids: set[str], settings: InputSettings
+) -> pa.Table:
+    """A row that is bad, or outside the window, must not decide whether the ids are integers."""
+    used = np.ones(len(table), bool)
+    labels = {settings.columns.get(label, label) for label in LABELS[file.holds]}
+    for name in (ids | labels) & set(table.column_names):
+        used &= table[name].is_valid().to_numpy()
+    for column in ("weight", "time") if file.holds == "edges" else ():
+        if (name := settings.columns.get(column, column)) in table.column_names:
+            with as_bad_input(file.name, name):
+                numbers = values.usable(column, table[name], integer_ids=False, unit=settings.time_unit)
+            used &= numbers.is_valid().to_numpy()
+            if column == "time":
+                used &= ~values.outside_window(numbers, settings)
+    return table.filter(used)
+
+
+def _are_canonical_integers(ids: pa.ChunkedArray) -> bool:
     """Whether all are integers written in the usual way. Otherwise "007" and "7" would become one id."""
     try:
-        written = values.cast(pa.large_string())
+        written = ids.cast(pa.large_string())
         canonical = written.cast(pa.int64()).cast(pa.large_string())
     except pa.ArrowInvalid:
         return False

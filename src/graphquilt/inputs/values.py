@@ -4,6 +4,7 @@ A value that cannot be used becomes null, and the caller either refuses its row 
 file itself raises a `ValueError`.
 """
 
+from contextlib import suppress
 from typing import Final, get_args
 
 import numpy as np
@@ -16,7 +17,7 @@ from graphquilt.settings import InputColumn, InputSettings, Label, TimeUnit, che
 _INTEGER: Final = r"^-?\d+$"
 _NUMBER: Final = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
 _DATE: Final = r"\d{4}-(0[1-9]|1[0-2])-(0[1-9]|[12]\d|3[01])"
-_CLOCK: Final = r"[T ]([01]\d|2[0-3])(:[0-5]\d){0,2}"
+_CLOCK: Final = r"[T ]([01]\d|2[0-3])(:[0-5]\d(:[0-5]\d(\.\d+)?)?)?"
 _ZONE: Final = r"(Z|[+-]\d\d(:?\d\d)?)"
 _TICKS_PER_SECOND: Final[dict[TimeUnit, float]] = {"s": 1, "ms": 1e3, "us": 1e6, "ns": 1e9}
 _YEAR_1: Final = -62_135_596_800
@@ -46,7 +47,7 @@ def usable(
         return _within(_seconds(given, unit), least=_YEAR_1, most=_YEAR_10000)
     if pa.types.is_integer(given.type):
         return given.cast(pa.int64())
-    return _parsed(given, pa.int64(), _INTEGER) if integer_ids else given
+    return _cast_or_null(_matching(given, _INTEGER), pa.int64()) if integer_ids else given
 
 
 def outside_window(seconds: pa.ChunkedArray, settings: InputSettings) -> NDArray[np.bool_]:
@@ -63,14 +64,24 @@ def complaint(column: InputColumn, given: pa.ChunkedArray, bad_rows: NDArray[np.
     if found is None:
         return f"{min(given.null_count, len(bad_rows))} of {rows} values are null"
     shown = repr(found.decode() if isinstance(found, bytes) else found)
-    return f"found {shown[:60]}; {_RULES.get(column, 'an id must be an integer')}"
+    return f"found {shown[:60]}; {_RULES.get(column, 'an id must be an integer of 64 bits')}"
 
 
-def _parsed(text: pa.ChunkedArray, to: pa.DataType, pattern: str) -> pa.ChunkedArray:
+def _cast_or_null(text: pa.ChunkedArray, to: pa.DataType) -> pa.ChunkedArray:
+    """Some text has the right form and still no value, such as the 30th of February."""
+
+    def cast(some: pa.Array) -> list[pa.Array]:
+        try:
+            return [some.cast(to)]
+        except pa.ArrowInvalid:
+            half = len(some) // 2
+            return cast(some[:half]) + cast(some[half:]) if half else [pa.nulls(1, to)]
+
     try:
         return text.cast(to)
     except pa.ArrowInvalid:
-        return _matching(text, pattern).cast(to)
+        distinct = text.unique()
+        return pa.chunked_array(cast(distinct)).take(pc.index_in(text, distinct))
 
 
 def _matching(text: pa.ChunkedArray, pattern: str) -> pa.ChunkedArray:
@@ -79,7 +90,9 @@ def _matching(text: pa.ChunkedArray, pattern: str) -> pa.ChunkedArray:
 
 def _numbers(given: pa.ChunkedArray) -> pa.ChunkedArray:
     if pa.types.is_large_string(given.type):
-        return _parsed(given, pa.float64(), _NUMBER)
+        with suppress(pa.ArrowInvalid):
+            return given.cast(pa.float64())
+        return _cast_or_null(_matching(given, _NUMBER), pa.float64())
     return given.cast(pa.float64(), safe=False)
 
 
@@ -89,24 +102,31 @@ def _within(numbers: pa.ChunkedArray, least: float, most: float) -> pa.ChunkedAr
 
 
 def _seconds(given: pa.ChunkedArray, unit: TimeUnit | None) -> pa.ChunkedArray:
-    """Whole seconds since the epoch. A time with no zone is taken to be in UTC."""
-    if pa.types.is_temporal(given.type):
+    """Seconds since the epoch. A window's bound may have microseconds, so they are kept.
+
+    A time with no zone is taken to be in UTC.
+    """
+    if pa.types.is_timestamp(given.type):
+        times = given.cast(pa.timestamp("us"), safe=False) if given.type.unit == "ns" else given
+    elif pa.types.is_temporal(given.type):
         times = given.cast(pa.timestamp("s"), safe=False)
+    elif unit == "ns" and pa.types.is_integer(given.type):  # A float would round them.
+        return _seconds(pc.divide(given, 1000), "us")
     elif unit:
-        return pc.floor(pc.divide(_numbers(given), float(_TICKS_PER_SECOND[unit])))
+        return pc.divide(_numbers(given), float(_TICKS_PER_SECOND[unit]))
     else:
         times = _iso_times(given)
-    return _numbers(times.cast(pa.int64()))
+    return _seconds(times.cast(pa.int64()), times.type.unit)
 
 
 def _iso_times(text: pa.ChunkedArray) -> pa.ChunkedArray:
     """Arrow parses times with a zone or times without one, but never both at once."""
     try:
-        return text.cast(pa.timestamp("s"))
+        return text.cast(pa.timestamp("us"))
     except pa.ArrowInvalid:
-        text = pc.replace_substring_regex(text, pattern=r"(:\d\d:\d\d)\.\d+", replacement=r"\1")
-    plain = _matching(text, f"^{_DATE}({_CLOCK})?$").cast(pa.timestamp("s"))
-    zoned = _matching(text, f"^{_DATE}{_CLOCK}{_ZONE}$").cast(pa.timestamp("s", tz="UTC"))
+        text = pc.replace_substring_regex(text, pattern=r"(\.\d{6})\d+", replacement=r"\1")
+    plain = _cast_or_null(_matching(text, f"^{_DATE}({_CLOCK})?$"), pa.timestamp("us"))
+    zoned = _cast_or_null(_matching(text, f"^{_DATE}{_CLOCK}{_ZONE}$"), pa.timestamp("us", tz="UTC"))
     return pc.coalesce(plain, zoned.cast(plain.type))
 
 

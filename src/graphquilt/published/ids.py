@@ -53,9 +53,8 @@ def lists_for(kind: NodeType, sources: Sequence[Id], lists: Any) -> list[Ids]:
         return [()] * len(sources)
     if hasattr(lists, "columns"):
         raise UsageError('exclude takes no table; pass a dict, or table.groupby("src")["dst"].agg(list)')
-    if getattr(getattr(lists, "index", None), "name", None):
-        # pandas has grouped them by source, and sorted them, so their order is not that of `sources`.
-        lists = dict(lists.items())
+    if hasattr(lists, "iloc") and not (kind.textual and _counts_rows(lists.index)):
+        lists = _by_index(kind, sources, lists)
     if isinstance(lists, Mapping):
         plain_ids(kind, islice(lists, 1))  # Keys of the wrong kind would exclude nothing.
         return [lists.get(source, ()) for source in sources]
@@ -65,6 +64,28 @@ def lists_for(kind: NodeType, sources: Sequence[Id], lists: Any) -> list[Ids]:
             f"exclude needs a list for each of the {len(sources)} source(s), found {len(in_order)}"
         )
     return in_order
+
+
+def _by_index(kind: NodeType, sources: Sequence[Id], series: Any) -> dict[Id, list[Any]]:
+    """A pandas Series goes by its index, unless it might as well be meant to go by position."""
+    index = series.index.tolist()
+    may_be_in_order = len(index) == len(sources) and index != list(sources) and series.index.name != kind.name
+    if may_be_in_order and (_counts_rows(series.index) or not set(sources) <= set(index)):
+        raise UsageError(
+            "exclude is a Series whose index may or may not be the sources. Pass .to_dict() if it is, "
+            "or .tolist() if the lists are in the order of the sources"
+        )
+    plain_ids(kind, index[:1])
+    joined: dict[Id, list[Any]] = {source: [] for source in sources}
+    for source, some in zip(index, series, strict=True):
+        if source in joined:
+            joined[source] += listed(some)
+    return joined
+
+
+def _counts_rows(index: Any) -> bool:
+    """Whether this is the index that pandas gives by default."""
+    return (index.name is None or hasattr(index, "step")) and index.tolist() == list(range(len(index)))
 
 
 def unknown(run_id: str, kind: NodeType, ids: list[Any]) -> UnknownNodeError:

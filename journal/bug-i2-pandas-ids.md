@@ -1,0 +1,11 @@
+# i2: long ids in a pandas column lost their last digits
+
+**How it showed.** 400 shoppers were published as 3, when a column of objects had one `None`.
+
+**Cause.** `convert_dtypes()` took the column through float64. The README advised the same call.
+
+**Fix.** Arrow converts the column as it is. Only floats that are all whole, and small enough to be exact, become integers. The README advises reading with Arrow's types. An index named like a column that is read is refused, where it was ignored.
+
+**Test.** `test_large_ids_among_pandas_objects_keep_their_digits`, `test_pandas_objects_that_no_int64_holds_exactly_are_refused`, `test_a_pandas_index_with_a_columns_name_is_refused`.
+
+**Cost.** None.

@@ -1,0 +1,239 @@
+"""Ids, columns and windows are read exactly, or refused. Each case here was once misread."""
+
+import json
+import os
+from datetime import UTC, datetime
+
+import pandas as pd
+import pyarrow as pa
+import pytest
+from deltalake import write_deltalake
+from pyiceberg.catalog import load_catalog
+
+from graphquilt import Table
+from graphquilt.errors import BadInputError, UsageError
+from graphquilt.inputs.rows import by_table, check_tallies, read_split
+from graphquilt.inputs.snapshot import fingerprint, take_snapshot
+from graphquilt.inputs.sources import find_files
+from graphquilt.settings import InputSettings, validated
+from tests.inputs.reading import all_rows, edges, write
+
+LARGE = 1_700_000_000_000_000_001
+MIDNIGHT = datetime(2026, 10, 2, tzinfo=UTC).timestamp()
+
+
+@pytest.fixture
+def rows_of(blobs):
+    def rows_of(graph, **settings):
+        snapshot = take_snapshot(graph, blobs, "run", validated(InputSettings, settings))
+        splits = (read_split(blobs, snapshot, index) for index in range(snapshot.splits))
+        check_tallies(by_table(rows.tally for split in splits for rows in split))
+        return all_rows(blobs, snapshot)
+
+    return rows_of
+
+
+@pytest.fixture
+def pairs_of(rows_of):
+    return lambda graph, **settings: [(row[1], row[3]) for row in rows_of(graph, **settings)]
+
+
+@pytest.mark.parametrize("gap", [None, float("nan"), pd.NA])
+def test_large_ids_among_pandas_objects_keep_their_digits(pairs_of, gap):
+    frame = pd.DataFrame({"src": pd.Series([LARGE, LARGE + 1, gap], dtype=object), "dst": 7})
+    assert pairs_of(frame, max_bad_rows=1) == [(LARGE, 7), (LARGE + 1, 7)]
+
+
+@pytest.mark.parametrize("ids", [[LARGE, 5.0], [float(LARGE), 5.0], [2**64, 5]])
+def test_pandas_objects_that_no_int64_holds_exactly_are_refused(pairs_of, ids):
+    with pytest.raises(BadInputError, match="column 'src'"):
+        pairs_of(pd.DataFrame({"src": pd.Series(ids, dtype=object), "dst": 7}))
+
+
+@pytest.mark.parametrize("kind", [pa.timestamp("us"), pa.timestamp("ns", tz="UTC"), pa.date32()])
+def test_times_that_pandas_keeps_in_arrow_are_read(rows_of, kind):
+    times = pa.array([int(MIDNIGHT)], pa.timestamp("s")).cast(kind)
+    [row] = rows_of(edges(1, time=times).to_pandas(types_mapper=pd.ArrowDtype))
+    assert row[-1] == MIDNIGHT
+
+
+def test_a_pandas_index_with_a_columns_name_is_refused(rows_of):
+    with pytest.raises(UsageError, match="'weight' is its index"):
+        rows_of(edges(weight=[1, 2, 3]).to_pandas().set_index("weight"))
+
+
+def test_a_delta_column_that_was_renamed_is_read_by_its_physical_name(graph, pairs_of):
+    write_deltalake(graph, pa.table({"src": [1], "dst": [2], "sku": [9002], "weight": [0]}))
+    log = map(json.loads, (graph / f"_delta_log/{0:020}.json").read_text().splitlines())
+    [meta] = [action["metaData"] for action in log if "metaData" in action]
+    schema = json.loads(meta["schemaString"])
+    del schema["fields"][-1]
+    for number, (field, name) in enumerate(zip(schema["fields"], ["src", "old", "dst"], strict=True), 1):
+        field["metadata"] = {
+            "delta.columnMapping.id": number,
+            "delta.columnMapping.physicalName": field["name"],
+        }
+        field["name"] = name
+    meta["configuration"] = {"delta.columnMapping.mode": "name", "delta.columnMapping.maxColumnId": "4"}
+    actions = [
+        {"protocol": {"minReaderVersion": 2, "minWriterVersion": 5}},
+        {"metaData": meta | {"schemaString": json.dumps(schema)}},
+    ]
+    write(graph / f"_delta_log/{1:020}.json", "\n".join(map(json.dumps, actions)))
+    assert pairs_of(graph) == [(1, 9002)]
+
+
+@pytest.fixture(params=["with field ids", "without"])
+def iceberg(request, tmp_path):
+    rows = pa.table({"src": [1], "dst": [2], "sku": [9002], "weight": [0.5]})
+    with load_catalog("shop", uri=f"sqlite:///{tmp_path}/iceberg.db", warehouse=str(tmp_path)) as catalog:
+        catalog.create_namespace("sales")
+        table = catalog.create_table("sales.orders", rows.schema)
+        if request.param == "without":
+            table.add_files([str(write(tmp_path / "sales/orders/data/old.parquet", rows))])
+        else:
+            table.append(rows)
+        yield table
+
+
+def test_iceberg_columns_that_were_renamed_or_dropped_are_read_as_they_are_now(iceberg, rows_of):
+    iceberg.update_schema().rename_column("dst", "old").delete_column("weight").commit()
+    iceberg.update_schema().rename_column("sku", "dst").commit()
+    assert rows_of(iceberg.metadata_location) == [("node", 1, "node", 9002, "edge")]
+
+
+def test_a_change_of_an_iceberg_schema_changes_the_fingerprint(iceberg):
+    seen = [fingerprint(iceberg.metadata_location, InputSettings())]
+    iceberg.update_schema().delete_column("weight").commit()
+    seen.append(fingerprint(iceberg.metadata_location, InputSettings()))
+    iceberg.update_schema().rename_column("dst", "old").commit()
+    iceberg.update_schema().rename_column("sku", "dst").commit()
+    seen.append(fingerprint(iceberg.metadata_location, InputSettings()))
+    assert len(set(seen)) == 3
+
+
+def test_one_file_of_a_delta_table_is_refused(graph, rows_of):
+    write_deltalake(graph, edges())
+    with pytest.raises(BadInputError, match="a Delta table"):
+        rows_of(next(graph.glob("*.parquet")))
+
+
+@pytest.mark.parametrize("row", [",N/A,1,2026-10-02", "3,N/A,-1,2026-10-02", "3,007,1,2020-01-01", "3,x,1,?"])
+def test_a_row_that_is_left_out_does_not_turn_the_ids_into_strings(graph, pairs_of, row):
+    file = write(graph / "a.csv", f"src,dst,weight,time\n1,2,1,2026-10-02\n{row}\n")
+    assert pairs_of(file, max_bad_rows=1, since="2026-01-01") == [(1, 2)]
+
+
+@pytest.mark.parametrize("limit", [0, 10])
+@pytest.mark.parametrize(
+    "line", ['1,"27\\" monitor"\n', '1,"air max" shoes\n', '1,"running sh', '"1"2,a\r\n']
+)
+def test_a_stray_quote_is_refused(graph, pairs_of, line, limit):
+    with pytest.raises(BadInputError, match=r"a\.csv: column '(src|dst)': a quote is not closed"):
+        pairs_of(write(graph / "a.csv", f"src,dst\n1,a\n{line}"), max_bad_rows=limit)
+
+
+@pytest.mark.parametrize("mark", [",", "\t", "|", "^", "]", "\\"])
+def test_sound_quotes_are_read(graph, pairs_of, mark):
+    text = 'src,dst\r\n1,"27"" monitor"\r\n"2",27" café\n3,"a,b"\n4,""\n'.replace(",", mark)
+    wanted = [("1", '27" monitor'), ("2", '27" café'), ("3", f"a{mark}b"), ("4", "")]
+    assert pairs_of(write(graph / "a.csv", text), csv_delimiter=mark) == wanted
+
+
+@pytest.mark.parametrize("again", ["dst,src", '"src","dst"', '\ufeff"src","dst"'])
+def test_a_header_that_appears_again_in_another_form_is_refused(graph, pairs_of, again):
+    with pytest.raises(BadInputError, match="header appears again"):
+        pairs_of(write(graph / "a.csv", f"src,dst\n1,2\n{again}\n3,4\n"))
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        b"3,4,2026-02-30",
+        b"3,4,2026-03-01T10:00+99:00",
+        b"caf\xe9",
+        b'"caf\xe9,a",4',
+        b"0x10,4,2026-03-01",
+        b"99999999999999999999,4,2026-03-01",
+    ],
+)
+def test_any_bad_row_can_be_skipped(graph, pairs_of, line):
+    file = write(graph / "a.csv", b"src,dst,time\n1,2,2026-03-01\n" + line + b"\n5,6,2026-03-01T10:00Z\n")
+    assert pairs_of(file, max_bad_rows=1, csv_ids="int") == [(1, 2), (5, 6)]
+
+
+@pytest.mark.parametrize("encoding", ["DELTA_LENGTH_BYTE_ARRAY", "DELTA_BYTE_ARRAY"])
+def test_labels_may_have_parquets_newer_encodings(graph, rows_of, encoding):
+    file = write(graph / "a.parquet", edges(), use_dictionary=False, column_encoding={"relation": encoding})
+    assert rows_of(file) == rows_of(edges())
+
+
+@pytest.mark.parametrize("bound", ["2026-10-02T00:00:00-07:00", "2026-10-02T07:00:00"])
+def test_a_bound_in_toml_keeps_its_hour_and_zone(graph, pairs_of, bound):
+    write(graph / "a.csv", "src,dst,time\n1,2,2026-10-02T06:59:59\n3,4,2026-10-02T07:00:00\n")
+    assert pairs_of(write(graph / "graph.toml", f'[[table]]\nsource = "a.csv"\nsince = {bound}')) == [(3, 4)]
+
+
+@pytest.mark.parametrize("bound", ["1791011200000", 1791011200, "2026-10-02-07:00"])
+def test_a_bound_that_only_looks_like_a_time_is_refused(graph, rows_of, bound):
+    write(graph / "a.csv", "src,dst,time\n1,2,2026-10-09\n")
+    described = write(graph / "graph.toml", f'[[table]]\nsource = "a.csv"\nsince = {bound!r}')
+    for source in (described, Table(graph / "a.csv", since=bound)):
+        with pytest.raises(UsageError, match="since: expected a time such as"):
+            rows_of(source)
+
+
+@pytest.mark.parametrize("form", ["ms", "ns", "text", "number"])
+def test_a_bound_within_a_second_is_exact(rows_of, form):
+    numbers = pa.array([int(MIDNIGHT) * 1000 + each for each in (499, 500, 501)])
+    times = numbers.cast(pa.timestamp("ms"))
+    given = {
+        "ms": times,
+        "ns": times.cast(pa.timestamp("ns")),
+        "text": times.cast(pa.string()),
+        "number": numbers,
+    }
+    table = edges(time=given[form])
+    unit = "ms" if form == "number" else None
+    rows = rows_of(table, since="2026-10-02T00:00:00.5", until="2026-10-02T00:00:00.501", time_unit=unit)
+    assert [(row[1], row[-1]) for row in rows] == [(1, MIDNIGHT)]
+
+
+def test_a_file_without_times_does_not_escape_its_tables_window(graph, rows_of):
+    write(graph / "a.parquet", edges(time=["2026-10-02"] * 3))
+    write(graph / "b.parquet", edges())
+    with pytest.raises(BadInputError, match=r"b\.parquet: it has no times"):
+        rows_of(graph, since="2026-01-01")
+
+
+@pytest.mark.parametrize(
+    ("where", "times", "complaint"),
+    [
+        ("orders.parquet", ["2027-01-01"], "nodes but no edges"),
+        ("edge/orders.parquet", ["2027-01-01"], "nodes but no edges"),
+        ("edges/orders.parquet", ["2020-01-01"], "no row is left"),
+        ("edges/orders.parquet", [datetime(2020, 1, 1, tzinfo=UTC)], "no row is left"),
+        ("edges/orders.parquet", ["never"], "no row is left"),
+    ],
+)
+def test_listed_nodes_do_not_hide_that_all_edges_were_dropped(graph, rows_of, where, times, complaint):
+    write(graph / "nodes/all.parquet", pa.table({"type": ["shopper"], "id": [1]}))
+    write(graph / where, edges(1, time=times))
+    with pytest.raises(BadInputError, match=complaint):
+        rows_of(graph, since="2026-01-01", max_bad_rows=1)
+
+
+def test_two_hard_links_to_one_file_are_refused(graph, rows_of):
+    (graph / "b.parquet").hardlink_to(write(graph / "a.parquet", edges()))
+    with pytest.raises(BadInputError, match="are one file"):
+        rows_of(graph)
+
+
+def test_a_file_that_is_replaced_by_one_of_the_same_size_and_time_is_noticed(graph):
+    path = write(graph / "a.csv", "1,2\n")
+    [file] = find_files(str(path))
+    other = write(graph / "b.csv", "3,4\n")
+    os.utime(other, ns=(0, path.stat().st_mtime_ns))
+    other.replace(path)
+    with pytest.raises(BadInputError, match="changed while"):
+        file.read(0, 4)
