@@ -1,5 +1,7 @@
 """The schedule's behaviour, with each race written out in order."""
 
+import dataclasses
+
 import pytest
 
 from graphquilt.dataflow.tasks import Output
@@ -378,7 +380,15 @@ def test_a_task_that_loops_fails_the_run(machines):
     assert "task x/1 did not end in 60 minutes" in bench.end.reason
 
 
-def test_a_lone_task_that_loops_is_given_a_day(monkeypatch):
+@pytest.mark.parametrize(("stage", "loops"), [("pack", True), ("train", False)])
+def test_a_lone_task_is_measured_against_the_work_before_it(stage, loops):
+    bench = Bench(CHAIN[0], dataclasses.replace(CHAIN[1], stage=stage), workers=[("a", 1)])
+    bench.finish(bench.latest("x"), cost=COST.model_copy(update={"seconds": 100.0}))
+    bench.wait(1.1 * GIVE_UP_SECONDS)
+    assert bool(bench.end) == loops
+
+
+def test_a_first_task_that_loops_is_given_a_day(monkeypatch):
     monkeypatch.setattr(dispatcher, "LONGEST_TICK_SECONDS", dispatcher.ENDLESS_SECONDS)
     bench = Bench(step("x", 1), workers=[("a", 1)])
     for hour in range(24):

@@ -53,7 +53,7 @@ LONG_TASK_MINUTES: Final = 60
 ENDLESS_RATIO: Final = 50
 """A task is taken to loop once it has run for this many times the longest that its step has finished."""
 ENDLESS_SECONDS: Final = 24 * 3600.0
-"""The limit for a task whose step has too few finished tasks to tell."""
+"""No task is thought to need longer than this."""
 LONGEST_TICK_SECONDS: Final = 10.0
 """Of a longer gap between two looks, no more counts against a task. Its machine may have been paused too."""
 
@@ -70,6 +70,8 @@ class Assignment:
     request: Request
     step_size: int
     """How many tasks its step has."""
+    longest_seconds: float = math.inf
+    """The most that it could need, as far as can be told before the tasks of its step have finished."""
     state: AssignmentState = "new"
     attempts: list["_Attempt"] = field(default_factory=list)
     retry_at: float = math.inf
@@ -310,10 +312,10 @@ class Dispatcher:
 
     def _end_if_endless(self, assignment: Assignment) -> None:
         """A task that loops is never taken for hung, and would block every later run."""
-        limit = ENDLESS_SECONDS
         seconds = self._seconds[assignment.task.step]
-        if 2 * len(seconds) >= assignment.step_size:
-            limit = min(limit, max(60 * LONG_TASK_MINUTES, ENDLESS_RATIO * seconds[-1]))
+        is_known = 2 * len(seconds) >= assignment.step_size
+        longest = ENDLESS_RATIO * seconds[-1] if is_known else assignment.longest_seconds
+        limit = min(max(60 * LONG_TASK_MINUTES, longest), ENDLESS_SECONDS)
         overdue = [attempt for attempt in assignment.attempts if attempt.watched_seconds >= limit]
         # One machine may merely be slow. If no other has tried the task, there may yet be one that does.
         has_second_opinion = len(overdue) >= min(2, self._health.machines)

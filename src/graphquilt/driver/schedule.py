@@ -38,6 +38,9 @@ INLINE_TASKS: Final = 8
 HISTORY_ENTRIES_PER_BATCH: Final = 5000
 MOST_REMAKES: Final = 3
 """Running a task again counts as progress only so often between two receipts. More is going in a circle."""
+LONGEST_TASK_SHARE: Final = 2
+LONGEST_TRAINING_SHARE: Final = 100
+"""No sound task takes this many times as long as all the run's work before it, at the usual effort."""
 CHECK_COPIES_SECONDS: Final = 1.0
 OVERDUE_SECONDS: Final = 900.0
 """How long to wait for the storage nodes that hold a blob which we cannot recompute, or do not want to."""
@@ -195,6 +198,7 @@ class Schedule:
         # If the step that it reads is not finished, a task jumps the queue. Otherwise a machine would run all
         # of one step and then all of the next, and so use first only its network and then only its cores.
         follows_on = any(source.due for source in state.reads_own.values())
+        longest_seconds = self._longest_seconds(step)
         for number in sorted(state.candidates):
             task = TaskId(step.name, number)
             if task in self.dispatcher.assignments or not state.is_ready(number):
@@ -211,11 +215,17 @@ class Schedule:
                 threads=max(1, slots // step.tasks),
             )
             self.dispatcher.start(
-                Assignment(task, request, step_size=step.tasks),
+                Assignment(task, request, step_size=step.tasks, longest_seconds=longest_seconds),
                 preferred=roster[number % len(roster)] if roster else None,
                 is_urgent=step.tasks == 1 or follows_on,
             )
         state.candidates.clear()
+
+    def _longest_seconds(self, step: Step) -> float:
+        so_far = sum(each.seconds for each in self._progress.values()) or math.inf
+        if step.stage in ("frame", "train", "stitch"):
+            return so_far * LONGEST_TRAINING_SHARE * max(1, self.run.spec.settings.effort)
+        return so_far * LONGEST_TASK_SHARE
 
     # Results
 
