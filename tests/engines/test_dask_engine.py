@@ -4,6 +4,7 @@ import os
 import signal
 import time
 from contextlib import ExitStack, closing
+from pathlib import Path
 from types import SimpleNamespace
 
 import distributed
@@ -24,6 +25,8 @@ class Echo:
     """Stands in for a worker's task processes, and keeps a diary in place of scratch."""
 
     def __init__(self, *, name, host, folder):
+        if (obstacle := os.environ.get("ECHO_FAILS_WHILE")) and Path(obstacle).exists():
+            raise OSError("its port is taken")
         self.name = name
         self._diary = folder.parent.parent / "diary"
         self._note("started")
@@ -177,6 +180,15 @@ def test_a_worker_that_restarts_at_the_same_address_does_not_inherit_its_greetin
     dask.start_worker("a", port=int(address.rpartition(":")[2]), ECHO_KEEPS_LOADING="1")
     eventually(lambda: driver.sees("a").problem == STARTING)
     assert driver.sees("a").address == address
+
+
+def test_a_worker_whose_start_failed_is_named_and_tries_again(dask, elect):
+    driver = elect()
+    (obstacle := dask.folder / "obstacle").touch()
+    dask.start_worker("b", ECHO_FAILS_WHILE=str(obstacle))
+    eventually(lambda: "its port is taken" in driver.sees("b").problem)
+    obstacle.unlink()
+    eventually(lambda: driver.sees("b").code_version)
 
 
 def test_a_scheduler_that_hangs_is_named_and_waited_for(dask, elect, monkeypatch):

@@ -116,3 +116,26 @@ def test_a_paused_driver_keeps_no_cpu_from_a_second(cli, ray, tmp_path):
     cli.finish(first)
     assert cli.status()["digest"] == DIGEST
     assert train_starts(cli) == starts
+
+
+def test_a_second_driver_kills_the_actors_of_a_paused_one_which_hold_the_stores_ports(cli, ray, tmp_path):
+    def stores():
+        found = set()
+        for node in ray.nodes:
+            for process in psutil.Process(node.pid).children(recursive=True):
+                with suppress(psutil.NoSuchProcess):
+                    found |= {process} if "graphquilt.home.guest" in process.cmdline() else set()
+        return found
+
+    first = cli.start_run("a", "--scheduler", f"ray://{ray.head}")
+    eventually(lambda: len(cli.receipted("a", "train")) == PARTITIONS)
+    first.send_signal(signal.SIGSTOP)
+    theirs = stores()
+    assert theirs
+    second = cli.start_run("a", "--scheduler", f"ray://{ray.head}")
+    eventually(lambda: not theirs & stores())
+    (tmp_path / "go").touch()
+    cli.finish(second)
+    first.send_signal(signal.SIGCONT)
+    cli.finish(first)
+    assert cli.status()["digest"] == DIGEST

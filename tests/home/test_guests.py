@@ -229,6 +229,29 @@ def test_a_store_that_dies_is_started_again(fleet):
     eventually(lambda: not fleet.driver.unreachable(5))
 
 
+def test_a_store_that_cannot_be_started_again_at_once_is_started_later(fleet, monkeypatch):
+    fleet.join("a")
+    store, failures = fleet.stores["a"], [OSError("cannot fork")]
+    start, child = store._start, store._child
+
+    def start_unless_short():
+        if failures:
+            raise failures.pop()
+        return start()
+
+    monkeypatch.setattr(store, "_start", start_unless_short)
+    os.killpg(child.pid, signal.SIGKILL)
+    eventually(lambda: store._child is not child and not fleet.driver.unreachable(5))
+
+
+def test_a_store_that_closes_frees_its_port_though_its_forks_linger(tmp_path):
+    store = WorkerStore(invite(Home(tmp_path / "home")), name="w", host="127.0.0.1", default_folder=tmp_path)
+    with store._listener.dup() as lingering:
+        address = lingering.getsockname()
+        store.close(remove=False)
+        socket.create_server(address).close()
+
+
 def test_a_store_ends_with_its_worker_which_never_loads_the_compiler(fleet):
     script = """
 import pathlib, sys

@@ -3,6 +3,7 @@
 import os
 import socket
 import time
+import zlib
 from collections.abc import Callable, Collection
 from contextlib import ExitStack, closing, suppress
 from functools import cache, partial
@@ -213,7 +214,9 @@ def _connect(scheduler: "Scheduler | None", invitation: Invitation, term: Term) 
             from graphquilt.engines.ray import RayEngine
         except ModuleNotFoundError as error:
             raise UsageError(f"{scheduler} needs Ray: pip install 'graphquilt[ray]'") from error
-        return RayEngine(scheduler, setup, term=term)
+        # A copy of a home has the same catalog, and a leader of its own.
+        name = f"graphquilt-{invitation.catalog}-{zlib.crc32(invitation.home.encode()):08x}"
+        return RayEngine(scheduler, setup, name=name, term=term)
     from graphquilt.engines.dask import DaskEngine
 
     engine = DaskEngine(scheduler, setup, name=f"graphquilt-{invitation.catalog}", term=term)

@@ -22,7 +22,7 @@ import distributed
 from dask.base import annotate
 
 from graphquilt.engines import STARTING, Call, Machine, Report, Term
-from graphquilt.engines.task_processes import Setup, TaskProcesses
+from graphquilt.engines.task_processes import Setup, TaskProcesses, keep_trying
 from graphquilt.errors import describe
 
 log = logging.getLogger(__name__)
@@ -78,12 +78,9 @@ class Plugin(distributed.WorkerPlugin):
 
     def _start(self, worker: distributed.Worker) -> None:
         name = str(worker.name)
-        try:
-            self.processes = self.set_up_processes(
-                name=name, host=worker.ip, folder=Path(worker.local_directory)
-            )
-        except Exception as error:
-            self._greet(worker, name, Machine(problem=describe(error)))
+        setup = partial(self.set_up_processes, name=name, host=worker.ip, folder=Path(worker.local_directory))
+        self.processes = keep_trying(setup, partial(self._greet, worker, name), lambda: self._is_torn_down)
+        if self.processes is None:
             return
         if self._is_torn_down:
             self.teardown(worker)

@@ -10,6 +10,7 @@ import tempfile
 import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, wait
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -18,8 +19,8 @@ from typing import Any, Final
 import ray
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-from graphquilt.engines import Call, Machine, Report, Term
-from graphquilt.engines.task_processes import Setup, TaskProcesses
+from graphquilt.engines import STARTING, Call, Machine, Report, Term
+from graphquilt.engines.task_processes import Setup, TaskProcesses, keep_trying
 from graphquilt.errors import UnavailableError, describe
 
 CLIENT_PORT: Final = 10001
@@ -36,16 +37,16 @@ class _Host:
         self._task = ray.remote(num_cpus=1, max_retries=0)(_perform)
         self._queued: dict[int, Any] = {}
         self._processes: TaskProcesses | None = None
-        try:
-            self._processes = setup(name=name, host=host, folder=Path(tempfile.gettempdir()))
-            threading.Thread(target=self._processes.warm, daemon=True).start()
-        except Exception as error:
-            self._problem = describe(error)
+        self._machine = Machine(problem=STARTING)
+        """How things stand until there are task processes."""
+        self._is_closed = False
+        here = partial(setup, name=name, host=host, folder=Path(tempfile.gettempdir()))
+        threading.Thread(target=self._start, args=[here], daemon=True).start()
 
     def describe(self) -> tuple[Machine, list[int]]:
         """The machine, and the calls that it is running."""
         if self._processes is None:
-            return Machine(problem=self._problem), []
+            return self._machine, []
         return self._processes.machine, list(self._processes.running)
 
     def enqueue(self, call: int, step: str, request: str) -> list[Any]:
@@ -73,8 +74,17 @@ class _Host:
             self._processes.cancel(call)
 
     def close(self, remove_scratch: bool) -> None:
+        self._is_closed = True
         if self._processes:
             self._processes.close(remove_scratch=remove_scratch)
+
+    def _start(self, setup: Callable[[], TaskProcesses]) -> None:
+        def note(machine: Machine) -> None:
+            self._machine = machine
+
+        self._processes = keep_trying(setup, note, lambda: self._is_closed)
+        if self._processes:
+            self._processes.warm()
 
 
 def _perform(host: Any, call: int, request: str) -> Any:
@@ -92,8 +102,11 @@ class _Submitted:
 
 
 class RayEngine:
-    def __init__(self, address: str, setup: Setup, *, term: Term) -> None:
-        """`ray://HOST:10001` is Ray Client. With any other port, this machine must be one of Ray's nodes."""
+    def __init__(self, address: str, setup: Setup, *, name: str, term: Term) -> None:
+        """`ray://HOST:10001` is Ray Client. With any other port, this machine must be one of Ray's nodes.
+
+        Engines that have the same `name` replace each other on the nodes. Others work side by side.
+        """
         self._owns_connection = not ray.is_initialized()
         if self._owns_connection:
             target = address if address.endswith(f":{CLIENT_PORT}") else address.removeprefix("ray://")
@@ -103,7 +116,8 @@ class RayEngine:
                 raise UnavailableError(f"Ray does not answer at {address}: {error}") from error
         self._setup = setup
         self._term = term
-        self._prefix = f"graphquilt-{secrets.token_hex(4)}-"
+        self._name = name
+        self._prefix = f"{name}-{secrets.token_hex(4)}-"
         self._hosts: dict[str, Any] = {}
         self._machines: dict[str, Machine] = {}
         self._submitted: dict[int, _Submitted] = {}
@@ -165,7 +179,10 @@ class RayEngine:
             for node in ray.nodes()
             if node["Alive"] and node["Resources"].get("CPU", 0) >= 1
         }
-        for name in nodes.keys() - self._hosts.keys():
+        newcomers = nodes.keys() - self._hosts.keys()
+        if newcomers or any(machine.problem not in ("", STARTING) for machine in self._machines.values()):
+            self._kill_earlier_hosts()
+        for name in newcomers:
             self._hosts[name] = self._start_host(name, nodes[name])
         asked = {name: self._hosts[name].describe.remote().future() for name in nodes}
         wait(asked.values(), SILENT_SECONDS)
@@ -176,6 +193,16 @@ class RayEngine:
                 machines[name] = machine._replace(slots=int(nodes[name]["Resources"]["CPU"]))
                 self._note_running(name, running)
         self._machines = machines
+
+    def _kill_earlier_hosts(self) -> None:
+        """The actors of a driver that is paused live on, and keep the ports of their stores."""
+        actors: list[Any] = ray.util.list_named_actors(all_namespaces=True)
+        if not self._term.alive:
+            return  # Only those that are there while we still lead cannot be a later driver's.
+        for actor in actors:
+            if actor["name"].startswith(f"{self._name}-") and not actor["name"].startswith(self._prefix):
+                with suppress(ValueError):  # It has just ended.
+                    ray.kill(ray.get_actor(actor["name"], namespace=actor["namespace"]))
 
     def _note_running(self, name: str, calls: Sequence[int]) -> None:
         for call in calls:

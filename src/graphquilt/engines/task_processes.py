@@ -10,6 +10,7 @@ import signal
 import socket
 import subprocess
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from multiprocessing.connection import Connection, Pipe
@@ -29,6 +30,7 @@ HOME_VARIABLE: Final = "GRAPHQUILT_HOME"
 _POLL_SECONDS: Final = 0.2
 _CLOSE_SECONDS: Final = 10.0
 WARM_AGAIN_SECONDS: Final = 5.0
+SET_UP_AGAIN_SECONDS: Final = 2.0
 _ENVIRONMENT: Final = {
     # Each task is given its cores by the driver, so libraries must not start threads of their own.
     "OMP_NUM_THREADS": "1",
@@ -88,7 +90,11 @@ class TaskProcesses:
         workplace = Workplace(
             name=store.name, home=invitation.home, invitation=invitation, store_folder=store.folder
         )
-        return cls(workplace, store)
+        try:
+            return cls(workplace, store)
+        except OSError:
+            store.close(remove=False)  # The next try needs its port.
+            raise
 
     @classmethod
     def on_node(cls, *, name: str, host: str, folder: Path) -> "TaskProcesses":
@@ -209,6 +215,19 @@ Setup: TypeAlias = Callable[..., TaskProcesses]
 
 It must have a name by which it can be imported, and any arguments that are bound to it must be texts.
 """
+
+
+def keep_trying(
+    setup: Callable[[], TaskProcesses], tell: Callable[[Machine], object], is_closed: Callable[[], bool]
+) -> TaskProcesses | None:
+    """Set a worker up, however long its port is taken or its disk is full. `tell` hears of each failure."""
+    while not is_closed():
+        try:
+            return setup()
+        except Exception as error:
+            tell(Machine(problem=describe(error)))
+        time.sleep(SET_UP_AGAIN_SECONDS)
+    return None
 
 
 def _receive(line: Connection, hangs: HangDetector, cancelled: threading.Event) -> str:

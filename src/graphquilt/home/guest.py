@@ -15,6 +15,7 @@ import tempfile
 import threading
 import zlib
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
@@ -100,7 +101,11 @@ class WorkerStore:
         self.url = f"https://{address}:{self._listener.getsockname()[1]}"
         self._invitation = invitation
         self._closing = threading.Event()
-        self._child = self._start()
+        try:
+            self._child = self._start()
+        except OSError:
+            self._listener.close()
+            raise
         self._keeper = threading.Thread(target=self._keep_running, name="store", daemon=True)
         self._keeper.start()
 
@@ -109,6 +114,8 @@ class WorkerStore:
         self._keeper.join()
         self._child.kill()
         self._child.communicate()
+        with suppress(OSError):  # The store's forks outlive it by a moment, and must not keep the port.
+            self._listener.shutdown(socket.SHUT_RDWR)
         self._listener.close()
         if remove:
             shutil.rmtree(self.folder, ignore_errors=True)
@@ -126,8 +133,10 @@ class WorkerStore:
     def _keep_running(self) -> None:
         while not self._closing.wait(_RESTART_SECONDS):
             if self._child.poll() is not None:
-                self._child.communicate()
-                self._child = self._start()
+                with suppress(OSError):  # The machine may be short of memory for a moment.
+                    child = self._start()
+                    self._child.communicate()
+                    self._child = child
 
 
 def guest_blobs(invitation: Invitation, *, here: Disk | None, catalog_identity: Callable[[], str]) -> Blobs:
