@@ -12,6 +12,7 @@ import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import NoReturn
 
 import psutil
 
@@ -23,6 +24,7 @@ _LONGEST_PAUSE = 2.0
 _STEADY_SECONDS = 5.0
 _PR_SET_PDEATHSIG = 1
 _prctl = ctypes.CDLL(None).prctl
+_children: set[int] = set()
 _FLOCK = struct.Struct("hhqqi4x")  # Linux's struct flock: type, whence, start, length, pid.
 
 
@@ -39,10 +41,24 @@ def child(
             os._exit(1)
 
     with subprocess.Popen(command, stdin=stdin, env=env, preexec_fn=die_with_parent) as process:
+        _children.add(process.pid)
         try:
             yield process
         finally:
             process.kill()
+            _children.discard(process.pid)
+
+
+def reap_orphans() -> NoReturn:
+    """A container's first process inherits every orphan, and each stays a zombie until it is waited for."""
+    while True:
+        with suppress(ChildProcessError):
+            ended = os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT)
+            time.sleep(_SHORTEST_PAUSE)  # One of our own may have ended before it was listed.
+            if ended and ended.si_pid not in _children:
+                os.waitpid(ended.si_pid, os.WNOHANG)
+            continue
+        time.sleep(_LONGEST_PAUSE)
 
 
 def attempts() -> Iterator[None]:

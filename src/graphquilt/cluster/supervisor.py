@@ -66,6 +66,7 @@ def supervise(home: Home, name: str, data_dir: Path) -> None:
     endpoint.socket = tls.wrap_socket(endpoint.socket, server_side=True, do_handshake_on_connect=False)
     for role in node.services:
         threading.Thread(target=supervisor.keep_running, args=[role], name=role, daemon=True).start()
+    threading.Thread(target=processes.reap_orphans, name="reaper", daemon=True).start()
     endpoint.serve_forever(poll_interval=3600)
 
 
