@@ -29,3 +29,16 @@ def test_wild_random_weights_do_little_harm_unless_they_are_taken_literally(tmp_
 def test_weights_that_favour_the_true_edges_do_better_than_none(tmp_path, spread):
     plain, weighted = (half_false(EDGES, np.random.default_rng(0), each) for each in (None, spread))
     assert purity(tmp_path / "weighted", weighted) > purity(tmp_path / "none", plain) + 0.03
+
+
+@pytest.mark.parametrize("weights", ["tempered", "literal"])
+def test_weights_too_small_for_a_float32_keep_their_edges_and_their_ratios(tmp_path, weights):
+    edges = communities(1000)
+    usual = 2.0 ** np.random.default_rng(0).uniform(-6, 6, edges.shape[1])
+    vectors = [
+        by_id(
+            embed(tmp_path / str(octaves), edge_table(*edges, weight=usual / 2.0**octaves), weights=weights)
+        )[0]
+        for octaves in (0, 126, 170, 1000)
+    ]
+    assert all(np.array_equal(vectors[0], each) for each in vectors[1:])

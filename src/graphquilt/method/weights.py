@@ -7,6 +7,9 @@ that are moderate already are left as they are.
 
 All of this is done to logarithms. A float's bits, read as an integer, are close enough to one, and sums of
 integers do not depend on the order of the input.
+
+Only ratios matter, so a weight may be too small for a float32. It is then raised by some octaves, which are
+called its *lift*. Where no weight needs one, the array of lifts is empty.
 """
 
 from collections.abc import Sequence
@@ -28,6 +31,10 @@ _FARTHEST = 4 * _OCTAVE
 """No weight ends up more than 16 times above or below its relation's mean."""
 _WIDEST_RANGE_OF_MEANS = 3 * _OCTAVE
 """No relation's mean ends up more than 8 times another's, before `relation_weights` is applied."""
+_LIMITS = np.finfo(np.float32)
+_FAINTEST = 64
+"""Literal weights that are so many octaves below 1 on average are all raised together."""
+_NO_LIFTS: I32 = np.empty(0, np.int32)
 
 
 class Moments(Frozen):
@@ -43,26 +50,49 @@ class Moments(Frozen):
         )
 
 
+def lifted(weights: F64) -> tuple[F32, I32]:
+    """Positive weights as float32, and their lifts."""
+    if weights.min(initial=1) >= _LIMITS.tiny:
+        return weights.astype(np.float32), _NO_LIFTS
+    fractions, exponents = np.frexp(weights)
+    is_small = weights < _LIMITS.tiny
+    return np.where(is_small, fractions, weights).astype(np.float32), -exponents * is_small
+
+
+def literal(weights: F32, lifts: I32, relations: Sequence[Moments]) -> F32:
+    """The weights in their true ratios, as far as a float32 can hold those."""
+    below_one = (_LOGARITHM_OF_ONE - max(each.logs // each.count for each in relations)) // _OCTAVE
+    octaves = below_one if below_one > _FAINTEST else 0
+    if not (octaves or len(lifts)):
+        return weights
+    exponents = np.minimum(octaves - (lifts if len(lifts) else 0), 2 * _LIMITS.maxexp)
+    raised = np.ldexp(weights.astype(np.float64), exponents)
+    return np.asarray(raised.clip(_LIMITS.tiny, _LIMITS.max), np.float32)
+
+
 @inline
-def _logarithm(bits: int) -> int:
-    """Of the weight with these bits, rounded to the nearest."""
+def _logarithm(bits: int, lifts: I32, edge: int) -> int:
+    """Of the edge's weight, which has these bits, rounded to the nearest."""
     half = 1 << (_DROPPED_BITS - 1)
-    return (bits + half) >> _DROPPED_BITS
+    lift = lifts[edge] if len(lifts) else 0
+    return ((bits + half) >> _DROPPED_BITS) - lift * _OCTAVE
 
 
-@kernel("i8[:, ::1](i4[::1], f4[::1], i8)")
-def _sums(relations: I32, weights: F32, count: int) -> I64:
+@kernel("i8[:, ::1](i4[::1], f4[::1], i4[::1], i8)")
+def _sums(relations: I32, weights: F32, lifts: I32, count: int) -> I64:
     sums = np.zeros((count, 3), np.int64)
     for edge, bits in enumerate(weights.view(np.int32)):
+        logarithm = _logarithm(bits, lifts, edge)
         sums[relations[edge], 0] += 1
-        sums[relations[edge], 1] += _logarithm(bits)
-        sums[relations[edge], 2] += _logarithm(bits) ** 2
+        sums[relations[edge], 1] += logarithm
+        sums[relations[edge], 2] += logarithm**2
     return sums
 
 
-def moments(relations: I32, weights: F32, count: int) -> list[Moments]:
+def moments(relations: I32, weights: F32, count: int, lifts: I32 = _NO_LIFTS) -> list[Moments]:
     """For each of `count` relations."""
-    return [Moments(count=n, logs=a, squares=b) for n, a, b in _sums(relations, weights, count).tolist()]
+    sums = _sums(relations, weights, lifts, count)
+    return [Moments(count=n, logs=a, squares=b) for n, a, b in sums.tolist()]
 
 
 class Tempering(NamedTuple):
@@ -81,15 +111,17 @@ class Tempering(NamedTuple):
         new_means = _LOGARITHM_OF_ONE + (means - means.max()) * narrowing
         return cls(means, _WIDEST_SPREAD / np.maximum(spreads, _WIDEST_SPREAD), new_means)
 
-    def apply(self, relations: I32, weights: F32) -> F32:
-        return _temper(relations, weights, means=self.means, factors=self.factors, new_means=self.new_means)
+    def apply(self, relations: I32, weights: F32, lifts: I32 = _NO_LIFTS) -> F32:
+        return _temper(
+            relations, weights, lifts, means=self.means, factors=self.factors, new_means=self.new_means
+        )
 
 
-@kernel("f4[::1](i4[::1], f4[::1], f8[::1], f8[::1], f8[::1])")
-def _temper(relations: I32, weights: F32, means: F64, factors: F64, new_means: F64) -> F32:
+@kernel("f4[::1](i4[::1], f4[::1], i4[::1], f8[::1], f8[::1], f8[::1])")
+def _temper(relations: I32, weights: F32, lifts: I32, means: F64, factors: F64, new_means: F64) -> F32:
     tempered = np.empty(len(weights), np.int32)
     for edge, bits in enumerate(weights.view(np.int32)):
-        above = (_logarithm(bits) - means[relations[edge]]) * factors[relations[edge]]
+        above = (_logarithm(bits, lifts, edge) - means[relations[edge]]) * factors[relations[edge]]
         logarithm = min(max(above, -_FARTHEST), _FARTHEST) + new_means[relations[edge]]
         tempered[edge] = np.int32(np.rint(logarithm)) << _DROPPED_BITS
     return tempered.view(np.float32)

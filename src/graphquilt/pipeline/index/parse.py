@@ -19,7 +19,7 @@ from graphquilt.kernels.randomness import derive
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import UNDATED
 from graphquilt.method.signatures import Signatures, sign
-from graphquilt.method.weights import Moments, moments
+from graphquilt.method.weights import Moments, lifted, moments
 from graphquilt.pipeline.facts import DistinctEdges
 from graphquilt.pipeline.index.distinct import Fingerprints, count_distinct, sample_fingerprints, sum_rows
 from graphquilt.pipeline.index.holdout import EdgeSample, Period, sample_edges
@@ -80,6 +80,8 @@ class SplitEdges(Columns):
     targets: I32
     relations: I32
     weights: Weights
+    lifts: I32
+    """See `method.weights`."""
     times: I64
     """This is empty if the graph has no times."""
 
@@ -115,22 +117,24 @@ def parse(task: Task) -> Parsed:
     relation_names = _relation_names(edges)
     _check_count("relations", len(relation_names), MOST_RELATIONS)
     relations = _concatenated([_positions(relation_names, each["relation"]) for each in edges], np.int32)
-    weights = _concatenated([_numbers(each, "weight", default=1) for each in edges], np.float32)
+    given = _concatenated([_numbers(each, "weight", default=1) for each in edges], np.float64)
     times = np.empty(0, np.int64)
     if task.spec.snapshot.has_times:
         times = _concatenated([_numbers(each, "time", default=UNDATED) for each in edges], np.int64)
-    sum_of_rows = sum_rows(hashes, relations, relation_names, weights, times)
-    pairs = key_of_end[: 2 * len(weights)].reshape(2, -1)
-    hashes = hashes[: 2 * len(weights)].reshape(2, -1)
+    sum_of_rows = sum_rows(hashes, relations, relation_names, given, times)
+    pairs = key_of_end[: 2 * len(given)].reshape(2, -1)
+    hashes = hashes[: 2 * len(given)].reshape(2, -1)
 
     # A self-loop or an edge of weight zero shows that its nodes exist, and nothing more.
     factors = [settings.relation_weights.get(name, 1.0) for name in relation_names]
-    useful = (pairs[0] != pairs[1]) & (weights > 0) & take(np.array(factors, bool), relations)
+    useful = (pairs[0] != pairs[1]) & (given > 0) & take(np.array(factors, bool), relations)
     if not useful.all():
         pairs = pairs.compress(useful, axis=1)
         hashes = hashes.compress(useful, axis=1)
         relations = relations[useful]
-        weights = weights[useful]
+        given = given[useful]
+    weights, lifts = lifted(given)
+    del given
     sample = sample_edges(task.spec, hashes)
 
     sampled_times = np.empty(0, np.int64)
@@ -159,7 +163,7 @@ def parse(task: Task) -> Parsed:
             nodes=len(keys),
         ),
     )
-    sums = moments(relations, weights, len(relation_names))
+    sums = moments(relations, weights, len(relation_names), lifts)
     return Parsed(
         labels=SplitLabels(
             types=types,
@@ -173,7 +177,7 @@ def parse(task: Task) -> Parsed:
         ),
         keys=Shuffle(sent, bounds),
         edges=SplitEdges(
-            sources=pairs[0], targets=pairs[1], relations=relations, weights=weights, times=times
+            sources=pairs[0], targets=pairs[1], relations=relations, weights=weights, lifts=lifts, times=times
         ),
         sample=sample,
     )

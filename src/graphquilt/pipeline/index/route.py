@@ -10,7 +10,7 @@ from graphquilt.kernels.randomness import derive
 from graphquilt.method import handles
 from graphquilt.method.arcs import sample_hubs
 from graphquilt.method.recency import ages_of
-from graphquilt.method.weights import Tempering
+from graphquilt.method.weights import Tempering, literal
 from graphquilt.pipeline.index.holdout import Edges, EdgeSample, SplitGraph, TestEdges, hold_out
 from graphquilt.pipeline.index.parse import Labels, SplitEdges, SplitLabels, codes_in
 from graphquilt.pipeline.layout import layout
@@ -64,7 +64,7 @@ def route(
         ages = ages_of(edges.times, labels.period.now)
         trained &= ~labels.period.holds_out(graph, ages, replies.rows.established)
 
-    weights = _final_weights(task, labels, graph.relations, edges.weights)
+    weights = _final_weights(task, labels, graph.relations, edges)
     tails, relations, weights = _arcs(
         graph.sources, graph.targets, graph.relations, weights, trained, replies.rows.stale
     )
@@ -93,12 +93,17 @@ def split_graph(edges: SplitEdges, replies: Shuffle[Replies], own: SplitLabels, 
     )
 
 
-def _final_weights(task: Task, labels: Labels, relations: I32, weights: F32) -> F32:
+def _final_weights(task: Task, labels: Labels, relations: I32, edges: SplitEdges) -> F32:
     """The weights tempered, unless the settings say otherwise, and then times their relations' factors."""
     settings = task.spec.settings
     names = labels.relations_with_edges
-    if settings.weights == "tempered" and names:
-        weights = Tempering.of([labels.relations[name] for name in names]).apply(relations, weights)
+    if not names:
+        return edges.weights
+    sums = [labels.relations[name] for name in names]
+    if settings.weights == "tempered":
+        weights = Tempering.of(sums).apply(relations, edges.weights, edges.lifts)
+    else:
+        weights = literal(edges.weights, edges.lifts, sums)
     if not settings.relation_weights:
         return weights
     factors = np.array([settings.relation_weights.get(name, 1.0) for name in names])
