@@ -5,7 +5,11 @@ import zlib
 import numpy as np
 import pytest
 
+from graphquilt.driver.executor import LONGEST_OUTCOME_BYTES
 from graphquilt.errors import BadInputError
+from graphquilt.pipeline.facts import Census
+from graphquilt.runs.checks import Figures, concerns
+from graphquilt.settings import CheckSettings
 from support.shapes import communities, edge_table, node_table
 from tests.pipeline.embedding import embed
 
@@ -41,3 +45,37 @@ def test_a_column_of_ids_given_as_labels_is_refused(tmp_path, column, what):
     labels = {column: [f"label{number}" for number in range(5000)]}
     with pytest.raises(BadInputError, match=f"at most .* {what}"):
         embed(tmp_path, edge_table(np.arange(5000), np.arange(5000) + 1, **labels))
+
+
+def long_names(count):
+    return np.array([f"https://example.org/{number}".rjust(256, '"') for number in range(count)])
+
+
+def test_every_result_fits_in_the_catalog_with_the_most_and_the_longest_names(tmp_path):
+    """The 32 largest relations each meet most of the types."""
+    sources, targets = communities(12_000, degree=12)
+    rows, types = np.arange(len(sources)), long_names(1024)
+    edges = edge_table(
+        sources,
+        targets,
+        src_type=types[sources % 1024],
+        dst_type=types[targets % 1024],
+        relation=long_names(4096)[np.where(rows % 2, rows // 2 % 4096, rows // 2 % 32)],
+    )
+    done = embed(tmp_path, edges, holdout_share=0.1)
+    sizes = [len(result.model_dump_json().encode()) for step in done.results.values() for result in step]
+    assert max(sizes) < 0.9 * LONGEST_OUTCOME_BYTES
+    [census] = done.facts("write_manifest", "census")
+    assert (len(census["nodes"]), len(census["edges"])) == (1024, 4096)
+    published = done.published()
+    assert published.manifest.relations == tuple(sorted(long_names(4096)))
+    assert [kind.nodes for kind in published.manifest.types] == np.bincount(published.keys.types).tolist()
+
+
+def test_a_night_whose_names_were_shortened_is_compared_with_one_whose_names_were_not():
+    whole = Census(nodes={"node": 9}, edges=dict.fromkeys(long_names(2000).tolist(), 100_000))
+    fewer = whole.model_copy(update={"edges": whole.edges | {long_names(1).item(): 5}})
+    assert whole.fitting() != whole
+    assert not concerns(Figures(1, whole.fitting()), Figures(1, whole), CheckSettings())
+    assert not concerns(Figures(1, whole), Figures(1, whole.fitting()), CheckSettings())
+    assert len(concerns(Figures(1, fewer.fitting()), Figures(1, whole), CheckSettings())) == 1

@@ -1,12 +1,57 @@
 """What the pipeline tells the driver about a run. The catalog keeps these, so old ones must parse."""
 
+import hashlib
 import math
+from collections.abc import Mapping
+from typing import Self, TypeVar
 
 from pydantic import Field
+from pydantic_core import to_json
 
 from graphquilt.dataflow.tasks import Facts
 from graphquilt.inputs.rows import Tally
 from graphquilt.settings import Frozen
+
+T = TypeVar("T")
+
+# Facts must fit in one value of the catalog, and the names of types and relations alone can fill that.
+_LARGEST_CENSUS_BYTES = 256 << 10
+_LARGEST_LISTING_BYTES = 64 << 10
+_SHORT_NAME_BYTES = 32
+_HASH_DIGITS = 12
+_CUT = "…"
+
+
+def short_name(name: str) -> str:
+    """The name itself if it is short, and otherwise its beginning and a hash of all of it."""
+    if len(to_json(name)) <= _SHORT_NAME_BYTES:
+        return name
+    end = _CUT + hashlib.sha256(name.encode()).hexdigest()[:_HASH_DIGITS]
+    beginning = name[:_SHORT_NAME_BYTES]
+    while len(to_json(beginning + end)) > _SHORT_NAME_BYTES:
+        beginning = beginning[:-1]
+    return beginning + end
+
+
+def with_short_names(by_name: Mapping[str, T]) -> dict[str, T]:
+    return {short_name(name): value for name, value in by_name.items()}
+
+
+def fitting_names(by_name: dict[str, T]) -> dict[str, T]:
+    """All of a listing, with short names if it would be too large with the whole ones."""
+    return by_name if len(to_json(by_name)) <= _LARGEST_LISTING_BYTES else with_short_names(by_name)
+
+
+def largest_that_fit(by_name: Mapping[str, T], sizes: Mapping[str, int]) -> dict[str, T]:
+    """As much of a listing as there is room for. The entries with the least `sizes` are left out."""
+    kept = set()
+    room = _LARGEST_LISTING_BYTES
+    for name in sorted(by_name, key=lambda name: -sizes[name]):
+        room -= len(to_json({name: by_name[name]}))
+        if room < 0:
+            break
+        kept.add(name)
+    return {name: value for name, value in by_name.items() if name in kept}
 
 
 class PartitionFacts(Facts):
@@ -82,6 +127,36 @@ class Census(Facts):
     def skipped(self) -> list[str]:
         """A line for each table that had bad rows."""
         return [f"skipped {tally.describe()}" for tally in self.tables if tally.skipped]
+
+    def fitting(self) -> Self:
+        """This census if it is small enough for the catalog, and otherwise a shorter one."""
+        if len(to_json(self)) <= _LARGEST_CENSUS_BYTES:
+            return self
+        short = self.shortened()
+        connected = largest_that_fit(short.connected, short.edges)
+        survivors = largest_that_fit(short.survivors, short.edges)
+        return short.model_copy(update={"connected": connected, "survivors": survivors})
+
+    @property
+    def has_short_names(self) -> bool:
+        """If so, another night must be `shortened` too before it is compared with this one."""
+        return any(_CUT in name for name in (*self.nodes, *self.edges))
+
+    def shortened(self) -> Self:
+        survivors = {relation: with_short_names(by_type) for relation, by_type in self.survivors.items()}
+        connected = {relation: with_short_names(by_type) for relation, by_type in self.connected.items()}
+        changes: dict[str, object] = {
+            "nodes": with_short_names(self.nodes),
+            "edges": with_short_names(self.edges),
+            "connected": with_short_names(connected),
+            "survivors": with_short_names(survivors),
+            "other_kind_of_id": [short_name(name) for name in self.other_kind_of_id],
+            "at_hubs": with_short_names(self.at_hubs),
+        }
+        if self.distinct:
+            by_relation = with_short_names(self.distinct.by_relation)
+            changes["distinct"] = self.distinct.model_copy(update={"by_relation": by_relation})
+        return self.model_copy(update=changes)
 
 
 class Recall(Frozen):

@@ -7,7 +7,7 @@ over figures that are not known yet, so the same checks serve while a run is und
 import math
 import operator
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Final, Self
 
 from graphquilt.pipeline.facts import Census, Moved, Recall, RunFacts, Survivors
@@ -55,6 +55,7 @@ def concerns(
     Last night may have been the bad one, and it must not hold the good nights after it. The `earlier_nights`
     are those before it, oldest first.
     """
+    *earlier_nights, last_night, tonight = _with_the_same_names([*earlier_nights, last_night, tonight])
     changes = _changes(tonight, last_night, limits)
     strangeness = [
         *_drift(tonight, limits),
@@ -75,6 +76,12 @@ def concerns(
     if _ends_a_spell(closer, longest=sum(closer)):
         strangeness = []
     return changes + strangeness
+
+
+def _with_the_same_names(nights: list[Figures]) -> list[Figures]:
+    if not any(night.census.has_short_names for night in nights if night.census):
+        return nights
+    return [replace(night, census=night.census and night.census.shortened()) for night in nights]
 
 
 def _ends_a_spell(alike: list[bool], *, longest: int) -> bool:

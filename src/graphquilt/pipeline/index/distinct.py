@@ -12,7 +12,7 @@ from typing import TypeAlias
 import numpy as np
 
 from graphquilt.dataflow.tasks import RunSpec
-from graphquilt.kernels.columns import F32, I32, I64
+from graphquilt.kernels.columns import F64, I32, I64
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.pipeline.facts import DistinctEdges
 
@@ -37,7 +37,7 @@ def sample_fingerprints(spec: RunSpec, ends: I64, relations: I32, names: list[st
     return {name: np.unique(fingerprints[relations == code]).tolist() for code, name in enumerate(names)}
 
 
-def sum_rows(keys: I64, relations: I32, names: list[str], weights: F32, times: I64) -> int:
+def sum_rows(keys: I64, relations: I32, names: list[str], weights: F64, times: I64) -> int:
     """Add up a hash of each row, so that neither the order of the rows nor their files matter.
 
     `keys` has the hash of every source, then of every target, and then of every listed node.
@@ -45,7 +45,7 @@ def sum_rows(keys: I64, relations: I32, names: list[str], weights: F32, times: I
     """
     edges = len(weights)
     rows = np.array([derive(name) for name in names], np.int64)[relations]
-    for column in (keys[:edges], keys[edges : 2 * edges], weights.view(np.int32), times):
+    for column in (keys[:edges], keys[edges : 2 * edges], weights.view(np.int64), times):
         if len(column):
             rows = hashes(0, rows ^ column)
     return (int(rows.sum()) + int(keys[2 * edges :].sum())) % 2**64

@@ -186,7 +186,7 @@ def census(task: Task, labels: Labels, counts: NodeCounts) -> Census | Replan:
         checksum=labels.checksum,
         survivors=counts.survivors,
         other_kind_of_id=_types_with_other_ids(task, labels),
-    )
+    ).fitting()
 
 
 def _types_with_other_ids(task: Task, labels: Labels) -> list[str]:

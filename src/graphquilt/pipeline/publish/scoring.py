@@ -27,7 +27,7 @@ from graphquilt.method import recency, tuning
 from graphquilt.method.bias import HALF_LIVES, TEMPERATURES, Ranking, choose, usual_temperature
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import CoarseVectors, locate
-from graphquilt.pipeline.facts import Forecast, Holdout, Recall
+from graphquilt.pipeline.facts import Forecast, Holdout, Recall, largest_that_fit
 from graphquilt.pipeline.history import last_run
 from graphquilt.pipeline.index.holdout import Edges, TestEdges, Unseen, fits
 from graphquilt.pipeline.index.parse import Labels
@@ -365,10 +365,11 @@ class _Answers:
         )
 
     def recall_by(self, names: Sequence[str], groups: I32 | I64 | Mask, columns: I64) -> dict[str, Recall]:
-        return {
+        recalls = {
             names[group]: self.recall(self.scored & (groups == group), columns)
             for group in np.unique(groups[self.scored]).tolist()
         }
+        return largest_that_fit(recalls, {name: recall.edges for name, recall in recalls.items()})
 
 
 class Scored(Outputs):
@@ -411,7 +412,7 @@ def score(
         **answers.recall(answers.scored, columns).model_dump(),
         **size.model_dump(),
         note=None if answers.scored.any() else _why_unscored(task, size),
-        temperatures=temperatures,
+        temperatures=largest_that_fit(temperatures, {name: labels.relations[name].count for name in names}),
         by_relation=answers.recall_by(names, questions.relations, columns),
         by_source_degree=answers.recall_by(bands, np.digitize(questions.source_degrees, limits), columns),
         by_target_degree=answers.recall_by(bands, np.digitize(questions.target_degrees, limits), columns),

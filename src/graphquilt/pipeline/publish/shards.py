@@ -17,7 +17,7 @@ from graphquilt.kernels.linalg import row_dots
 from graphquilt.method.bias import Ranking
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Addresses, Embedding, Signed, Vectors
-from graphquilt.pipeline.facts import Census, Holdout, Moved, PartitionFacts, RunFacts
+from graphquilt.pipeline.facts import Census, Holdout, Moved, PartitionFacts, RunFacts, fitting_names
 from graphquilt.pipeline.history import NEW, History, last_codes, night_number
 from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.layout import layout
@@ -182,8 +182,8 @@ def write_manifest(
     listed = write_directory(task.blobs, task.space, directory, type_count=len(labels.types))
     manifest = Manifest(
         types=tuple(
-            NodeType(name=name, textual=textual, nodes=census.nodes[name])
-            for name, textual in labels.types.items()
+            NodeType(name=name, textual=textual, nodes=count)
+            for (name, textual), count in zip(labels.types.items(), census.nodes.values(), strict=True)
         ),
         relations=tuple(labels.relations_with_edges),
         ranking=ranking,
@@ -217,12 +217,14 @@ def write_manifest(
         partitions=manifest.partition_count,
         digest=hashlib.sha256(ascii(content).encode()).hexdigest(),
         drift=likeness.drift(likeness.returning) if likeness.returning else None,
-        drift_by_type={
-            name: likeness.drift([name])
-            for name, count in likeness.returning.items()
-            if count >= _FEWEST_NODES_FOR_DRIFT
-        },
-        moved=likeness.moved,
+        drift_by_type=fitting_names(
+            {
+                name: likeness.drift([name])
+                for name, count in likeness.returning.items()
+                if count >= _FEWEST_NODES_FOR_DRIFT
+            }
+        ),
+        moved=fitting_names(likeness.moved),
         census=census,
         holdout=holdout,
     )

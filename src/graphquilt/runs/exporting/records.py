@@ -10,6 +10,7 @@ from contextlib import suppress
 from typing import Any, Final, Literal, TypeAlias
 
 from graphquilt.errors import UnreadableRecordError, UsageError
+from graphquilt.pipeline.facts import short_name
 from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
@@ -79,7 +80,8 @@ class Exports:
     def check_relation(self, run: RunRecord, edges: Mapping[str, int]) -> None:
         """Raise if the run's own export is for a relation that has none of the `edges` in its census."""
         export = self.own(run)
-        if export and (relation := export.options.relation) is not None and not edges.get(relation):
+        relation = export.options.relation if export else None
+        if relation is not None and not (edges.get(relation) or edges.get(short_name(relation))):
             known = [name for name in edges if edges[name]]
             raise UsageError(f"the graph has no edges of the relation {relation!r} to export; it has {known}")
 

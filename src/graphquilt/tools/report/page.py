@@ -70,9 +70,10 @@ def _compare(ledger: Ledger, run: RunRecord) -> dict[str, object] | None:
     ours, theirs = promotion.comparison(ledger, run, other.record)
     counts = [("rows of edges", theirs.edge_rows, ours.edge_rows)]
     if theirs.census and ours.census:
+        is_short = theirs.census.has_short_names or ours.census.has_short_names
         for unit in ("nodes", "edges"):
-            before = Counter(getattr(theirs.census, unit))
-            now = Counter(getattr(ours.census, unit))
+            before = Counter(getattr(theirs.census.shortened() if is_short else theirs.census, unit))
+            now = Counter(getattr(ours.census.shortened() if is_short else ours.census, unit))
             counts += [(f"{name} {unit}", before[name], now[name]) for name in sorted({*before, *now})]
     return {"run_id": other_id, "counts": counts}
 
