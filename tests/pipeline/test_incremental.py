@@ -5,13 +5,14 @@ import pytest
 
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.method import signatures
+from graphquilt.pipeline.incremental import stale_cut
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import RunSettings
 from support.damages import DAMAGES, first_error
 from support.inprocess import prepare, run
 from support.recommending import biases
 from support.shapes import SHAPES, communities, edge_table, node_table, write_graph
-from tests.pipeline.embedding import by_id, keys_of
+from tests.pipeline.embedding import by_id, cosines, keys_of
 
 NODES = 3000
 SOURCES, TARGETS = communities(NODES, degree=10)
@@ -167,3 +168,92 @@ def test_no_awkward_shape_is_refused_on_a_continued_night(tmp_path, shape, conti
     tonight = nights.embed(edges, nights.embed(edges), continuation=continuation)
     assert tonight.spec.continuation == continuation
     assert tonight.refusal is None
+
+
+def with_edges(*pairs):
+    return edge_table(*np.hstack([np.stack([SOURCES, TARGETS]), *map(np.stack, pairs)]))
+
+
+def ends_of(*rows):
+    return np.unique(np.concatenate(rows))
+
+
+@pytest.mark.parametrize("change", ["one more", "one fewer", "swapped", "heavier"])
+def test_exactly_the_nodes_whose_edges_differ_get_another_vector(nights, first, change):
+    rows = np.flatnonzero(SOURCES != TARGETS)[::100]
+    sources, targets, weights = SOURCES, TARGETS.copy(), np.ones(len(SOURCES))
+    if change == "one more":
+        edges = with_edges((SOURCES[rows], TARGETS[rows]))
+    elif change == "one fewer":
+        edges = edge_table(np.delete(sources, rows), np.delete(targets, rows))
+    elif change == "swapped":  # No degree changes.
+        rows = rows[np.unique(SOURCES[rows] // 100, return_index=True)[1]]
+        targets[rows] = np.roll(targets[rows], 1)
+        edges = edge_table(sources, targets)
+    else:
+        weights[rows] = 1.5
+        edges = edge_table(sources, targets, weight=weights)
+    tonight = nights.embed(edges, first, [node_table(np.arange(NODES))])
+    assert tonight.spec.is_incremental
+    assert np.array_equal(np.flatnonzero(moved(first, tonight)), ends_of(SOURCES[rows], TARGETS[rows]))
+
+
+def test_a_node_that_loses_one_relation_shows_no_more_of_it_than_a_twin_that_never_had_it(nights):
+    erased = np.arange(0, NODES, 15)
+    things = np.random.default_rng(0).integers(NODES, size=len(erased))
+    last = nights.embed(with_edges(), more=[edge_table(erased, things, relation="bought")])
+    tails, heads = np.append(SOURCES, TARGETS), np.append(TARGETS, SOURCES)
+    copied = np.isin(tails, erased)
+    tonight = nights.embed(with_edges((NODES + tails[copied] // 15, heads[copied])), last)
+    before, after = (cosines(by_id(night)[0], erased, things).mean() for night in (last, tonight))
+    assert tonight.spec.is_incremental
+    assert after < cosines(by_id(tonight)[0], NODES + erased // 15, things).mean() + 0.05 < before - 0.2
+
+
+NEWCOMERS = np.arange(NODES, NODES + 200)
+LAUNCHED = np.arange(NODES + 200, NODES + 210)
+REGULARS = (np.arange(400) // 40 * 300 + np.arange(400) % 40, LAUNCHED.repeat(40))
+ARRIVALS = {
+    "followers of new products": [(NEWCOMERS, LAUNCHED.repeat(20)), REGULARS],
+    "followers of followers": [(NEWCOMERS, np.append(LAUNCHED, NEWCOMERS[:-10])), REGULARS],
+    "a hub that is tied to nothing old": [(NEWCOMERS.repeat(7), LAUNCHED[:1].repeat(1400))],
+}
+
+
+@pytest.fixture(scope="module")
+def large(nights):
+    """So many more edges make the new ones a small share."""
+    more = edge_table(*communities(8000, degree=20) + 10_000)
+    return more, nights.embed(with_edges(), more=[more, node_table(np.arange(NODES))], partitions=8)
+
+
+@pytest.mark.parametrize("arrival", ARRIVALS)
+@pytest.mark.parametrize("were_listed", [False, True])
+def test_a_node_whose_neighbours_are_all_new_is_placed_among_them(nights, large, arrival, were_listed):
+    more, last = large
+    listed = node_table(np.arange(LAUNCHED[-1] + 1))
+    if were_listed:  # They have vectors, which mean nothing.
+        last = nights.embed(with_edges(), last, [more, listed], partitions=8)
+    tonight = nights.embed(with_edges(*ARRIVALS[arrival]), last, [more, listed], partitions=8)
+    assert tonight.spec.is_incremental
+    assert cosines(by_id(tonight)[0], *ARRIVALS[arrival][0]).min() > 0.6
+
+
+def test_too_many_nodes_adrift_make_the_night_a_full_one(nights, first, monkeypatch):
+    monkeypatch.setattr(stale_cut, "_MOST_ARCS_ADRIFT", 100)
+    tonight = nights.embed(with_edges(*ARRIVALS["followers of new products"]), first)
+    assert tonight.spec.continuation == "full"
+
+
+def test_after_a_night_without_checksums_every_node_is_trained_in_the_same_space(nights, first):
+    """That is the format of version 0.3, which cannot tell whose edges are exactly as they were."""
+    blobs, manifest = first.blobs, first.published().manifest
+    shards = []
+    for shard in manifest.shards:
+        [section] = blobs.read_sections([(shard.signatures, 0)])
+        shards.append(shard.model_copy(update={"signatures": blobs.put_sections("old", [bytes(section)])}))
+    old = manifest.model_copy(update={"shards": tuple(shards)}).write(blobs, "old")
+    tonight = run(first.spec.model_copy(update={"previous": old}), blobs)
+    assert tonight.spec.continuation == "full"
+    assert tonight.facts("write_manifest", "drift")[0] < 0.1
+    assert nights.embed(edge_table(SOURCES, TARGETS), tonight).spec.is_incremental

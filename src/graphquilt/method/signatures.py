@@ -4,6 +4,9 @@ A node's *signature* is a MinHash: for each of four hash functions, the least ha
 minimum does not depend on order, so each split of the input signs its own edges, and the shard merges them.
 Each lane of two signatures agrees with a probability that is the share of edges that the two sets have in
 common. So the more of its edges a node has changed, the likelier it is to be noticed tonight.
+
+A signature says how much has changed. Whether anything has is told by a node's *checksum*, which is the sum
+of its edges' hashes.
 """
 
 from typing import Annotated, TypeAlias
@@ -84,6 +87,26 @@ def merge(parts: U8, node_of_part: I32, nodes: int) -> U8:
     return signatures
 
 
+def checksums(
+    ends: I32, hashes: I64, seeds: I64, relations: I32, weights: F32, lifts: I32, nodes: int
+) -> I64:
+    """A checksum for each node, from what `sign` takes. Those of parts of a node's edges add up."""
+    exact = weights.view(np.int32).astype(np.int64)
+    if len(lifts):
+        exact -= lifts.astype(np.int64) << 23
+    return _sum_edges(ends, hashes[0], hashes[1], take(seeds, relations), exact, nodes)
+
+
+@kernel("i8[::1](i4[:, :], i8[::1], i8[::1], i8[::1], i8[::1], i8)")
+def _sum_edges(ends: I32, sources: I64, targets: I64, seeds: I64, weights: I64, nodes: int) -> I64:
+    sums = np.zeros(nodes, np.uint64)
+    for edge in range(len(seeds)):
+        bits = mix(mix(mix(seeds[edge], weights[edge]), sources[edge]), targets[edge])
+        sums[ends[0, edge]] += np.uint64(bits)
+        sums[ends[1, edge]] += np.uint64(mix(bits, 1))
+    return sums.view(np.int64)
+
+
 def agreeing_lanes(before: U8, after: U8) -> I64:
     return np.asarray(np.count_nonzero(before == after, axis=1))
 
@@ -91,3 +114,10 @@ def agreeing_lanes(before: U8, after: U8) -> I64:
 def have_changed(agreeing: I64, degrees_before: I64, degrees: I64) -> Mask:
     """Whether each node's edges are noticeably other than they were."""
     return np.asarray((agreeing < LANES) | (np.abs(degrees - degrees_before) > _GROWTH * degrees_before))
+
+
+def have_kept_their_place(agreeing: I64, degrees_before: I64, degrees: I64) -> Mask:
+    """Whether most of each node's edges are as they were, so that last night's vector still tells of it."""
+    return np.asarray(
+        (2 * agreeing >= LANES) & (degrees < 2 * degrees_before) & (degrees_before < 2 * degrees)
+    )

@@ -55,6 +55,7 @@ class Prices(Columns):
 
 class Signed(Columns):
     signatures: Signatures
+    checksums: I64
 
 
 class Vectors(Columns):

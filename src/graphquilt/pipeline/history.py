@@ -10,7 +10,7 @@ from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.method import signatures
-from graphquilt.pipeline.common import Vectors
+from graphquilt.pipeline.common import Signed, Vectors
 from graphquilt.pipeline.graph_sample import quota_of_shard
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.survivors import SEVERAL_EDGES, Survey
@@ -38,6 +38,10 @@ class History(Columns):
     base_bias: F32
     changed: Mask
     """Whether the node is new, or its edges are noticeably other than they were."""
+    touched: Mask
+    """Whether it is new, or its edges differ at all."""
+    displaced: Mask
+    """Whether it is new, or has changed so much that last night's vector is no guide to its neighbours."""
     shrunken: Mask
     """Whether it has lost most of its edges."""
     settled: Mask
@@ -45,7 +49,7 @@ class History(Columns):
     stale: Mask
     """Whether it is trained tonight, as every node is unless the run is incremental.
 
-    Such a run trains the changed nodes, and a few unchanged *controls* by which the gate judges it.
+    Such a run trains the touched nodes, and a few others as *controls* by which the gate judges it.
     """
 
     def rows_to_start_from(self) -> I32:
@@ -62,6 +66,8 @@ class Changes(Frozen):
     """The nodes that have edges tonight, or had some last night. The others say nothing of the graph."""
     agreeing_lanes: int
     """In the signatures of those."""
+    without_checksums: int
+    """The nodes that last night had, if it was made by a version up to 0.3."""
 
     @property
     def are_few(self) -> bool:
@@ -76,6 +82,8 @@ class _Before(NamedTuple):
     base_bias: F32
     degrees: I64
     signatures: U8
+    checksums: I64
+    lacks_checksum: Mask
 
     @classmethod
     def of_new_nodes(cls, count: int) -> "_Before":
@@ -86,6 +94,8 @@ class _Before(NamedTuple):
             base_bias=np.zeros(count, np.float32),
             degrees=np.zeros(count, np.int64),
             signatures=np.zeros((count, signatures.LANES), np.uint8),
+            checksums=np.zeros(count, np.int64),
+            lacks_checksum=np.zeros(count, np.bool_),
         )
 
 
@@ -105,23 +115,25 @@ def night_number(task: Task) -> int:
 
 
 def compare_with_last_run(
-    task: Task, keys: Keys, types: dict[str, bool], degrees: I64, signed: U8, survey: Survey
+    task: Task, keys: Keys, types: dict[str, bool], degrees: I64, signed: Signed, survey: Survey
 ) -> tuple[History, Changes]:
     """For the nodes of one shard, which have these degrees and signatures tonight."""
     before = _find(task, keys, types, survey)
     new = before.rows == NEW
-    agreeing = signatures.agreeing_lanes(before.signatures, signed) * ~new
+    agreeing = signatures.agreeing_lanes(before.signatures, signed.signatures) * ~new
     changed = signatures.have_changed(agreeing, before.degrees, degrees)
+    touched = changed | (signed.checksums != before.checksums)
     stale = np.ones(len(keys), np.bool_)
     if task.spec.is_incremental:
-        stale = changed.copy()
-        stale[_controls(task, np.flatnonzero(~changed & (degrees > 0)))] = True
+        stale = touched.copy()
+        stale[_controls(task, np.flatnonzero(~touched & (degrees > 0)))] = True
     with_edges = (degrees > 0) | (before.degrees > 0)
     counts = Changes(
         nodes=len(keys),
         new=new.sum(),
         with_edges=with_edges.sum(),
         agreeing_lanes=agreeing[with_edges].sum(),
+        without_checksums=before.lacks_checksum.sum(),
     )
     history = History(
         shards=before.shards,
@@ -129,6 +141,8 @@ def compare_with_last_run(
         partitions=before.partitions,
         base_bias=before.base_bias,
         changed=changed,
+        touched=touched,
+        displaced=changed & ~signatures.have_kept_their_place(agreeing, before.degrees, degrees),
         shrunken=2 * degrees < before.degrees,
         settled=np.minimum(degrees, before.degrees) >= SEVERAL_EDGES,
         stale=stale,
@@ -168,10 +182,15 @@ def _find(task: Task, keys: Keys, types: dict[str, bool], survey: Survey) -> _Be
         if task.spec.can_use(shard.degrees, shard.signatures):
             buckets = [(shard.degrees, bucket) for bucket in range(shard.degrees.count)]
             base_bias, degrees = read_degrees(task.blobs, buckets)
-            [signed] = task.blobs.read_sections([(shard.signatures, 0)])
+            sections = [(shard.signatures, section) for section in range(shard.signatures.count)]
+            signed, *summed = task.blobs.read_sections(sections)
             found.base_bias[known] = base_bias[rows]
             found.degrees[known] = degrees.of()[rows]
             found.signatures[known] = np.frombuffer(signed, np.uint8).reshape(-1, signatures.LANES)[rows]
+            if summed:
+                found.checksums[known] = np.frombuffer(summed[0], np.int64)[rows]
+            else:
+                found.lacks_checksum[known] = True
             is_first = number * shards // count == task.index
             survey.add(entries.keys.types, degrees, known=known, rows=rows, is_first=is_first)
     return found

@@ -44,7 +44,7 @@ class Shard(Frozen):
     degrees: BlobRef
     """One section for each bucket: its nodes' base biases and degrees."""
     signatures: BlobRef
-    """One section, by which the next night tells whose edges have changed."""
+    """Two sections, by which the next night tells whose edges have changed. Up to 0.3 there was one."""
     queries: BlobRef | None = None
     """A table like `vectors`. Only a run whose edges have times has this and `popularity`."""
     popularity: BlobRef | None = None

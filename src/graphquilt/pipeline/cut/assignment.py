@@ -41,6 +41,16 @@ class Members(Columns):
     head_handles: Ragged[I64]
     weights: Ragged[Weights]
 
+    @classmethod
+    def of(cls, nodes: I64, arcs: Arcs, rows: I32) -> "Members":
+        theirs = arcs.of_nodes(rows)
+        return cls(
+            handles=nodes[rows],
+            lengths=theirs.counts(),
+            head_handles=take(nodes, theirs.heads),
+            weights=theirs.weights,
+        )
+
 
 class Assigned(Outputs):
     members: Shuffle[Members]
@@ -76,14 +86,7 @@ def send_last_night(task: Task, owners: Owners, history: History) -> Shuffle[Vec
 def send_members(task: Task, nodes: I64, arcs: Arcs, history: History, owners: I32) -> Shuffle[Members]:
     """The shard's stale nodes, each addressed to its owner."""
     order, bounds = in_order_of_owner(task, owners, history)
-    moved = arcs.of_nodes(order)
-    members = Members(
-        handles=nodes[order],
-        lengths=moved.counts(),
-        head_handles=take(nodes, moved.heads),
-        weights=moved.weights,
-    )
-    return Shuffle(members, bounds)
+    return Shuffle(Members.of(nodes, arcs, order), bounds)
 
 
 def in_order_of_owner(task: Task, owners: I32, history: History) -> tuple[I32, I64]:

@@ -9,9 +9,8 @@ from collections.abc import Sequence
 import numpy as np
 
 from graphquilt.dataflow import Kept, Lookup, Outputs, Refused, Shuffle, Task, step
-from graphquilt.errors import BrokenPromiseError
 from graphquilt.kernels import fixed_point, quantization
-from graphquilt.kernels.columns import I8, I32, I64
+from graphquilt.kernels.columns import I8, I32, I64, Mask
 from graphquilt.kernels.grouping import bounds_of, renumber
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
@@ -24,20 +23,21 @@ from graphquilt.method.negatives import Population
 from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Anchors, Subgraph
 from graphquilt.pipeline.common import (
+    Addresses,
     CoarseVectors,
     Embedding,
     Nodes,
-    Owners,
     ShardSize,
     Signed,
     Vectors,
     look_up,
 )
-from graphquilt.pipeline.cut.assignment import Members, in_order_of_owner
+from graphquilt.pipeline.cut.assignment import Members
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.graph_sample import GraphSample
 from graphquilt.pipeline.history import History, last_codes
-from graphquilt.pipeline.incremental.stale_cut import Load
+from graphquilt.pipeline.incremental.adrift import Moored
+from graphquilt.pipeline.incremental.stale_cut import Load, Touched
 from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.publish.shards import Published, publish_shard
 from graphquilt.pipeline.train.attempts import Attempt, train_until_passed
@@ -56,6 +56,7 @@ def train(
     task: Task,
     sent: Shuffle[Members],
     own: Shuffle[Vectors],
+    flags: Shuffle[Touched],
     loads: Shuffle[Load],
     last_night: Lookup[CoarseVectors],
     offered: Lookup[Nodes],
@@ -63,10 +64,13 @@ def train(
 ) -> Refreshed | Refused:
     """Train the partition's stale nodes, rotate them onto the frame, and save them if they pass the gate."""
     members = sent.rows
-    whole, table = _subgraph(task, members, own.rows, last_night, offered, sizes)
+    touched = flags.rows.touched
+    whole, table = _subgraph(task, members, own.rows, touched, last_night, offered, sizes)
 
     def start(subgraph: Subgraph, seed: int, attempt: Attempt) -> Trainee:
-        return starts.among_fixed_neighbours(subgraph, table.copy(), seed, anchors_fixed=attempt.recut)
+        return starts.among_fixed_neighbours(
+            subgraph, table.copy(), touched, seed, anchors_fixed=attempt.recut
+        )
 
     nodes = loads.rows.nodes.sum()
     edges = loads.rows.arcs.sum() // 2
@@ -86,6 +90,7 @@ def _subgraph(
     task: Task,
     members: Members,
     their_vectors: Vectors,
+    touched: Mask,
     last_night: Lookup[CoarseVectors],
     offered: Lookup[Nodes],
     sizes: Sequence[ShardSize],
@@ -107,20 +112,22 @@ def _subgraph(
         arcs=arcs,
         owned=everyone[: len(own)],
         size=len(first),
-        anchors=_anchors(nodes, arcs, table, sampled[: len(sample.landmarks)], sizes),
+        anchors=_anchors(nodes, arcs, table, touched, sampled[: len(sample.landmarks)], sizes),
         population=Population.of(nodes, sampled, sample.represents(sizes)),
         temperature=agreed_temperature(task),
     )
     return subgraph, table
 
 
-def _anchors(nodes: I64, arcs: Arcs, table: I8, landmarks: I32, sizes: Sequence[ShardSize]) -> Anchors:
+def _anchors(
+    nodes: I64, arcs: Arcs, table: I8, touched: Mask, landmarks: I32, sizes: Sequence[ShardSize]
+) -> Anchors:
     """The sampled landmarks, and the controls, of which a few are held out.
 
     A control should end up about where it was last night, so that is its frame vector.
     """
     has_vector = fixed_point.has_vector(table)
-    controls = np.flatnonzero(has_vector[: arcs.nodes]).astype(np.int32)
+    controls = np.flatnonzero(~touched).astype(np.int32)
     candidates = gate.candidates_to_hold_out(controls)
     theirs = arcs.of_nodes(candidates)
     is_common = gate.is_common(nodes.take(theirs.heads), sum(size.nodes for size in sizes))
@@ -146,17 +153,18 @@ def publish(
     signed: Signed,
     history: History,
     labels: Labels,
-    owners: Owners,
-    refreshed: Shuffle[Embedding],
+    addresses: Lookup[Addresses],
+    refreshed: Lookup[Embedding],
+    moored: Shuffle[Moored],
 ) -> Published:
-    """Publish the shard's changed nodes with their new vectors, and the others with last night's."""
-    stale, bounds = in_order_of_owner(task, owners.partitions, history)
-    if not np.array_equal(bounds, refreshed.bounds):
-        raise BrokenPromiseError(f"shard {task.index} did not get back one vector for each node that it sent")
+    """Publish the shard's touched nodes with their new vectors, and the others with last night's."""
+    at = addresses.read()
     codes = last_codes(task, history.shards, history.rows_to_start_from())
     biases = history.base_bias.copy()
-    changed = np.flatnonzero(history.changed[stale])
-    codes[stale[changed]] = refreshed.rows.codes[changed]
-    biases[stale[changed]] = refreshed.rows.base_bias[changed]
-    nodes = NodeRows(keys, owners.partitions, codes, biases, degrees)
+    trained = refreshed.read().take(at.rows[history.touched])
+    codes[history.touched] = trained.codes
+    biases[history.touched] = trained.base_bias
+    codes[moored.rows.ranks] = moored.rows.codes
+    biases[moored.rows.ranks] = moored.rows.base_bias
+    nodes = NodeRows(keys, at.partitions, codes, biases, degrees)
     return publish_shard(task, nodes, signed, history, labels)

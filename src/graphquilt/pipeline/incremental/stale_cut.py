@@ -26,7 +26,7 @@ from graphquilt.pipeline.common import (
     ShardSize,
     look_up,
 )
-from graphquilt.pipeline.cut.assignment import Members, Probes, send_members
+from graphquilt.pipeline.cut.assignment import Members, Probes, in_order_of_owner, send_members
 from graphquilt.pipeline.cut.votes import is_hub, sample_bids
 from graphquilt.pipeline.graph_sample import offer
 from graphquilt.pipeline.history import NEW, History, last_codes
@@ -35,15 +35,22 @@ from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.wanted import number_rows
 
 _MOST_EDGES_AMONG_NEW_NODES = 0.02
+_MOST_ARCS_ADRIFT = 1 << 21
+"""One task moors all the nodes that are adrift, and needs about 600 bytes for each of their arcs."""
 _SHARE_OF_A_GROUP = 0.25
 """A new node with more than this share of new neighbours goes where they go, whatever it bid."""
+
+
+class LastOwners(Owners):
+    displaced: I32
+    """As in `History`. A table has no room for single bytes."""
 
 
 class CarriedOver(Outputs):
     """Tables with a row for each of the shard's nodes. A new node's vector is zero, and its owner is NEW."""
 
     vectors: Lookup[CoarseVectors]
-    owners: Lookup[Owners]
+    owners: Lookup[LastOwners]
     offered: Lookup[Nodes]
     """The shard's landmarks, and after them a random sample of its other nodes."""
 
@@ -54,7 +61,7 @@ def carry_over(task: Task, own: Nodes, history: History, size: ShardSize) -> Car
     coarse = quantization.coarsen_codes(last_codes(task, history.shards, history.rows))
     return CarriedOver(
         vectors=Lookup.write(task, CoarseVectors(coarse)),
-        owners=Lookup.write(task, Owners(history.partitions)),
+        owners=Lookup.write(task, LastOwners(history.partitions, history.displaced.astype(np.int32))),
         offered=offer(task, own, size),
     )
 
@@ -70,6 +77,8 @@ class StaleArcs(Facts):
     cut_arcs: int
     """Those between returning nodes that were in different partitions last night."""
     among_new_nodes: int
+    adrift: int
+    """Those of the nodes that may be adrift."""
 
 
 class Offers(Columns):
@@ -85,6 +94,8 @@ class StaleBids(Outputs):
     offers: Offers
     draws: Lookup[Draws]
     sample: Bids
+    adrift: Members
+    """The displaced nodes that have only displaced neighbours."""
     size: StaleArcs
 
 
@@ -95,7 +106,7 @@ def bid_for_stale(
     own: Nodes,
     degrees: Degrees,
     history: History,
-    owners: Lookup[Owners],
+    owners: Lookup[LastOwners],
 ) -> StaleBids:
     """Merge the arcs of the shard's stale nodes, and let those bid for their neighbours' partitions."""
     sent = routed.rows
@@ -108,7 +119,13 @@ def bid_for_stale(
         relations=sent.relations,
         nodes=len(own.handles),
     )
-    labels = np.concatenate([history.partitions, look_up(owners, nodes[len(own.handles) :]).partitions])
+    outside = look_up(owners, nodes[len(own.handles) :])
+    displaced = np.concatenate([history.displaced, outside.displaced > 0])
+    is_guided = arcs.where(~displaced.take(arcs.heads)).counts() > 0
+    unguided = np.flatnonzero(history.displaced & (arcs.counts() > 0) & ~is_guided)
+    adrift = Members.of(nodes, arcs, unguided.astype(np.int32))
+
+    labels = np.concatenate([history.partitions, outside.partitions])
     is_new = labels == NEW
     of_tails = labels.take(arcs.tails())
     of_heads = labels.take(arcs.heads)
@@ -129,7 +146,13 @@ def bid_for_stale(
         offers=Offers(bids, is_new),
         draws=Lookup.write(task, Draws(_highest_nearby(among, draws))),
         sample=sample_bids(task, bids, _arc_counts(degrees)),
-        size=StaleArcs(arcs=len(arcs.heads), cut_arcs=cut_arcs, among_new_nodes=len(among.heads)),
+        adrift=adrift,
+        size=StaleArcs(
+            arcs=len(arcs.heads),
+            cut_arcs=cut_arcs,
+            among_new_nodes=len(among.heads),
+            adrift=len(adrift.weights),
+        ),
     )
 
 
@@ -138,6 +161,11 @@ def review_new_nodes(task: Task, size: StaleArcs) -> StaleArcs | Replan:
     """Ask for a full night if whole new regions have arrived, which old neighbours cannot place."""
     if size.among_new_nodes > _MOST_EDGES_AMONG_NEW_NODES * 2 * task.spec.snapshot.edge_rows:
         reason = f"over {_MOST_EDGES_AMONG_NEW_NODES:.0%} of its edges are between new nodes"
+        return Replan(task.spec.model_copy(update={"continuation": "full"}), reason)
+    if size.adrift > _MOST_ARCS_ADRIFT:
+        reason = (
+            f"nodes with over {_MOST_ARCS_ADRIFT:,} edges have only neighbours that are new or much changed"
+        )
         return Replan(task.spec.model_copy(update={"continuation": "full"}), reason)
     return size
 
@@ -166,8 +194,14 @@ class Load(Columns):
     arcs: I64
 
 
+class Touched(Columns):
+    touched: Mask
+    """For each member, as in `History`. The others are the controls."""
+
+
 class StaleAssigned(Outputs):
     members: Shuffle[Members]
+    touched: Shuffle[Touched]
     loads: Shuffle[Load]
     owners: Owners
     probes: Probes
@@ -199,7 +233,9 @@ def assign_stale(
         nodes=np.bincount(owners, minlength=partitions),
         arcs=np.bincount(owners, _arc_counts(degrees), partitions).astype(np.int64),
     )
+    order, bounds = in_order_of_owner(task, owners, history)
     return StaleAssigned(
+        touched=Shuffle(Touched(history.touched[order]), bounds),
         members=send_members(task, nodes.handles, adjacency.arcs, history, owners),
         loads=Shuffle(load, np.arange(partitions + 1)),
         owners=Owners(owners),

@@ -81,7 +81,9 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
     order = np.concatenate([order[chosen], order[~chosen]])
     keys = keys.take(order)
     local = handles.make(np.arange(len(keys)), keys.types, degrees[order])
-    signed = signatures.merge(sent.rows.signatures, node_of_key, len(keys)).take(order, axis=0)
+    checksums = np.zeros(len(keys), np.int64)
+    np.add.at(checksums, node_of_key, sent.rows.checksums)
+    signed = Signed(signatures.merge(sent.rows.signatures, node_of_key, len(keys)), checksums).take(order)
     by_relation = by_relation.take(order)
     survey = Survey(by_relation, labels.relations_with_edges, _surveyed(labels))
     history, changes = compare_with_last_run(
@@ -103,7 +105,7 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
         keys=keys,
         nodes=Nodes(handles.in_shard(local, task.index, shards)),
         degrees=by_relation,
-        signed=Signed(signed),
+        signed=signed,
         history=history,
         replies=Shuffle(replies, sent.bounds),
         counts=_count(keys.types, by_relation, labels, changes, survey),
@@ -198,6 +200,8 @@ def _reason_for_a_full_night(task: Task, changes: Changes) -> str | None:
     last = last_run(task)
     if last.partition_count != layout(task.spec).partitions:
         return f"last night's run had {last.partition_count:,} partition(s)"
+    if changes.without_checksums:
+        return "last night's run was made by an earlier version, which cannot tell of every change"
     if changes.new > _MOST_NEW_NODES * changes.nodes:
         return f"over {_MOST_NEW_NODES:.0%} of its nodes are new"
     if not changes.are_few:

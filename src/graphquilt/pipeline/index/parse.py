@@ -18,7 +18,7 @@ from graphquilt.kernels.keys import Keys, hash_ranges
 from graphquilt.kernels.randomness import derive
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import UNDATED
-from graphquilt.method.signatures import Signatures, sign
+from graphquilt.method.signatures import Signatures, checksums, sign
 from graphquilt.method.weights import Moments, lifted, moments
 from graphquilt.pipeline.facts import DistinctEdges
 from graphquilt.pipeline.index.distinct import Fingerprints, count_distinct, sample_fingerprints, sum_rows
@@ -71,6 +71,7 @@ class SplitKeys(Keys):
     first_times: I64
     """The time of the earliest edge that is not in that sample."""
     signatures: Signatures
+    checksums: I64
 
 
 class SplitEdges(Columns):
@@ -160,6 +161,15 @@ def parse(task: Task) -> Parsed:
             seeds=np.array(seeds, np.int64),
             relations=relations,
             weights=weights,
+            nodes=len(keys),
+        ),
+        checksums=checksums(
+            ends=pairs,
+            hashes=hashes,
+            seeds=np.array(seeds, np.int64),
+            relations=relations,
+            weights=weights,
+            lifts=lifts,
             nodes=len(keys),
         ),
     )

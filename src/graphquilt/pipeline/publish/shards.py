@@ -113,11 +113,12 @@ def publish_shard(task: Task, nodes: NodeRows, signed: Signed, history: History,
     buckets = buckets_of(keys, list(labels.types), layout(task.spec).shards, bucket_count(len(keys)))
     shard = write_shard(task.blobs, task.space, task.index, nodes, buckets)
     rows = published_rows(buckets)
+    in_order = signed.take(inverse(rows))
     return Published(
         keys=shard.keys,
         vectors=shard.vectors,
         degrees=shard.degrees,
-        signatures=task.blobs.put_sections(task.space, [signed.signatures[inverse(rows)]], task.index),
+        signatures=task.blobs.put_sections(task.space, [in_order.signatures, in_order.checksums], task.index),
         summary=_compare_with_last_night(task, nodes, history, labels),
         listing=Listing(
             types=keys.types, partitions=nodes.partitions, buckets=buckets, base_bias=nodes.base_bias

@@ -1,0 +1,16 @@
+# An incremental run gave random vectors to nodes with only new neighbours
+
+**How it showed.** 390 of 400 new shoppers had a cosine near 0 with the one new product that they had viewed.
+
+**Cause.** A partition sees the nodes of other partitions as they were last night, and a new one has no vector. The same befell the neighbours of a node that
+was listed without edges last night, or whose edges were mostly replaced: it has a vector, which means nothing.
+
+**Fix.** Such nodes are *displaced*, and one with only displaced neighbours may be *adrift*. After training, one task puts each at the mean of its placed neighbours,
+breadth first, so chains of any length are reached. A group that one partition trained whole keeps its vectors, and an island grows from its best-connected node.
+Asking for a full night whenever one node is adrift would have been simpler, but a large graph always has one.
+
+**Test.** `test_a_node_whose_neighbours_are_all_new_is_placed_among_them`, and `test_too_many_nodes_adrift_make_the_night_a_full_one`.
+
+**Cost.** Two small steps in an incremental run. If the nodes that may be adrift have over 2 M arcs, the run is a full night.
+
+**Limits.** A node with some old neighbours is placed by those, and by the new ones in its own partition. Its other new neighbours count from the next full night.
