@@ -2,18 +2,19 @@
 
 import gc
 import logging
-import os
-import threading
 import time
 from collections import Counter as Tally
+from collections.abc import Sequence
 from contextlib import ExitStack, closing, suppress
 from functools import partial
-from typing import Final, NoReturn
+from typing import TYPE_CHECKING, Final, NoReturn
 
 from prometheus_client import REGISTRY, Counter, Gauge
 
 from graphquilt.cluster import dask_setup, processes, reports
+from graphquilt.cluster.relief import PULSE_SECONDS, Announcer, Reliefs, Standby
 from graphquilt.cluster.reports import RoleState
+from graphquilt.cluster.scheduler import Scheduler
 from graphquilt.driver import chores, election
 from graphquilt.driver.blame import Health
 from graphquilt.driver.chores import REPAIR_SECONDS, Repairer
@@ -23,11 +24,10 @@ from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Jobs
 from graphquilt.driver.ordered_key import OrderedKey
 from graphquilt.driver.permits import Permits
-from graphquilt.engines.hangs import HangDetector, HungError
+from graphquilt.engines import has_reached_any
 from graphquilt.engines.task_processes import TaskProcesses
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port
-from graphquilt.paths import PYTHON
 from graphquilt.runs import retention
 from graphquilt.runs.copies import Inventory
 from graphquilt.runs.exporting.exporter import end_due
@@ -37,6 +37,9 @@ from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import value_of
+
+if TYPE_CHECKING:
+    from graphquilt.published.export.tasks import ExportTask, Written
 
 log = logging.getLogger(__name__)
 
@@ -53,6 +56,8 @@ SET_ASIDE_SECONDS: Final = 60.0
 VERSION_SECONDS: Final = 2.0
 STAND_ASIDE_SECONDS: Final = 15.0
 """A leader that has stepped down for a standby stays out of elections for this long."""
+GIVE_WAY_SECONDS: Final = 1.0
+BLOCKED_SECONDS: Final = 600.0
 
 LEADING = Gauge("graphquilt_leading", "1 while this coordinator is the leader.")
 WORKERS = Gauge("graphquilt_workers", "Workers that have joined the leader.")
@@ -66,7 +71,8 @@ UNREACHABLE = Gauge("graphquilt_store_unreachable_seconds", "How long it has bee
 
 
 def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
-    threading.Thread(target=_keep_scheduler_running, args=[home, node], daemon=True).start()
+    scheduler = Scheduler(home, node)
+    scheduler.start()
     dask_setup.configure()
     from graphquilt.engines.dask import DaskEngine
 
@@ -80,39 +86,44 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
     address = node.url(Port.SCHEDULER, "tls")
     tls = dask_setup.mutual_tls(home.credentials)
     while True:
-        term = _win_election(ledger, node.name, address, state)
-        log.info("elected", extra={"fence": term.fence})
+        term, reliefs = _win_election(ledger, node.name, address, scheduler, state)
         engine = DaskEngine(
             address, TaskProcesses.on_node, name=dask_setup.ENGINE_NAME, term=term, security=tls
         )
         health = Health(machines=len(home.require_cluster().having("worker")))
-        leader = Leader(home, Fleet(engine, ledger, blobs, Permits(home), term, health))
+        pulse = reliefs.pulse_for(
+            node.name, has_standby=len(home.require_cluster().having("coordinator")) > 1
+        )
+        fleet = Fleet(engine, ledger, blobs, Permits(home), term, health, pulse)
+        has_stood_aside = _take_term(home, fleet, reliefs, scheduler, state)
+        gc.collect()
+        time.sleep(STAND_ASIDE_SECONDS if has_stood_aside else 0)
+
+
+def _take_term(home: Home, fleet: Fleet, reliefs: Reliefs, scheduler: Scheduler, state: RoleState) -> bool:
+    """Lead until the term ends, and return whether we stood aside for another code version."""
+    leader = Leader(home, fleet)
+    announcer = Announcer(fleet.ledger, fleet.term, fleet.pulse, reliefs)
+
+    def announce() -> None:
+        unreachable = len(state.seconds_unreachable()) if leader.is_idle else 0
+        announcer.announce(has_scheduler=scheduler.answers, unreachable=unreachable)
+
+    def end_if_blocked() -> None:
+        """A standby has long since taken over, if there is one. A new process can at least stand by."""
+        if time.monotonic() - fleet.pulse.turned_at > BLOCKED_SECONDS:
+            processes.end("the driver's thread is blocked")
+
+    with closing(Jobs()) as jobs:
+        jobs.repeat(announce, PULSE_SECONDS)
+        jobs.repeat(end_if_blocked, PULSE_SECONDS)
+        log.info("elected", extra={"fence": fleet.term.fence})
         with LEADING.track_inprogress(), suppress(DeposedError):
             leader.lead()
+        fleet.term.lease.release()
         log.warning("stepping down")
-        term.lease.release()
-        engine.close()
-        gc.collect()
-        time.sleep(STAND_ASIDE_SECONDS if leader.stood_aside else 0)
-
-
-def _keep_scheduler_running(home: Home, node: Node) -> None:
-    """A standby's scheduler is running too, so that the workers can join it as soon as it is elected.
-
-    One that hangs is killed and replaced, because we would go on renewing our lease while no task ran.
-    """
-    for _ in processes.attempts():
-        if processes.is_taken(node.listen, node.port_of(Port.SCHEDULER)):
-            os._exit(1)  # We must not lead without a scheduler. The supervisor will say what is wrong.
-        with processes.child([*PYTHON, "-m", dask_setup.__name__, home.location, node.name]) as child:
-            hangs = HangDetector(child.pid)
-            try:
-                while child.poll() is None:
-                    hangs.look()
-                    time.sleep(POLL_SECONDS)
-            except HungError as error:
-                log.warning("killing the scheduler", extra={"reason": str(error)})
-        log.warning("the scheduler has stopped", extra={"exit_code": child.returncode})
+        fleet.engine.close()
+    return leader.stood_aside
 
 
 def _ping_stores(blobs: Blobs, state: RoleState) -> None:
@@ -123,19 +134,34 @@ def _ping_stores(blobs: Blobs, state: RoleState) -> None:
         UNREACHABLE.labels(store).set(seconds)
 
 
-def _win_election(ledger: Ledger, name: str, address: str, state: RoleState) -> Term:
+def _win_election(
+    ledger: Ledger, name: str, address: str, scheduler: Scheduler, state: RoleState
+) -> tuple[Term, Reliefs]:
+    catalog = ledger.catalog
+    standby = Standby(catalog, name)
+
+    def must_go(leader: election.Leader) -> bool:
+        # The supervisor runs one coordinator, so a leader with our name is an earlier process, now dead.
+        # The standbys go first, or one that dies again and again would keep the lead.
+        if leader.name == name:
+            catalog.commit(expect={LEADER: leader.fence}, delete=[LEADER])
+            time.sleep(GIVE_WAY_SECONDS)
+            return False
+        return scheduler.answers and standby.relieves(leader, unreachable=len(state.seconds_unreachable()))
+
     while True:
+        term = None
         try:
-            # The supervisor runs one coordinator, so a leader with our name is an earlier process, now dead.
             term = election.campaign(
-                ledger.catalog, name, address, seconds=LEASE_SECONDS, is_dead=lambda other: other.name == name
+                catalog, name, address, seconds=LEASE_SECONDS, is_dead=must_go, has_pulse=True
             )
-        except UnavailableError:
-            state.waiting_for = "the election"
-        else:
             state.waiting_for = None
             if term:
-                return term
+                return term, Reliefs.read(catalog)
+        except UnavailableError:
+            state.waiting_for = "the election"
+            if term:
+                term.lease.release()
         time.sleep(2 * POLL_SECONDS)
 
 
@@ -153,6 +179,7 @@ class Leader:
             fleet, lasting=Inventory(fleet.ledger, fleet.blobs).refs, passing=self._stored
         )
         self._jobs = Jobs()
+        self._is_exporting = False
         self._set_aside: dict[str, float] = {}
         """When each run that was set aside may be tried again, by its space."""
         self._failing: dict[str, str] | None = None
@@ -165,6 +192,10 @@ class Leader:
         self._runs_ended = 0
         self._cleaned_up_after: int | None = None
         """How many runs had ended when the last clean-up that succeeded began."""
+
+    @property
+    def is_idle(self) -> bool:
+        return self._driver is None
 
     def lead(self) -> None:
         """Raises `DeposedError` when the term ends."""
@@ -185,10 +216,14 @@ class Leader:
     def _next_run(self) -> RunRecord:
         while True:
             self._fleet.check_term()
+            self._fleet.pulse.turn()
             with suppress(UnavailableError):
-                for run in self._ledger.queue():
+                queue = self._ledger.queue()
+                for run in queue:
                     if self._set_aside.get(run.space, 0) <= time.monotonic():
                         return run
+                if not queue and (not self._is_exporting or has_reached_any(self._fleet.engine.machines())):
+                    self._fleet.pulse.advance()
             time.sleep(POLL_SECONDS)
 
     def _drive(self, run: RunRecord) -> None:
@@ -196,6 +231,7 @@ class Leader:
         self._driver = Driver(run, self._fleet, may_change_version=self._workers_have_our_version)
         try:
             RUNS_ENDED.labels(self._driver.drive()).inc()
+            self._fleet.pulse.advance()
         except DeposedError:
             raise
         except Exception:
@@ -213,7 +249,14 @@ class Leader:
         return driver.stored() if driver else []
 
     def _export(self) -> None:
-        end_due(self._ledger, self._fleet.blobs, partial(chores.export, self._fleet), self._fleet.term.fence)
+        def perform_all(tasks: "Sequence[ExportTask]") -> "list[Written]":
+            self._is_exporting = True
+            try:
+                return chores.export(self._fleet, tasks)
+            finally:
+                self._is_exporting = False
+
+        end_due(self._ledger, self._fleet.blobs, perform_all, self._fleet.term.fence)
 
     def _follow_the_workers(self) -> None:
         """While machines are upgraded in turn, step down for a standby that has the version that is needed.

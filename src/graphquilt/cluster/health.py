@@ -14,7 +14,7 @@ from graphquilt.cluster.reports import NodeReport
 from graphquilt.driver import election
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port, Role
-from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.ledger import RELIEVED, Ledger
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import value_of
 from graphquilt.storage.ownership import IDENTITY_KEY
@@ -68,6 +68,7 @@ class _CatalogView:
     identity: str | None = None
     """Empty if the catalog has never written to a store."""
     failing: dict[str, str] = field(default_factory=dict)
+    relieved: str = ""
     unreadable_runs: list[str] = field(default_factory=list)
     kept_versions: dict[str, str] = field(default_factory=dict)
     """The code version of each queued run that has a saved partition, by its ID."""
@@ -87,6 +88,11 @@ def cluster_status(home: Home) -> ClusterStatus:
         warnings.append(
             f"this version cannot read the record of {_some(known.unreadable_runs)}. A coordinator of this "
             "version keeps such a run, but neither drives nor repairs it: finish the upgrade"
+        )
+    if known.relieved not in ("", known.leader):
+        warnings.append(
+            f"{known.relieved} made no progress as the leader, and was relieved within the last hour: "
+            "check its log, its memory and its links to the workers and the stores"
         )
     for run_id, version in known.kept_versions.items():
         if others := [name for name, each in answers.items() if each.code_version not in (None, version)]:
@@ -131,6 +137,7 @@ def _ask_catalog(home: Home, gateways: Sequence[Node]) -> _CatalogView:
             view.identity = value_of(catalog, IDENTITY_KEY).decode()
             ledger = Ledger(catalog)
             view.failing = ledger.failing_workers()
+            view.relieved = value_of(catalog, RELIEVED).decode()
             _, unreadable = ledger.records()
             view.unreadable_runs = list(unreadable)
             view.kept_versions = {

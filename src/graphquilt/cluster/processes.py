@@ -3,11 +3,13 @@
 import ctypes
 import errno
 import fcntl
+import logging
 import os
 import signal
 import socket
 import struct
 import subprocess
+import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
@@ -19,6 +21,9 @@ import psutil
 from graphquilt.errors import UsageError
 from graphquilt.home import Home
 
+log = logging.getLogger(__name__)
+
+_LAST_WORDS_SECONDS = 5
 _SHORTEST_PAUSE = 0.1
 _LONGEST_PAUSE = 2.0
 _STEADY_SECONDS = 5.0
@@ -47,6 +52,20 @@ def child(
         finally:
             process.kill()
             _children.discard(process.pid)
+
+
+def end(reason: str, error: BaseException | None = None) -> NoReturn:
+    """End this process, so that another is started. Neither its threads nor its log can prevent that."""
+    try:
+        signal.alarm(_LAST_WORDS_SECONDS)
+        log.error("ending, because %s", reason, exc_info=error)
+    finally:
+        os._exit(1)
+
+
+def end_with_any_thread() -> None:
+    """A process that went on without one of its threads would look healthy, and be of no use."""
+    threading.excepthook = lambda failure: end("one of its threads has died", failure.exc_value)
 
 
 def reap_orphans() -> NoReturn:

@@ -59,6 +59,7 @@ def main() -> None:
     node = home.require_cluster().node(name)
     state = RoleState()
     logs.configure(node=name, role=role)
+    processes.end_with_any_thread()
     threading.Thread(target=_tell_supervisor, args=[state], daemon=True).start()
     if role == "store":
         from graphquilt.storage.node import serve
@@ -87,4 +88,7 @@ def _tell_supervisor(state: RoleState) -> None:
 
 
 if __name__ == "__main__":
-    main()
+    try:
+        main()
+    except Exception as error:
+        processes.end("its role has failed", error)

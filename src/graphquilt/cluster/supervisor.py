@@ -64,6 +64,7 @@ def supervise(home: Home, name: str, data_dir: Path) -> None:
     # Each handshake is left to its request's thread, so that a silent caller holds up nobody.
     tls = handshakes.guarded(home.credentials.server_context())
     endpoint.socket = tls.wrap_socket(endpoint.socket, server_side=True, do_handshake_on_connect=False)
+    processes.end_with_any_thread()
     for role in node.services:
         threading.Thread(target=supervisor.keep_running, args=[role], name=role, daemon=True).start()
     threading.Thread(target=processes.reap_orphans, name="reaper", daemon=True).start()

@@ -56,6 +56,7 @@ class Bookkeeper:
 
         def on_committed(_: None) -> None:
             self._freeable += batch.unneeded
+            self._schedule.note_committed(batch)
             self._loop.after(COMMIT_SECONDS, self._commit)
 
         self._committer.add(batch)

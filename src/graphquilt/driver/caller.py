@@ -21,7 +21,7 @@ from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Jobs
 from graphquilt.driver.permits import Permits
-from graphquilt.engines import STARTING, Engine, Machine
+from graphquilt.engines import Engine, Machine
 from graphquilt.engines.local import LocalEngine
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
 from graphquilt.errors import UnavailableError, UsageError
@@ -178,7 +178,7 @@ class Caller:
             problem = machine.problem
             if not problem and machine.code_version != fleet.code_version:
                 problem = f"its code version is {machine.code_version}, and ours is {fleet.code_version}"
-            if problem not in ("", STARTING):
+            if problem and not machine.is_starting:
                 self._say_once(f"warning: {name} cannot take part: {problem}")
         for name in fleet.blobs.unreachable(PING_SECONDS):
             there = fleet.engine.machines().get(name)
@@ -203,7 +203,7 @@ def _wait_for_workers(fleet: Fleet) -> None:
             time.sleep(POLL_SECONDS / 5)
 
     wait_until(lambda machines: any(machine.code_version for machine in machines))
-    wait_until(lambda machines: all(machine.problem != STARTING for machine in machines))
+    wait_until(lambda machines: not any(machine.is_starting for machine in machines))
 
 
 def _connect(scheduler: "Scheduler | None", invitation: Invitation, term: Term) -> Engine:

@@ -130,6 +130,7 @@ class Dispatcher:
         self._idle_since = math.inf
         self._tick_due = -math.inf
         self._ticked = loop.now()
+        self._answered_at = -math.inf
 
     def start(self, assignment: Assignment, *, preferred: str | None = None, is_urgent: bool) -> None:
         """Begin a task that is not under way. Some machine must be fit."""
@@ -185,6 +186,17 @@ class Dispatcher:
         """Whether some task is running that has not failed before."""
         return any(a.has_started and a.assignment.task not in self._troubles for a in self._attempts.values())
 
+    @property
+    def is_up_to_the_machines(self) -> bool:
+        """Whether they take our calls, so that any delay is theirs and another driver would meet it too."""
+        if not self.machines.fit:
+            return self.machines.has_reached_any
+        return (
+            self._loop.now() - self._answered_at < 2 * blame.LONGEST_RETRY_SECONDS
+            or any(attempt.has_started for attempt in self._attempts.values())
+            or any(task in self._troubles and self._troubles[task].errors for task in self._waiting)
+        )
+
     def obstacle(self) -> str | None:
         if not self.machines.fit:
             return self.machines.why_none_is_fit()
@@ -237,6 +249,8 @@ class Dispatcher:
             if attempt.machine not in self.machines.fit:
                 self._give_up(attempt)  # We would not notice if that machine died.
             return
+        if report.kind != "dropped":
+            self._answered_at = now
         self._forget(attempt)
         outcome = read_outcome(report)
         if isinstance(outcome, TaskSuccess):

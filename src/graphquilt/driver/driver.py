@@ -1,6 +1,7 @@
 """Takes one run to its end: it follows the plan, records the results, and publishes."""
 
 import logging
+import time
 from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import partial
@@ -77,7 +78,18 @@ class Driver:
             except Exception as error:
                 log.exception("cannot drive the run")
                 reason = describe(error)
+        self._await_relief(reason)
         return End("failed", f"the driver failed: {reason}", GraphquiltError.exit_code)
+
+    def _await_relief(self, reason: str) -> None:
+        """The fault may be this machine's, so a standby gets the chance to take over before the run fails."""
+        pulse = self._fleet.pulse
+        pulse.error = reason
+        give_up = time.monotonic() + pulse.relief_seconds
+        while time.monotonic() < give_up:
+            self._check_term()
+            time.sleep(WATCH_SECONDS)
+        pulse.error = ""
 
     def _find_end(self) -> End:
         """Follow the plan, starting again for a new code version or a replan, until the run should end."""
@@ -112,6 +124,7 @@ class Driver:
         progress = self._fleet.ledger.progress(self._run)
         if progress.waiting_for != reason:
             self._recorder().write([], [], progress.model_copy(update={"waiting_for": reason}))
+        self._check_lost_time(reason)
         raise UnavailableError(reason)
 
     def _restart(self, spec: RunSpec, why: str) -> None:
@@ -131,9 +144,10 @@ class Driver:
         loop.repeat(self._watch, WATCH_SECONDS)
         with closing(loop), closing(schedule.dispatcher):
             while schedule.end is None:
-                self._fleet.check_term()
+                self._check_term()
                 try:
                     schedule.advance()
+                    self._check_lost_time(schedule.waiting_for)
                     loop.turn()
                 except GraphquiltError as error:
                     schedule.end = End.by(error)
@@ -154,6 +168,16 @@ class Driver:
     def _recorder(self) -> Recorder:
         return Recorder(self._fleet.ledger, self._run, self._fleet.term.fence)
 
+    def _check_term(self) -> None:
+        self._fleet.pulse.turn()
+        self._fleet.check_term()
+
+    def _check_lost_time(self, obstacle: str | None) -> None:
+        """Leaders that relieve each other share one limit, or a run in an outage would never end."""
+        if obstacle and self._fleet.pulse.has_lost(GIVE_UP_SECONDS):
+            minutes = f"{GIVE_UP_SECONDS / 60:.0f} minutes"
+            raise GraphquiltError(f"gave up after {minutes} {obstacle}. Repeat the command to resume")
+
     def _watch(self) -> None:
         """Raise `EndedError` if the run has been cancelled, or its deadline has passed."""
         self._deadlines.keep_time()
@@ -163,7 +187,7 @@ class Driver:
         """Repeat a job until the machines that it needs answer, unless the run or the term ends first."""
 
         def meanwhile(_: UnavailableError) -> None:
-            self._fleet.check_term()
+            self._check_term()
             with suppress(UnavailableError):
                 self._watch()
 

@@ -8,6 +8,7 @@ from functools import cached_property
 from graphquilt.driver.blame import Health
 from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.permits import Permits
+from graphquilt.driver.pulse import Pulse
 from graphquilt.engines import Engine
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipeline_loader import load_pipeline
@@ -23,6 +24,7 @@ class Fleet:
     permits: Permits
     term: Term
     health: Health
+    pulse: Pulse = field(default_factory=Pulse)
     directions: str = ""
     """What a task needs in order to find the workers' stores, as of the last `note_stores`."""
     _lock: threading.Lock = field(default_factory=threading.Lock)

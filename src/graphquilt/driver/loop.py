@@ -110,15 +110,16 @@ class Jobs:
 
     def _repeat(self, job: Callable[[], object], seconds: float, share: float) -> None:
         wakeup = self._wakeups[job]
+        name = getattr(job.func if isinstance(job, partial) else job, "__name__", "")
         while not self._closed:
             began = time.monotonic()
             try:
                 job()
             except (GraphquiltError, DeposedError) as error:
-                log.warning("background job postponed", extra={"job": job.__name__, "reason": str(error)})
+                log.warning("background job postponed", extra={"job": name, "reason": str(error)})
                 began = time.monotonic()
             except Exception:  # The next leader would meet this error too, so it must not end our term.
-                log.exception("background job failed", extra={"job": job.__name__})
+                log.exception("background job failed", extra={"job": name})
             busy = time.monotonic() - began
             wakeup.wait(min(max(seconds, busy / share - busy), LONGEST_PAUSE_SECONDS))
             wakeup.clear()

@@ -9,7 +9,7 @@ from typing import Final
 from graphquilt.driver import blame
 from graphquilt.driver.blame import Health
 from graphquilt.driver.fleet import Fleet
-from graphquilt.engines import STARTING, Machine
+from graphquilt.engines import Machine, has_reached_any
 
 GONE_SECONDS: Final = 300.0
 """How long an engine may go on giving calls to a machine that we take for gone."""
@@ -50,7 +50,7 @@ class Machines:
     def look(self, now: float) -> list[str]:
         """Ask the engine which machines are fit, and return those that have gone since the last look."""
         self._listed = self._fleet.engine.machines()
-        candidates = sum(m.problem in ("", STARTING) for m in self._listed.values())
+        candidates = sum(m.is_starting or not m.problem for m in self._listed.values())
         self._health.machines = max(self._health.machines, candidates)
         fit = {name: m for name, m in self._listed.items() if m.code_version == self._fleet.code_version}
         gone = [name for name, machine in self.fit.items() if fit.get(name) != machine]
@@ -73,6 +73,10 @@ class Machines:
     def are_all_usable(self) -> bool:
         """Whether we would accept any machine to which the engine might move a call."""
         return len(self.usable) == len(self._listed) and not self._gone
+
+    @property
+    def has_reached_any(self) -> bool:
+        return has_reached_any(self._listed)
 
     def why_none_is_fit(self) -> str:
         reason = "waiting for a worker"

@@ -109,6 +109,7 @@ class Schedule:
         for receipt in sorted(receipts, key=lambda receipt: position[receipt.task.step]):
             self._accept(receipt)
             self._count(receipt)
+            self._fleet.pulse.beat()  # A large run has so many that this takes a while.
 
     def advance(self) -> None:
         if self.end:
@@ -139,10 +140,24 @@ class Schedule:
         del self.dispatcher.history[: len(history)]
         return batch
 
+    def note_committed(self, batch: Batch) -> None:
+        """The pulse beats here, since we get here only while the loop turns and commits pass."""
+        if batch.receipts:
+            self._fleet.pulse.advance()
+        elif not self.is_held_up:
+            self._fleet.pulse.beat()
+
     def progress(self) -> Progress:
         """This may be called from any thread."""
         waiting_for = None if self.end else self.waiting_for
         return Progress(steps=tuple(self._progress.values()), waiting_for=waiting_for and brief(waiting_for))
+
+    @property
+    def is_held_up(self) -> bool:
+        """Whether the run stands still for a reason that may lie with the driver's own machine."""
+        if self._loop.waiting_for or self._short_of_copies:
+            return not self.dispatcher.is_working
+        return not self.dispatcher.is_up_to_the_machines
 
     def _note_waiting(self) -> None:
         now = self._loop.now()

@@ -11,6 +11,7 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Final, Literal, NamedTuple, Protocol
 
 STARTING: Final = "it is still loading graphquilt"
+UNREACHED: Final = "graphquilt has not yet been sent to it"
 
 
 class Machine(NamedTuple):
@@ -24,6 +25,15 @@ class Machine(NamedTuple):
     problem: str = ""
     """Why it can take no calls."""
     address: str = ""
+
+    @property
+    def is_starting(self) -> bool:
+        return self.problem in (STARTING, UNREACHED)
+
+
+def has_reached_any(machines: Mapping[str, Machine]) -> bool:
+    """Whether some worker and the driver hear each other, though it may be unable to take calls."""
+    return any(machine.slots and machine.problem != UNREACHED for machine in machines.values())
 
 
 class Call(NamedTuple):

@@ -21,7 +21,7 @@ from typing import Any, Final
 import distributed
 from dask.base import annotate
 
-from graphquilt.engines import STARTING, Call, Machine, Report, Term
+from graphquilt.engines import STARTING, UNREACHED, Call, Machine, Report, Term
 from graphquilt.engines.task_processes import Setup, TaskProcesses, keep_trying
 from graphquilt.errors import describe
 
@@ -197,6 +197,8 @@ class DaskEngine:
         """The listener of each call that has not ended."""
         self._greetings: dict[str, tuple[str, Machine]] = {}
         """The name and the description that each worker has given, by its address."""
+        self._reached: set[str] = set()
+        """The addresses of the workers that have begun to set our plugin up."""
         self._heartbeats: dict[str, tuple[float, int]] = {}
         """The time of each worker's latest heartbeat, and for how many looks that has stayed the same."""
         self._machines: dict[str, Machine] = {}
@@ -256,6 +258,7 @@ class DaskEngine:
             # The scheduler adds the address under which it lists the worker, and that has any name resolved.
             self._greetings[message["worker"]] = (message["name"], Machine(**message["machine"]))
         elif "starting" in message:
+            self._reached.add(message["worker"])
             self._greetings.pop(message["worker"], None)
         elif "report" in message:
             self._pass_on(Report(**message["report"]))
@@ -327,6 +330,7 @@ class DaskEngine:
                         client.register_plugin(plugin, name=name)
 
         self._greetings = {}
+        self._reached = set()
         threading.Thread(target=install, args=[self._client], daemon=True).start()
 
     def _note_workers(self, workers: dict[str, dict[str, Any]]) -> None:
@@ -336,7 +340,8 @@ class DaskEngine:
             earlier, looks = self._heartbeats.get(address, (0.0, 0))
             looks = looks + 1 if worker["last_seen"] == earlier else 0
             heartbeats[address] = (worker["last_seen"], looks)
-            name, machine = self._greetings.get(address, (str(worker["name"]), Machine(problem=STARTING)))
+            unknown = Machine(problem=STARTING if address in self._reached else UNREACHED)
+            name, machine = self._greetings.get(address, (str(worker["name"]), unknown))
             if looks < SILENT_LOOKS and worker.get("status", "running") == "running":
                 machines[name] = machine._replace(slots=worker["nthreads"], address=address)
         self._heartbeats = heartbeats

@@ -10,6 +10,9 @@ past/ID                        a PastRun, from when the ID is first submitted
 rejected/FINGERPRINT           present if a rollback rejected this input, until a run of it is current again
 queue/ID                       present while the run's state is "running"
 leader                         the elected driver, whose every commit expects this key's revision
+pulse                          rewritten while a cluster's leader makes progress; see `cluster.relief`
+reliefs                        the leaders that were replaced for lack of it, since a run last advanced
+relieved                       for an hour, the last of those, if its successor did better
 unsaved                        the partitions that may be trained now
 failing                        the workers that the leader has rested, and why
 scrub                          the seconds that leaders have counted since the last scrub
@@ -58,6 +61,9 @@ SUCCESSION: Final = "succession"
 ORDER: Final = "order"
 ROLLBACK: Final = "rollback"
 LEADER: Final = "leader"
+PULSE: Final = "pulse"
+RELIEFS: Final = "reliefs"
+RELIEVED: Final = "relieved"
 UNSAVED: Final = "unsaved"
 FAILING: Final = "failing"
 SCRUB: Final = "scrub"

@@ -36,6 +36,7 @@ log = logging.getLogger(__name__)
 _RUN_ID: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:+-]{0,127}")
 POLL_SECONDS: Final = 0.1
 REMINDER_SECONDS: Final = 60.0
+OVERDUE_SECONDS: Final = 60.0
 SNAPSHOT_TRIES: Final = 3
 
 
@@ -93,7 +94,11 @@ class Submitter:
             yield record
 
     def wait(self, run_id: str) -> RunRecord:
+        began = time.monotonic()
         while (record := self._with_retries(partial(self._poll, run_id))).state == "running":
+            # The leader keeps the deadline, unless it is blocked and has no standby.
+            if time.monotonic() - began > (record.terms.deadline or math.inf) + OVERDUE_SECONDS:
+                raise GraphquiltError(f"the deadline of run {run_id} has passed, and no leader has ended it")
             time.sleep(POLL_SECONDS)
         return record
 

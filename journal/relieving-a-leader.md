@@ -1,0 +1,29 @@
+# A leader leads only while it makes progress
+
+The lease showed only that one thread could reach etcd. A leader that was cut off, blocked or short of memory kept it, and stopped every run.
+`cluster/relief.py` has the design. We weighed these by reasoning:
+
+| Option | Why not |
+|---|---|
+| The leader measures its links, and steps down | Each new kind of fault needs a measure of its own, and a sick process may be unable to act |
+| Renew the lease only while the driver moves | In a real outage nobody would lead for long, and nothing would keep deadlines |
+| Replace a leader that has finished no task for a minute | A sound task may take an hour |
+| The leader writes a pulse while nothing that could be its own fault holds it up, and the standbys judge | Chosen |
+
+**The pulse beats** each time that a round of commits has passed through the driver's loop, if a task is running, a worker has answered in the last
+10 s, or the workers that it has reached are all still loading or unfit. While the driver itself waits for storage, only a task that has not failed counts.
+So slow tasks, slow workers and failing tasks change no leader. An idle leader's pulse beats as it reads the queue. None is written while its scheduler admits no caller.
+
+**A standby relieves it** after 45 s with no pulse, counting only the time in which it could look. It also relieves an idle leader that has reached fewer stores
+than it has for that long. A leader of 0.3.0 has no pulse, says so by its claim, and is left alone.
+
+**In an outage** of the workers, or of the stores while the driver itself needs them, each coordinator tries once. One that was relieved tries again after five minutes, then ten, and so on,
+since the last to try may be the sick one. By arithmetic, two coordinators change the leader six times before the run gives up. The lost time is added up in the catalog, so that takes an hour as before.
+
+## What it costs
+
+- Needless changes of leader in such an outage. Each restarts the workers' processes.
+- If an outage leaves a sick coordinator leading, the run waits up to five minutes more, or longer after a long outage.
+- A driver's own job that takes over 45 s while no task runs, such as a large repair just before publication, is taken for a stall. Each standby then tries it once, and the last gets five minutes.
+- A commit every 3 s, five reads a second more from each standby, and a connection to each scheduler every 2 s.
+- Three new keys in the catalog, and a field in the leader's claim. Older versions ignore them.

@@ -1,0 +1,158 @@
+"""A leader leads only while it makes progress. Otherwise a standby *relieves* it.
+
+A lease shows only that one thread can reach the catalog. So the leader also writes the key `pulse`, but only
+while its driver's `Pulse` beats and its scheduler answers. The standbys judge, because a leader that is
+blocked, cut off or short of memory may be unable to judge itself. Fencing makes a wrong verdict safe.
+
+A standby cannot tell a sick leader from an outage that would hold up any leader. So the key `reliefs` lists
+those that were relieved since the run last advanced, and they wait far longer before they try again. It also
+adds up the time that was lost, so that the run still gives up after its hour.
+"""
+
+import logging
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Final
+
+from graphquilt.driver.election import Leader, Term
+from graphquilt.driver.pulse import Pulse
+from graphquilt.errors import UnavailableError, brief
+from graphquilt.runs.ledger import LEADER, PULSE, RELIEFS, RELIEVED, Ledger
+from graphquilt.settings import Frozen
+from graphquilt.storage.catalog import ABSENT, Catalog, value_of
+
+log = logging.getLogger(__name__)
+
+PULSE_SECONDS: Final = 3.0
+RELIEVE_SECONDS: Final = 45.0
+"""How long a standby waits for a pulse. A whole fleet must be able to join a new leader in that time."""
+RELIEVE_AGAIN_SECONDS: Final = 300.0
+"""How long it waits if it has itself been relieved since the last advance. Each further time doubles this."""
+LONGEST_LOOK_SECONDS: Final = 2.0
+"""Of a longer gap between a standby's looks, no more counts. The fault may be its own, or the catalog's."""
+NAMED_SECONDS: Final = 3600
+"""How long `cluster status` names a coordinator that was relieved."""
+_ERROR_CHARACTERS: Final = 300
+
+
+class _Beat(Frozen):
+    fence: int = ABSENT
+    error: str = ""
+    """The leader's driver has stopped for this, and a standby need not wait."""
+    unreachable: int = 0
+    """How many stores an idle leader cannot reach. Under a run, that shows as a lack of progress."""
+
+
+class Reliefs(Frozen):
+    """All the reliefs since a run last advanced."""
+
+    names: tuple[str, ...] = ()
+    erred: tuple[str, ...] = ()
+    """Those of them whose drivers met an unexpected error."""
+    seconds: float = 0
+    fence: int = ABSENT
+    """The term of the latest, so that none is counted twice."""
+
+    @classmethod
+    def read(cls, catalog: Catalog) -> "Reliefs":
+        return cls.model_validate_json(value_of(catalog, RELIEFS, b"{}"))
+
+    def pulse_for(self, name: str, *, has_standby: bool) -> Pulse:
+        return Pulse(
+            lost_seconds=self.seconds,
+            relief_seconds=2 * RELIEVE_SECONDS if has_standby else 0,
+            has_second_opinion=any(other != name for other in self.erred),
+        )
+
+
+class Standby:
+    """Watches the leader's pulse."""
+
+    def __init__(self, catalog: Catalog, name: str, clock: Callable[[], float] = time.monotonic) -> None:
+        self._catalog = catalog
+        self._name = name
+        self._clock = clock
+        self._looked = clock()
+        self._seen = (ABSENT, ABSENT)
+        """The leader's fence and the revision of its pulse."""
+        self._seconds = 0.0
+
+    def relieves(self, leader: Leader, *, unreachable: int) -> bool:
+        """Look once more. If this leader should go, record that. We cannot reach so many stores ourselves."""
+        if not leader.has_pulse:
+            return False
+        entry = self._catalog.get(PULSE)
+        beat = _Beat.model_validate_json(entry.value) if entry else _Beat()
+        if beat.fence != leader.fence:
+            beat = _Beat()
+        now = self._clock()
+        self._seconds += min(now - self._looked, LONGEST_LOOK_SECONDS)
+        self._looked = now
+        seen = (leader.fence, entry.revision if entry else ABSENT)
+        # An idle leader that reaches fewer stores than we do would leave their blobs unrepaired.
+        if seen[0] != self._seen[0] or (seen != self._seen and beat.unreachable <= unreachable):
+            self._seconds = 0
+        self._seen = seen
+        if self._seconds < RELIEVE_SECONDS and not beat.error:
+            return False
+        reliefs = Reliefs.read(self._catalog)
+        turns = reliefs.names.count(self._name)
+        patience = RELIEVE_AGAIN_SECONDS * 2 ** (turns - 1) if turns else RELIEVE_SECONDS
+        if self._seconds < patience and not (beat.error and self._name not in reliefs.erred):
+            return False
+        if reliefs.fence == leader.fence:
+            return True
+        reliefs = Reliefs(
+            names=(*reliefs.names, leader.name),
+            erred=(*reliefs.erred, leader.name) if beat.error else reliefs.erred,
+            seconds=reliefs.seconds + self._seconds,
+            fence=leader.fence,
+        )
+        expect = {LEADER: leader.fence, PULSE: seen[1]}
+        log.warning("relieving the leader", extra={"leader": leader.name, "reason": beat.error or "no pulse"})
+        return bool(self._catalog.commit(expect=expect, put={RELIEFS: reliefs.model_dump_json().encode()}))
+
+
+class Announcer:
+    """Shows a leader's pulse to the standbys, and ends its term once one of them has relieved it."""
+
+    def __init__(self, ledger: Ledger, term: Term, pulse: Pulse, reliefs: Reliefs) -> None:
+        self._ledger = ledger
+        self._term = term
+        self._pulse = pulse
+        self._reliefs = reliefs
+        self._began = time.monotonic()
+        self._announced: tuple[float | None, str] = (None, "")
+
+    def announce(self, *, has_scheduler: bool, unreachable: int) -> None:
+        pulse = self._pulse
+        fence = self._term.fence
+        news = (pulse.beat_at, pulse.error)
+        if news == self._announced or not (has_scheduler or pulse.error):
+            is_leader = self._ledger.is_leader(fence)
+        else:
+            beat = _Beat(fence=fence, error=brief(pulse.error)[:_ERROR_CHARACTERS], unreachable=unreachable)
+            has_advanced = pulse.has_advanced
+            is_leader = bool(
+                self._ledger.catalog.commit(
+                    expect={LEADER: fence},
+                    put={PULSE: beat.model_dump_json().encode()},
+                    delete=[RELIEFS] if has_advanced else [],
+                )
+            )
+            self._announced = news
+            if is_leader and has_advanced:
+                self._name_the_relieved()
+        if not is_leader:
+            self._term.lease.release()
+
+    def _name_the_relieved(self) -> None:
+        """If we got on at once where the last leader could not, its machine is probably at fault."""
+        names = self._reliefs.names
+        self._reliefs = Reliefs()
+        if names and names[-1] != self._term.name and time.monotonic() - self._began < RELIEVE_AGAIN_SECONDS:
+            catalog = self._ledger.catalog
+            with suppress(UnavailableError):
+                put = {RELIEVED: names[-1].encode()}
+                catalog.commit(expect={LEADER: self._term.fence}, put=put, lease=catalog.grant(NAMED_SECONDS))

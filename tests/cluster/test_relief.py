@@ -1,0 +1,265 @@
+"""A leader leads only while it makes progress, and an outage does not make the coordinators take turns."""
+
+import subprocess
+import sys
+import time
+from contextlib import closing
+from functools import partial
+from unittest.mock import Mock
+
+import pytest
+
+from graphquilt.cluster import dask_setup, relief
+from graphquilt.cluster.health import cluster_status
+from graphquilt.cluster.relief import RELIEVE_SECONDS, Announcer, Reliefs, Standby
+from graphquilt.driver import driver, election, loop
+from graphquilt.driver.blame import Health
+from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.pulse import Pulse
+from graphquilt.engines import STARTING, UNREACHED, Machine
+from graphquilt.errors import GraphquiltError, UnavailableError
+from graphquilt.home import Config, Home
+from graphquilt.runs import submission
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.patience import GIVE_UP_SECONDS
+from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
+from graphquilt.runs.records import RunOptions
+from tests.cluster.test_coordinator import process_of
+from tests.cluster.test_leader import queue
+from tests.driver.bench import Bench, step
+from tests.local_cluster import eventually
+from tests.runs.calm_run import DIGEST
+
+SPIN = """
+import sys, distributed
+from graphquilt.cluster import dask_setup
+from graphquilt.home import Home, Port
+def spin(dask_scheduler):
+    dask_scheduler.loop.call_later(2, exec, "while True: pass")
+home = Home(sys.argv[1])
+address = home.require_cluster().node(sys.argv[2]).url(Port.SCHEDULER, "tls")
+with distributed.Client(address, security=dask_setup.mutual_tls(home.credentials)) as client:
+    client.run_on_scheduler(spin)
+"""
+
+
+@pytest.fixture
+def ledger(tmp_path):
+    with closing(Home(tmp_path / "plain home").catalog(start_over=True)) as catalog:
+        yield Ledger(catalog)
+
+
+class Coordinators:
+    """The real election and the real pulse, by a clock that the test advances."""
+
+    def __init__(self, ledger, names="abc", *, has_pulse=True):
+        self.ledger = ledger
+        self.now = 0.0
+        self.leaders = []
+        self.terms = []
+        self.unreachable = dict.fromkeys(names, 0)
+        self.has_scheduler = True
+        self._has_pulse = has_pulse
+        self._standbys = {name: Standby(ledger.catalog, name, lambda: self.now) for name in names}
+        self.wait(2)
+
+    def wait(self, seconds, work=lambda pulse: None):
+        for _ in range(seconds // 2):
+            self.now += 2
+            for name in self._standbys:
+                if name not in self.leaders[-1:]:
+                    self._campaign(name)
+            work(self.pulse)
+            unreachable = self.unreachable[self.leaders[-1]]
+            self.announcer.announce(has_scheduler=self.has_scheduler, unreachable=unreachable)
+
+    def _campaign(self, name):
+        catalog = self.ledger.catalog
+        relieves = partial(self._standbys[name].relieves, unreachable=self.unreachable[name])
+        if term := election.campaign(
+            catalog, name, "", seconds=600, is_dead=relieves, has_pulse=self._has_pulse
+        ):
+            reliefs = Reliefs.read(catalog)
+            self.leaders.append(name)
+            self.terms.append(term)
+            self.pulse = reliefs.pulse_for(name, has_standby=True)
+            self.announcer = Announcer(self.ledger, term, self.pulse, reliefs)
+
+    def close(self):
+        for term in self.terms:
+            term.lease.release()
+
+
+@pytest.fixture
+def coordinators(ledger):
+    with closing(Coordinators(ledger)) as coordinators:
+        yield coordinators
+
+
+def test_a_leader_stays_while_its_pulse_beats_however_slowly_and_goes_once_it_stops(coordinators):
+    for _ in range(5):
+        coordinators.wait(2, Pulse.beat)
+        coordinators.wait(int(RELIEVE_SECONDS) - 5)
+    assert coordinators.leaders == ["a"]
+    announcer = coordinators.announcer
+    coordinators.wait(10)
+    assert coordinators.leaders == ["a", "b"]
+    announcer.announce(has_scheduler=True, unreachable=0)
+    assert [term.alive for term in coordinators.terms] == [False, True]
+
+
+def test_in_an_outage_each_tries_once_and_then_ever_more_rarely_and_the_hour_is_shared(coordinators):
+    coordinators.wait(int(relief.RELIEVE_AGAIN_SECONDS))
+    assert coordinators.leaders == list("abc")
+    coordinators.wait(1000)
+    assert len(coordinators.leaders) <= 6
+    lost = Reliefs.read(coordinators.ledger.catalog).seconds
+    assert 3 * relief.RELIEVE_AGAIN_SECONDS < lost <= coordinators.now
+    assert coordinators.pulse.has_lost(lost)
+
+    coordinators.wait(2, Pulse.advance)
+    assert not coordinators.pulse.has_lost(0)
+    leaders = len(coordinators.leaders)
+    coordinators.wait(int(RELIEVE_SECONDS) + 5)
+    assert len(coordinators.leaders) == leaders + 1
+
+
+def test_a_standby_that_was_itself_paused_relieves_nobody(coordinators):
+    coordinators.now += 3600
+    coordinators.wait(4)
+    assert coordinators.leaders == ["a"]
+
+
+def test_a_leader_of_an_older_version_is_not_expected_to_have_a_pulse(ledger):
+    with closing(Coordinators(ledger, has_pulse=False)) as coordinators:
+        coordinators.wait(100)
+        assert coordinators.leaders == ["a"]
+
+
+def test_a_leader_whose_scheduler_admits_nobody_is_relieved(coordinators):
+    coordinators.has_scheduler = False
+    coordinators.wait(60, Pulse.advance)
+    assert coordinators.leaders == ["a", "b"]
+
+
+def test_an_idle_leader_gives_way_only_to_a_standby_that_reaches_more_stores(coordinators):
+    coordinators.unreachable = {"a": 2, "b": 2, "c": 1}
+    coordinators.wait(200, Pulse.advance)
+    assert coordinators.leaders == ["a", "c"]
+
+
+def test_an_error_that_two_drivers_meet_is_the_runs(coordinators):
+    assert coordinators.pulse.relief_seconds
+    coordinators.pulse.error = "oh dear"
+    coordinators.wait(4)
+    assert coordinators.leaders == ["a", "b"]
+    assert not coordinators.pulse.relief_seconds
+    coordinators.pulse.advance()
+    assert coordinators.pulse.relief_seconds
+
+
+def test_a_run_gives_up_once_its_leaders_have_together_been_held_up_for_an_hour(
+    ledger, coordinators, monkeypatch
+):
+    monkeypatch.setenv(PIPELINE_VARIABLE, "tests.runs.toy")
+    pulse = Pulse(lost_seconds=GIVE_UP_SECONDS)
+    fleet = Fleet(Mock(machines=dict), ledger, Mock(), Mock(), coordinators.terms[0], Health(), pulse)
+    assert driver.Driver(queue(ledger, 1), fleet).drive() == "failed"
+    assert ledger.run("r1").reason.startswith("gave up after 60 minutes waiting for a worker")
+
+
+def test_a_client_keeps_the_deadline_if_the_leader_does_not(ledger, coordinators, monkeypatch):
+    monkeypatch.setattr(submission, "OVERDUE_SECONDS", 0)
+    queue(ledger, 1)
+    ledger.change(ledger.find("r1"), expect={}, terms=RunOptions(deadline=0.01))
+    with pytest.raises(GraphquiltError, match="deadline of run r1 has passed"):
+        submission.Submitter(ledger, Mock(), Config(), print).wait("r1")
+
+
+def test_a_background_job_without_a_name_outlasts_its_errors():
+    job = Mock(side_effect=UnavailableError("no store"))
+    with closing(loop.Jobs()) as jobs:
+        jobs.repeat(partial(job), 0.01)
+        eventually(lambda: job.call_count > 2, 30)
+
+
+def test_a_run_is_not_held_up_by_tasks_that_are_slow_or_fail():
+    bench = Bench(step("x", 1))
+    bench.wait(600)
+    assert not bench.schedule.is_held_up
+    for _ in range(200):
+        for start in bench.running():
+            bench.fail(start, "unavailable")
+        bench.wait(0.5)
+        assert not bench.schedule.is_held_up
+
+
+@pytest.mark.parametrize(("problem", "is_held_up"), [(STARTING, False), (UNREACHED, True)])
+def test_a_run_is_not_held_up_by_workers_that_are_slow_to_load(problem, is_held_up):
+    bench = Bench(step("x", 1), workers=[])
+    assert bench.schedule.is_held_up
+    bench.engine.listed["a"] = Machine(1, problem=problem)
+    bench.wait(1)
+    assert bench.schedule.is_held_up == is_held_up
+
+
+def test_a_run_is_held_up_if_its_calls_reach_nobody_or_its_driver_waits_while_no_task_runs():
+    bench = Bench(step("x", 1), workers=[])
+    bench.engine.paused.add("a")
+    bench.engine.join("a", 1)
+    bench.wait(1)
+    assert bench.schedule.is_held_up
+    bench.engine.paused.clear()
+    bench.engine.fill_slots()
+    bench.settle()
+    bench.loop.waiting_for = "waiting for a store"
+    assert not bench.schedule.is_held_up
+    bench.fail(bench.latest("x"), "unavailable")
+    assert bench.schedule.is_held_up
+
+
+@pytest.fixture
+def ail(cli, idle_cluster, gate, tmp_path, monkeypatch):
+    """Starts the cluster, and returns a function that gives a coordinator an ailment."""
+    (ailments := tmp_path / "ailments").mkdir()
+    monkeypatch.setenv(PIPELINE_VARIABLE, "tests.cluster.ailing")
+    monkeypatch.setenv("AILMENTS", str(ailments))
+    monkeypatch.setenv("RELIEVE_SECONDS", "25")
+    monkeypatch.setenv("SILENT_SECONDS", "20")
+    gate.touch()
+    idle_cluster.up()
+    return lambda name, ailment: (ailments / name).write_text(ailment)
+
+
+@pytest.mark.parametrize(
+    "ailment", ["blocked", "short of memory", "cut off from the stores", "cut off from the workers"]
+)
+def test_a_standby_finishes_the_run_of_a_leader_that_is(ailment, ail, cli, idle_cluster):
+    eventually(idle_cluster.leader)
+    sick = idle_cluster.leader()
+    ail(sick, ailment)
+    client = cli.start_run("a")
+    eventually(lambda: client.poll() is not None, 500)
+    cli.finish(client)
+    assert cli.status()["digest"] == DIGEST
+    eventually(lambda: any(each.startswith(f"{sick} made no") for each in cluster_status(cli.home).warnings))
+
+
+def test_a_scheduler_that_spins_is_replaced_though_there_is_no_standby(ail, cli, idle_cluster):
+    idle_cluster.kill("coordinator-1")
+    cli.run("a")
+    time.sleep(2)  # Until it has been probed, it may only be slow to load.
+    scheduler = process_of(idle_cluster, "coordinator-0", dask_setup.__name__)
+    subprocess.run([sys.executable, "-c", SPIN, cli.home.location, "coordinator-0"], check=False)
+    eventually(lambda: not scheduler.is_running())
+    cli.run("b", "--fresh")
+
+
+def test_a_coordinator_ends_with_the_thread_that_keeps_its_scheduler(ail, cli, idle_cluster):
+    idle_cluster.kill("coordinator-1")
+    process = process_of(idle_cluster, "coordinator-0", "coordinator")
+    ail("coordinator-0", "short of descriptors")
+    process_of(idle_cluster, "coordinator-0", dask_setup.__name__).kill()
+    eventually(lambda: not process.is_running())
+    ail("coordinator-0", "")
+    cli.run("a")
