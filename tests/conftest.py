@@ -62,11 +62,12 @@ def pytest_itemcollected(item: pytest.Function) -> None:
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     """Put each of the longest tests at the start of another process's share, so that they overlap."""
-    longest = [item for item in items if item.path.name == "test_promises.py"]
+    longest = [[item] for item in items if item.path.name in ("test_promises.py", "test_cut_network.py")]
+    longest.append([item for item in items if item.path.name == "test_known_bugs.py"])  # These wait together.
     share = len(items) // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1")) + 1
-    items[:] = [item for item in items if item not in longest]
-    for number, item in enumerate(longest):
-        items.insert(number * share, item)
+    items[:] = [item for item in items if not any(item in group for group in longest)]
+    for number, group in enumerate(longest):
+        items[number * share : number * share] = group
 
 
 def free_ports(count: int) -> list[int]:
