@@ -4,6 +4,7 @@ from functools import cache
 import pytest
 
 from graphquilt.driver.recorder import End
+from graphquilt.storage.blobs import BlobRef
 from tests.driver.simulation import Simulation
 
 SEEDS = int(os.environ.get("GRAPHQUILT_SIMULATION_SEEDS", 300))
@@ -14,6 +15,11 @@ def calm_end(partitions: int) -> End:
     return Simulation(0, faults=0, partitions=partitions).run()
 
 
+def other_saved_outputs(simulation: Simulation) -> list[BlobRef]:
+    """These stay until the run ends. A stitch that is made again needs them, and only training gives them."""
+    return [result.blobs["more"] for result in simulation.schedule.backlog.steps["train"].all_results()]
+
+
 @pytest.mark.parametrize("seed", range(SEEDS))
 def test_faults_cost_time_and_never_the_answer(seed):
     partitions = (1, 4, 10)[seed % 3]
@@ -21,7 +27,10 @@ def test_faults_cost_time_and_never_the_answer(seed):
     end = simulation.run()
     assert end.state == "published", end.reason
     assert end == calm_end(partitions)
-    assert set(simulation.schedule.backlog.kept()) <= simulation.blobs.data.keys()
+    assert {
+        *simulation.schedule.backlog.kept(),
+        *other_saved_outputs(simulation),
+    } <= simulation.blobs.data.keys()
 
 
 @pytest.mark.parametrize("seed", range(SEEDS // 3))
@@ -36,8 +45,7 @@ def test_a_calm_run_starts_each_task_once_and_frees_all_its_scratch(seed):
     assert set(simulation.starts.values()) == {1}
     assert simulation.failures == 0
     backlog = simulation.schedule.backlog
-    saved = [result.blobs["more"] for result in backlog.steps["train"].all_results()]
-    assert set(backlog.stored()) == {*backlog.kept(), *saved}
+    assert set(backlog.stored()) == {*backlog.kept(), *other_saved_outputs(simulation)}
 
 
 @pytest.mark.parametrize("seed", range(SEEDS // 3))

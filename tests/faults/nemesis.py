@@ -9,7 +9,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from tests.faults import mishaps
+from tests.faults import mishaps, readers
 from tests.faults.commands import Commands
 from tests.faults.deliveries import PLACE
 from tests.faults.history import TASK_COSTS, TASK_STARTS, Json, Recording, local_attempts, local_task_starts
@@ -40,6 +40,7 @@ NIGHTLY_STAGES = ("index", "frame", "train", "stitch", "publish", "export", "exp
 """`export` is once an export has claimed its place, and `mark` is between its first file and `_SUCCESS`."""
 # Past the 30 seconds that a standby has, so that the old leader's return cannot hide a late one.
 LEADER_ABSENCE = 40
+MOST_TRIES = 10
 
 
 @dataclass(frozen=True)
@@ -166,6 +167,8 @@ class Nemesis:
                 with paused(victims):
                     time.sleep(0.45)
                 time.sleep(0.05)
+        elif fault.kind == "outsleep":
+            self._outsleep(victims[0], fault)
         elif fault.kind == "pause":
             with paused(victims):
                 self._stay_away(fault, victims)
@@ -176,6 +179,32 @@ class Nemesis:
             elif fault.kind == "power-cut":
                 _tear_scratch(victims, self._chance)
             self._stay_away(fault, victims)
+
+    def _outsleep(self, leader: Json, fault: Fault) -> None:
+        """Pause the leader in the middle of a run, and wake it only once that run has been seen to end.
+
+        It may have much or little left to commit, so the run is looked at until it could have done so.
+        """
+
+        def running() -> list[str]:
+            return [run["run_id"] for run in self._commands.ask("runs")["runs"] if run["state"] == "running"]
+
+        def has_ended(run: str) -> bool:
+            return readers.status(self._commands, self._recording, run).get("state") not in (None, "running")
+
+        for _ in range(MOST_TRIES):
+            with paused([leader]):
+                if runs := running():
+                    wait(lambda runs=runs: all(map(has_ended, runs)), mishaps.LONGEST_SECONDS * 3)
+                    break
+            self._await_stage(fault.stage)
+            [leader] = self._choose("leader")
+        else:
+            raise LookupError("no run was under way, so the fault cannot be inflicted")
+        deadline = time.time() + fault.seconds
+        while time.time() < deadline:
+            for run in runs:
+                has_ended(run)
 
     def _stay_away(self, fault: Fault, victims: list[Json]) -> None:
         if fault.role == "leader":

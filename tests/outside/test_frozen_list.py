@@ -1,0 +1,25 @@
+"""PROMISES.md stays whole, and names only what exists."""
+
+import hashlib
+import re
+from pathlib import Path
+
+TESTS = Path(__file__).parents[1]
+TEXT = Path(__file__).with_name("PROMISES.md").read_text()
+PROMISES = re.findall(r"^- \*\*P\d+\.\*\* .*", TEXT, re.MULTILINE)
+
+
+def test_no_frozen_promise_is_reworded() -> None:
+    assert hashlib.sha256("\n".join(PROMISES[:94]).encode()).hexdigest()[:16] == "3f9d8610e559a624"
+
+
+def test_each_promise_that_had_no_rule_says_what_holds_it() -> None:
+    unruled = {re.search(r"P\d+", line)[0] for line in PROMISES if line.endswith("no rule yet")}
+
+    assert unruled == set(re.findall(r"^\| (P\d+) \|", TEXT, re.MULTILINE))
+
+
+def test_the_list_names_only_tests_that_exist() -> None:
+    sources = "".join(path.read_text() for path in TESTS.rglob("test_*.py"))
+
+    assert set(re.findall(r"`(test_\w+)`", TEXT)) - set(re.findall(r"def (test_\w+)", sources)) == set()
