@@ -197,7 +197,7 @@ def violations(entries):
     for e in entries:
         where = f"{e['story']}: {e.get('run', '')}"
         if e["kind"] == "run":
-            outcome = f"{where} exited with {e['exit']}, and is {e['state']}: {e['reason'] or e['said'][-200:]}"
+            outcome = f"{where} exited with {e['exit']}, and is {e['state']}: {e['reason'] or e['said'].strip().rpartition(chr(10))[2] * bool(e['exit'])}"
             if e["input"] == "new" and (e["exit"], e["state"]) != (0, "published"):
                 yield "new_nights_are_published", "P8 P52", outcome
             if e["input"] in ("seen", "rejected") and (e["exit"] != 3 or e["current"] == e["run"]):
