@@ -21,7 +21,7 @@ class Bug:
 
 BUGS = {
     "one-copy": Bug("two_copies", when_idle=(Fault("store", "empty"),)),
-    "no-fencing": Bug("outcomes_are_final", under_load=(Fault("leader", "outsleep", "frame", 15),) * 2),
+    "no-fencing": Bug("outcomes_are_final", under_load=(Fault("leader", "outsleep", "frame", 15),)),
     "two-steps": Bug("atomic_publication", "two_nights"),
     "unseeded": Bug("same_bits"),
     "no-gate": Bug("the_gate", "refuse"),

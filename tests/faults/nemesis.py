@@ -195,7 +195,7 @@ class Nemesis:
         for _ in range(MOST_TRIES):
             with paused([leader]):
                 if runs := running():
-                    wait(lambda runs=runs: all(map(has_ended, runs)), mishaps.LONGEST_SECONDS * 3)
+                    wait(lambda runs=runs: all(map(has_ended, runs)), mishaps.LONGEST_SECONDS)
                     break
             self._await_stage(fault.stage)
             [leader] = self._choose("leader")
