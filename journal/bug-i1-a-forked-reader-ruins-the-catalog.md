@@ -4,7 +4,7 @@
 
 **Cause.** The child inherited SQLite's record of its locks, but not the locks. The parent's close deleted the write-ahead log, and the child later copied its stale pages over the file.
 
-**Fix.** No connection crosses a fork. A forked reader makes connections of its own, and never closes those that it inherited, on a cluster either.
+**Fix.** First, no SQLite connection crossed a fork. Then the catalog became a log that has no connections and no locks ([g8](bug-g8-a-folder-home-on-two-machines.md)). A forked reader makes connections of its own, and never closes those that it inherited, on a cluster either.
 
 **Test.** `test_a_child_that_outlives_its_parents_reader_shares_the_catalog_with_everyone`.
 

@@ -40,7 +40,7 @@ from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
 from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import Blobs
-from graphquilt.storage.catalog import Lease
+from graphquilt.storage.catalog import CatalogReplacedError, Lease
 
 log = logging.getLogger(__name__)
 
@@ -169,7 +169,12 @@ class Pin:
                     self.connect()
                     if self._hold:
                         self._hold.release()
-                    self._hold = self.ledger.hold(self.record.id)
+                    try:
+                        self._hold = self.ledger.hold(self.record.id)
+                    except CatalogReplacedError:  # A restored catalog may still have the run.
+                        self._hold = None
+                        del self._connections.ledger
+                        continue
                     self._leave_forebears()
 
 

@@ -24,7 +24,7 @@ from graphquilt.runs.ledger import Ledger, queue_key, run_key
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.runs.records import HistoryEntry
 from graphquilt.storage.folder import FolderBlobs
-from graphquilt.storage.sqlite import SqliteCatalog
+from graphquilt.storage.folder_catalog import FolderCatalog
 from tests.driver.fakes import MemoryBlobs, toy_run
 from tests.driver.simulation import Simulation
 from tests.local_cluster import eventually
@@ -33,7 +33,8 @@ from tests.runs.commands import toy_environment
 
 @pytest.fixture
 def ledger(tmp_path):
-    with closing(SqliteCatalog(tmp_path / "catalog")) as catalog:
+    with closing(FolderCatalog(tmp_path / "catalog")) as catalog:
+        catalog.prepare()
         yield Ledger(catalog)
 
 

@@ -8,10 +8,10 @@ import pyarrow as pa
 import pytest
 
 from graphquilt.errors import BadInputError, UsageError
+from graphquilt.home import Home
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.settings import InputSettings
-from graphquilt.storage.sqlite import SqliteCatalog
 from tests.inputs.reading import all_rows, edges, upload, write
 
 UNTYPED = edges().select(["src", "dst"])
@@ -27,7 +27,7 @@ def read_graph(request, graph, blobs, read, tmp_path):
         return read(url, **settings)
 
     def uploaded(**settings):
-        with closing(SqliteCatalog(tmp_path / "catalog")) as catalog:
+        with closing(Home(tmp_path / "catalog").catalog()) as catalog:
             StoredGraphs(catalog, blobs).upload(str(graph), "store://g")
             snapshot = take_snapshot("store://g", blobs, "run", InputSettings(**settings), catalog)
         return all_rows(blobs, snapshot)

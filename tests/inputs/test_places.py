@@ -7,13 +7,13 @@ import pytest
 from obstore import exceptions
 
 from graphquilt.errors import AccessDeniedError, BadInputError, UnavailableError, UsageError
+from graphquilt.home import Home
 from graphquilt.inputs import sources
 from graphquilt.inputs.files import bucket_errors
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.stored import Part, StoredGraphs
 from graphquilt.settings import InputSettings
 from graphquilt.storage.object_stores import locate
-from graphquilt.storage.sqlite import SqliteCatalog
 from graphquilt.tools.synth import Recipe, store_part, write_graph
 from graphquilt.tools.synth import edges as synth_edges
 from tests.inputs.reading import all_rows, edges, rows_by_split, write
@@ -24,7 +24,7 @@ pytestmark = pytest.mark.usefixtures("small_splits")
 
 @pytest.fixture
 def catalog(tmp_path):
-    with closing(SqliteCatalog(tmp_path / "catalog")) as catalog:
+    with closing(Home(tmp_path / "catalog").catalog()) as catalog:
         yield catalog
 
 

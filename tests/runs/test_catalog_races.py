@@ -12,7 +12,7 @@ from graphquilt.runs.ledger import Ledger, run_key
 from graphquilt.runs.records import Progress, RunOptions
 from graphquilt.runs.retention import clean_up
 from graphquilt.storage.folder import FolderBlobs
-from graphquilt.storage.sqlite import SqliteCatalog
+from graphquilt.storage.folder_catalog import FolderCatalog
 from tests.driver.fakes import MemoryBlobs, toy_run
 from tests.driver.simulation import Simulation
 
@@ -21,7 +21,8 @@ PUBLISHED = Simulation(0, faults=0, partitions=1).run()
 
 @pytest.fixture
 def ledger(tmp_path):
-    with closing(SqliteCatalog(tmp_path / "catalog")) as catalog:
+    with closing(FolderCatalog(tmp_path / "catalog")) as catalog:
+        catalog.prepare()
         yield Ledger(catalog)
 
 

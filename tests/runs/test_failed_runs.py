@@ -18,7 +18,7 @@ from graphquilt.runs.copies import Inventory, verify
 from graphquilt.runs.records import Cost, Receipt, TaskId
 from graphquilt.runs.retention import make_room
 from graphquilt.storage.blobs import SCRATCH
-from graphquilt.storage.sqlite import SqliteCatalog
+from graphquilt.storage.folder_catalog import FolderCatalog
 from tests.published_runs import publish, random_nodes
 
 
@@ -86,15 +86,15 @@ def test_a_run_can_be_read_while_the_catalog_is_full(tmp_path, monkeypatch):
         raise UnavailableError("database or disk is full")
 
     publish(tmp_path, random_nodes(shopper=range(10)))
-    monkeypatch.setattr(SqliteCatalog, "grant", full)
+    monkeypatch.setattr(FolderCatalog, "grant", full)
     with graphquilt.open(tmp_path) as run:
         assert run.vectors("shopper", [3]).shape == (1, 128)
 
 
 def test_the_embedded_catalog_gives_up_its_ballast_when_the_disk_is_full(tmp_path, monkeypatch):
     def bytes_after_opening():
-        SqliteCatalog(tmp_path / "catalog").close()
-        return sum(file.stat().st_size for file in tmp_path.iterdir())
+        Home(tmp_path).catalog().close()
+        return sum(file.stat().st_size for file in (tmp_path / "catalog").iterdir())
 
     usual = bytes_after_opening()
     monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(total=1 << 40, free=0))

@@ -35,11 +35,11 @@ def adopt(home: Home, *flags: str) -> None:
 
 
 def test_a_missing_catalog_is_replaced_only_on_request(home: Home) -> None:
-    home.embedded_catalog_file.unlink()
+    shutil.rmtree(home.path / "catalog")
     for connect in (home.catalog, home.existing_catalog):
-        with pytest.raises(UsageError, match=r"catalog\.sqlite is missing"):
+        with pytest.raises(UsageError, match="catalog/ is missing"):
             connect()
-    assert not home.embedded_catalog_file.exists()
+    assert not (home.path / "catalog").exists()
 
     adopt(home)
     tidy_up(home)
@@ -53,7 +53,8 @@ def test_another_homes_catalog_can_change_nothing(home: Home, tmp_path: Path) ->
     blobs, other = home.blobs(), Home(tmp_path / "other")
     ref = blobs.put_sections("run-1-train", [b"precious"])
     other.blobs().put_sections("run-2", [b"theirs"])
-    shutil.copyfile(other.embedded_catalog_file, home.embedded_catalog_file)
+    shutil.rmtree(home.path / "catalog")
+    shutil.copytree(other.path / "catalog", home.path / "catalog")
     tidy_up(home)
     for change in (
         lambda: blobs.sweep("run-1-train"),

@@ -3,14 +3,17 @@
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
+from obstore import exceptions
 
 from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, UnavailableError, UsageError
 from graphquilt.storage import bucket_catalog
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.bucket_catalog import BucketCatalog
 from graphquilt.storage.catalog import ABSENT, Entry
+from graphquilt.storage.commit_log import Commit
 from support.services import eventually
 from tests.bucket_proxy import Trouble
 from tests.conftest import S3_READER_KEY
@@ -100,7 +103,7 @@ def test_a_reader_that_is_paused_after_its_listing_does_not_believe_a_commit_mad
         if method == "GET":
             bucket_proxy.before = lambda *_: None
             write_much(writer)
-            forged = bucket_catalog._Commit(put={"key": b"forged"}).encode()
+            forged = Commit(put={"key": b"forged"}).encode()
             assert Bucket(s3_url).create(f"catalog/{revision:012}", forged)
 
     bucket_proxy.before = compact_and_forge
@@ -154,3 +157,90 @@ def test_a_hole_in_the_log_is_not_taken_for_its_end(client, s3_url):
     Bucket(s3_url).delete([f"catalog/{2:012}"])
     with pytest.raises(UnavailableError, match="is gone"):
         client().get("key")
+
+
+def test_a_distant_writer_gets_its_turn_though_a_near_one_never_rests(s3_url):
+    near = BucketCatalog(Bucket(s3_url))
+    near.commit(expect={}, put={"near": b"1"})
+    done = threading.Event()
+    near_has_tried = threading.Event()
+
+    class Distant(Bucket):
+        """The near writer gets in first whenever it is willing to."""
+
+        races = 0
+
+        def create(self, name, data):
+            if name.removeprefix("catalog/").isdigit():
+                self.races += 1
+                assert self.races < 20
+                near_has_tried.clear()
+                near_has_tried.wait(0.5)
+                time.sleep(0.1)
+            return super().create(name, data)
+
+    def never_rest():
+        while not done.is_set():
+            near.commit(expect={}, put={"near": b"1"})
+            near_has_tried.set()
+
+    with ThreadPoolExecutor(1) as pool:
+        resting = pool.submit(never_rest)
+        try:
+            assert BucketCatalog(Distant(s3_url)).commit(expect={}, put={"far": b"1"})
+        finally:
+            done.set()
+    resting.result()
+    wait_for_compaction()
+    assert not [name for name in Bucket(s3_url).list("catalog") if "_" in name]
+
+
+def test_the_ticket_of_a_dead_writer_is_waited_for_only_once(client, s3_url):
+    client().commit(expect={}, put={"key": b"1"})
+    Bucket(s3_url).put("catalog/999999999999_000000001_000000000007_01", b"")
+    assert client().commit(expect={}, put={"key": b"2"})
+    assert not [name for name in Bucket(s3_url).list("catalog") if "_" in name]
+
+
+def test_a_renewal_goes_before_the_requests_that_are_waiting(client, bucket_proxy):
+    catalog = client()
+    lease = catalog.grant(600)
+    is_slow, may_answer = threading.Event(), threading.Event()
+    bucket_proxy.before = lambda *_: (is_slow.set(), may_answer.wait())
+    with ThreadPoolExecutor(5) as pool:
+        pool.submit(catalog.get, "key")
+        is_slow.wait()
+        commits = [pool.submit(catalog.commit, expect={}, put={"key": b"1"}) for _ in range(3)]
+        eventually(lambda: len(catalog._lock._others) == 3)
+        renewal = pool.submit(catalog.renew, lease)
+        eventually(lambda: catalog._lock._urgent)
+        may_answer.set()
+    assert renewal.result()
+    assert sorted(commit.result() for commit in commits) == [lease + 2, lease + 3, lease + 4]
+
+
+def test_the_first_timeout_follows_a_store_that_has_become_slow(s3_url, monkeypatch):
+    clock, timeouts = [0.0], []
+
+    def locate(url, timeout):
+        timeouts.append(timeout)
+        return None, ""
+
+    def answer_after(seconds):
+        timeouts.clear()
+
+        def send(_):
+            clock[0] += min(seconds, timeouts[-1])
+            if seconds > timeouts[-1]:
+                raise exceptions.GenericError("timed out")
+
+        bucket._request(send)
+        return list(timeouts)
+
+    bucket = Bucket(s3_url)
+    monkeypatch.setattr("graphquilt.storage.bucket.locate", locate)
+    monkeypatch.setattr(
+        "graphquilt.storage.bucket.time", SimpleNamespace(monotonic=lambda: clock[0]), raising=False
+    )
+    assert [answer_after(2.5) for _ in range(4)] == [[2, 4], [2, 4], [2, 4], [8]]
+    assert [answer_after(0.1) for _ in range(2)] == [[8], [2]]

@@ -8,24 +8,24 @@ from contextlib import closing
 
 import pytest
 
+from graphquilt.home import Home
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.bucket_catalog import BucketCatalog
 from graphquilt.storage.catalog import ABSENT, Catalog, Entry
 from graphquilt.storage.etcd import EtcdCatalog
-from graphquilt.storage.sqlite import SqliteCatalog
 from support.services import Authority, Etcd, eventually
 from tests.bucket_proxy import BucketProxy, Trouble
 from tests.conftest import S3_BUCKET, s3_environment
 
 
-@pytest.fixture(scope="module", params=["sqlite", "etcd", "bucket", "flaky bucket"])
+@pytest.fixture(scope="module", params=["folder", "etcd", "bucket", "flaky bucket"])
 def catalog(
     request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory, authority: Authority
 ) -> Iterator[Catalog]:
     folder = tmp_path_factory.mktemp("catalog")
-    if request.param == "sqlite":
-        with closing(SqliteCatalog(folder / "catalog.db")) as sqlite:
-            yield sqlite
+    if request.param == "folder":
+        with closing(Home(folder / "home").catalog()) as log:
+            yield log
     elif "bucket" in request.param:
         with (
             closing(BucketProxy(request.getfixturevalue("s3_server"))) as proxy,

@@ -5,7 +5,7 @@ cluster.toml        present only if the installation is a cluster
 may-found-catalog   lets a new cluster start its first catalog, and is then removed
 credentials/        of a node, or of a reader
 nodes/NAME/         all of a node's state, unless `node --data-dir` puts it elsewhere
-catalog.sqlite      the embedded default's catalog
+catalog/            the embedded default's catalog
 blobs/              its blobs
 log.jsonl           and its log
 
@@ -29,9 +29,8 @@ from graphquilt.home.description import ClusterDescription, Node, Port, Role
 from graphquilt.paths import local_path, make_private, refuse_secrets
 from graphquilt.settings import parse_toml, read_toml
 from graphquilt.storage import ownership
-from graphquilt.storage.catalog import Catalog
+from graphquilt.storage.catalog import Catalog, CatalogDamagedError, CatalogReplacedError
 from graphquilt.storage.object_stores import is_object_url
-from graphquilt.storage.sqlite import SqliteCatalog
 
 if TYPE_CHECKING:
     from graphquilt.storage.blobs import Blobs  # It would bring NumPy into every supervisor.
@@ -74,9 +73,10 @@ class Home:
         self.location = self._bucket.url if self._bucket else str(self.path)
         """How another process, or another machine, names this home."""
         self.description_file = self.path / "cluster.toml"
-        self.embedded_catalog_file = self.path / "catalog.sqlite"
         self.founding_token = self.path / "may-found-catalog"
         self.credentials = Credentials(self.path / "credentials")
+        self._log: BucketCatalog | None = None
+        """The client of the catalog, which is shared because each replays the log. It outlasts `close`."""
 
     @cached_property
     def config(self) -> Config:
@@ -116,20 +116,34 @@ class Home:
         """
         if self.cluster:
             return self.catalog_through(self.cluster.gateways)
-        if not (start_over or self._has_catalog()) and self.precious_blobs().spaces():
-            catalog = "catalog/" if self._bucket else self.embedded_catalog_file.name
+        try:
+            if log := self._existing_log():
+                return log
+        except CatalogDamagedError:
+            if not start_over:
+                raise
+        if start_over:
+            self._new_log().set_aside()
+        elif self.precious_blobs().spaces():
+            if log := self._existing_log():  # Another process may have begun both since we looked.
+                return log
             raise UsageError(
-                f"{self.location} has blobs, but {catalog} is missing: "
+                f"{self.location} has blobs, but catalog/ is missing: "
                 "put it back, or start over with `graphquilt adopt`"
             )
-        if self._bucket:
-            if start_over:
-                ownership.catalog_identity(self._bucket_catalog)  # Its first commit creates it.
-            return self._bucket_catalog
-        return SqliteCatalog(self.embedded_catalog_file)
+        elif self._log:
+            self._log.exists()  # This raises if we knew a catalog here: its mount may only have gone away.
+        log = self._log = self._new_log()
+        if start_over or not self._bucket:
+            log.prepare()
+            ownership.catalog_identity(log)  # Its first commit creates it.
+        return log
 
     def exists(self) -> bool:
-        return bool(self.cluster or self._has_catalog() or self.precious_blobs().spaces())
+        try:
+            return bool(self.cluster or self._existing_log() or self.precious_blobs().spaces())
+        except CatalogDamagedError:
+            return True
 
     def existing_catalog(self) -> Catalog:
         """Like `catalog`, but for commands that must not create a home out of a mistyped path."""
@@ -137,16 +151,21 @@ class Home:
             raise UsageError(f"{self.location} holds no run yet; start one with `graphquilt run`")
         return self.catalog()
 
-    def _has_catalog(self) -> bool:
-        return self._bucket_catalog.exists() if self._bucket else self.embedded_catalog_file.exists()
+    def _existing_log(self) -> "BucketCatalog | None":
+        log = self._log = self._log or self._new_log()
+        try:
+            return log if log.exists() else None
+        except CatalogReplacedError:
+            if not (log := self._new_log()).exists():
+                return None
+            self._log = log
+            return log
 
-    @cached_property
-    def _bucket_catalog(self) -> "BucketCatalog":
-        """It is shared, because each one replays the log. Closing it does nothing."""
+    def _new_log(self) -> "BucketCatalog":
         from graphquilt.storage.bucket_catalog import BucketCatalog
+        from graphquilt.storage.folder_catalog import FolderCatalog
 
-        assert self._bucket
-        return BucketCatalog(self._bucket)
+        return BucketCatalog(self._bucket) if self._bucket else FolderCatalog(self.path)
 
     def catalog_through(self, gateways: Sequence[Node]) -> Catalog:
         from graphquilt.storage.etcd import EtcdCatalog

@@ -43,5 +43,5 @@ def _as_toml(heading: str, entry: dict[str, object]) -> str:
 
 
 def _require_unused(home: Home) -> None:
-    if home.description_file.exists() or home.embedded_catalog_file.exists():
+    if home.description_file.exists() or (home.path / "catalog.sqlite").exists():
         raise UsageError(f"{home.path} already holds an installation: choose a new folder")

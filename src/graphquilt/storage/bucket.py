@@ -1,6 +1,8 @@
 """A prefix in an object store, reached by requests that may be slow, throttled or never answered."""
 
 import threading
+import time
+from collections import deque
 from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import compress
@@ -22,6 +24,7 @@ Item = TypeVar("Item")
 FIRST_TIMEOUT_SECONDS: Final = 2
 """A request that hangs is best sent again soon. Each further try waits twice as long as the one before."""
 _TRIES: Final = 5
+_ANSWERS_REMEMBERED: Final = 3
 _REQUESTS_AT_ONCE: Final = 16
 _SLOW_BYTES_PER_SECOND: Final = 4 << 20
 _LARGEST_SINGLE_PUT: Final = 1 << 30
@@ -41,6 +44,7 @@ class Bucket:
         self.url = url.rstrip("/")
         _, _, root = self.url.partition("://")[2].partition("/")
         self._root = f"{root}/" if root else ""
+        self._answer_seconds = deque([0.0], maxlen=_ANSWERS_REMEMBERED)
 
     def get(self, name: str, size: int = 0, options: "GetOptions | None" = None) -> memoryview | None:
         """The object, or None if there is none that meets the `options`. Its `size` sets the timeout."""
@@ -63,7 +67,7 @@ class Bucket:
         return True
 
     def list(self, folder: str, *, after: str = "") -> dict[str, Listed]:
-        """The objects in a folder whose names sort after the given one."""
+        """The objects directly in a folder whose names sort after the given one."""
         prefix = self._root + folder
         offset = f"{prefix}/{after}" if after else None
         found = self._request(lambda store: store.list(prefix, offset=offset).collect())
@@ -72,6 +76,7 @@ class Bucket:
                 size=each["size"], etag=each["e_tag"], written=each["last_modified"].timestamp()
             )
             for each in found
+            if len(PurePosixPath(each["path"]).parts) == len(PurePosixPath(prefix).parts) + 1
         }
 
     def folders(self, folder: str) -> set[str]:
@@ -94,10 +99,15 @@ class Bucket:
     def _request(self, send: Callable[["ObjectStore"], T], size: int = 0) -> T:
         # Each timeout needs a client of its own, so timeouts are few: powers of two.
         seconds = FIRST_TIMEOUT_SECONDS * 2 ** (size // _SLOW_BYTES_PER_SECOND).bit_length()
-        for attempt in range(_TRIES):
+        # If even the quickest of the last answers was slow, the shortest timeouts would only waste time.
+        too_short = min(int(2 * min(self._answer_seconds.copy()) / seconds).bit_length(), _TRIES - 2)
+        for attempt in range(too_short, _TRIES):
             store, _ = locate(self.url, timeout=seconds * 2**attempt)
+            began = time.monotonic()
             try:
-                return send(store)
+                answer = send(store)
+                self._answer_seconds.append(time.monotonic() - began)
+                return answer
             except (exceptions.BaseError, NotImplementedError) as error:
                 failure = self._translate(error)
                 if not isinstance(failure, UnavailableError):

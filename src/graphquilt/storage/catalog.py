@@ -18,6 +18,14 @@ RENEWALS = 5
 """How often a lease is renewed within its lifetime. Several tries let it outlast an election in etcd."""
 
 
+class CatalogDamagedError(UnavailableError):
+    """Part of the catalog is missing or corrupt, and only an operator can mend that."""
+
+
+class CatalogReplacedError(UnavailableError):
+    """This client's revisions and leases mean nothing in the catalog that is there now. Open another."""
+
+
 class Entry(NamedTuple):
     value: bytes
     revision: int

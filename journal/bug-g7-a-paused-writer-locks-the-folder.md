@@ -1,0 +1,11 @@
+# g7: a process that was paused inside a write locked everyone out of a folder home
+
+**How it showed.** A second driver, `rollback` and readers all waited for a driver that had been stopped while it held SQLite's write lock.
+
+**Cause.** The lock belonged to the process, and no lease ended it.
+
+**Fix.** The catalog is now a log that takes no lock ([g8](bug-g8-a-folder-home-on-two-machines.md)). Only the one move of an old catalog still takes SQLite's lock, for a few milliseconds.
+
+**Test.** `test_a_process_that_is_paused_anywhere_in_a_commit_keeps_nobody_out`.
+
+**Cost.** That of g8.

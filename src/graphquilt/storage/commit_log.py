@@ -1,0 +1,171 @@
+"""The objects of a catalog that is a log: what they are called, what they hold, and how they are replayed.
+
+Commit number n is the object `catalog/n`. A conditional write lets only one client create it, and that client
+has checked its expectations against all the commits before it. A *checkpoint*, `catalog/n.checkpoint`, holds
+the whole catalog as of commit n. It lets a new client skip the commits up to n, and lets us delete them.
+
+Once a commit has been deleted, a writer that was paused could create it a second time. So a checkpoint also
+voids every commit that may have been deleted for its sake, and a client believes a commit, even its own, only
+after a listing has shown no checkpoint that voids it. journal/a-bucket-as-the-home.md has the argument.
+
+Someone may also empty the home, or restore it, under a client. So every listing must still show the last
+object that the client believed, its *anchor*. A write that was already on its way becomes a *stray* in the
+next log. Each commit names its log and its parent, so a stray changes nothing there.
+"""
+
+import secrets
+import zlib
+from collections.abc import Mapping, Sequence
+from typing import TYPE_CHECKING, Final, NamedTuple, Protocol, Self
+
+from pydantic import BaseModel, ConfigDict, Field
+
+from graphquilt.errors import UnavailableError
+from graphquilt.storage.bucket import Listed
+from graphquilt.storage.catalog import ABSENT, Entry
+
+if TYPE_CHECKING:
+    from obstore import GetOptions
+
+FOLDER: Final = "catalog"
+CHECKPOINT: Final = ".checkpoint"
+_DIGITS: Final = 12
+
+
+class NotWrittenError(UnavailableError):
+    """The write failed, and certainly left no object."""
+
+
+class Files(Protocol):
+    """Where a log lies. `Bucket` says what each method does."""
+
+    url: str
+
+    def get(self, name: str, size: int = 0, options: "GetOptions | None" = None) -> memoryview | None: ...
+
+    def create(self, name: str, data: bytes) -> bool: ...
+
+    def list(self, folder: str, *, after: str = "") -> dict[str, Listed]: ...
+
+    def delete(self, names: Sequence[str]) -> None: ...
+
+
+class Document(BaseModel):
+    model_config = ConfigDict(ser_json_bytes="base64", val_json_bytes="base64")
+
+    def encode(self) -> bytes:
+        return zlib.compress(self.model_dump_json(exclude_defaults=True).encode(), level=1)
+
+    @classmethod
+    def decode(cls, data: bytes | memoryview) -> Self:
+        """Raises `ValueError` if the data is damaged."""
+        try:
+            return cls.model_validate_json(zlib.decompress(data))
+        except zlib.error as error:
+            raise ValueError(error) from error
+
+
+class Uptime(NamedTuple):
+    """A reading of a machine's monotonic clock, which means something only until that machine stops."""
+
+    boot: str
+    seconds: float
+
+
+class Commit(Document):
+    nonce: str = Field(default_factory=lambda: secrets.token_hex(8))
+    """Lets a writer that got no answer recognise its own commit."""
+    parent: str = ""
+    """The nonce of the commit before. Version 0.3 wrote neither this nor `log`."""
+    log: str = ""
+    put: Mapping[str, bytes] = {}
+    delete: Sequence[str] = ()
+    lease: int | None = None
+    """The lease that the keys are put under."""
+    grant: int | None = None
+    """The seconds of a new lease, whose ID is this commit's revision."""
+    renew: int | None = None
+    revoke: Sequence[int] = ()
+    uptime: Uptime | None = None
+    """When a lease was granted or renewed, if the store's clock may be the writer's wall clock."""
+
+
+class Term(NamedTuple):
+    """The time of a lease."""
+
+    seconds: int
+    renewed: float
+    """By the store's clock."""
+
+
+class State(Document):
+    revision: int = ABSENT
+    written: float = 0
+    """When the last commit was written, by the store's clock."""
+    nonce: str = ""
+    """That of the last commit that was not a stray."""
+    log: str = ""
+    """The nonce of the first commit."""
+    entries: dict[str, Entry] = {}
+    leases: dict[int, Term] = {}
+    lease_of: dict[str, int] = {}
+    uptimes: dict[int, Uptime] = {}
+
+    def is_parent_of(self, commit: Commit) -> bool:
+        return not (commit.parent and self.nonce) or commit.parent == self.nonce
+
+    def is_foreign(self, commit: Commit) -> bool:
+        return bool(self.log and commit.parent) and commit.log != self.log
+
+    def apply(self, commit: Commit, written: float) -> None:
+        self.revision += 1
+        self.written = written
+        self.nonce = commit.nonce
+        self.log = commit.nonce if self.revision == 1 else self.log or commit.log
+        expired = [key for key, lease in self.lease_of.items() if lease in commit.revoke]
+        for key in [*expired, *commit.delete, *commit.put]:
+            self.entries.pop(key, None)
+            self.lease_of.pop(key, None)
+        for key, value in commit.put.items():
+            self.entries[key] = Entry(value, self.revision)
+            if commit.lease is not None:
+                self.lease_of[key] = commit.lease
+        for lease in commit.revoke:
+            del self.leases[lease]
+            self.uptimes.pop(lease, None)
+        if commit.grant is not None:
+            self.leases[self.revision] = Term(commit.grant, written)
+        if commit.renew is not None:
+            self.leases[commit.renew] = self.leases[commit.renew]._replace(renewed=written)
+        if commit.uptime:
+            self.uptimes[commit.renew or self.revision] = commit.uptime
+
+    def revision_of(self, key: str) -> int:
+        return self.entries[key].revision if key in self.entries else ABSENT
+
+    def frozen_copy(self) -> Self:
+        return self.model_copy(update={name: value.copy() for name, value in self if isinstance(value, dict)})
+
+
+class Listing:
+    """The objects of the log, from some revision on. Whatever else lies in its folder is not ours."""
+
+    def __init__(self, files: Files, *, since: int = ABSENT) -> None:
+        self.names = files.list(FOLDER, after=name_of(since - 1) if since > 1 else "")
+        self.commits = self._ending_in("")
+        self.checkpoints = self._ending_in(CHECKPOINT)
+
+    def _ending_in(self, suffix: str) -> dict[int, Listed]:
+        return {
+            int(name[:_DIGITS]): listed
+            for name, listed in self.names.items()
+            if len(name) >= _DIGITS and name[:_DIGITS].isdecimal() and name[_DIGITS:] == suffix
+        }
+
+
+def name_of(revision: int, suffix: str = "") -> str:
+    return f"{revision:0{_DIGITS}}{suffix}"
+
+
+def path_of(revision: int, suffix: str = "") -> str:
+    return f"{FOLDER}/{name_of(revision, suffix)}"

@@ -1,0 +1,160 @@
+"""The catalog of a folder home: the same log as in a bucket, so several machines may share it.
+
+Up to version 0.3 it was `catalog.sqlite`. The first process that may write freezes that file, makes it the
+log's first checkpoint, and leaves a note in its place, which keeps earlier versions from beginning a second
+catalog. Each step may be interrupted or raced. Until the move, the old file is only read.
+"""
+
+import math
+import os
+import secrets
+import time
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+from typing import Final
+
+from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
+from graphquilt.storage.bucket_catalog import BucketCatalog
+from graphquilt.storage.commit_log import (
+    CHECKPOINT,
+    FOLDER,
+    Commit,
+    Listing,
+    NotWrittenError,
+    State,
+    Uptime,
+    path_of,
+)
+from graphquilt.storage.durable import make_folder, sync_folder
+from graphquilt.storage.folder_files import FolderFiles
+
+OLD_FILE: Final = "catalog.sqlite"
+_NOTE: Final = b"The catalog is in catalog/. This file keeps graphquilt 0.3, and earlier, out of this home.\n"
+_IDLE_SECONDS: Final = 1.0
+
+
+class FolderCatalog(BucketCatalog):
+    def __init__(self, home: Path) -> None:
+        self._folder = FolderFiles(home)
+        super().__init__(self._folder)
+        self._old_file = home / OLD_FILE
+        self._why_unmoved: UnavailableError | AccessDeniedError | None = None
+        """Set while our state is that of the old file."""
+        self._has_probed = True
+        self._folder.tidy()
+
+    def prepare(self) -> None:
+        """Make the folders of a new catalog."""
+        home = self._old_file.parent
+        try:
+            make_folder(home)
+        except OSError as error:
+            raise UsageError(f"{home} cannot be made: {error.strerror}") from error
+        with suppress(OSError):  # Whoever made the home may not have synced it.
+            sync_folder(home.parent)
+        self._folder.make_folder(FOLDER)
+        self._folder.create(OLD_FILE, _NOTE)
+        self._folder.tidy()
+
+    def close(self) -> None:
+        """Leave no thread writing to the folder. The catalog stays usable, since a home shares it."""
+        if self._compactor:
+            self._compactor.join()
+
+    def set_aside(self) -> None:
+        aside = f"{FOLDER}-damaged-{secrets.token_hex(4)}"
+        home = self._old_file.parent
+        if Listing(self._files).names:
+            (home / FOLDER).rename(home / aside)
+        if self._is_old():
+            for file in home.glob(f"{OLD_FILE}*"):
+                file.rename(home / f"{aside}-{file.name}")
+
+    def _uptime(self) -> Uptime:
+        return Uptime(_boot(), time.monotonic())
+
+    def _each(self, fetch: Callable[[int], Commit], revisions: range) -> list[Commit]:
+        return list(map(fetch, revisions))
+
+    def _refresh(self, asked: float) -> None:
+        super()._refresh(math.inf if self._why_unmoved else asked)
+
+    def _append(self, commit: Commit) -> int | None:
+        if self._why_unmoved:
+            raise self._why_unmoved.with_traceback(None)
+        return super()._append(commit)
+
+    def _catch_up(self, known: Mapping[int, Commit] | None = None) -> dict[int, Commit]:
+        began = time.monotonic()
+        if self._anchor is None and self._is_old() and (old := self._move()):
+            self._use(old)
+            self._listed_at = began
+            return {}
+        if self._why_unmoved:
+            self._why_unmoved = None
+            self._use(State())
+        was_idle = began - self._listed_at > _IDLE_SECONDS
+        applied = super()._catch_up(known)
+        if was_idle and self._state.leases:  # Otherwise a short command could not tell that one has run out.
+            with suppress(UnavailableError, AccessDeniedError):
+                self._store_time = self._folder.now()
+        return applied
+
+    def _is_old(self) -> bool:
+        try:
+            with self._old_file.open("rb") as file:
+                return file.read(len(_NOTE)) != _NOTE
+        except (FileNotFoundError, NotADirectoryError):
+            return False
+        except PermissionError as error:
+            raise AccessDeniedError(f"{self._old_file}: access is denied") from error
+        except OSError as error:
+            raise UnavailableError(f"waiting for {self._old_file}: {error.strerror}") from error
+
+    def _has_log(self) -> bool:
+        listing = Listing(self._files)
+        return bool(listing.commits or listing.checkpoints)
+
+    def _move(self) -> State | None:
+        """Move the old file's catalog to the log. If that cannot be done now, return what it holds."""
+        from graphquilt.storage import sqlite
+
+        try:
+            if not self._has_log():
+                try:
+                    self._write_first_checkpoint()
+                except (NotWrittenError, AccessDeniedError) as error:
+                    old = sqlite.read(self._old_file, now=time.time())
+                    if not self._has_log():
+                        self._why_unmoved = error
+                        return old
+        except UnavailableError:
+            if not self._has_log():  # Otherwise another process has taken the file from under us.
+                raise
+        with suppress(UnavailableError, AccessDeniedError):
+            if sqlite.is_frozen(self._old_file):  # Otherwise someone has put it there since, and may want it.
+                self._folder.replace(OLD_FILE, _NOTE)
+                self._folder.delete([f"{OLD_FILE}-{part}" for part in ("wal", "shm", "open", "ballast")])
+        return None
+
+    def _write_first_checkpoint(self) -> None:
+        from graphquilt.storage import sqlite
+
+        if not all(
+            os.access(path, os.W_OK, effective_ids=True) for path in (self._old_file, self._files.url)
+        ):
+            raise AccessDeniedError(f"{self._old_file}: access is denied")
+        self._folder.make_folder(FOLDER)
+        now = self._folder.now()
+        if not sqlite.freeze(self._old_file):
+            raise NotWrittenError(f"waiting for an earlier version's run in {self._files.url} to end")
+        state = sqlite.read(self._old_file, now)
+        if not self._has_log():
+            self._files.create(path_of(state.revision, CHECKPOINT), state.encode())
+
+
+@cache
+def _boot() -> str:
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()

@@ -1,0 +1,114 @@
+"""The catalogs that version 0.3 wrote must be read and continued.
+
+Commit 3bd8dba made the fixture. In `folder` it published the run `old` from orders.csv, and was killed just
+before it published the run `killed`, so its last commits are in SQLite's write-ahead log. `bucket` is a log
+of 14 commits, with a checkpoint every four.
+"""
+
+import os
+import sqlite3
+import tarfile
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+from typer.testing import CliRunner
+
+import graphquilt
+from graphquilt.cli import app
+from graphquilt.errors import UnavailableError
+from graphquilt.home import Home
+from graphquilt.runs.ledger import Ledger
+from graphquilt.storage import sqlite
+from graphquilt.storage.bucket import Bucket
+from graphquilt.storage.catalog import Entry
+from graphquilt.storage.folder_files import FolderFiles
+
+
+@pytest.fixture
+def home(tmp_path, monkeypatch):
+    with tarfile.open(Path(__file__).parents[1] / "fixtures/catalogs-0.3.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    monkeypatch.setattr(sqlite, "time", SimpleNamespace(monotonic=lambda: 1e9))  # Its driver is long gone.
+    return tmp_path / "folder"
+
+
+@pytest.fixture
+def old_client(home):
+    with closing(sqlite3.connect(home / "catalog.sqlite", isolation_level=None)) as db:
+        yield db
+
+
+def entries(db):
+    return {key: Entry(*entry) for key, *entry in db.execute("SELECT key, value, revision FROM entries")}
+
+
+def test_a_folders_runs_are_read_and_continued(home):
+    ledger = Ledger(Home(home).catalog())
+    assert ledger.receipts(ledger.run("killed"), "train")
+    with graphquilt.open(home) as old, graphquilt.embed(home / "later.csv", home, progress=False) as new:
+        assert old.id == ledger.run(new.id).continues == "old"
+        assert (new.vectors("shopper", ["s0"]) * old.vectors("shopper", ["s0"])).sum() > 0.5
+
+
+def test_racing_processes_keep_every_entry_and_revision_and_shut_the_old_version_out(home, old_client):
+    before = entries(old_client)
+    with ThreadPoolExecutor(4) as pool:
+        leases = list(pool.map(lambda _: Home(home).catalog().grant(600), range(4)))
+    assert Home(home).catalog().scan("") == before
+    assert len(set(leases)) == 4 and min(leases) > max(entry.revision for entry in before.values())
+    with pytest.raises(sqlite3.DatabaseError):
+        old_client.execute("DELETE FROM leases WHERE ends < 0")
+    with closing(sqlite3.connect(home / "catalog.sqlite")) as db, pytest.raises(sqlite3.DatabaseError):
+        db.execute("PRAGMA journal_mode = WAL")
+
+
+@pytest.mark.parametrize("step", ["create", "replace", "delete"])
+def test_a_move_that_is_interrupted_is_finished_by_the_next_process(home, monkeypatch, step):
+    with monkeypatch.context() as patch:
+        patch.setattr(FolderFiles, step, Mock(side_effect=KeyboardInterrupt))
+        with pytest.raises(KeyboardInterrupt):
+            Home(home).catalog()
+    catalog = Home(home).catalog()
+    assert Ledger(catalog).current().id == "old"
+    assert catalog.grant(5)
+
+
+def test_a_night_that_the_old_version_is_driving_is_left_to_end(home, old_client):
+    old_client.execute("UPDATE leases SET ends = 1e9 + 5")
+    catalog = Home(home).catalog()
+    with pytest.raises(UnavailableError, match="earlier version"):
+        catalog.grant(5)
+    old_client.execute("INSERT INTO entries VALUES ('last', x'31', 1, NULL)")
+    assert catalog.get("last")
+    old_client.execute("DELETE FROM leases")
+    assert catalog.grant(5) and catalog.get("last")
+
+
+def test_a_reader_that_may_not_write_reads_the_old_catalog_where_it_is(home, monkeypatch):
+    monkeypatch.setattr(os, "access", lambda *_, **__: False)
+    with graphquilt.open(home) as run:
+        assert run.id == "old"
+    assert not (home / "catalog").exists()
+
+
+def test_an_old_catalog_that_is_damaged_is_named_and_adopt_starts_over(home):
+    (home / "catalog.sqlite-wal").unlink()
+    (home / "catalog.sqlite").write_bytes(b"rot" * 2000)
+    with pytest.raises(UnavailableError, match=r"catalog\.sqlite is damaged.*adopt"):
+        graphquilt.open(home)
+    assert CliRunner().invoke(app, ["adopt", "--home", str(home)]).exit_code == 0
+    assert Home(home).catalog().grant(5)
+
+
+def test_a_buckets_log_is_read_and_continued(home, s3_url):
+    for file in (home.parent / "bucket/catalog").iterdir():
+        Bucket(s3_url).put(f"catalog/{file.name}", file.read_bytes())
+    catalog = Home(s3_url).catalog()
+    assert catalog.get("key") == Entry(b"10", 14)
+    assert catalog.renew(2)
+    assert catalog.commit(expect={"key": 14}, put={"key": b"new"}) == 16
+    assert Home(s3_url).catalog().scan("").keys() == {"identity", "key", "leased"}

@@ -1,0 +1,144 @@
+"""A folder home that several machines share, whose clocks differ, and whose processes may be paused."""
+
+import errno
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from contextlib import closing
+
+import pytest
+
+from graphquilt.errors import UnavailableError
+from graphquilt.home import Home
+from support.services import eventually
+
+STOPS_IN_EVERY_CALL = """
+import os, signal, sys
+from graphquilt.home import Home
+
+def stop(frame, event, called):
+    if event == "c_return" and type(getattr(called, "__self__", None)).__name__ in ("module", "Connection"):
+        if called.__name__ in ("open", "fsync", "link", "unlink", "flock", "execute"):
+            os.kill(os.getpid(), signal.SIGSTOP)
+
+sys.setprofile(stop)
+assert Home(sys.argv[1]).catalog().commit(expect={}, put={"paused": b"1"})
+sys.setprofile(None)
+"""
+
+
+@pytest.fixture
+def leased(tmp_path):
+    with closing(Home(tmp_path).catalog()) as catalog:
+        lease = catalog.grant(600)
+        catalog.commit(expect={}, put={"key": b"1"}, lease=lease)
+        yield catalog, lease
+
+
+def age_the_log(home, seconds):
+    for file in (home / "catalog").iterdir():
+        then = file.stat().st_mtime - seconds
+        os.utime(file, (then, then))
+
+
+@pytest.mark.parametrize("clock", ["time", "monotonic"])
+@pytest.mark.parametrize("ahead", [-60, 86_400])
+def test_a_machine_with_other_clocks_ends_no_lease(leased, tmp_path, monkeypatch, clock, ahead):
+    catalog, lease = leased
+    real = getattr(time, clock)
+    with monkeypatch.context() as there:
+        there.setattr(time, clock, lambda: real() + ahead)
+        other = Home(tmp_path).catalog()
+        assert other.commit(expect={}, put={"other": b"1"})
+        assert other.get("key")
+    assert catalog.renew(lease)
+
+
+@pytest.mark.parametrize("step", [-7200, 7200])
+def test_a_step_of_the_wall_clock_ends_no_lease(leased, tmp_path, monkeypatch, step):
+    _, lease = leased
+    age_the_log(tmp_path, step)
+    now = time.time()
+    monkeypatch.setattr(time, "time", lambda: now + step)
+    catalog = Home(tmp_path).catalog()
+    assert catalog.get("key")
+    assert catalog.renew(lease)
+
+
+def test_a_lease_that_ran_out_during_a_reboot_is_not_waited_for(leased, tmp_path, monkeypatch):
+    _, lease = leased
+    age_the_log(tmp_path, 700)
+    monkeypatch.setattr("graphquilt.storage.folder_catalog._boot", lambda: "another")
+    catalog = Home(tmp_path).catalog()
+    assert catalog.get("key") is None
+    assert not catalog.renew(lease)
+
+
+def test_a_lease_of_a_machine_that_is_gone_ends_whatever_the_files_times(tmp_path):
+    holder = Home(tmp_path).catalog()
+    holder.commit(expect={}, put={"key": b"1"}, lease=holder.grant(1))
+    age_the_log(tmp_path, -7200)
+    catalog = Home(tmp_path).catalog()
+    eventually(lambda: catalog.get("key") is None)
+
+
+def test_a_process_that_is_paused_anywhere_in_a_commit_keeps_nobody_out(tmp_path):
+    Home(tmp_path).catalog().close()
+    writes = "import sys; from graphquilt.home import Home; Home(sys.argv[1]).catalog().grant(600)"
+    with subprocess.Popen([sys.executable, "-c", STOPS_IN_EVERY_CALL, tmp_path]) as paused:
+        try:
+            pauses = 0
+            while (
+                os.waitid(os.P_PID, paused.pid, os.WEXITED | os.WSTOPPED | os.WNOWAIT).si_code
+                == os.CLD_STOPPED
+            ):
+                if (pauses := pauses + 1) < 20:  # Then it is left to win.
+                    subprocess.run([sys.executable, "-c", writes, tmp_path], check=True, timeout=50)
+                paused.send_signal(signal.SIGCONT)
+            assert paused.wait() == 0
+        finally:
+            paused.kill()
+    assert pauses > 3 and Home(tmp_path).catalog().get("paused")
+
+
+def test_a_home_whose_mount_has_gone_is_waited_for_and_not_begun_again(tmp_path):
+    home = Home(tmp_path / "home")
+    catalog = home.catalog()
+    catalog.commit(expect={}, put={"key": b"1"})
+    home.path.rename(tmp_path / "away")
+    for call in (home.catalog, lambda: catalog.get("key"), lambda: catalog.grant(5)):
+        with pytest.raises(UnavailableError):
+            call()
+    assert not home.path.exists()
+    (tmp_path / "away").rename(home.path)
+    assert catalog.get("key")
+
+
+def test_a_file_system_without_links_can_hold_a_catalog(tmp_path, monkeypatch):
+    def refuse(*_):
+        raise OSError(errno.EPERM, "no links")
+
+    monkeypatch.setattr(os, "link", refuse)
+    one, other = Home(tmp_path).catalog(), Home(tmp_path).catalog()
+    assert one.commit(expect={"key": 0}, put={"key": b"1"})
+    assert other.commit(expect={"key": 0}, put={"key": b"2"}) is None
+
+
+def test_a_commit_and_the_parent_of_a_new_home_are_synced(tmp_path, monkeypatch):
+    synced = []
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
+    catalog = Home(tmp_path / "new" / "home").catalog()
+    assert {path.stat().st_ino for path in (tmp_path, tmp_path / "new", tmp_path / "new/home")} <= set(synced)
+    synced.clear()
+    commit = tmp_path / f"new/home/catalog/{catalog.commit(expect={}, put={'key': b'1'}):012}"
+    assert synced[:2] == [commit.stat().st_ino, commit.parent.stat().st_ino]
+
+
+def test_a_home_that_was_copied_away_and_back_is_still_the_same(leased, tmp_path):
+    catalog, lease = leased
+    (tmp_path / "catalog").rename(tmp_path / "copy")
+    shutil.copytree(tmp_path / "copy", tmp_path / "catalog")
+    assert catalog.renew(lease)

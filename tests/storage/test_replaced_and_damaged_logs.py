@@ -1,0 +1,144 @@
+"""A log that is emptied, restored or damaged, in a bucket and in a folder."""
+
+import threading
+
+import pytest
+from typer.testing import CliRunner
+
+from graphquilt.cli import app
+from graphquilt.errors import GraphquiltError, UnavailableError
+from graphquilt.home import Home
+from graphquilt.storage import bucket_catalog
+from graphquilt.storage.bucket import Bucket
+from graphquilt.storage.ownership import catalog_identity
+
+SHORT_LOG = 4
+
+
+class Place:
+    def __init__(self, location):
+        self.location = location
+        self.files = Bucket(location)
+
+    def client(self):
+        catalog = Home(self.location).catalog()
+        catalog_identity(catalog)
+        return catalog
+
+    def objects(self):
+        names = [f"catalog/{name}" for name in sorted(self.files.list("catalog")) if name[0].isdigit()]
+        return {name: bytes(self.files.get(name)) for name in names}
+
+    def restore(self, objects):
+        self.files.delete(list(self.objects()))
+        for name, content in objects.items():
+            self.files.put(name, content)
+
+    def damage(self, name):
+        content = bytearray(self.files.get(name))
+        content[len(content) // 2] ^= 1
+        self.files.put(name, bytes(content))
+
+    def adopt(self):
+        assert CliRunner().invoke(app, ["adopt", "--home", self.location]).exit_code == 0
+
+
+@pytest.fixture(params=["bucket", "folder"])
+def place(request, tmp_path, monkeypatch):
+    monkeypatch.setattr(bucket_catalog, "COMMITS_PER_CHECKPOINT", SHORT_LOG)
+    return Place(request.getfixturevalue("s3_url") if request.param == "bucket" else str(tmp_path))
+
+
+def write(catalog, value, times):
+    for _ in range(times):
+        assert catalog.commit(expect={}, put={"key": value})
+        for thread in threading.enumerate():
+            if thread.name == "checkpoint":
+                thread.join()
+
+
+@pytest.mark.parametrize("new_commits", [0, 2, 9, 10, 11, 30])
+def test_a_client_of_an_emptied_home_changes_nothing_in_the_next(place, monkeypatch, new_commits):
+    monkeypatch.setattr(bucket_catalog, "_RECENT_SECONDS", 600)  # So it writes before it looks.
+    old = place.client()
+    write(old, b"old", 10)
+    place.restore({})
+    if new_commits:
+        write(place.client(), b"new", new_commits)
+    for _ in range(2 * SHORT_LOG):
+        with pytest.raises(UnavailableError, match="emptied, restored or replaced"):
+            write(old, b"old", 1)
+    new = place.client()
+    assert (entry.value if (entry := new.get("key")) else None) == (b"new" if new_commits else None)
+    for number in range(12):
+        write(new, b"%d" % number, 1)
+        assert place.client().get("key").value == b"%d" % number
+
+
+def test_a_client_that_is_ahead_of_a_restored_catalog_leaves_it_alone(place, monkeypatch):
+    monkeypatch.setattr(bucket_catalog, "_RECENT_SECONDS", 0)
+    old = place.client()
+    write(old, b"saved", 6)
+    saved = place.objects()
+    write(old, b"later", 3)
+    place.restore(saved)
+    with pytest.raises(UnavailableError, match="emptied, restored or replaced"):
+        write(old, b"later", 1)
+    assert place.objects() == saved
+
+
+def test_a_checkpoint_that_arrives_in_the_next_home_is_not_believed(place):
+    write(place.client(), b"old", 20)
+    name, late = max(item for item in place.objects().items() if item[0].endswith(".checkpoint"))
+    place.restore({})
+    new = place.client()
+    write(new, b"new", 2)
+    place.files.put(name, late)
+    assert new.get("key").value == place.client().get("key").value == b"new"
+
+
+@pytest.mark.parametrize("commits", [4, 21])
+def test_the_loss_of_the_newest_checkpoint_loses_nothing(place, commits):
+    idle = place.client()
+    write(place.client(), b"earlier", commits)
+    write(place.client(), b"last", 1)
+    newest = max(name for name in place.objects() if name.endswith(".checkpoint"))
+    place.damage(newest)
+    assert idle.get("key").value == place.client().get("key").value == b"last"
+    place.files.delete([newest])
+    assert place.client().get("key").value == b"last"
+
+
+@pytest.mark.parametrize("how", ["is gone", "is damaged"])
+def test_a_lost_commit_is_named_and_adopt_starts_over(place, how):
+    write(place.client(), b"1", 9)
+    name = sorted(name for name in place.objects() if not name.endswith(".checkpoint"))[-2]
+    place.files.delete([name]) if how == "is gone" else place.damage(name)
+    with pytest.raises(GraphquiltError, match=f"{name} {how}.*adopt"):
+        place.client()
+    place.adopt()
+    assert place.client().get("key") is None
+    write(place.client(), b"2", 12)
+    assert any(folder.startswith("catalog-damaged-") for folder in place.files.folders(""))
+
+
+def test_adopt_leaves_a_sound_log_alone(place):
+    write(place.client(), b"1", 9)
+    place.adopt()
+    assert place.client().get("key")
+
+
+def test_what_others_keep_under_catalog_is_neither_read_nor_deleted(place):
+    theirs = [
+        "catalog/catalog/000000000003",
+        "catalog/catalog/000000000099.checkpoint",
+        "catalog/2027",
+        "catalog/x",
+    ]
+    catalog = place.client()
+    for name in theirs:
+        place.files.put(name, b"theirs")
+    write(catalog, b"1", 20)
+    assert place.client().get("key")
+    assert all(place.files.get(name) for name in theirs)
+    assert place.files.get("catalog/000000000001") is None, "the log is still compacted"
