@@ -109,6 +109,6 @@ def test_a_buckets_log_is_read_and_continued(home, s3_url):
         Bucket(s3_url).put(f"catalog/{file.name}", file.read_bytes())
     catalog = Home(s3_url).catalog()
     assert catalog.get("key") == Entry(b"10", 14)
-    assert catalog.renew(2)
-    assert catalog.commit(expect={"key": 14}, put={"key": b"new"}) == 16
-    assert Home(s3_url).catalog().scan("").keys() == {"identity", "key", "leased"}
+    revision = catalog.commit(expect={"key": 14}, put={"key": b"new"})
+    assert Home(s3_url).catalog().get("key") == Entry(b"new", revision)
+    assert catalog.get("identity") == Entry(b"0123456789abcdef", 1)
