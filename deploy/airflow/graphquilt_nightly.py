@@ -18,7 +18,7 @@ from airflow.sdk.exceptions import AirflowFailException
 
 NOT_WORTH_RETRYING = {
     2: "The input or a setting is wrong.",
-    3: "The run was refused or held, and readers still get the previous one.",
+    3: "The run was refused, held or rolled back, and readers get another.",
 }
 
 
@@ -27,11 +27,11 @@ def run_and_export() -> str:
     """Returns the place of the export, for the tasks that load it."""
     context = get_current_context()
     night = (context.get("logical_date") or context["dag_run"].run_after).date().isoformat()
-    export = f"{Variable.get('graphquilt_exports')}/{night}"
+    export = f"{Variable.get('graphquilt_exports').rstrip('/')}/{night}"
     command = [
         Variable.get("graphquilt_command", default="graphquilt"),
         "run",
-        f"{Variable.get('graphquilt_graphs')}/{night}",
+        f"{Variable.get('graphquilt_graphs').rstrip('/')}/{night}",
         f"--home={Variable.get('graphquilt_home')}",
         f"--run-id={night}",  # Every try has the same ID, so it resumes the run and then the export.
         f"--export={export}",

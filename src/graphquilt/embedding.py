@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, nullcontext
+from dataclasses import replace
 from typing import Final, NamedTuple
 
 from graphquilt import logs
@@ -69,7 +70,7 @@ def carried_out(
         submitter = Submitter(ledger, blobs, home.config, say)
         exports = ExportClient(ledger, blobs, say, has_fleet=caller is None)
         with _on_ctrl_c(_NOT_SUBMITTED.format(run_id=request.run_id)):
-            record = stack.enter_context(submitter.submitted(request))
+            record = stack.enter_context(submitter.submitted(replace(request, export=export)))
             exported = exports.request_with(record, export)
 
         fate = (_STOPPED if caller else _GOES_ON) + _HOW_TO_CANCEL
@@ -89,6 +90,11 @@ def raise_unless_usable(record: RunRecord, home: Home) -> None:
     """Raise the error that has the run's exit code, unless that is zero."""
     if record.exit_code == 0:
         return
+    if record.rolled_back:
+        raise HeldError(
+            f"run {record.id} was {record.reason}. "
+            f"To return to it: graphquilt rollback {record.id} --home {home.location}"
+        )
     if record.state == "held":
         raise HeldError(
             f"run {record.id} was {record.reason}. To make it current: graphquilt promote {record.id} "

@@ -1,12 +1,13 @@
 """The leader's and the client's sides of an export, with a fleet that is a function in this process."""
 
+import shutil
 import threading
 from contextlib import closing, contextmanager
 
 import pytest
 
 import graphquilt
-from graphquilt.errors import UnavailableError, UsageError
+from graphquilt.errors import RefusedError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.published.export import places, tasks
 from graphquilt.published.export.options import ExportOptions
@@ -14,7 +15,7 @@ from graphquilt.published.export.places import OutOfReachError
 from graphquilt.runs import retention
 from graphquilt.runs.exporting import client
 from graphquilt.runs.exporting.client import ExportClient
-from graphquilt.runs.exporting.exporter import end_due
+from graphquilt.runs.exporting.exporter import end_due, in_this_process
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import LEADER, Ledger
 from tests.export.looking import contents, exported_run
@@ -236,3 +237,43 @@ def test_retention_spares_a_run_until_its_export_has_ended(fleet, tmp_path):
     fleet.end_due(fence)
     retention.clean_up(fleet.ledger, fleet.blobs, fence, keep_runs=1)
     assert [run.id for run in fleet.ledger.runs()] == ["new"] and not fleet.exports.all()
+
+
+@pytest.mark.parametrize("under_way", [False, True])
+def test_the_export_of_a_run_that_is_rolled_back_waits_until_someone_returns_to_it(fleet, place, under_way):
+    fleet.publish("mon")
+    export = fleet.request("tue", place)
+    if under_way:
+        fleet.before = lambda task: (task.action == "claim" or fleet.ledger.roll_back("mon"), task)[1]
+    else:
+        fleet.ledger.roll_back("mon")
+    fleet.end_due()
+    with pytest.raises(RefusedError, match="rolled back"):
+        client.require_complete(fleet.client.wait(export), "not exported")
+    assert "_SUCCESS" not in contents(place)
+    fleet.before = lambda task: task
+    fleet.ledger.roll_back("tue")
+    fleet.end_due()
+    assert exported_run(place) == "tue"
+
+
+def test_an_export_that_crashes_keeps_no_later_one_from_being_written(fleet, tmp_path, monkeypatch):
+    def perform_unless_old(blobs, task, perform=tasks.perform):
+        return (
+            raising(RuntimeError("a surprise"))(task) if task.claim.run_id == "old" else perform(blobs, task)
+        )
+
+    monkeypatch.setattr(tasks, "perform", perform_unless_old)
+    old = fleet.request("old", tmp_path / "old")
+    fleet.request("new", tmp_path / "place")
+    end_due(fleet.ledger, fleet.blobs, in_this_process(fleet.blobs), fleet.elect())
+    assert (fleet.exports.latest(old).state, exported_run(tmp_path / "place")) == ("failed", "new")
+
+
+def test_a_runs_export_that_was_deleted_is_not_reported_as_written_until_it_is(fleet, tmp_path):
+    with fleet.leading():
+        fleet.client.wait(fleet.request("run", tmp_path / "place"))
+        assert fleet.client.request_with(fleet.ledger.current(), None).state == "complete"
+        shutil.rmtree(tmp_path / "place")
+        fleet.client.wait(fleet.client.request_with(fleet.ledger.current(), None))
+    assert exported_run(tmp_path / "place") == "run"

@@ -26,6 +26,8 @@ def test_an_unknown_relation_is_refused_before_the_run_is_published_and_can_be_c
     code, output, errors = commands.attempt(*words, "sold")
     assert code == 2 and "no edges of the relation 'sold' to export; it has ['edge']" in output + errors
     assert commands.ask("status")["state"] == "failed"
+    assert commands.attempt(*words, "sold")[0] == 2
+    assert commands.ask("status")["state"] == "failed"
     commands.do(*words, "edge")
     assert exported_run(tmp_path / "out") == "a"
 
@@ -97,3 +99,9 @@ def test_a_cluster_exports_to_s3_while_a_worker_and_leaders_die(
     code, _, errors = Commands(tmp_path / "reader").attempt("export", tmp_path / "by-reader")
     assert code == 0 and "alone, because a reader cannot" in errors
     assert contents(s3_url) == contents(tmp_path / "by-fleet") == contents(tmp_path / "by-reader")
+
+
+def test_a_client_that_dies_once_its_run_is_queued_has_recorded_the_export(graph, tmp_path):
+    crashing = Commands(tmp_path / "home", {"GRAPHQUILT_CRASH_AT": "after-submission"})
+    assert crashing.attempt("run", graph, "--export", tmp_path / "out")[0] == -signal.SIGKILL
+    assert [export["state"] for export in crashing.ask("status")["exports"]] == ["waiting"]

@@ -5,7 +5,9 @@ from contextlib import suppress
 import pytest
 
 from graphquilt.driver.recorder import Deadlines, End
-from graphquilt.errors import UnavailableError, UsageError
+from graphquilt.embedding import raise_unless_usable
+from graphquilt.errors import HeldError, OutcomeUnknownError, UnavailableError, UsageError
+from graphquilt.home import Home
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.pipeline.facts import Census, Holdout, Recall
 from graphquilt.runs.metrics import RunMetrics
@@ -279,3 +281,61 @@ def test_a_night_that_started_from_nothing_is_held_however_little_it_drifts(nigh
     run = nights.writer(run).restart(afresh, run.code_version, "because it is another graph")
     assert nights.complete(run, drift=0.1) == "held"
     assert status(nights.ledger, "tue").continues is None
+
+
+def test_a_run_that_was_rolled_back_is_not_usable_but_one_that_was_succeeded_is(nights):
+    nights.publish("mon", "tue", "wed", "thu")
+    nights.ledger.roll_back("tue")
+    assert [nights.submit(run_id).exit_code for run_id in ("mon", "tue", "wed", "thu")] == [0, 0, 3, 3]
+    with pytest.raises(HeldError, match="rolled back"):
+        raise_unless_usable(nights.submit("wed"), Home(nights.folder / "home"))
+
+
+def lose_an_answer(nights, monkeypatch, *, applied, meanwhile=lambda: None):
+    kind = type(nights.ledger.catalog)
+    commit = kind.commit
+
+    def lost(catalog, **request):
+        monkeypatch.setattr(kind, "commit", commit)
+        if applied:
+            commit(catalog, **request)
+        meanwhile()
+        raise OutcomeUnknownError("no answer")
+
+    monkeypatch.setattr(kind, "commit", lost)
+
+
+@pytest.mark.parametrize("applied", [True, False])
+@pytest.mark.parametrize(
+    ("command", "current"), [(["rollback"], "tue"), (["promote", "held"], "held"), (["cancel", "thu"], "wed")]
+)
+def test_a_command_whose_answer_is_lost_takes_effect_once(nights, monkeypatch, command, current, applied):
+    nights.publish("mon", "tue", "wed")
+    nights.complete(nights.submit("held", promote=False))
+    nights.submit("thu")
+    lose_an_answer(nights, monkeypatch, applied=applied)
+    assert (nights.command(*command).exit_code, nights.current) == (0, current)
+    assert (nights.ledger.run("thu").state == "cancelled") == ("cancel" in command)
+
+
+def test_a_rollback_whose_answer_is_lost_does_not_undo_the_next_night(nights, monkeypatch):
+    nights.publish("mon", "tue")
+    lose_an_answer(nights, monkeypatch, applied=True, meanwhile=lambda: nights.publish("wed"))
+    assert nights.roll_back() == "wed"
+
+
+@pytest.mark.parametrize("applied", [True, False])
+def test_the_note_that_begins_an_upload_outlasts_a_lost_answer(nights, monkeypatch, applied):
+    lose_an_answer(nights, monkeypatch, applied=applied)
+    nights.ledger.holds.note_begun("graph-g")
+    assert "graph-g" in nights.ledger.holds.notes()
+
+
+def test_a_queued_run_that_will_continue_a_fresh_one_is_not_said_to_be_unrelated(nights):
+    nights.publish("sun")
+    mon = nights.submit("mon", fresh=True)
+    tue = nights.submit("tue")
+    nights.complete(mon)
+    assert status(nights.ledger, "tue").concerns == ()
+    nights.report(tue, "parse", {})
+    assert "unrelated" in status(nights.ledger, "tue").concerns[0]

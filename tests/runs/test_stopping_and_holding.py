@@ -187,4 +187,7 @@ def test_repeating_a_night_that_was_rolled_back_says_which_run_is_current(cli):
     cli.run("mon")
     cli.run("tue")
     cli.call("rollback", "mon")
-    assert "run tue is no longer current: readers get run mon" in cli.run("tue")
+    assert "run tue is no longer current: readers get run mon" in cli.run("tue", expect=3)
+    cli.call("rollback", "tue")
+    assert "readers get run tue" in cli.run("mon")
+    cli.run("tue")

@@ -6,8 +6,10 @@ import pytest
 
 from graphquilt.errors import GraphquiltError, UnavailableError, UnreadableRecordError, UsageError
 from graphquilt.home import Config
+from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs import patience, submission
 from graphquilt.runs.copies import Inventory
+from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import history_prefix, run_key
 from graphquilt.runs.retention import unknown_spaces
 from graphquilt.runs.submission import Submission, Submitter
@@ -210,3 +212,9 @@ def test_a_run_is_rejoined_by_a_setting_that_is_given_as_text(nights):
     assert nights.submit("mon", overrides={"as_of": "2027-01-05"}).space == run.space
     with pytest.raises(UsageError, match="has as_of = 2027-01-05"):
         nights.submit("mon", overrides={"as_of": "2027-01-06"})
+
+
+def test_an_export_is_recorded_by_the_commit_that_queues_or_resumes_its_run(nights):
+    for place in ("/first", "/second"):
+        run = nights.submit("mon", export=ExportOptions(place=place))
+        assert Exports(nights.ledger).own(run).options.place == place

@@ -101,7 +101,7 @@ def run(
     with carried_out(request, home, scheduler=scheduler, workers=workers, export=exporting) as outcome:
         _announce(outcome.record, outcome.current, home)
         if exported := outcome.wait_for_export():
-            _announce_export(exported, is_published=outcome.record.state == "published")
+            _announce_export(exported, is_published=outcome.record.is_accepted)
     if outcome.record.exit_code:
         raise Exit(outcome.record.exit_code)
 
@@ -174,10 +174,11 @@ def metrics(home: HomeOption) -> None:
 
 def cancel(run_id: RunArgument, home: HomeOption) -> None:
     """End a run that is queued, under way or failed. Its tasks stop, and all its blobs are freed."""
+    from graphquilt.runs.patience import until_answered
     from graphquilt.runs.retention import free_cancelled
 
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs:
-        record = None if ledger.cancel_submission(run_id) else ledger.cancel(run_id)
+        record = until_answered(lambda: None if ledger.cancel_submission(run_id) else ledger.cancel(run_id))
         echo(f"run {run_id} is cancelled")
         if record is None:
             return  # Its client stops at its next check, and retention frees what it had copied.
@@ -191,17 +192,19 @@ def promote(run_id: RunArgument, home: HomeOption) -> None:
     """Make a held run the current one, atomically, and export it if `run` was given --export."""
     from graphquilt.progress import say
     from graphquilt.runs.exporting.client import ExportClient
+    from graphquilt.runs.patience import patiently, until_answered
 
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs, ExitStack() as stack:
         before = ledger.current()
-        ledger.promote(run_id)
+        until_answered(lambda: ledger.promote(run_id))
+        promoted = patiently(lambda: ledger.run(run_id))
         echo(f"run {run_id} is current")
-        if before and before.order > ledger.run(run_id).order:
+        if before and before.order > promoted.order:
             undo = f"`graphquilt rollback {before.id}` undoes this"
             echo(f"warning: it replaced run {before.id}, which is newer; {undo}", err=True)
         exports = ExportClient(ledger, blobs, say, has_fleet=home.cluster is not None)
-        if export := exports.request_with(ledger.run(run_id), None):
-            stack.callback(ledger.hold(run_id).release)
+        if export := exports.request_with(promoted, None):
+            stack.callback(patiently(lambda: ledger.hold(run_id)).release)
             _announce_export(exports.wait(export), is_published=True)
 
 
@@ -214,8 +217,9 @@ def rollback(
         run_id = run_id or ledger.before_current().id
         ledger.roll_back(run_id)
         echo(f"run {run_id} is current")
-        for under_way in ledger.queue():
-            echo(f"run {under_way.id} goes on, and will be held; `graphquilt cancel` would end it")
+        with suppress(UnavailableError):  # It has taken effect, and must not be taken for one to repeat.
+            for under_way in ledger.queue():
+                echo(f"run {under_way.id} goes on, and will be held; `graphquilt cancel` would end it")
 
 
 def verify(home: HomeOption, run_id: RunOption = None) -> None:
@@ -247,6 +251,8 @@ def _announce(record: "RunRecord", current: "RunRecord | None", home: Home) -> N
         return
     facts = record.facts
     echo(f"{record.state} run {record.id}: {facts.nodes:,} nodes, digest {facts.digest[:16]}")
+    if record.rolled_back:
+        echo(f"run {record.id} was {record.reason}", err=True)
     if record.state == "published" and current and current.id != record.id:
         echo(f"run {record.id} is no longer current: readers get run {current.id}")
         echo(f"To return to it: graphquilt rollback {record.id} --home {home.location}", err=True)
@@ -309,5 +315,7 @@ def _announce_export(export: "ExportStatus", *, is_published: bool) -> None:
     if is_published:
         require_complete(export, f"the run is published, but not exported to {place}")
         echo(f"exported {export.vectors:,} vectors to {place}")
+    elif export.state == "complete":
+        echo(f"warning: it had already been exported to {place}", err=True)
     else:
         echo(f"nothing was exported to {place}, because {export.reason}", err=True)

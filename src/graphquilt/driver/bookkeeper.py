@@ -18,7 +18,8 @@ from graphquilt.driver.loop import Loop
 from graphquilt.driver.recorder import Recorder
 from graphquilt.driver.schedule import Batch, Schedule
 from graphquilt.errors import UnavailableError
-from graphquilt.runs.exporting.records import Exports
+from graphquilt.pipeline.facts import Census
+from graphquilt.runs.fitting import check_fit
 from graphquilt.runs.records import CENSUS_STEP, Progress
 from graphquilt.storage.blobs import BlobRef
 
@@ -112,7 +113,7 @@ class _Committer:
             self._progress = batch.progress
         for receipt in batch.receipts:
             if receipt.task.step == CENSUS_STEP:  # Only now is it known which relations there are.
-                Exports(fleet.ledger).check_relation(batch.run, receipt.result.facts["edges"])
+                check_fit(fleet.ledger, batch.run, Census.model_validate(receipt.result.facts))
         for _, kind, machine, task in batch.history:
             if kind != "started":
                 log.info(kind, extra={"machine": machine, "task": task and str(task)})

@@ -28,7 +28,7 @@ from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.home.guest import Invitation, guest_blobs, invite
 from graphquilt.runs import retention
-from graphquilt.runs.exporting.exporter import end_due
+from graphquilt.runs.exporting.exporter import end_due, in_this_process
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.patience import patiently
@@ -148,9 +148,7 @@ class Caller:
             self._drive(run, fleet)
         patiently(partial(retention.fail_abandoned, ledger, own_id=run.id))
         if patiently(Exports(ledger).due):
-            from graphquilt.published.export.tasks import in_threads  # It loads the compiler, which is slow.
-
-            perform_all = partial(chores.export, fleet) if self._scheduler else in_threads(fleet.blobs)
+            perform_all = partial(chores.export, fleet) if self._scheduler else in_this_process(fleet.blobs)
             patiently(partial(end_due, ledger, fleet.blobs, perform_all, fence))
         try:
             retention.clean_up(

@@ -16,6 +16,8 @@ from graphquilt.driver.loop import Loop
 from graphquilt.driver.recorder import Deadlines, End, EndedError, Recorder
 from graphquilt.driver.schedule import Schedule
 from graphquilt.errors import GraphquiltError, UnavailableError, describe
+from graphquilt.runs import promotion
+from graphquilt.runs.fitting import check_fit
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import HistoryEntry, Progress, RunRecord, State
@@ -156,6 +158,8 @@ class Driver:
 
     def _resume(self, loop: Loop) -> Schedule:
         run = self._run
+        if census := promotion.census(self._fleet.ledger, run):
+            check_fit(self._fleet.ledger, run, census)
         receipts = self._fleet.ledger.receipts(run)
         ends = [receipt.cost.ended for receipt in receipts]
         latest = max(self._fleet.ledger.latest_in_history(run), run.snapshot_cost.ended, *ends)

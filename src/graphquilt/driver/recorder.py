@@ -87,11 +87,9 @@ class Recorder:
             stored = self.running()
             run = stored.record
             current, _ = self._ledger.pointer()
-            if not current or run.terms.fresh or run.restarts or run.continues == current.record.id:
+            if not (current and promotion.is_to_continue(self._ledger, run, current.record)):
                 return run
             previous = current.record
-            if run.order < previous.order or self._ledger.receipts(run):
-                return run
             expect = {LEADER: self._fence, run_key(previous.id): current.revision}
             if not self._ledger.change(stored, expect=expect, **continuing(run, previous)):
                 self._check_leading()

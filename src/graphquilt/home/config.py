@@ -2,15 +2,15 @@
 
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Self
 
-from pydantic import Field, field_validator
+from pydantic import Field, ModelWrapValidatorHandler, field_validator, model_validator
 
 from graphquilt.settings import CheckSettings, Frozen, InputSettings, RunSettings, Seconds, validated
 
 _Port = Annotated[int, Field(ge=0, le=65_535)]
 _RETIRED = ("checkpoint_pairs", "refresh_nights", "start", "stitches")
-"""Earlier versions had these settings in [run]. They are ignored, so that an upgrade stops no night."""
+"""Earlier versions had these settings in [run]. They get a warning, so that an upgrade stops no night."""
 
 
 class ScratchSettings(Frozen):
@@ -43,12 +43,21 @@ class Config(Frozen):
     scratch: ScratchSettings = Field(default_factory=ScratchSettings.model_construct)
     deadline: Seconds | None = Field(default=None, description="How long a run may take before it fails.")
 
-    @field_validator("run", mode="before")
+    _retired: tuple[str, ...] = ()
+
+    @model_validator(mode="wrap")
     @classmethod
-    def _without_retired(cls, given: object) -> object:
-        if not isinstance(given, dict):
-            return given
-        return {name: value for name, value in given.items() if name not in _RETIRED}
+    def _without_retired(cls, given: object, validate: ModelWrapValidatorHandler[Self]) -> Self:
+        if not (isinstance(given, dict) and isinstance(run := given.get("run"), dict)):
+            return validate(given)
+        config = validate({**given, "run": {name: run[name] for name in run if name not in _RETIRED}})
+        config._retired = tuple(name for name in run if name in _RETIRED)
+        return config
+
+    @property
+    def retired(self) -> tuple[str, ...]:
+        """The settings of earlier versions that were given."""
+        return self._retired
 
     def deadline_seconds(self, flag: str | None) -> float | None:
         return self.deadline if flag is None else validated(Config, {"deadline": flag}).deadline

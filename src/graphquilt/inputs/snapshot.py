@@ -33,7 +33,7 @@ from graphquilt.inputs.files import (
 from graphquilt.inputs.rows import CheckedRows, checked_rows, read_excerpt
 from graphquilt.inputs.splits import Excerpt, RowRange, Snapshot, Split, divide
 from graphquilt.inputs.table_formats import memory_file
-from graphquilt.inputs.tables import Graph, location, tables_of
+from graphquilt.inputs.tables import Graph, canonical, location, tables_of
 from graphquilt.settings import InputSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.bucket import in_parallel
@@ -58,8 +58,12 @@ class _FoundTable:
 
     @property
     def origin(self) -> str:
-        """By this a later run knows that it was given the same table."""
         return self.location + "".join(f" at version {version}" for version in self.versions)
+
+    @property
+    def place(self) -> str:
+        """By this a later run knows that it was given the same table."""
+        return canonical(self.location) + self.origin.removeprefix(self.location)
 
 
 class _BoundFile(NamedTuple):
@@ -101,7 +105,9 @@ def take_snapshot(
     sections.append(json.dumps(copies).encode())
     return Snapshot(
         source=brief(", ".join(table.origin for table in dict.fromkeys(file.table for file in files))),
+        place=brief(", ".join(table.place for table in dict.fromkeys(file.table for file in files))),
         fingerprint=_fingerprint(files, pinned),
+        content=_content(files, pinned),
         edge_rows=_rows(files, "edges") - _rows_outside_window(blobs, splits),
         node_rows=_rows(files, "nodes"),
         splits=len(splits),
@@ -297,6 +303,18 @@ def _renamed_columns(files: Sequence[_BoundFile]) -> list[tuple[str, str]]:
             if name != stored_as
         }
     )
+
+
+def _content(files: Sequence[_BoundFile], pinned: Sequence[InputFile]) -> str:
+    facts = []
+    for file, copy in zip(files, pinned, strict=True):
+        settings = file.table.settings
+        read = {
+            column: (field.stored_as, field.constant, field.kind) for column, field in file.binding.items()
+        }
+        window = [settings.since, settings.until, settings.time_unit] if "time" in read else []
+        facts.append(repr([copy.size, copy.checksum or copy.name, sorted(read.items()), *map(str, window)]))
+    return hashlib.sha256(ascii(sorted(facts)).encode()).hexdigest()
 
 
 def _excerpt(file: _BoundFile, pinned: InputFile, rows: RowRange) -> Excerpt:

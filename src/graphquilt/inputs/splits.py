@@ -22,6 +22,10 @@ class Snapshot(Frozen):
     source: str
     fingerprint: str
     """A hash of the files' names, sizes and checksums, and of the settings for reading them."""
+    content: str = ""
+    """A hash of the files' bytes and of which are read as what, whatever the files are called."""
+    place: str = ""
+    """The `source` in its one spelling. This and `content` are empty in the records of version 0.3."""
     edge_rows: int
     """This counts bad rows too. With a window on time, that of a large graph is estimated from a sample."""
     node_rows: int

@@ -30,6 +30,9 @@ Bound: TypeAlias = Annotated[str | date | None, SkipValidation]
 """Text, a date or a datetime. It is left to `InputSettings`, since pydantic would drop a midnight's zone."""
 
 
+_SAME_SCHEMES = {"s3a": "s3", "abfss": "abfs"}
+
+
 class InMemory(Protocol):
     """A pandas, Polars or Arrow table, or anything else that Arrow can read."""
 
@@ -118,6 +121,14 @@ def location(table: Table) -> str | None:
     given = str(table.source)
     refuse_secrets(given)
     return str(Path(given).expanduser()) if given.startswith("~/") else given
+
+
+def canonical(where: str) -> str:
+    """The one spelling of a path or a URL, which does not depend on links or on the working directory."""
+    scheme, colon, rest = where.partition(":")
+    if colon and scheme.isalnum() and (rest.startswith("//") or scheme == "memory"):
+        return _SAME_SCHEMES.get(scheme, scheme) + colon + rest.rstrip("/")
+    return os.path.realpath(where)
 
 
 def name_of(graph: Graph) -> str:

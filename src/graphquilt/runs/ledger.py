@@ -7,7 +7,8 @@ nights/ID                      the RunFacts of each of the last of those, which 
 order                          how many snapshots were ever begun
 rollback                       what `order` was at the last rollback
 past/ID                        a PastRun, from when the ID is first submitted
-rejected/FINGERPRINT           present if a rollback rejected this input, until a run of it is current again
+rejected/MARK                  present if a rollback rejected this input, until a run of it is current again
+seen/CHECKSUM                  the `data_order` of the first complete run whose census had this checksum
 queue/ID                       present while the run's state is "running"
 leader                         the elected driver, whose every commit expects this key's revision
 pulse                          rewritten while a cluster's leader makes progress; see `cluster.relief`
@@ -36,9 +37,18 @@ from typing import Final, NamedTuple, Unpack
 from pydantic import TypeAdapter, ValidationError
 
 from graphquilt.dataflow.tasks import PARTITION_STEP, RunSpec
-from graphquilt.errors import RefusedError, UnknownRunError, UnreadableRecordError, UsageError, brief
-from graphquilt.pipeline.facts import RunFacts
+from graphquilt.errors import (
+    OutcomeUnknownError,
+    RefusedError,
+    UnavailableError,
+    UnknownRunError,
+    UnreadableRecordError,
+    UsageError,
+    brief,
+)
+from graphquilt.pipeline.facts import Census, RunFacts
 from graphquilt.runs import receipt_batches
+from graphquilt.runs.patience import patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.receipt_batches import lasting_prefix, scratch_prefix
 from graphquilt.runs.records import (
@@ -112,8 +122,12 @@ def _night_key(run_id: str) -> str:
     return f"nights/{run_id}"
 
 
-def _rejected_key(run: RunRecord) -> str:
-    return f"rejected/{run.spec.snapshot.fingerprint}"
+def _rejected_keys(run: RunRecord, census: Census | None = None) -> list[str]:
+    return [f"rejected/{mark}" for mark in sorted(run.marks(census))]
+
+
+def _seen_key(census: Census | None) -> str | None:
+    return f"seen/{census.checksum}" if census and census.checksum else None
 
 
 def _ending_with(succession: list[str], run_id: str) -> list[str]:
@@ -216,9 +230,15 @@ class Ledger:
         """How many runs had been begun at the last rollback."""
         return int(value_of(self.catalog, ROLLBACK, b"0"))
 
-    def is_rejected(self, run: RunRecord) -> bool:
+    def is_rejected(self, run: RunRecord, census: Census | None = None) -> bool:
         """Whether a rollback rejected a run that had the same input as this one."""
-        return self.catalog.get(_rejected_key(run)) is not None
+        return any(self.catalog.get(key) for key in _rejected_keys(run, census))
+
+    def data_order(self, run: RunRecord, census: Census | None) -> int:
+        """The order of the first run that had these rows, even if it had them in other files."""
+        key = _seen_key(census)
+        entry = self.catalog.get(key) if key else None
+        return min(run.data_order, int(entry.value)) if entry else run.data_order
 
     def take_order(self, run_id: str, source: str) -> int:
         """Take the next number from the counter that puts runs in order.
@@ -323,11 +343,13 @@ class Ledger:
             expect.setdefault(CURRENT, self.pointer().revision)
             succession = _ending_with(self.succession(), record.id)[-SUCCESSION_LENGTH:]
             put |= {CURRENT: record.id.encode(), SUCCESSION: " ".join(succession).encode()}
-            delete.append(_rejected_key(record))
+            delete += _rejected_keys(record)
             if record.facts:
                 put[_night_key(record.id)] = record.facts.model_dump_json().encode()
             remembered = set(map(_night_key, succession[-NIGHTS_REMEMBERED:]))
             delete += self.catalog.scan(_night_key("")).keys() - remembered
+        if record.facts and (seen := _seen_key(record.facts.census)):
+            put[seen] = b"%d" % self.data_order(record, record.facts.census)
         if record.state == "running":
             put[queue_key(record.id)] = b"1"
         else:
@@ -398,11 +420,12 @@ class Ledger:
             restarted=brief(f"{earlier} {why}"),
         )
 
-    def reopen(self, stored: Stored, terms: RunOptions) -> bool:
+    def reopen(self, stored: Stored, terms: RunOptions, also_put: Mapping[str, bytes] | None = None) -> bool:
         """Put a resumable run in the queue, with the work that it has done."""
         return self.change(
             stored,
             expect={},
+            also_put=also_put,
             state="running",
             reason=None,
             exit_code=0,
@@ -483,27 +506,60 @@ class Ledger:
     def roll_back(self, run_id: str) -> None:
         """Make a published run the current one. Runs that have already begun will be held when they end."""
         while (stored := self.find(run_id)).record.state == "published":
-            begun, revision = self._begun()
-            expect = {ORDER: revision, CURRENT: self.pointer().revision}
-            put = {ROLLBACK: b"%d" % begun, **self._rejections(stored.record)}
-            if self.change(stored, expect=expect, make_current=True, also_put=put):
+            try:
+                if self._roll_back(stored):
+                    return
+            except OutcomeUnknownError:
+                self._settle_rollback(stored)
                 return
         state = stored.record.state
         hint = f"; `graphquilt promote {run_id}` makes it current" if state == "held" else ""
         raise UsageError(f"run {run_id} is {state}: only a published run can be rolled back to{hint}")
 
-    def _rejections(self, target: RunRecord) -> dict[str, bytes]:
-        """The keys to write so that neither the runs which a rollback leaves nor their inputs come back."""
+    def _settle_rollback(self, target: Stored) -> None:
+        """Every try expects the same revision of the record, so at most one of them takes effect."""
+        run_id = target.record.id
+
+        def settle() -> None:
+            while self.find(run_id).revision == target.revision:
+                self._roll_back(target)
+
+        try:
+            patiently(settle)
+        except UnavailableError as error:
+            advice = f"To be sure, use `graphquilt rollback {run_id}`: a plain one might go back once more"
+            raise UnavailableError(f"the rollback may have taken effect ({error}). {advice}") from error
+
+    def _roll_back(self, target: Stored) -> bool:
+        """One commit also sees that neither the runs which it leaves nor their inputs come back."""
+        begun, revision = self._begun()
+        expect = {ORDER: revision, CURRENT: self.pointer().revision}
+        runs = {stored.record.id: stored for stored in self.all_stored() if not stored.record.retired}
         succession = self.succession()
-        runs = {run.id: run for run in self.runs()}
-        if target.id in succession:
-            kept = succession[: succession.index(target.id)]
+        run = target.record
+        if run.id in succession:
+            kept = succession[: succession.index(run.id)]
         else:
-            kept = [run_id for run_id in succession if run_id in runs and runs[run_id].order < target.order]
-        left_behind = set(succession) - set(kept)
-        rejected = {_rejected_key(run) for run in runs.values() if run.id in left_behind}
-        put = dict.fromkeys(rejected - {_rejected_key(target)}, b"1")
-        return put | {SUCCESSION: " ".join([*kept, target.id][-SUCCESSION_LENGTH:]).encode()}
+            kept = [each for each in succession if each in runs and runs[each].record.order < run.order]
+        kept.append(run.id)
+        put = {ROLLBACK: b"%d" % begun, SUCCESSION: " ".join(kept[-SUCCESSION_LENGTH:]).encode()}
+        for left, revision in (runs[each] for each in succession if each in runs and each not in kept):
+            reason = f"rolled back in favour of run {run.id}"
+            rejected = left.changed(rolled_back=True, reason=reason, exit_code=RefusedError.exit_code)
+            expect[run_key(left.id)] = revision
+            put[run_key(left.id)] = rejected.model_dump_json().encode()
+            if left.marks().isdisjoint(run.marks()):
+                put |= dict.fromkeys(_rejected_keys(left), b"1")
+        reason_now = run.restarted if run.rolled_back else run.reason
+        return self.change(
+            target,
+            expect=expect,
+            make_current=True,
+            also_put=put,
+            rolled_back=False,
+            reason=reason_now,
+            exit_code=0,
+        )
 
     def hold(self, run_id: str) -> Lease:
         """Keep retention from deleting a run until the lease is released or its holder dies."""

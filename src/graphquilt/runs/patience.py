@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 from typing import Final, TypeVar
 
-from graphquilt.errors import UnavailableError
+from graphquilt.errors import OutcomeUnknownError, UnavailableError
 
 T = TypeVar("T")
 
@@ -32,3 +32,11 @@ def patiently(
             if meanwhile:
                 meanwhile(error)
             time.sleep(RETRY_SECONDS)
+
+
+def until_answered(job: Callable[[], T]) -> T:
+    """Do a job that is safe to repeat. Wait for the catalog only if the job may have written to it."""
+    try:
+        return job()
+    except OutcomeUnknownError:
+        return patiently(job)

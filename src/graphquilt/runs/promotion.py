@@ -1,13 +1,13 @@
 """Decides whether a run that completes becomes current by itself, or is held until someone promotes it."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from typing import Final
 
-from graphquilt.pipeline.facts import Census
+from graphquilt.pipeline.facts import Census, RunFacts
 from graphquilt.runs import checks
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.records import CENSUS_STEP, PastRun, RunRecord, normalised
+from graphquilt.runs.records import CENSUS_STEP, PastRun, RecordChanges, RunRecord, normalised
 
 _CONCERNS_KEPT: Final = 10
 
@@ -36,8 +36,17 @@ def reason_to_hold(run: RunRecord, current: RunRecord | None, concerns: Sequence
 
 def comparison(ledger: Ledger, run: RunRecord, other: RunRecord) -> tuple[checks.Figures, checks.Figures]:
     """The figures of `run` and of `other`, in that order."""
-    figures = replace(_figures(ledger, run), unrelated=_why_unrelated(run, other))
-    return figures, _figures(ledger, other)
+    unrelated = _why_unrelated(run, other)
+    if unrelated and run.state == "running" and not run.facts and is_to_continue(ledger, run, other):
+        unrelated = None
+    return replace(_figures(ledger, run), unrelated=unrelated), _figures(ledger, other)
+
+
+def is_to_continue(ledger: Ledger, run: RunRecord, current: RunRecord) -> bool:
+    """Whether a queued run will be made to continue `current` when its turn comes."""
+    if run.terms.fresh or run.restarts or run.continues == current.id or run.order < current.order:
+        return False
+    return not ledger.receipts(run)
 
 
 def census(ledger: Ledger, run: RunRecord) -> Census | None:
@@ -70,28 +79,59 @@ def _out_of_order(ledger: Ledger, run: RunRecord, current: RunRecord) -> Iterato
         yield "it was begun before the last rollback"
     if run.order < current.order:
         yield f"run {current.id} has a newer snapshot"
-    elif not run.terms.fresh and run.spec.snapshot.fingerprint != current.spec.snapshot.fingerprint:
-        if ledger.is_rejected(run):
-            yield "a rollback rejected a run of the same input"
-        elif run.input_order < current.input_order:
-            yield f"its input, its ID or its path was first submitted before the input of run {current.id}"
+    elif not run.terms.fresh and (reason := _why_input_is_old(ledger, run, current)):
+        yield reason
 
 
-def first_submitted(ledger: Ledger, new: RunRecord) -> int | None:
-    """The order of the earliest submission that had this input, this ID or this source.
+def _why_input_is_old(ledger: Ledger, run: RunRecord, current: RunRecord) -> str | None:
+    counted = census(ledger, run)
+    if run.marks(counted) & current.marks():
+        return None
+    if ledger.is_rejected(run, counted):
+        return "a rollback rejected a run of the same input"
+    # Whatever was guessed from the current run's ID or path, it has since been taken for the newest.
+    current_order = ledger.data_order(current, census(ledger, current))
+    if ledger.data_order(run, counted) < current_order:
+        return f"its input was first submitted before the input of run {current.id}"
+    if run.facts and run.input_order < current_order and not _is_plainly_later(ledger, run.facts, current):
+        return f"its ID or its path was first submitted before the input of run {current.id}"
+    return None
+
+
+def _is_plainly_later(ledger: Ledger, tonight: RunFacts, current: RunRecord) -> bool:
+    """Other data on an old path may be that night corrected, or a new night. Only its edges can tell."""
+    earlier = [facts for run_id, facts in ledger.nights().items() if run_id != current.id]
+    if not (earlier and current.facts):
+        return False
+    return checks.moves_on(*map(checks.Figures.of, (tonight, current.facts, earlier[-1])))
+
+
+def first_submitted(ledger: Ledger, new: RunRecord) -> RecordChanges:
+    """The orders of the earliest submissions that had this input, this ID or this source.
 
     Old data must not pass for new because it is submitted under another ID, or again after a correction.
     """
-    snapshot = new.spec.snapshot
     earlier = [*ledger.past().items(), *((run.id, PastRun.of(run)) for run, _ in ledger.all_stored())]
-    same = [
-        past for past_id, past in earlier if past_id == new.id or past.fingerprint == snapshot.fingerprint
-    ]
-    source = normalised(snapshot.source)
+    marks = new.marks()
+    same_data = [past for _, past in earlier if marks & {past.fingerprint, past.content}]
+    same = same_data + [past for past_id, past in earlier if past_id == new.id]
+    spellings = _spellings(new)
+    same_source = [past for _, past in earlier if past.source in spellings]
     current = ledger.current()
-    same_source = [past for _, past in earlier if past.source == source]
     # A path such as /data/latest gets new data every night, so it says nothing about the data's age.
-    is_reused = len({past.fingerprint for past in same_source if past.published}) > 1
-    if not is_reused and not (current and normalised(current.spec.snapshot.source) == source):
+    is_reused = len({past.content or past.fingerprint for past in same_source if past.published}) > 1
+    if not is_reused and not (current and spellings & _spellings(current)):
         same += same_source
-    return min((past.input_order for past in same if past.input_order < new.order), default=None)
+
+    def earliest(orders: Iterable[int]) -> int | None:
+        return min((order for order in orders if order < new.order), default=None)
+
+    return {
+        "first_submitted": earliest(past.input_order for past in same),
+        "data_first_submitted": earliest(past.data_order or past.input_order for past in same_data),
+    }
+
+
+def _spellings(run: RunRecord) -> set[str]:
+    """Its source as it was typed counts too, since that may be a link that is moved every night."""
+    return {run.place, normalised(run.spec.snapshot.source)}

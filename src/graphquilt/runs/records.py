@@ -14,7 +14,7 @@ from pydantic import Field, ValidationError
 
 from graphquilt.dataflow.tasks import Result, RunSpec, Stage
 from graphquilt.errors import brief
-from graphquilt.pipeline.facts import RunFacts
+from graphquilt.pipeline.facts import Census, RunFacts
 from graphquilt.settings import CheckSettings, Frozen
 from graphquilt.storage.blobs import BlobRef
 
@@ -98,6 +98,8 @@ class RunOptions(Frozen):
     deadline: float | None = None
     """The seconds that it may take, from when it was submitted or resumed."""
     checks: CheckSettings = Field(default_factory=CheckSettings.model_construct)
+    flags: tuple[str, ...] | None = None
+    """The settings that were given as flags, and not in graphquilt.toml. Version 0.3 did not record them."""
 
 
 def normalised(source: str) -> str:
@@ -113,6 +115,8 @@ class PastRun(Frozen):
     """This is empty if no snapshot was recorded."""
     id_is_free: bool
     """Whether its ID may be used again, as it may if it was stopped by bad input or was never queued."""
+    data_order: int | None = None
+    content: str = ""
     source: str = ""
     published: bool = False
     cancelled: bool = False
@@ -128,7 +132,9 @@ class PastRun(Frozen):
             input_order=run.input_order,
             fingerprint=run.spec.snapshot.fingerprint,
             id_is_free=id_is_free,
-            source=normalised(run.spec.snapshot.source),
+            data_order=run.data_order,
+            content=run.spec.snapshot.content,
+            source=run.place,
             published=run.state == "published",
         )
 
@@ -155,6 +161,8 @@ class RunRecord(Frozen):
     """A number from a counter, taken just before the snapshot. It tells which of two snapshots is newer."""
     first_submitted: int | None = None
     """The `order` of an earlier run that had the same input, ID or source, if there was one."""
+    data_first_submitted: int | None = None
+    """The same, for the input alone. An ID or a path may be used for new data, so they give only a guess."""
     space: str
     """The space of its first snapshot, which prefixes its other spaces. Unlike an ID, it is never reused."""
     spec: RunSpec
@@ -189,6 +197,8 @@ class RunRecord(Frozen):
     facts: RunFacts | None = None
     made_room: bool = False
     """It has failed, and has given up its scratch and its snapshot for another run."""
+    rolled_back: bool = False
+    """It was published, and a rollback has left it behind."""
     retired: bool = False
     """Retention has chosen it for deletion. It admits no new readers, and goes once the old ones leave."""
 
@@ -197,12 +207,33 @@ class RunRecord(Frozen):
         return self.state in ("published", "held")
 
     @property
+    def is_accepted(self) -> bool:
+        """Whether it is current, or was until a later run took its place."""
+        return self.state == "published" and not self.rolled_back
+
+    @property
     def is_resumable(self) -> bool:
         return self.state in ("running", "failed")
 
     @property
     def input_order(self) -> int:
         return self.first_submitted or self.order
+
+    @property
+    def data_order(self) -> int:
+        return self.data_first_submitted or self.order
+
+    @property
+    def place(self) -> str:
+        return normalised(self.spec.snapshot.place or self.spec.snapshot.source)
+
+    def marks(self, census: Census | None = None) -> set[str]:
+        """Hashes of its input. Two runs that have any of them in common have the same data."""
+        census = self.facts.census if self.facts else census
+        snapshot = self.spec.snapshot
+        return set(
+            filter(None, [snapshot.fingerprint, snapshot.content, census.checksum if census else None])
+        )
 
     @property
     def builds_on(self) -> str | None:
@@ -258,6 +289,7 @@ class RecordChanges(TypedDict, total=False):
     """The fields of a `RunRecord` that may change. A record stores any field, so only types catch a slip."""
 
     first_submitted: int | None
+    data_first_submitted: int | None
     spec: RunSpec
     code_version: str
     restarts: int
@@ -276,6 +308,7 @@ class RecordChanges(TypedDict, total=False):
     manifest: BlobRef
     facts: RunFacts
     made_room: bool
+    rolled_back: bool
     retired: bool
 
 

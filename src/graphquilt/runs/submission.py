@@ -18,14 +18,16 @@ from graphquilt.home.config import Config
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import is_stored
-from graphquilt.inputs.tables import Graph, name_of
+from graphquilt.inputs.tables import Graph, canonical, name_of
+from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs import promotion
+from graphquilt.runs.exporting.records import ExportRecord
 from graphquilt.runs.ledger import LEADER, Ledger, Stored, clock_key, past_key, run_key
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import SPACE_PREFIX, PastRun, RecordChanges, RunOptions, RunRecord, Stopwatch
 from graphquilt.runs.retention import make_room
-from graphquilt.settings import RunSettings
+from graphquilt.settings import CheckSettings, RunSettings
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.catalog import ABSENT, Lease
 from graphquilt.storage.holds import hold_key
@@ -56,6 +58,7 @@ class Submission:
     incremental: bool = False
     promote: bool = True
     deadline: float | None = None
+    export: ExportOptions | None = None
 
     def __post_init__(self) -> None:
         if not _RUN_ID.fullmatch(self.run_id):
@@ -83,6 +86,8 @@ class Submitter:
     def submitted(self, request: Submission) -> Iterator[RunRecord]:
         """Yield the run, which is queued unless it has ended. Retention spares it inside the block."""
         settings = self._config.run_settings(request.overrides)
+        for name in self._config.retired:
+            self._say(f"warning: the setting {name} in graphquilt.toml no longer exists, and has no effect")
         self._stopwatch = Stopwatch()
         self._deadline = request.deadline or math.inf
         with ExitStack() as holds:
@@ -135,7 +140,7 @@ class Submitter:
         if self._ledger.stored(request.run_id):
             return None
         self._refuse_spent_id(request.run_id)
-        return self._ledger.take_order(request.run_id, name_of(request.source))
+        return self._ledger.take_order(request.run_id, canonical(name_of(request.source)))
 
     def _submit(
         self, request: Submission, settings: RunSettings, order: int, holds: ExitStack
@@ -150,7 +155,7 @@ class Submitter:
                 holds.callback(hold.release)
                 draft = self._with_retries(partial(self._draft, request, settings, order, space))
                 crash_point("before-submission")
-                record = self._with_retries(partial(self._queue, draft, hold))
+                record = self._with_retries(partial(self._queue, draft, hold, request))
                 crash_point("after-submission")
                 return record if record.space == space else None
             except _SnapshotLostError:
@@ -190,6 +195,7 @@ class Submitter:
                 promote=request.promote,
                 deadline=request.deadline,
                 checks=self._config.checks,
+                flags=tuple(request.overrides),
             ),
         )
 
@@ -204,7 +210,7 @@ class Submitter:
             raise UnavailableError(f"{len(lost)} blob(s) of the snapshot were lost, so it is taken again")
         return snapshot
 
-    def _queue(self, draft: RunRecord, hold: Lease) -> RunRecord:
+    def _queue(self, draft: RunRecord, hold: Lease, request: Submission) -> RunRecord:
         """Record the run, as one that continues the current one. Returns whichever run then has its ID."""
         while not (stored := self._ledger.stored(draft.id)):
             if (entry := self._ledger.catalog.get(hold_key(draft.space, hold))) is None:
@@ -217,17 +223,18 @@ class Submitter:
             if not draft.terms.fresh and (current := self._ledger.pointer().run):
                 expect[run_key(current.record.id)] = current.revision
                 changes = continuing(draft, current.record)
+            clock = {clock_key(draft): b"%f" % self._stopwatch.cost().seconds}
             self._ledger.change(
                 Stored(draft.changed(**changes), ABSENT),
                 expect=expect,
-                also_put={clock_key(draft): b"%f" % self._stopwatch.cost().seconds},
-                first_submitted=promotion.first_submitted(self._ledger, draft),
+                also_put=clock | _export_entry(draft, request),
+                **promotion.first_submitted(self._ledger, draft),
             )
         return stored.record
 
     def _rejoin(self, request: Submission, settings: RunSettings) -> RunRecord:
         record = self._ledger.run(request.run_id)
-        _check_settings(request, settings, record)
+        _check_settings(request, settings, self._config.run.model_fields_set, record)
         found = fingerprint(request.source, self._config.input, self._blobs, self._ledger.catalog)
         if found != record.spec.snapshot.fingerprint:
             raise UsageError(
@@ -235,9 +242,10 @@ class Submitter:
             )
         while (stored := self._ledger.find(request.run_id)).record.is_resumable:
             stored = stored._replace(record=self._with_whole_snapshot(stored.record, request.source))
+            stored = stored._replace(record=_with_low_memory(stored.record, settings))
             # We write even if it is running, so that a process that took it for abandoned cannot fail it.
-            terms = _amended(stored.record.terms, request)
-            if self._ledger.reopen(stored, terms):
+            terms = _amended(stored.record.terms, request, self._config.checks)
+            if self._ledger.reopen(stored, terms, _export_entry(stored.record, request)):
                 return self._ledger.run(request.run_id)
         return stored.record
 
@@ -280,15 +288,32 @@ def _outline(snapshot: Snapshot) -> tuple[object, ...]:
     return snapshot.source, snapshot.fingerprint, snapshot.splits, snapshot.edge_rows, snapshot.node_rows
 
 
-def _amended(terms: RunOptions, request: Submission) -> RunOptions:
-    """Someone who repeats a run's ID may give it another deadline, or ask for it to be held."""
+def _with_low_memory(run: RunRecord, settings: RunSettings) -> RunRecord:
+    """It changes no bit and only adds steps, so it may be turned on for a run that ran out of memory."""
+    if not settings.low_memory:
+        return run
+    changed = run.spec.settings.model_copy(update={"low_memory": True})
+    return run.changed(spec=run.spec.model_copy(update={"settings": changed}))
+
+
+def _export_entry(run: RunRecord, request: Submission) -> dict[str, bytes]:
+    """This goes in the commit that queues the run, since the run goes on if its client then dies."""
+    return ExportRecord.of(run, request.export, with_run=True).entry() if request.export else {}
+
+
+def _amended(terms: RunOptions, request: Submission, checks: CheckSettings) -> RunOptions:
+    """Whoever repeats a run's ID may give it another deadline or other limits, or ask for it to be held."""
     changes = {"promote": terms.promote and request.promote, "deadline": request.deadline or terms.deadline}
-    return terms.model_copy(update=changes)
+    return terms.model_copy(update={**changes, "checks": checks})
 
 
-def _check_settings(request: Submission, settings: RunSettings, record: RunRecord) -> None:
+def _check_settings(request: Submission, settings: RunSettings, in_file: set[str], record: RunRecord) -> None:
+    """A flag need not be repeated. Any other setting must be as it was, even if the file no longer has it."""
+    every = RunSettings.model_fields.keys()
+    flags = every if record.terms.flags is None else record.terms.flags
+    compared = {*request.overrides, *in_file, *(every - flags)} - {"low_memory"}
     recorded = {**record.spec.settings.model_dump(), "partitions": record.partitions}
-    for name in request.overrides:
+    for name in sorted(compared):
         value = getattr(settings, name)
         if value not in (recorded[name], getattr(record.spec.settings, name)):
             raise UsageError(f"run {record.id} has {name} = {recorded[name]}, not {value}: use a new run ID")

@@ -35,19 +35,20 @@ class Holds:
         lease = Lease(self._catalog, HOLD_SECONDS)
         held = None
         try:
-            held = self._commit(space, expect, lease)
+            held = self._commit(expect, {hold_key(space, lease): b"1"}, lease.id)
         finally:
             if held is None:
                 lease.release()
         return None if held is None else lease
 
-    def _commit(self, space: str, expect: Mapping[str, int], lease: Lease) -> int | None:
-        """Writing a hold twice does no harm, so a commit that gets no answer is simply repeated."""
-        put = {hold_key(space, lease): b"1"}
+    def _commit(
+        self, expect: Mapping[str, int], put: Mapping[str, bytes], lease: int | None = None
+    ) -> int | None:
+        """Writing a hold or a note twice does no harm, so a commit that gets no answer is simply repeated."""
         for _ in range(HOLD_TRIES - 1):
             with suppress(OutcomeUnknownError):
-                return self._catalog.commit(expect=expect, put=put, lease=lease.id)
-        return self._catalog.commit(expect=expect, put=put, lease=lease.id)
+                return self._catalog.commit(expect=expect, put=put, lease=lease)
+        return self._catalog.commit(expect=expect, put=put, lease=lease)
 
     def spaces(self) -> set[str]:
         """The spaces that someone holds. Readers write these keys, so their form is not trusted."""
@@ -55,7 +56,7 @@ class Holds:
 
     def note_begun(self, space: str) -> None:
         """Note that this space is about to be written, so that it can be deleted if no record follows."""
-        self._catalog.commit(expect={space_key(space): ABSENT}, put={space_key(space): BEGUN})
+        self._commit({space_key(space): ABSENT}, {space_key(space): BEGUN})
 
     def note_freed(self, spaces: Sequence[str]) -> None:
         """Note that these spaces can be deleted as soon as no record owns them."""

@@ -18,6 +18,15 @@ def is_object_url(location: str) -> bool:
     return location.startswith(_SCHEMES)
 
 
+def tidy_url(url: str) -> str:
+    """Drop the slashes that come of joining a prefix which already ends in one."""
+    scheme, _, path = url.partition("://")
+    bucket, *parts = path.split("/")
+    if "." in parts or ".." in parts:
+        raise UsageError(f"{url}: a URL cannot have . or .. in its path")
+    return "/".join([f"{scheme}://{bucket}", *filter(None, parts)])
+
+
 def locate(url: str, *, timeout: int = 30) -> tuple["ObjectStore", str]:
     """Split a URL into a client for its whole bucket, and a key or prefix with no slash at either end.
 
@@ -28,10 +37,10 @@ def locate(url: str, *, timeout: int = 30) -> tuple["ObjectStore", str]:
         from obstore.store import LocalStore
 
         return LocalStore(url, mkdir=True), ""
-    scheme, _, path = url.partition("://")
+    scheme, _, path = tidy_url(url).partition("://")
     bucket, _, key = path.partition("/")
     environment = frozenset(item for item in os.environ.items() if item[0].startswith(_VARIABLES))
-    return _connect(f"{scheme}://{bucket}", timeout, environment, os.getpid()), key.strip("/")
+    return _connect(f"{scheme}://{bucket}", timeout, environment, os.getpid()), key
 
 
 @functools.cache

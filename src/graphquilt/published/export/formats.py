@@ -132,6 +132,16 @@ def _table(blobs: Blobs, file: File) -> Iterator[bytes]:
     yield sink.getvalue()
 
 
+def same_table(found: Iterator[bytes], wanted: Iterator[bytes]) -> bool:
+    """Whether two Parquet files have the same rows. The first may be damaged."""
+    content = b"".join(found)
+    try:
+        table = pq.ParquetFile(pa.BufferReader(content)).read()
+    except (pa.ArrowException, OSError):
+        return False
+    return bool(table.equals(pq.ParquetFile(pa.BufferReader(b"".join(wanted))).read()))
+
+
 def _numpy_files(whole: File) -> Iterator[File]:
     for number, kind in whole.types.items():
         for column, stem in _ARRAYS.items():

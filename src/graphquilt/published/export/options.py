@@ -6,7 +6,7 @@ from typing import Literal, TypeAlias
 from graphquilt.errors import UsageError
 from graphquilt.paths import local_path, refuse_secrets
 from graphquilt.settings import Frozen
-from graphquilt.storage.object_stores import is_object_url
+from graphquilt.storage.object_stores import is_object_url, tidy_url
 
 Format: TypeAlias = Literal["parquet", "npy", "word2vec"]
 Precision: TypeAlias = Literal["float32", "float16"]
@@ -34,4 +34,4 @@ def place_named(given: str | os.PathLike[str], run_id: str) -> str:
     bucket = text.split("/")[2]
     if not bucket:
         raise UsageError(f"{text} names no bucket")
-    return text.rstrip("/")
+    return tidy_url(text)

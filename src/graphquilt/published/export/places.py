@@ -7,6 +7,7 @@ whole or not at all, and has the same contents whoever writes it, so any write m
 
 import errno
 import os
+import re
 import uuid
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -16,7 +17,7 @@ from typing import Final, Self
 from obstore import exceptions, open_writer
 from pydantic import ValidationError
 
-from graphquilt.errors import UnavailableError, UsageError
+from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.published.export.options import ExportOptions, Format, Precision
 from graphquilt.settings import Frozen
 from graphquilt.storage.durable import make_folder, sync_folder
@@ -27,8 +28,11 @@ SUCCESS: Final = "_SUCCESS"
 _PARTIAL: Final = ".graphquilt-partial-"
 """A file has such a name until it is whole. Spark and PyArrow skip names that begin with a dot."""
 _LASTING_ERRORS: Final = {errno.EACCES, errno.EPERM, errno.EROFS, errno.ENOTDIR, errno.EEXIST, errno.ENOENT}
+_NO_LINKS: Final = {errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS, errno.EMLINK}
+"""How s3fs, gcsfuse and many SMB shares refuse a hard link."""
 _PART_BYTES: Final = 16 << 20
 _REFUSALS: Final = ("401 Unauthorized", "403 Forbidden", "404 Not Found")
+_STATUS: Final = re.compile(r"status(?: code)?: (\d{3})")
 
 
 class OutOfReachError(UsageError):
@@ -81,6 +85,14 @@ class Folder:
             return (self._path / name).read_bytes()
         return None
 
+    def stream(self, name: str) -> Iterator[bytes]:
+        with self._our_errors(), (self._path / name).open("rb") as file:
+            while chunk := file.read(_PART_BYTES):
+                yield chunk
+
+    def parents(self) -> list[str]:
+        return [str(parent) for parent in self._path.parents]
+
     def write_if_absent(self, name: str, content: bytes) -> None:
         self.write(name, [content])
 
@@ -95,7 +107,7 @@ class Folder:
                     file.flush()
                     os.fsync(file.fileno())
                 make_folder(path.parent)
-                path.hardlink_to(partial)
+                _put_in_place(partial, path)
             except (FileExistsError, FileNotFoundError):
                 # Another writer of the same export was first, and may have tidied our file away.
                 if not path.exists():
@@ -117,6 +129,22 @@ class Folder:
         except OSError as error:
             kind = OutOfReachError if error.errno in _LASTING_ERRORS else UnavailableError
             raise kind(f"cannot export to {self.name}: {error}") from error
+
+
+def _put_in_place(partial: Path, path: Path) -> None:
+    try:
+        path.hardlink_to(partial)
+    except OSError as error:
+        if error.errno not in _NO_LINKS:
+            raise
+        if path.name == CLAIM:  # Rivals write other claims, so this must not replace one.
+            content = partial.read_bytes()
+            with path.open("xb") as file:
+                file.write(content)
+                file.flush()
+                os.fsync(file.fileno())
+        elif not path.exists():  # If another writer slips in, the file that we replace has the same bytes.
+            partial.rename(path)
 
 
 class Bucket:
@@ -147,6 +175,18 @@ class Bucket:
             return bytes(self._store.get(self._prefix + name).bytes())
         return None
 
+    def stream(self, name: str) -> Iterator[bytes]:
+        """A request for each part, since a whole file may take longer than one request is allowed."""
+        with self._our_errors():
+            size = self._store.head(self._prefix + name)["size"]
+            for start in range(0, size, _PART_BYTES):
+                end = min(start + _PART_BYTES, size)
+                yield bytes(self._store.get_range(self._prefix + name, start=start, end=end))
+
+    def parents(self) -> list[str]:
+        parts = self.name.split("/")
+        return ["/".join(parts[:count]) for count in range(3, len(parts))]
+
     def write_if_absent(self, name: str, content: bytes) -> None:
         with self._our_errors(), suppress(exceptions.AlreadyExistsError):
             self._store.put(self._prefix + name, content, mode="create")
@@ -172,7 +212,18 @@ class Bucket:
             if any(status in reason for status in _REFUSALS):
                 advice = "check the URL, and the credentials in the environment"
                 raise OutOfReachError(f"cannot export to {self.name}: it was refused; {advice}") from None
-            raise UnavailableError(f"waiting to export to {self.name}: {reason}") from None
+            without_reply = reason.partition("<")[0].rstrip(": ")
+            raise UnavailableError(f"waiting to export to {self.name}: {without_reply}") from None
+        except OSError as error:  # This is all that the library's writer raises, with the reply in its text.
+            found = _STATUS.search(str(error))
+            raise self._upload_error(found[1] if found else None) from None
+
+    def _upload_error(self, status: str | None) -> GraphquiltError:
+        if status and any(refusal.startswith(status) for refusal in _REFUSALS):
+            advice = "check the bucket's policy and quota, and the credentials in the environment"
+            return OutOfReachError(f"cannot export to {self.name}: an upload was refused; {advice}")
+        answer = f" with the status {status}" if status else ""
+        return UnavailableError(f"waiting to export to {self.name}: an upload failed{answer}")
 
 
 Place = Folder | Bucket
@@ -185,6 +236,7 @@ def open_place(name: str) -> Place:
 def prepare(options: ExportOptions, run_id: str) -> None:
     """Make the place if it is new, and refuse it unless it is empty or has this very export."""
     place = open_place(options.place)
+    refuse_nesting(place)
     place.create()
     if found := find_claim(place):
         # The run may not have a digest yet. It is compared when the place is claimed.
@@ -194,8 +246,21 @@ def prepare(options: ExportOptions, run_id: str) -> None:
 def take(place: Place, claim: Claim) -> None:
     """Claim the place, or make sure that it has been claimed for the same export."""
     if find_claim(place) is None:
+        refuse_nesting(place)
         place.write_if_absent(CLAIM, claim.model_dump_json(indent=1).encode())
     require_claim(place, claim)
+    refuse_nesting(place)  # An export around this one that is claimed any later will see our claim.
+
+
+def refuse_nesting(place: Place) -> None:
+    """Whoever loads the outer export would read the inner one's files too."""
+    for parent in place.parents():
+        try:
+            is_export = open_place(parent).has(CLAIM)
+        except OutOfReachError:  # We may have no rights outside our own place.
+            continue
+        if is_export:
+            raise UsageError(f"{place.name} is inside the export {parent}: choose a place outside it")
 
 
 def require_claim(place: Place, claim: Claim) -> None:
@@ -237,5 +302,5 @@ def refuse_strangers(place: Place, names: Iterable[str]) -> None:
 
 
 def _taken(place: Place, by: str) -> UsageError:
-    advice = "An export replaces nothing: choose a new place, such as one with {run} in its name"
+    advice = "An export replaces nothing: choose a new place beside it, such as one with {run} in its name"
     return UsageError(f"{place.name} holds {by}. {advice}")

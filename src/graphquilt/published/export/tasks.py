@@ -9,8 +9,11 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Literal, NamedTuple, TypeAlias
 
+import xxhash
+
 from graphquilt.cores import usable_cores
 from graphquilt.crashpoints import crash_point
+from graphquilt.errors import UsageError
 from graphquilt.published.export import formats, places
 from graphquilt.published.export.formats import File
 from graphquilt.published.export.options import ExportOptions
@@ -84,11 +87,33 @@ def perform(blobs: Blobs, task: ExportTask) -> Written:
         case File() as file:
             places.require_claim(place, task.claim)
             crash_point("before-writing-export")
-            if not place.has(file.name):
+            if place.has(file.name):
+                _require_sound(blobs, place, file)
+            else:
                 place.write(file.name, _while_claimed(place, task.claim, file.chunks(blobs)))
         case Mark(names=names):
             return _mark(place, task.claim, set(names))
     return Written()
+
+
+def _require_sound(blobs: Blobs, place: Place, file: File) -> None:
+    """Our writers leave only whole files, but a copy that was broken off may not have."""
+    if _checksum(place.stream(file.name)) == _checksum(file.chunks(blobs)):
+        return
+    # Another version of PyArrow writes the same table with other bytes.
+    if file.content == "table" and formats.same_table(place.stream(file.name), file.chunks(blobs)):
+        return
+    raise UsageError(
+        f"{place.name} holds a damaged {file.name}. An export replaces nothing: "
+        f"delete that file and any {SUCCESS}, and then repeat the command"
+    )
+
+
+def _checksum(chunks: Iterator[bytes]) -> int:
+    checksum = xxhash.xxh3_128()
+    for chunk in chunks:
+        checksum.update(chunk)
+    return checksum.intdigest()
 
 
 def _while_claimed(place: Place, claim: Claim, chunks: Iterator[bytes]) -> Iterator[bytes]:

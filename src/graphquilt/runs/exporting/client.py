@@ -1,19 +1,29 @@
 """The client's side of an export: ask for it, wait for it, and write it here if the fleet cannot."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
-from typing import Any, Final, get_args
+from typing import TYPE_CHECKING, Any, Final, get_args
 
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.published.export import places
 from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs.exporting import exporter
-from graphquilt.runs.exporting.records import OPEN, ExportRecord, Exports, ExportState, ExportStatus
+from graphquilt.runs.exporting.records import (
+    OPEN,
+    ExportRecord,
+    Exports,
+    ExportState,
+    ExportStatus,
+    NotDueError,
+)
 from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.patience import PATIENCE_SECONDS, patiently
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import Blobs
+
+if TYPE_CHECKING:
+    from graphquilt.published.export.tasks import ExportTask, Written
 
 POLL_SECONDS: Final = 0.1
 UNATTENDED_SECONDS: Final = 30.0
@@ -45,15 +55,15 @@ class ExportClient:
         if options:
             return self._request(run, options, with_run=True)
         earlier = patiently(lambda: self._exports.own(run))
-        if earlier is None or earlier.state == "complete":
+        if earlier is None or (
+            earlier.state == "complete" and not (run.is_accepted and _has_changed(earlier))
+        ):
             return earlier
         return self._request(run, earlier.options, with_run=True)
 
     def _request(self, run: RunRecord, options: ExportOptions, *, with_run: bool) -> ExportRecord:
         """Record an export, or join the same one if it is open."""
-        export = ExportRecord(
-            options=options, with_run=with_run, run_id=run.id, space=run.space, requested=time.time()
-        )
+        export = ExportRecord.of(run, options, with_run=with_run)
         earlier = patiently(lambda: self._exports.latest(export))
         if earlier and earlier.state in OPEN:
             return earlier
@@ -66,6 +76,9 @@ class ExportClient:
         if export.state == "complete" or not export.is_due(run):
             return export.status(run)
         export = self._follow(export, run)
+        run = patiently(lambda: self._ledger.run(export.run_id))
+        if not export.is_due(run):
+            return export.status(run)
         if export.state in ("refused", "failed") or (export.state == "complete" and _sees_mark(export)):
             return export.status(run)
         if self._has_fleet:
@@ -74,7 +87,7 @@ class ExportClient:
             ending = self._write(export, run)
         except GraphquiltError as error:
             ending = exporter.failure(error)
-        return self._record(export, ending).status(run)
+        return self._record(export, ending).status(patiently(lambda: self._ledger.run(run.id)))
 
     def _follow(self, export: ExportRecord, run: RunRecord) -> ExportRecord:
         """Wait while a leader is responsible for the export. Helping it is safe, since writes repeat."""
@@ -86,6 +99,8 @@ class ExportClient:
                 return export.model_copy(update={"reason": "the run was given another export meanwhile"})
             if latest.state not in OPEN or not self._has_fleet:
                 return latest
+            if not export.is_due(patiently(lambda: self._ledger.run(run.id))):
+                return latest
             now = time.monotonic()
             if latest.state == "writing" and patiently(lambda: self._ledger.catalog.get(LEADER)):
                 attended = now
@@ -93,16 +108,18 @@ class ExportClient:
                 return latest.model_copy(update={"reason": "the fleet has not taken it up"})
             elif now - max(attended, helped) > UNATTENDED_SECONDS:
                 self._say_alone(export, "no worker has taken it up")
-                with suppress(UnavailableError, places.OutOfReachError):
+                with suppress(UnavailableError, places.OutOfReachError, NotDueError):
                     return self._record(export, self._write(export, run))
                 helped = time.monotonic()
             time.sleep(POLL_SECONDS)
 
     def _write(self, export: ExportRecord, run: RunRecord) -> dict[str, Any]:
-        from graphquilt.published.export.tasks import in_threads  # It loads the compiler, which is slow.
+        def perform_all(tasks: "Sequence[ExportTask]") -> "list[Written]":
+            patiently(lambda: self._exports.require_due(export))
+            return exporter.in_this_process(self._blobs)(tasks)
 
         places.prepare(export.options, run.id)
-        return exporter.write(self._blobs, export, run, in_threads(self._blobs))
+        return exporter.write(self._blobs, export, run, perform_all)
 
     def _record(self, export: ExportRecord, ending: dict[str, Any]) -> ExportRecord:
         patiently(lambda: self._exports.change(export, ending, states=get_args(ExportState), fence={}))
@@ -115,8 +132,19 @@ class ExportClient:
 def require_complete(export: ExportStatus, otherwise: str) -> None:
     if export.state == "refused":
         raise UsageError(f"{otherwise}: {export.reason}")
+    if export.state == "waiting":
+        raise NotDueError(f"{otherwise}: {export.reason}")
     if export.state != "complete":
         raise GraphquiltError(f"{otherwise}: {export.reason}. Repeat the command to try the export again")
+
+
+def _has_changed(export: ExportRecord) -> bool:
+    """Whether files of a complete export have since been deleted or cut short, as far as we can see."""
+    try:
+        sizes = places.open_place(export.options.place).sizes()
+    except (UnavailableError, places.OutOfReachError):
+        return False
+    return places.SUCCESS not in sizes or sum(sizes.values()) - sizes.get(places.CLAIM, 0) != export.bytes
 
 
 def _sees_mark(export: ExportRecord) -> bool:

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 
 from graphquilt.errors import BlobLostError, GraphquiltError, UnavailableError, UsageError, describe
 from graphquilt.published.export.places import OutOfReachError
-from graphquilt.runs.exporting.records import OPEN, ExportRecord, Exports
+from graphquilt.runs.exporting.records import OPEN, ExportRecord, Exports, NotDueError
 from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.patience import patiently
 from graphquilt.runs.records import RunRecord
@@ -34,6 +34,7 @@ def end_due(ledger: Ledger, blobs: Blobs, perform_all: "PerformAll", fence: int)
         patiently(lambda: exports.change(export, fields, states=OPEN, fence={LEADER: fence}))
 
     def perform_for(export: ExportRecord, tasks: "Sequence[ExportTask]") -> "list[Written]":
+        patiently(partial(exports.require_due, export))
         written = perform_all(tasks)
         record(export, {"state": "writing"})  # This tells the client that a worker has reached the place.
         return written
@@ -47,6 +48,22 @@ def end_due(ledger: Ledger, blobs: Blobs, perform_all: "PerformAll", fence: int)
             ending = failure(error)
         record(export, ending)
         log.info("export ended", extra={"run": run.id, "place": export.options.place, **ending})
+
+
+def in_this_process(blobs: Blobs) -> "PerformAll":
+    """As on a fleet, a task that crashes ends its own export, and keeps no other from being written."""
+    from graphquilt.published.export.tasks import in_threads  # It loads the compiler, which is slow.
+
+    def perform_all(tasks: "Sequence[ExportTask]") -> "list[Written]":
+        try:
+            return in_threads(blobs)(tasks)
+        except GraphquiltError:
+            raise
+        except Exception as error:
+            log.exception("cannot write the export")
+            raise GraphquiltError(describe(error)) from error
+
+    return perform_all
 
 
 def write(blobs: Blobs, export: ExportRecord, run: RunRecord, perform_all: "PerformAll") -> dict[str, Any]:
@@ -72,5 +89,7 @@ def write(blobs: Blobs, export: ExportRecord, run: RunRecord, perform_all: "Perf
 
 
 def failure(error: GraphquiltError) -> dict[str, Any]:
-    """The fields that record an export as ended by this error."""
+    """The fields that record an export as ended by this error. One that is not due waits until it is."""
+    if isinstance(error, NotDueError):
+        return {"state": "waiting", "reason": None}
     return {"state": "refused" if isinstance(error, UsageError) else "failed", "reason": describe(error)}

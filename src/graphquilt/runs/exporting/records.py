@@ -5,11 +5,12 @@ exports/SPACE/HASH    one that `export` asked for, by the hash of its options
 """
 
 import hashlib
+import time
 from collections.abc import Collection, Mapping
 from contextlib import suppress
-from typing import Any, Final, Literal, TypeAlias
+from typing import Any, Final, Literal, Self, TypeAlias
 
-from graphquilt.errors import UnreadableRecordError, UsageError
+from graphquilt.errors import RefusedError, UnreadableRecordError, UsageError
 from graphquilt.pipeline.facts import short_name
 from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs.ledger import Ledger
@@ -25,6 +26,10 @@ ExportState: TypeAlias = Literal[
 OPEN: Final[tuple[ExportState, ...]] = ("waiting", "writing")
 """The states in which the leader is responsible for an export."""
 _PREFIX: Final = "exports/"
+
+
+class NotDueError(RefusedError):
+    """The run was rolled back while its export was under way."""
 
 
 class ExportStatus(Frozen):
@@ -45,18 +50,28 @@ class ExportRecord(ExportStatus):
     space: str
     requested: float
 
+    @classmethod
+    def of(cls, run: RunRecord, options: ExportOptions, *, with_run: bool) -> Self:
+        return cls(options=options, with_run=with_run, run_id=run.id, space=run.space, requested=time.time())
+
+    def entry(self) -> dict[str, bytes]:
+        return {self.key: self.model_dump_json().encode()}
+
     @property
     def key(self) -> str:
         hashed = hashlib.sha256(self.options.model_dump_json().encode()).hexdigest()[:16]
         return f"{_PREFIX}{self.space}/{'run' if self.with_run else hashed}"
 
     def is_due(self, run: RunRecord) -> bool:
-        return run.state == "published" or not self.with_run
+        return run.is_accepted or not self.with_run
 
     def status(self, run: RunRecord) -> ExportStatus:
         """The record is not changed when its run ends unpublished, since that run may yet be published."""
         fields = dict(self)
-        if not self.is_due(run) and run.state != "running":
+        if run.rolled_back:
+            if not self.is_due(run) and self.state != "complete":
+                fields |= {"state": "waiting", "reason": f"the run was {run.reason}"}
+        elif not self.is_due(run) and run.state != "running":
             later = {"held": ", and `promote` will export it", "failed": ", and resuming it will export it"}
             fields["state"] = "waiting" if run.state in later else "dropped"
             fields["reason"] = f"the run's state is {run.state}{later.get(run.state, '')}"
@@ -85,6 +100,11 @@ class Exports:
             known = [name for name in edges if edges[name]]
             raise UsageError(f"the graph has no edges of the relation {relation!r} to export; it has {known}")
 
+    def require_due(self, export: ExportRecord) -> None:
+        run = self._ledger.run(export.run_id)
+        if not export.is_due(run):
+            raise NotDueError(f"run {run.id} was {run.reason}")
+
     def due(self) -> list[tuple[ExportRecord, RunRecord]]:
         """The open exports that can be written now, each with its run."""
         found = []
@@ -106,7 +126,7 @@ class Exports:
         return found if found and found.options == export.options else None
 
     def put(self, export: ExportRecord) -> None:
-        self._catalog.commit(expect={}, put={export.key: export.model_dump_json().encode()})
+        self._catalog.commit(expect={}, put=export.entry())
 
     def change(
         self,

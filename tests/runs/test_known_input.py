@@ -1,0 +1,120 @@
+"""Data is known by its content, and a path or an ID gives only a guess at its age."""
+
+import shutil
+
+import pyarrow.parquet as pq
+import pytest
+
+from graphquilt.home import Config
+from graphquilt.inputs.tables import canonical
+from graphquilt.pipeline.facts import Census
+from graphquilt.runs.submission import Submission, Submitter
+from graphquilt.settings import InputSettings
+from graphquilt.tools.synth import Recipe, write_graph
+from support.inprocess import prepare, run
+from tests.runs.nights import FULL, HALF
+
+
+def counted(graph, blobs):
+    return Census.model_validate(run(*prepare(graph, blobs), until="census").results["census"][0].facts)
+
+
+@pytest.fixture(scope="module")
+def market(tmp_path_factory):
+    """The censuses of five real nights in a row."""
+    folder = tmp_path_factory.mktemp("market")
+    for night in range(5):
+        write_graph(str(folder / str(night)), Recipe(edges=20_000, night=night))
+    return [counted(folder / str(night), folder / "blobs") for night in range(5)]
+
+
+def submit(nights, run_id, source, **reading):
+    submitter = Submitter(nights.ledger, nights.blobs, Config(input=InputSettings(**reading)), print)
+    with submitter.submitted(Submission(str(source), run_id)) as record:
+        return record
+
+
+@pytest.mark.parametrize("keep", [1, 3])
+@pytest.mark.parametrize("fresh", [False, True], ids=["promoted", "fresh"])
+def test_new_data_on_an_old_path_is_not_replaced_by_stale_input(nights, fresh, keep):
+    nights.publish("a", "b")
+    nights.complete(nights.submit("new", data="new", path="a", fresh=fresh))
+    nights.ledger.promote("new")
+    nights.clean_up(keep)
+    assert nights.complete(nights.submit("stale", data="b")) == "held"
+
+
+def test_paths_may_take_turns(nights, market):
+    for night, census in enumerate(market):
+        tonight = nights.submit(f"n{night}", data=f"d{night}", path="ab"[night % 2])
+        assert nights.complete(tonight, census) == "published"
+
+
+@pytest.mark.parametrize("late", [0, 1, 2])
+def test_the_edges_of_a_corrected_night_do_not_pass_for_a_later_ones(nights, market, late):
+    for night in range(4):
+        nights.complete(nights.submit(f"n{night}"), market[night])
+    corrected = market[late].model_copy(update={"checksum": "other"})
+    assert nights.complete(nights.submit("again", data="corrected", path=f"n{late}"), corrected) == "held"
+
+
+@pytest.mark.parametrize("rolled_back", [False, True])
+def test_old_files_are_known_under_another_name_and_other_tolerances(nights, rolled_back):
+    nights.publish("mon", "tue")
+    if rolled_back:
+        nights.roll_back()
+    copy = shutil.copy(nights.folder / ("tue.csv" if rolled_back else "mon.csv"), nights.folder / "wed.csv")
+    assert nights.complete(submit(nights, "wed", copy, max_bad_rows=5)) == "held"
+
+
+def test_rejected_files_are_new_input_once_other_columns_are_read(nights):
+    nights.publish("mon", "tue")
+    nights.roll_back()
+    turned = submit(nights, "wed", nights.folder / "tue.csv", columns={"src": "dst", "dst": "src"})
+    assert nights.complete(turned) == "published"
+
+
+@pytest.mark.parametrize("rolled_back", [False, True])
+def test_old_rows_are_known_in_other_files(nights, market, rolled_back):
+    nights.complete(nights.submit("mon"), market[0])
+    nights.complete(nights.submit("tue"), market[1])
+    if rolled_back:
+        nights.roll_back()
+    nights.clean_up(keep=1)
+    assert nights.complete(nights.submit("wed"), market[1 if rolled_back else 0]) == "held"
+    assert nights.complete(nights.submit("thu"), market[0 if rolled_back else 1]) == "published"
+
+
+def test_the_checksum_depends_on_the_rows_and_not_on_their_order_or_files(tmp_path):
+    write_graph(str(tmp_path / "graph"), Recipe(edges=5000, times=True))
+    edges = pq.read_table(tmp_path / "graph/edges")
+
+    def checksum(*parts):
+        shutil.rmtree(tmp_path / "graph")
+        (tmp_path / "graph").mkdir()
+        for number, part in enumerate(parts):
+            pq.write_table(part, tmp_path / f"graph/{number}.parquet")
+        return counted(tmp_path / "graph", tmp_path / "blobs").checksum
+
+    whole = checksum(edges)
+    assert checksum(edges[100:][::-1], edges[:100]) == whole
+    for name in ("src", "dst", "relation", "weight", "time"):
+        assert checksum(edges.set_column(edges.column_names.index(name), name, edges[name][::-1])) != whole
+
+
+@pytest.mark.parametrize("spelling", ["mon.csv", "link.csv", "folder/../mon.csv"])
+def test_a_night_that_is_completed_in_place_is_known_however_its_path_is_spelled(
+    nights, spelling, monkeypatch
+):
+    nights.publish("sun")
+    nights.complete(nights.submit("mon"), HALF)
+    nights.publish("tue")
+    monkeypatch.chdir(nights.folder)
+    (nights.folder / "mon.csv").write_text("src,dst\na,whole\n")
+    (nights.folder / "link.csv").symlink_to("mon.csv")
+    (nights.folder / "folder").mkdir()
+    assert nights.complete(submit(nights, "again", spelling), FULL) == "held"
+
+
+def test_a_url_has_one_spelling():
+    assert canonical("s3a://graphs/monday/") == canonical("s3://graphs/monday")
