@@ -124,17 +124,6 @@ def test_a_machine_that_keeps_losing_races_is_rested_and_gets_another_chance():
         bench.wait(2)
 
 
-def test_a_duplicate_with_another_result_fails_the_run():
-    bench = Bench(*CHAIN)
-    bench.wait(dispatcher.RACE_BLIND_SECONDS + 1)
-    first, second = bench.starts
-    bench.finish(first)
-    bench.finish(second, facts={"differs": True})
-    assert bench.end.state == "failed"
-    assert bench.end.reason.startswith("task x/0 gave ")
-    assert "and then on b" in bench.end.reason
-
-
 def test_a_run_says_what_it_waits_for():
     assert Bench(step("x", 1), workers=[]).schedule.waiting_for == "waiting for a worker"
     bench = Bench(step("x", 1))

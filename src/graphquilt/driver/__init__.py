@@ -11,6 +11,7 @@ backlog      the state behind that: the tasks that are left, and the blobs that 
 dispatcher   sees each task through on the engine, with retries and races
 machines     which of them are fit for a task, and how busy they are
 blame        whether a failure is the fault of the machine or of the task
+opinions     which result to believe, if machines differ or one of them would end the run
 requests     what a machine is sent, and what it answers
 executor     runs the task there, if `permits` allows it, and notes it in the `attempt_log`
 bookkeeper   commits the receipts in batches, and then frees the scratch

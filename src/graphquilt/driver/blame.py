@@ -45,6 +45,8 @@ class Health:
         self.machines = machines
         """How many machines the installation is known to have, whether they are up or not."""
         self.strikes: dict[str, _Strikes] = {}
+        self.doubted: dict[str, str] = {}
+        """The machines that have given a wrong result, with the latest. Success does not clear this."""
 
     def strike(self, machine: str, step: str | None, reason: str, now: float) -> None:
         strikes = self.strikes.setdefault(machine, _Strikes())
@@ -54,6 +56,10 @@ class Health:
             seconds = FIRST_REST_SECONDS * 2 ** min(strikes.rests, 10)
             strikes.rest_ends = now + min(seconds, LONGEST_REST_SECONDS)
             strikes.rests += 1
+
+    def doubt(self, machine: str, reason: str, now: float) -> None:
+        self.doubted[machine] = reason
+        self.strike(machine, None, reason, now)
 
     def clear(self, machine: str, step: str) -> None:
         if strikes := self.strikes.get(machine):
@@ -65,9 +71,10 @@ class Health:
         return [machine for machine, strikes in self.strikes.items() if strikes.rest_ends > now]
 
     def failing(self) -> dict[str, str]:
-        """Each machine that was rested and has not yet recovered, with its latest failure."""
+        """Each machine that was rested and has not yet recovered, or is doubted, with its latest failure."""
         # It is copied first, because a background job calls this from another thread.
-        return {machine: strikes.reason for machine, strikes in self.strikes.copy().items() if strikes.rests}
+        rested = {name: strikes.reason for name, strikes in self.strikes.copy().items() if strikes.rests}
+        return self.doubted.copy() | rested
 
 
 @dataclass

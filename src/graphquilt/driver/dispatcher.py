@@ -2,14 +2,15 @@
 
 The engine queues and places the calls. What it cannot know is that our tasks are pure, and that a machine may
 be at fault. So a task that fails is tried on another machine, and one that is slow is *raced*: an idle
-machine is given a duplicate, and the first result counts.
+machine is given a duplicate, and the first result counts, unless the other soon contradicts it. `opinions`
+says which results need a second machine.
 
 An assignment is in one of these states, and only `Dispatcher._enter` changes it:
 
 new         it has not been sent yet
 under way   it has attempts, which are queued or running
-waiting     its last attempt failed or was given up, and it is tried again at `retry_at`
-done        an attempt has succeeded, and any others are the losers of a race
+waiting     its last attempt failed, was given up or needs a second opinion. It is tried again at `retry_at`
+done        a result is believed, and any other attempts are the losers of a race
 withdrawn   the caller has taken it back
 """
 
@@ -27,7 +28,8 @@ from graphquilt.driver.blame import Health, Trouble
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import TICK_SECONDS, Loop
 from graphquilt.driver.machines import Machines
-from graphquilt.driver.requests import Outcome, Request, TaskFailure, TaskSuccess, read_outcome
+from graphquilt.driver.opinions import MOST_FROM_ONE_MACHINE, Opinion, Opinions
+from graphquilt.driver.requests import Outcome, Request, TaskFailure, TaskRequest, TaskSuccess, read_outcome
 from graphquilt.engines import Call, Report
 from graphquilt.errors import GraphquiltError
 from graphquilt.runs.records import HistoryEntry, TaskId
@@ -47,7 +49,7 @@ MOVE_SECONDS: Final = 0.5
 FIRST_STUCK_SECONDS: Final = 2.0
 """A call that has been queued for this long behind someone else's work is moved too."""
 LOSER_SECONDS: Final = 5.0
-"""How long the loser of a race may go on. If it ends in that time, the two results are compared."""
+"""How long the loser of a race may go on. The first result waits for it, so that the two can be compared."""
 LONG_TASK_MINUTES: Final = 60
 """`status` names a task that has run for this long. No task is taken to be in an endless loop any sooner."""
 ENDLESS_RATIO: Final = 50
@@ -72,12 +74,14 @@ class Assignment:
     """How many tasks its step has."""
     longest_seconds: float = math.inf
     """The most that it could need, as far as can be told before the tasks of its step have finished."""
+    recorded: Opinion | None = None
+    """The result that its receipt has, if it runs only to put lost blobs back."""
     state: AssignmentState = "new"
     attempts: list["_Attempt"] = field(default_factory=list)
     retry_at: float = math.inf
     """While it is waiting, when it may be tried again."""
     winner_began: float = -math.inf
-    """Once it is done, when the attempt that succeeded began."""
+    """Once an attempt has succeeded, when that began."""
     moves: int = 0
     """How often it was moved. Each move doubles the next wait, since all may be busy with others' work."""
 
@@ -100,7 +104,13 @@ class _Attempt:
 
     @property
     def is_loser(self) -> bool:
-        return self.assignment.state == "done"
+        return self.cancel_at < math.inf
+
+
+class UndecidedError(GraphquiltError):
+    def __init__(self, task: TaskId, why: str) -> None:
+        super().__init__(f"task {task}: {why}. Repeat the command to resume, with more workers if you can")
+        self.task = task
 
 
 class Dispatcher:
@@ -109,7 +119,7 @@ class Dispatcher:
     def __init__(
         self, fleet: Fleet, loop: Loop, health: Health, on_outcome: Callable[[TaskId, str, Outcome], None]
     ) -> None:
-        """`on_outcome` is told the machine too. It hears of a success even from the loser of a race."""
+        """`on_outcome` is told the machine too. It hears of one success for each assignment."""
         self._fleet = fleet
         self._loop = loop
         self._health = health
@@ -125,6 +135,9 @@ class Dispatcher:
         self._unsent: list[Call] = []
         self._troubles: dict[TaskId, Trouble] = {}
         """These are kept by task, because a task that is withdrawn and started again keeps its troubles."""
+        self._opinions: dict[TaskId, Opinions] = {}
+        self.disputed: set[TaskId] = set()
+        """The tasks that have given several results, maybe to an earlier driver, and are not settled."""
         self._seconds: defaultdict[str, list[float]] = defaultdict(list)
         """How long each step's tasks took, shortest first."""
         self._idle_since = math.inf
@@ -147,6 +160,8 @@ class Dispatcher:
     def withdraw(self, task: TaskId) -> None:
         assignment = self.assignments[task]
         self._enter(assignment, "withdrawn")
+        if task not in self.disputed:
+            self._opinions.pop(task, None)
         for attempt in assignment.attempts.copy():
             self._cancel(attempt)
 
@@ -195,6 +210,7 @@ class Dispatcher:
             self._loop.now() - self._answered_at < 2 * blame.LONGEST_RETRY_SECONDS
             or any(attempt.has_started for attempt in self._attempts.values())
             or any(task in self._troubles and self._troubles[task].errors for task in self._waiting)
+            or any(task in self._opinions for task in self._waiting)
         )
 
     def obstacle(self) -> str | None:
@@ -256,23 +272,74 @@ class Dispatcher:
         if isinstance(outcome, TaskSuccess):
             self._on_success(attempt, outcome, now)
         elif attempt.is_loser:
-            return  # Its inputs have probably been freed.
+            self._retry_if_no_attempt_is_left(attempt.assignment, pause=0)
         else:
             self._on_failure(attempt, outcome, now, has_run=report.kind != "dropped")
-        self._on_outcome(attempt.assignment.task, attempt.machine, outcome)
+            self._on_outcome(attempt.assignment.task, attempt.machine, outcome)
 
     def _on_success(self, attempt: _Attempt, success: TaskSuccess, now: float) -> None:
-        task = attempt.assignment.task
+        assignment = attempt.assignment
+        task = assignment.task
         bisect.insort(self._seconds[task.step], success.cost.seconds)
-        self._health.clear(attempt.machine, task.step)
+        if attempt.machine not in self._health.doubted:
+            self._health.clear(attempt.machine, task.step)
         self.machines.note_success(attempt.machine, attempt.since)
+        if assignment.state == "done":
+            return
+        opinion = Opinion(attempt.machine, success)
+        recorded = [assignment.recorded] if assignment.recorded else []
+        opinions = self._opinions.setdefault(task, Opinions(since=now, given=recorded))
+        opinions.add(opinion)
+        opinions.is_disputed |= task in self.disputed
+        if opinions.is_disputed:
+            self.disputed.add(task)
+        assignment.winner_began = attempt.since
+        # A chore's result tells what it found, and need not be the same twice.
+        settled = opinions.confirmed() if isinstance(assignment.request, TaskRequest) else opinion
+        is_won = settled or opinions.unquestioned(self._health.doubted)
+        for other in assignment.attempts:
+            limit = now + LOSER_SECONDS if other.has_started else now
+            other.cancel_at = min(other.cancel_at, limit) if is_won else math.inf
+        if settled:
+            self._believe(assignment, settled)
+            return
+        for queued in [other for other in assignment.attempts if is_won and not other.has_started]:
+            self._cancel(queued)
+        self._retry_if_no_attempt_is_left(assignment, pause=0)
+
+    def _believe(self, assignment: Assignment, opinion: Opinion) -> None:
+        task = assignment.task
+        for machine, success in self._opinions.pop(task).given:
+            if success.result != opinion.success.result:
+                self._health.doubt(machine, f"task {task}: it gave a wrong result", self._loop.now())
+            else:
+                self._health.clear(machine, task.step)
         self._troubles.pop(task, None)
-        # A loser may succeed after its task has been assigned again, so this may not be its own assignment.
-        if assignment := self.assignments.get(task):
-            self._enter(assignment, "done")
-            assignment.winner_began = attempt.since
-            for loser in assignment.attempts:
-                loser.cancel_at = now + LOSER_SECONDS if loser.has_started else now
+        self.disputed.discard(task)
+        self._enter(assignment, "done")
+        self._on_outcome(task, opinion.machine, opinion.success)
+
+    def _seek_opinion(self, assignment: Assignment, opinions: Opinions, now: float) -> None:
+        """Ask a machine that has not answered yet, or else one that has. Failing that, decide."""
+        task = assignment.task
+        machines = self.machines
+        heard = opinions.machines
+        trouble = self._troubles.get(task, Trouble(since=now))
+        has_waited = now - trouble.since >= blame.SECOND_MACHINE_SECONDS
+        asked = {*heard, *(trouble.machines if has_waited else trouble.errors)}
+        unasked = [name for name in machines.fit if name not in asked]
+        again = [name for name in machines.fit if 0 < heard[name] < MOST_FROM_ONE_MACHINE]
+        if unasked and len(heard) < blame.MACHINES_TO_TRY:
+            sound = [name for name in unasked if name not in self._health.doubted and name in machines.usable]
+            self._send(assignment, machines.next_in_turn(sound or unasked, trouble.machines), is_urgent=True)
+        elif not opinions.are_unanimous and (again := [name for name in again if name not in trouble.errors]):
+            self._send(assignment, min(again, key=heard.__getitem__), is_urgent=True)
+        elif not machines.confirm(asked, now, since=opinions.since):
+            return  # Another machine may yet turn up.
+        elif opinion := opinions.last_resort(self._health.machines):
+            self._believe(assignment, opinion)
+        else:
+            raise UndecidedError(task, opinions.describe())
 
     def _on_failure(self, attempt: _Attempt, failure: TaskFailure, now: float, *, has_run: bool) -> None:
         task = attempt.assignment.task
@@ -291,8 +358,8 @@ class Dispatcher:
                 self.machines.note_outage(machine, attempt.since)
             return
         self._health.strike(machine, task.step, reason, now)
-        if attempt.assignment.state == "under way":
-            return  # Another attempt may yet succeed.
+        if attempt.assignment.state == "under way" or task in self._opinions:
+            return  # Another attempt may yet succeed, or has.
         if not self.machines.confirm(trouble.errors, now, since=trouble.since):
             return
         if error := trouble.verdict(task, name_machines=self._health.machines > 1):
@@ -311,7 +378,7 @@ class Dispatcher:
     def _look_at(self, attempt: _Attempt, now: float, passed: float) -> None:
         task = attempt.assignment.task
         if attempt.cancel_at <= now:
-            self._cancel(attempt)
+            self._give_up(attempt)
             if attempt.has_started and attempt.since < attempt.assignment.winner_began:
                 reason = f"task {task} did not end, though a later attempt elsewhere did"
                 self._health.strike(attempt.machine, None, reason, now)
@@ -342,7 +409,11 @@ class Dispatcher:
 
     def _start_retries(self, now: float) -> None:
         for task, assignment in list(self._waiting.items()):
-            if assignment.retry_at <= now and (machine := self._place_retry(task, now)):
+            if assignment.retry_at > now:
+                continue
+            if opinions := self._opinions.get(task):
+                self._seek_opinion(assignment, opinions, now)
+            elif machine := self._place_retry(task, now):
                 self._send(assignment, machine, is_urgent=task in self._troubles)
 
     def _place_retry(self, task: TaskId, now: float) -> str | None:
@@ -388,6 +459,8 @@ class Dispatcher:
             if not (idle and 1 <= len(assignment.attempts) <= 2):
                 continue
             latest = assignment.attempts[-1]
+            if latest.is_loser:
+                continue
             limit = self._race_after(assignment, races[task.step], len(idle))
             if self._seconds_running(latest) > limit and (machine := self._place_duplicate(latest, idle)):
                 races[task.step] += 1
@@ -409,6 +482,8 @@ class Dispatcher:
     def _place_duplicate(self, attempt: _Attempt, idle: list[str]) -> str:
         """Choose one of the `idle` machines, and take it off the list if this fills it."""
         unfit = {other.machine for other in attempt.assignment.attempts}
+        if opinions := self._opinions.get(attempt.assignment.task):
+            unfit.update(opinions.machines)
         trouble = self._troubles.get(attempt.assignment.task)
         failed_at = trouble.machines if trouble else {}
         if trouble and self._seconds_running(attempt) > THIRD_ATTEMPT_SECONDS:
@@ -443,7 +518,12 @@ class Dispatcher:
         assignment.state = state
 
     def _retry_if_no_attempt_is_left(self, assignment: Assignment, *, pause: float) -> None:
-        if assignment.state == "under way" and not assignment.attempts:
+        if assignment.state != "under way" or assignment.attempts:
+            return
+        opinions = self._opinions.get(assignment.task)
+        if opinions and (opinion := opinions.unquestioned(self._health.doubted)):
+            self._believe(assignment, opinion)
+        else:
             self._enter(assignment, "waiting")
             assignment.retry_at = self._loop.now() + pause
 

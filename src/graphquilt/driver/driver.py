@@ -166,6 +166,7 @@ class Driver:
         schedule = Schedule(run, load_pipeline().plan(run.spec), self._fleet, loop)
         schedule.timeline_offset = latest - loop.now()
         schedule.resume(receipts)
+        schedule.dispatcher.disputed.update(self._fleet.ledger.progress(run).disputed)
         schedule.dispatcher.history.append(HistoryEntry(loop.now(), "coordinator", self._fleet.term.name))
         return schedule
 

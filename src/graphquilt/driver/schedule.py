@@ -15,12 +15,13 @@ from typing import Final, NamedTuple
 from graphquilt.dataflow.tasks import Replan, Step
 from graphquilt.driver import chores
 from graphquilt.driver.backlog import Backlog, StepState
-from graphquilt.driver.dispatcher import Assignment, Dispatcher
+from graphquilt.driver.dispatcher import Assignment, Dispatcher, UndecidedError
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Loop
+from graphquilt.driver.opinions import Opinion
 from graphquilt.driver.recorder import End
 from graphquilt.driver.requests import Outcome, TaskFailure, TaskRequest, TaskSuccess, write_step_index
-from graphquilt.errors import BrokenPromiseError, GraphquiltError, RefusedError, brief
+from graphquilt.errors import GraphquiltError, RefusedError, brief
 from graphquilt.runs.copies import find_lost, plan_without_lost_blobs, short_of_copies
 from graphquilt.runs.patience import GIVE_UP_SECONDS
 from graphquilt.runs.records import (
@@ -59,6 +60,10 @@ class Batch(NamedTuple):
     """The blobs to delete once the receipts are committed. Without those, a new driver would need them."""
 
 
+class Discredited(Replan):
+    """A result with a receipt has turned out to be wrong, and so may be all that was made from it."""
+
+
 @dataclass
 class _Absence:
     """Every missing blob has its own clock, or a trickle of unrelated misses would look like one outage."""
@@ -94,6 +99,7 @@ class Schedule:
         self._step_indexes: dict[str, BlobRef | None] = {}
         """The step index of each large step that has finished, or None while it is being written."""
         self._well_at = loop.now()
+        self._recorded: dict[TaskId, Receipt] = {}
         self._remakes: Counter[TaskId] = Counter()
 
         self._overdue_seconds = OVERDUE_SECONDS if fleet.blobs.nodes else 0
@@ -114,7 +120,14 @@ class Schedule:
     def advance(self) -> None:
         if self.end:
             return
-        self.dispatcher.advance()
+        try:
+            self.dispatcher.advance()
+        except UndecidedError as error:
+            if error.task not in self._recorded:
+                raise
+            self._discredit(error.task)  # If the run were resumed, nobody would know of the doubt.
+        if self.end:
+            return
         for state in self.backlog.steps.values():
             if state.due and state.candidates and self.dispatcher.machines.fit and self._prepare(state):
                 self._start_ready_tasks(state)
@@ -150,7 +163,11 @@ class Schedule:
     def progress(self) -> Progress:
         """This may be called from any thread."""
         waiting_for = None if self.end else self.waiting_for
-        return Progress(steps=tuple(self._progress.values()), waiting_for=waiting_for and brief(waiting_for))
+        return Progress(
+            steps=tuple(self._progress.values()),
+            waiting_for=waiting_for and brief(waiting_for),
+            disputed=tuple(sorted(self.dispatcher.disputed.copy())),
+        )
 
     @property
     def is_held_up(self) -> bool:
@@ -229,8 +246,11 @@ class Schedule:
                 own={name: source.results[number] for name, source in state.reads_own.items()},
                 threads=max(1, slots // step.tasks),
             )
+            assignment = Assignment(task, request, step_size=step.tasks, longest_seconds=longest_seconds)
+            if known := self._recorded.get(task):
+                assignment.recorded = Opinion(known.worker, TaskSuccess(result=known.result, cost=known.cost))
             self.dispatcher.start(
-                Assignment(task, request, step_size=step.tasks, longest_seconds=longest_seconds),
+                assignment,
                 preferred=roster[number % len(roster)] if roster else None,
                 is_urgent=step.tasks == 1 or follows_on,
             )
@@ -255,7 +275,7 @@ class Schedule:
         result = success.result
         known = state.results.get(task.number)
         if known not in (None, result):
-            raise BrokenPromiseError(f"task {task} gave {known!r}, and then on {machine} {result!r}")
+            self._discredit(task)
         if self.end or task.number not in state.due:
             return
         if result.replan:  # It gets no receipt. After a crash, the task runs again and says the same.
@@ -283,6 +303,10 @@ class Schedule:
             self._well_at = now
         self.unneeded += unneeded
 
+    def _discredit(self, task: TaskId) -> None:
+        reason = f"the result that task {task} gave on {self._recorded[task].worker} was contradicted"
+        self.end = Discredited(self.run.spec, reason)
+
     def _accept(self, receipt: Receipt) -> list[BlobRef]:
         """Returns the blobs that nothing needs any more."""
         if receipt.result.refusal is not None:
@@ -291,6 +315,7 @@ class Schedule:
         return self.backlog.finish(receipt.task, receipt.result)
 
     def _count(self, receipt: Receipt) -> None:
+        self._recorded[receipt.task] = receipt
         step = self._progress[receipt.task.step]
         cost = receipt.cost
         seconds = self._seconds[step.name]

@@ -335,3 +335,5 @@ class Progress(Frozen):
 
     steps: tuple[StepProgress, ...] = ()
     waiting_for: str | None = None
+    disputed: tuple[TaskId, ...] = ()
+    """The tasks that have given several results. Whoever resumes the run needs two machines for each."""

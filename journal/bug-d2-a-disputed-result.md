@@ -1,0 +1,17 @@
+# A result that another machine had contradicted was published
+
+**How it showed.** One worker flipped a bit in a task that was raced. If its result came first, the run failed, and the repeat published it. If it came second, the run failed for nothing.
+
+**Cause.** The first result got its receipt at once. The mismatch was raised but not recorded, and nothing asked who was right.
+
+**Fix.** The first result of a race now waits for the loser, which had 5 s anyway. So a dispute comes before any receipt, and costs no saved partition.
+It is noted in the run's progress, so a driver that resumes the run needs two machines for that task.
+`driver/opinions.py` settles it: two machines must agree. With only two, each is asked up to three times, and if both insist the run fails with no receipt for that task.
+A machine that was wrong gets a strike and is named, and its later results need a second opinion for as long as that leader lasts.
+A recomputed blob can contradict a receipt too. If the receipt loses, or nobody can decide, the run starts again, since its partitions may have been made from wrong data.
+
+**Test.** `tests/driver/test_opinions.py`. It replaces `test_a_duplicate_with_another_result_fails_the_run`, which asserted the failure.
+
+**Cost.** A raced task ends up to 5 s later. A doubted machine's tasks are run twice. The record of progress has one more field.
+
+**Limits.** A wrong result that passes the gate, and that no other machine computes within those 5 s, goes unnoticed. That is outside the faults that we promise to survive.

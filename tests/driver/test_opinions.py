@@ -1,0 +1,146 @@
+"""One machine's word neither ends a run nor settles a dispute."""
+
+import pytest
+
+from graphquilt.dataflow.tasks import Output, Replan
+from graphquilt.driver import blame, dispatcher
+from graphquilt.driver.blame import Health
+from graphquilt.driver.schedule import Discredited
+from graphquilt.runs.records import Progress
+from tests.driver.bench import Bench, ref, step
+
+CHAIN = step("x", 1), step("y", 1, reads_all=(Output("x", "out"),))
+WRONG = {"facts": {"wrong": True}}
+REFUSAL = {"refusal": "it does not align"}
+
+
+def bench_of(names, *plan, **options):
+    return Bench(*plan or CHAIN, workers=[(name, 1) for name in names], **options)
+
+
+def play(bench, seconds=10, **answers):
+    """Every attempt ends at once. `answers` has what is odd about the results of some machines."""
+    for _ in range(2 * seconds):
+        for start in bench.running():
+            if not bench.end:
+                bench.finish(start, **answers.get(start.worker, {}))
+        bench.wait(0.5)
+    return bench
+
+
+def raced(names):
+    bench = bench_of(names)
+    while len(bench.starts) < 2:
+        bench.wait(0.5)
+    assert [start.worker for start in bench.starts] == ["a", "b"]
+    return bench
+
+
+def is_soundly_published(bench):
+    return bench.end.state == "published" and not any(receipt.result.facts for receipt in bench.receipts)
+
+
+@pytest.mark.parametrize("sick", ["a", "b"])
+@pytest.mark.parametrize("fault", [WRONG, REFUSAL])
+def test_a_third_machine_settles_a_race_that_gave_two_results(sick, fault):
+    bench = play(raced("abc"), **{sick: fault})
+    assert is_soundly_published(bench)
+    assert list(bench.health.failing()) == [sick]
+
+
+def test_nothing_is_made_from_the_first_result_of_a_race_while_the_other_may_contradict_it():
+    bench = raced("abc")
+    bench.finish(bench.starts[1])
+    bench.wait(dispatcher.LOSER_SECONDS - 1)
+    assert (bench.receipts, bench.started()) == ([], ["x/0", "x/0"])
+    bench.wait(2)
+    assert bench.started()[-1] == "y/0"
+
+
+def test_with_two_machines_one_whose_fault_has_passed_settles_it():
+    bench = raced("ab")
+    bench.finish(bench.starts[0], **WRONG)
+    assert is_soundly_published(play(bench))
+
+
+def test_two_machines_that_keep_disagreeing_fail_the_run_and_leave_no_receipt():
+    bench = play(raced("ab"), a=WRONG)
+    assert bench.end.state == "failed"
+    assert bench.end.reason.startswith("task x/0: it has given different results (lately on a, b)")
+    assert not bench.receipts
+
+
+def test_the_driver_that_resumes_a_disputed_task_needs_two_machines_for_it():
+    failed = play(raced("ab"), a=WRONG)
+    recorded = Progress.model_validate_json(failed.schedule.take_batch().progress.model_dump_json())
+    bench = bench_of("abc")
+    bench.schedule.dispatcher.disputed.update(recorded.disputed)
+    assert is_soundly_published(play(bench, a=WRONG))
+    assert not bench.schedule.progress().disputed
+
+
+def test_a_machine_does_not_win_a_dispute_by_outliving_the_other():
+    bench = raced("ab")
+    bench.finish(bench.starts[0], **WRONG)
+    bench.finish(bench.starts[1])
+    bench.engine.leave("b")
+    assert play(bench, seconds=100, a=WRONG).end.state == "failed"
+    assert not bench.receipts
+
+
+def test_a_machine_that_was_wrong_is_not_believed_alone_again():
+    health = play(raced("abc"), a=WRONG).health
+    health.strikes.clear()  # Its rest is over.
+    bench = play(bench_of("abc", step("x", 9), health=health), seconds=20, a=WRONG)
+    assert "a" in [start.worker for start in bench.starts]
+    assert is_soundly_published(bench)
+
+
+@pytest.mark.parametrize("names", ["ab", "abc"])
+def test_one_machine_does_not_end_a_run(names):
+    bench = play(bench_of(names), a=REFUSAL)
+    assert bench.starts[0].worker == "a"
+    assert is_soundly_published(bench)
+    assert list(bench.health.failing()) == ["a"]
+
+
+def test_one_machine_does_not_start_a_run_again():
+    bench = bench_of("abc")
+    assert is_soundly_published(play(bench, a={"replan": Replan(bench.schedule.run.spec, "why not")}))
+
+
+@pytest.mark.parametrize(("names", "attempts"), [("a", 1), ("abc", 2)])
+def test_a_run_is_refused_by_two_machines_or_by_the_only_one(names, attempts):
+    bench = play(bench_of(names), **dict.fromkeys(names, REFUSAL))
+    assert (bench.end.state, len(bench.starts)) == ("refused", attempts)
+    assert not bench.health.strikes
+
+
+def test_a_refusal_that_no_other_machine_can_confirm_leaves_the_run_to_be_resumed():
+    bench = play(bench_of("a", health=Health(3)), seconds=int(blame.SECOND_MACHINE_SECONDS) + 5, a=REFUSAL)
+    assert bench.end.state == "failed"
+    assert "it does not align" in bench.end.reason
+    assert not bench.receipts
+
+
+def remaking(names, **first):
+    """Machine a has made x, whose blob is then lost."""
+    bench = bench_of(names)
+    bench.finish(bench.latest("x"), **first)
+    bench.lost.add(ref("x"))
+    bench.fail(bench.latest("y"), "lost", ref("x"))
+    bench.lost.clear()
+    assert bench.started().count("x/0") == 2
+    return bench
+
+
+@pytest.mark.parametrize("names", ["a", "abc"])
+def test_a_wrong_recomputation_is_outvoted(names):
+    bench = remaking(names)
+    bench.finish(bench.latest("x"), **WRONG)
+    assert is_soundly_published(play(bench))
+
+
+@pytest.mark.parametrize("names", ["a", "abc"])
+def test_a_run_starts_again_if_a_recomputation_shows_that_a_receipt_was_wrong(names):
+    assert isinstance(play(remaking(names, **WRONG)).end, Discredited)
