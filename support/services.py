@@ -4,6 +4,7 @@ import datetime
 import ipaddress
 import json
 import os
+import re
 import signal
 import socket
 import ssl
@@ -248,3 +249,11 @@ def flip_byte(path: Path, position: int) -> None:
     data = bytearray(path.read_bytes())
     data[position] ^= 0x80
     path.write_bytes(data)
+
+
+def flip_in_place(path: Path, text: bytes) -> None:
+    """Once a file that is in use has the text, flip the last bit of each copy of it."""
+    eventually(lambda: text in path.read_bytes())
+    with path.open("r+b", buffering=0) as file:
+        for match in re.finditer(re.escape(text), file.read()):
+            os.pwrite(file.fileno(), bytes([text[-1] ^ 1]), match.end() - 1)

@@ -12,8 +12,9 @@ import pytest
 from graphquilt.cluster import processes
 from graphquilt.cluster.membership import starting
 from graphquilt.cluster.membership.etcd import Admin, Identity
-from graphquilt.cluster.membership.member_disk import Count, MemberDisk
+from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.cluster.membership.starting import Age, Start, age_of_disk, start_without_quorum
+from graphquilt.cluster.membership.witnesses import Panel
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Port
 from graphquilt.storage.etcd import EtcdCatalog
@@ -343,18 +344,51 @@ def test_who_may_start_without_a_quorum(disks: tuple, expected: str) -> None:
 
 
 @pytest.mark.parametrize(
-    ("own", "remembered", "age"),
+    ("stores", "own", "listeners", "remembered", "age"),
     [
-        (Count(7, witnessed=True), [7, 6, 7], Age.CURRENT),
-        (Count(7, witnessed=True), [7, 7], Age.UNKNOWN),
-        (Count(7, witnessed=False), [7, 7, 7, 7, 7], Age.UNKNOWN),
-        (Count(7, witnessed=True), [7, 7, 7, 8], Age.OLD),
-        (Count(), [1], Age.OLD),
-        (Count(), [], Age.UNKNOWN),
+        ("xyz", 7, "bcxyz", {"b": 7, "x": 6, "y": 7}, Age.CURRENT),
+        ("xyz", 7, "bcxyz", {"b": 7, "x": 7}, Age.UNKNOWN),
+        ("xyz", 7, "", dict.fromkeys("bcxyz", 7), Age.UNKNOWN),
+        ("xyz", 7, "bcxyz", {"b": 7, "x": 7, "y": 7, "z": 8}, Age.OLD),
+        ("xyz", 0, "", {"b": 1}, Age.OLD),
+        ("xyz", 0, "", {}, Age.UNKNOWN),
+        ("xyz", 7, "bc", {"b": 7, "x": 1, "y": 1}, Age.CURRENT),
+        ("xyz", 7, "c", {"b": 1, "x": 1, "y": 1, "z": 1}, Age.UNKNOWN),
+        ("", 7, "bc", {"b": 7}, Age.UNKNOWN),
+        ("", 7, "b", {"b": 7}, Age.CURRENT),
+        ("", 7, "b", {"c": 1}, Age.UNKNOWN),
     ],
 )
-def test_what_five_witnesses_say_of_a_disk(own: Count, remembered: list[int], age: Age) -> None:
-    assert age_of_disk(own, remembered, witnesses=5) is age
+def test_what_its_witnesses_say_of_a_disk(
+    stores: str, own: int, listeners: str, remembered: dict[str, int], age: Age
+) -> None:
+    assert age_of_disk(own, set(listeners), remembered, Panel(("b", "c"), tuple(stores))) is age
+
+
+@pytest.mark.parametrize("others", ["bc", "bcde"])
+@pytest.mark.parametrize("stores", ["", "x", "xy", "xyz"])
+def test_witnesses_that_vouch_for_a_disk_include_one_of_any_that_confirm_a_commit(others, stores) -> None:
+    panel = Panel(tuple(others), tuple(stores))
+    names = set(panel.names)
+    groups = [set(group) for size in range(len(names) + 1) for group in itertools.combinations(names, size)]
+    quorums = [group for group in groups if 2 * len(group & set(others)) >= len(others)]
+    for answered, heard in itertools.product(quorums, groups):
+        assert answered & heard or not (panel.can_vouch(answered, names) and panel.are_enough(heard))
+
+
+def test_an_old_disk_votes_only_on_request_and_after_every_other_copy() -> None:
+    def voters(disks: tuple, old: set[str], *, is_permitted: bool = False) -> list[str]:
+        by_name = dict(zip(MEMBERS, disks, strict=True))
+        starts = {
+            name: start_without_quorum(name, by_name, old=old, is_permitted=is_permitted) for name in by_name
+        }
+        return [name for name, start in starts.items() if start is Start.RESUME]
+
+    assert voters(("suspect", "sound", "suspect"), {A}) == [B, C]
+    assert voters(("suspect", "sound", "suspect"), {A}, is_permitted=True) == [B, C]
+    assert voters(("suspect", "sound", "empty"), {A}) == [B]
+    assert voters(("suspect", "sound", "empty"), {A}, is_permitted=True) == [A, B]
+    assert voters(("suspect", "suspect", "suspect"), {A, B, C}) == [A, B]
 
 
 def test_a_disk_of_unknown_age_resumes_only_if_every_member_answers() -> None:

@@ -1,13 +1,15 @@
 from collections.abc import Iterator
-from contextlib import closing
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 from pathlib import Path
 
+import httpx
 import pytest
 
 from graphquilt.errors import OutcomeUnknownError, UnavailableError
 from graphquilt.storage.catalog import ABSENT
 from graphquilt.storage.etcd import EtcdCatalog
-from support.services import Authority, Etcd
+from support.services import Authority, Etcd, eventually, flip_in_place
 
 
 @pytest.fixture
@@ -63,3 +65,66 @@ def test_a_minority_does_not_answer(etcd: Etcd, catalog: EtcdCatalog, authority:
         pytest.raises(UnavailableError),
     ):
         alone.get("key")
+
+
+@pytest.mark.parametrize("place", [b"night-3", b"current"])
+def test_a_bit_that_flips_in_one_member_changes_no_answer(
+    etcd: Etcd, catalog: EtcdCatalog, authority: Authority, place: bytes
+) -> None:
+    revision = catalog.commit(expect={}, put={"current": b"night-3"})
+    flip_in_place(etcd.members[0].folder / "member/snap/db", place)
+    with closing(EtcdCatalog(etcd.urls[:1], authority.client(), patience=60)) as credulous:
+
+        def is_misled() -> bool:
+            catalog.commit(expect={}, put={"other": b"etcd serves its latest writes from memory"})
+            return credulous.get("current") != (b"night-3", revision)
+
+        eventually(is_misled)
+
+    for read in (lambda fresh: {"current": fresh.get("current")}, lambda fresh: fresh.scan("cur")):
+        with closing(EtcdCatalog(etcd.urls, authority.client(), patience=60)) as fresh:
+            assert read(fresh) == {"current": (b"night-3", revision)}
+
+    etcd.members[2].kill()
+    with (
+        closing(EtcdCatalog(etcd.urls, authority.client(), patience=0)) as fresh,
+        pytest.raises(UnavailableError),
+    ):
+        fresh.get("current")
+
+
+def test_a_key_that_keeps_changing_can_be_read(catalog: EtcdCatalog) -> None:
+    def count() -> None:
+        for number in range(100):
+            with suppress(OutcomeUnknownError):
+                catalog.commit(expect={}, put={"count": b"%03d" % number})
+
+    catalog.commit(expect={}, put={"count": b""})
+    with ThreadPoolExecutor() as pool:
+        counting = pool.submit(count)
+        seen = []
+        while not counting.done():
+            seen.append(catalog.get("count").revision)
+    assert seen == sorted(seen)
+
+
+@pytest.mark.parametrize("endpoints", [2, 3])
+def test_a_renewal_does_not_rest_on_a_member_that_has_stalled(
+    etcd: Etcd, catalog: EtcdCatalog, authority: Authority, monkeypatch: pytest.MonkeyPatch, endpoints: int
+) -> None:
+    """A leader whose disk has stalled confirms every renewal, though the others have long elected another."""
+    send = httpx.Client.post
+
+    def post(client: httpx.Client, url: str, **options) -> httpx.Response:
+        if not url.startswith(etcd.urls[0]):
+            return send(client, url, **options)
+        if url.endswith("keepalive"):
+            return httpx.Response(200, json={"result": {"TTL": "600"}})
+        raise httpx.ReadTimeout("stalled")
+
+    living, ended = catalog.grant(600), catalog.grant(600)
+    catalog.revoke(ended)
+    monkeypatch.setattr(httpx.Client, "post", post)
+    for lease in (living, ended):
+        with closing(EtcdCatalog(etcd.urls[:endpoints], authority.client(), patience=60)) as fresh:
+            assert fresh.renew(lease) == (lease == living)

@@ -5,6 +5,7 @@ request is parsed strictly here and then written out again, so etcd sees nothing
 What readers can add to etcd is limited in size, number and rate, to far below its quota.
 """
 
+import json
 import re
 import secrets
 import threading
@@ -15,9 +16,11 @@ from typing import Annotated, Final, Literal, Self
 import httpx
 from pydantic import AfterValidator, Base64Bytes, Field, ValidationError, ValidationInfo, model_validator
 
+from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node
 from graphquilt.settings import Frozen
-from graphquilt.storage.etcd import NEEDS_LEADER, key_span
+from graphquilt.storage.etcd import key_span
+from graphquilt.storage.etcd_members import NEEDS_LEADER, Members
 
 _LAST_READER_LEASE: Final = 2**32
 """The IDs that etcd picks for nodes' leases are far larger, so a reader cannot name one of those."""
@@ -108,12 +111,16 @@ class Gateway:
         self._member = 0
         self._http = httpx.Client(verify=tls, timeout=_TIMEOUT_SECONDS, trust_env=False, headers=NEEDS_LEADER)
         self._turn = threading.Lock()
+        # A reader compares our own members itself, but cannot choose among those of an external etcd.
+        self._external = Members(self._members, tls, patience=0) if home.require_cluster().etcd else None
 
     def forward(self, path: str, body: bytes) -> tuple[int, bytes]:
         try:
             request = _ALLOWED[path].model_validate_json(body, extra="forbid", context=self._prefix.encode())
         except (KeyError, ValidationError):
             return HTTPStatus.FORBIDDEN, b"permission denied: a reader may only read, and hold a run"
+        if isinstance(request, _Range) and self._external:
+            return _read(self._external, request)
         if not isinstance(request, _Range):
             with self._turn:
                 time.sleep(1 / _WRITES_PER_SECOND)
@@ -139,3 +146,10 @@ class Gateway:
         request = {**key_span(f"{self._prefix}holds/"), "count_only": True}
         reply = self._http.post(f"{url}/v3/kv/range", json=request).raise_for_status()
         return int(reply.json().get("count", 0))
+
+
+def _read(members: Members, request: _Range) -> tuple[int, bytes]:
+    try:
+        return HTTPStatus.OK, json.dumps(members.read(request.model_dump(mode="json"))).encode()
+    except UnavailableError as error:
+        return HTTPStatus.SERVICE_UNAVAILABLE, f"no leader: {error}".encode()

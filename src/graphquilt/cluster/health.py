@@ -171,6 +171,7 @@ def concerns(home: Home, heard: Mapping[str, NodeReport], catalog: str | None) -
         )
 
     yield from _broken_links(answers)
+    yield from _catalog_concerns(home, answers)
 
     stores_by_host = defaultdict(list)
     for store in home.require_cluster().having("store"):
@@ -184,6 +185,17 @@ def concerns(home: Home, heard: Mapping[str, NodeReport], catalog: str | None) -
     if expiring := [name for name, date in dates.items() if date - datetime.now(UTC) < RENEWAL_NOTICE]:
         when = f"last only until {min(dates.values()):%Y-%m-%d}"
         yield f"the credentials of {_some(expiring)} {when}: see `graphquilt cluster renew`"
+
+
+def _catalog_concerns(home: Home, answers: Mapping[str, NodeReport]) -> Iterator[str]:
+    members = [node.name for node in home.require_cluster().having("catalog")]
+    voters = {name for report in answers.values() for name in report.catalog_voters}
+    if voters and (missing := [name for name in members if name not in voters]):
+        yield f"the catalog has no vote from {_some(missing)}: check that it is up, and its firewall"
+    for name, report in answers.items():
+        if report.catalog_set_aside:
+            folders = _some(report.catalog_set_aside)
+            yield f"the catalog went on without {name}'s disk, and may lack what that keeps in {folders}"
 
 
 def _broken_links(answers: Mapping[str, NodeReport]) -> Iterator[str]:

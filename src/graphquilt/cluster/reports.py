@@ -54,6 +54,14 @@ class NodeReport(Frozen):
     waiting: dict[Role, str] = Field(default_factory=dict)
     """What each role that is not ready is waiting for."""
     catalog_disk: DiskState | None = None
+    catalog_disk_is_old: bool = False
+    """Whether a suspect disk is known to be an old copy, or to be damaged."""
+    catalog_peer_url: str | None = None
+    """That of the identity whose data is on its disk."""
+    catalog_voters: list[str] = Field(default_factory=list)
+    """The members that vote, if its own has a quorum."""
+    catalog_set_aside: list[str] = Field(default_factory=list)
+    """The folders that may hold what the catalog has lost."""
     heartbeats: dict[str, int] = Field(default_factory=dict)
     """The highest count that this node has witnessed from each catalog member."""
     store_catalog: str = ""

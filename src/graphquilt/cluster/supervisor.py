@@ -23,14 +23,16 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from graphquilt.cluster import processes
 from graphquilt.cluster.gateway import Gateway
 from graphquilt.cluster.membership.member import Member
+from graphquilt.cluster.membership.member_disk import SLOTS
 from graphquilt.cluster.membership.starting import PERMIT_PATH
 from graphquilt.cluster.membership.witnesses import HEARTBEAT_PATH, Heartbeat, Witness
 from graphquilt.cluster.reports import REPORT_PATH, NodeReport
 from graphquilt.cluster.role_process import RoleProcess
-from graphquilt.errors import GraphquiltError
+from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Home, Node, Port, Role
 from graphquilt.paths import close_to_others
 from graphquilt.storage import handshakes, wire
+from graphquilt.storage.etcd import CONFIRM_PATH
 from graphquilt.storage.ownership import Stamp
 
 log = logging.getLogger(__name__)
@@ -113,6 +115,7 @@ class Supervisor:
         with suppress(OSError):  # A node whose disk has failed still reports.
             heartbeats = self._witness.counts()
             owner = self._stamp.owner()
+        member = self._member
         return NodeReport(
             name=self._node.name,
             pgid=os.getpgrp(),
@@ -121,6 +124,10 @@ class Supervisor:
             code_version=next((state.code_version for state in states.values() if state.code_version), None),
             waiting={role: reason for role, reason in reasons.items() if reason},
             catalog_disk=self._member.disk.state() if self._member else None,
+            catalog_disk_is_old=bool(member and member.disk.is_condemned()),
+            catalog_peer_url=self._node.url(SLOTS[slot]) if member and (slot := member.disk.slot()) else None,
+            catalog_voters=member.voters if member else [],
+            catalog_set_aside=member.disk.folders_set_aside() if member else [],
             heartbeats=heartbeats,
             store_catalog=owner.catalog if owner else "",
             credentials_expire=self._credentials_expire,
@@ -152,9 +159,9 @@ class Supervisor:
         return list(merged.values())
 
     def answer_post(self, path: str, body: bytes, *, is_from_node: bool) -> tuple[int, bytes]:
-        """Only nodes may send heartbeats and permissions. Anything else is a reader's call to the catalog."""
+        """Only nodes may use our own paths. Anything else is a reader's call to the catalog."""
         route, _, addressee = path.rpartition("/")
-        if route not in (HEARTBEAT_PATH, PERMIT_PATH):
+        if route not in (HEARTBEAT_PATH, PERMIT_PATH, CONFIRM_PATH):
             if self._gateway is None:
                 return HTTPStatus.SERVICE_UNAVAILABLE, b"no leader: this node has no gateway"
             return self._gateway.forward(path, body)
@@ -168,7 +175,12 @@ class Supervisor:
                 return HTTPStatus.OK, heard.model_dump_json().encode()
             if self._member is None:
                 return HTTPStatus.NOT_FOUND, b"this node is no catalog member"
+            if route == CONFIRM_PATH:
+                self._member.confirm()
+                return HTTPStatus.OK, b"{}"
             self._member.starter.permit(body.decode())
+        except UnavailableError as error:
+            return HTTPStatus.SERVICE_UNAVAILABLE, str(error).encode()
         except ValueError as error:
             return HTTPStatus.BAD_REQUEST, str(error).encode()
         return HTTPStatus.OK, b""

@@ -168,7 +168,7 @@ class Home:
         return BucketCatalog(self._bucket) if self._bucket else FolderCatalog(self.path)
 
     def catalog_through(self, gateways: Sequence[Node]) -> Catalog:
-        from graphquilt.storage.etcd import EtcdCatalog
+        from graphquilt.storage.etcd import CONFIRM_PATH, EtcdCatalog
 
         # etcd admits only nodes. Readers go through the gateways, which are in those nodes' supervisors.
         if self.credentials.is_node:
@@ -176,7 +176,11 @@ class Home:
         else:
             urls = [node.url(Port.SUPERVISOR) for node in gateways]
             tls = self.credentials.client_context()
-        return EtcdCatalog(urls, tls, prefix=self.require_cluster().key_prefix)
+        cluster = self.require_cluster()
+        compares = bool(cluster.etcd) and not self.credentials.is_node
+        members = cluster.having("catalog") if self.credentials.is_node else []
+        supervisors = [f"{node.url(Port.SUPERVISOR)}{CONFIRM_PATH}/{node.name}" for node in members]
+        return EtcdCatalog(urls, tls, prefix=cluster.key_prefix, compares=compares, supervisors=supervisors)
 
     def etcd_behind(self, gateways: Sequence[Node]) -> tuple[Sequence[str], ssl.SSLContext]:
         """The URLs of the etcd members that these nodes forward to, and a node's way to connect to them."""

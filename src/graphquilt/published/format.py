@@ -115,6 +115,12 @@ class Manifest(Frozen):
         ]
 
     @property
+    def refs(self) -> list[BlobRef]:
+        """Every blob that it names."""
+        values = [value for part in (self, *self.shards) for _, value in part]
+        return [*self.cells, *(value for value in values if isinstance(value, BlobRef))]
+
+    @property
     def type_names(self) -> list[str]:
         return [kind.name for kind in self.types]
 

@@ -13,8 +13,11 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Final, TypeAlias
 
+from pydantic import ValidationError
+
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import RunSpec
+from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs.exporting.records import Exports
@@ -73,7 +76,7 @@ def clean_up(ledger: Ledger, blobs: Blobs, fence: int, *, keep_runs: int, thorou
         elif not record.is_resumable:
             is_swept = record.has_vectors and record.id not in cached and not _remakeable(record, own)
             if thorough or not is_swept:
-                _drop_scratch(ledger, sweep, record, own)
+                _drop_scratch(ledger, blobs, sweep, record, own)
     _sweep_orphans(ledger, sweep, spaces - needed)
 
 
@@ -103,7 +106,7 @@ def free_cancelled(ledger: Ledger, blobs: Blobs, record: RunRecord) -> None:
     Its tasks may still write a few more, which `clean_up` deletes later.
     """
     spaces = {space for space in blobs.spaces() if record.owns(space)}
-    _drop_scratch(ledger, sweeper(ledger, blobs), record, spaces)
+    _drop_scratch(ledger, blobs, sweeper(ledger, blobs), record, spaces)
 
 
 def free_old_directions(ledger: Ledger, blobs: Blobs, fence: int) -> None:
@@ -202,14 +205,35 @@ def _is_wanted(record: RunRecord, needed: set[str], runs: Sequence[Stored]) -> b
     )
 
 
-def _drop_scratch(ledger: Ledger, sweep: Sweep, record: RunRecord, spaces: set[str]) -> None:
-    ledger.delete_earlier_receipts(record)
+def _drop_scratch(ledger: Ledger, blobs: Blobs, sweep: Sweep, record: RunRecord, spaces: set[str]) -> None:
+    """The receipts say what to keep. If the manifest does not bear them out, only the scratch goes."""
     kept = ledger.kept(record)
     remakeable = _remakeable(record, spaces)  # These go last, since they show that a run is not yet swept.
+    named = _named_by_manifest(blobs, record)
+    if named is not None and named.issubset(kept):
+        ledger.delete_earlier_receipts(record)
+    else:
+        log.warning("keeping a run whose receipts its manifest does not confirm", extra={"run": record.id})
+        kept += named or ()
+        spaces = remakeable
     for space in sorted(spaces - remakeable) + sorted(remakeable):
         sweep(space, [ref for ref in kept if ref.space == space])
         crash_point("while-sweeping")
     ledger.catalog.delete_prefix(scratch_prefix(record))
+
+
+def _named_by_manifest(blobs: Blobs, record: RunRecord) -> set[BlobRef] | None:
+    """The manifest and the blobs that it names, or None if it cannot be read now."""
+    if record.manifest is None:
+        return set()
+    from graphquilt.published.format import Manifest  # `cancel` has no need of Numba.
+
+    try:
+        return {record.manifest, *Manifest.read(blobs, record.manifest).refs}
+    except ValidationError:  # It is another pipeline's.
+        return {record.manifest}
+    except (BlobLostError, UnavailableError):
+        return None
 
 
 def _sweep_orphans(ledger: Ledger, sweep: Sweep, orphans: set[str]) -> None:

@@ -1,48 +1,30 @@
 """The cluster's catalog: etcd, through its JSON gateway."""
 
-import itertools
-import re
 import ssl
 import time
 from base64 import b64decode, b64encode
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from typing import Any, TypeAlias
+from typing import Final
 
-import httpx
+from graphquilt.errors import OutcomeUnknownError, UnavailableError
+from graphquilt.storage.catalog import ABSENT, Entry
+from graphquilt.storage.etcd_members import Json, LeaseEndedError, Members, UnconfirmedError
 
-from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, UnavailableError, UsageError
-from graphquilt.storage.catalog import Entry
-
-Json: TypeAlias = dict[str, Any]
-
-_PAGE = 5000
-_FIRST_TIMEOUT = 2.0
-_COMMIT_TIMEOUT = 5.0
-# With this header, a member that has no leader refuses at once, before it has proposed anything.
-NEEDS_LEADER = {"Grpc-Metadata-hasleader": "true"}
-
-# etcd's status codes lump together errors with different meanings, so we match on the message.
-_NOT_PROPOSED = "no leader|too many requests|not supported for learner"
-_TOO_LARGE = "request is too large|larger than max|too many operations"
-
-
-class _NotAppliedError(Exception):
-    """The member certainly did nothing, so the request may go to another."""
-
-
-class _NoAnswerError(Exception):
-    """The member may have acted on the request."""
-
-
-class _LeaseEndedError(Exception):
-    pass
+FORMING: Final = "forming"
+"""This key is there until every member of a new catalog votes. Meanwhile nothing can be committed."""
+CONFIRM_PATH: Final = "/confirm"
+"""Where a member's supervisor is asked to have its disk witnessed."""
+_LASTING: Final = ("runs/", "receipts/", "graphs/", "identity")
+"""The keys whose loss would undo something that a user was told. Any other is made again."""
+_FORMING_SECONDS: Final = 60
+_PAGE: Final = 5000
 
 
 class EtcdCatalog:
-    """Implements `Catalog`. It stays with one member until that fails, then tries the next.
+    """Implements `Catalog`. Every key is stored under `prefix`. See `Members` for `patience` and `compares`.
 
-    A call gives up after about `patience` seconds. Every key is stored under `prefix`.
+    `supervisors` has a URL for each member that graphquilt runs: see `cluster.membership.witnesses`.
     """
 
     def __init__(
@@ -52,26 +34,26 @@ class EtcdCatalog:
         *,
         prefix: str = "",
         patience: float = 10,
+        compares: bool = False,
+        supervisors: Sequence[str] = (),
     ) -> None:
-        self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
+        self._members = Members(endpoints, tls, patience=patience, compares=compares)
+        self._supervisors = Members(supervisors, tls, patience=patience) if supervisors else None
         self._prefix = prefix
-        self._patience = patience
-        self._http = httpx.Client(verify=tls, trust_env=False, headers=NEEDS_LEADER)
-        self._member = 0
 
     def get(self, key: str) -> Entry | None:
-        return self._entries(self._call("kv/range", {"key": self._key(key)})).get(key)
+        return self._entries(self._read({"key": self._key(key)})).get(key)
 
     def scan(self, prefix: str) -> dict[str, Entry]:
         request: Json = {**key_span(self._prefix + prefix), "limit": _PAGE}
         found: dict[str, Entry] = {}
         while True:
-            page = self._call("kv/range", request)
+            page = self._read(request)
             found |= self._entries(page)
             if not page.get("more"):
                 return found
-            request.setdefault("revision", page["header"]["revision"])
-            request["key"] = _text(b64decode(page["kvs"][-1]["key"]) + b"\0")
+            after = _text(b64decode(page["kvs"][-1]["key"]) + b"\0")
+            request = request | {"key": after, "revision": page["header"]["revision"]}
 
     def commit(
         self,
@@ -83,7 +65,7 @@ class EtcdCatalog:
     ) -> int | None:
         compare = [
             {"key": self._key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
-            for key, revision in expect.items()
+            for key, revision in {**expect, FORMING: ABSENT}.items()
         ]
         put = put or {}
         # etcd refuses a transaction that touches a key twice.
@@ -94,30 +76,79 @@ class EtcdCatalog:
         ]
         request = {"compare": compare, "success": [*deletions, *puts]}
         try:
-            reply = self._call("kv/txn", request, repeatable=False)
-        except _LeaseEndedError:
+            if lasting := [key for key in put if key.startswith(_LASTING)]:
+                return self._transact_for_good(request, lasting[0])
+            return self._transact(request)
+        except LeaseEndedError:
             return None
-        return int(reply["header"]["revision"]) if reply.get("succeeded") else None
 
     def delete_prefix(self, prefix: str) -> None:
-        self._call("kv/deleterange", key_span(self._prefix + prefix))
+        self._members.call("kv/deleterange", key_span(self._prefix + prefix))
 
     def grant(self, seconds: int) -> int:
         # This is safe to repeat, because a lease that nobody heard about holds no keys and soon expires.
-        return int(self._call("lease/grant", {"TTL": seconds})["ID"])
+        return int(self._members.call("lease/grant", {"TTL": seconds})["ID"])
 
     def renew(self, lease: int) -> bool:
-        try:
-            return int(self._call("lease/keepalive", {"ID": lease})["result"].get("TTL", 0)) > 0
-        except _LeaseEndedError:
-            return False
+        return self._members.renew(lease, key=self._key(FORMING))
 
     def revoke(self, lease: int) -> None:
-        with suppress(_LeaseEndedError):
-            self._call("lease/revoke", {"ID": lease})
+        with suppress(LeaseEndedError):
+            self._members.call("lease/revoke", {"ID": lease})
 
     def close(self) -> None:
-        self._http.close()
+        self._members.close()
+        if self._supervisors:
+            self._supervisors.close()
+
+    def _read(self, request: Json) -> Json:
+        try:
+            return self._members.read(request)
+        except UnconfirmedError:
+            if not self._wait_if_forming():
+                raise
+        return self._members.read(request)
+
+    def _transact_for_good(self, request: Json, key: str) -> int | None:
+        """Each member judges a commit by its own copy, so a second one must show that `key` was written.
+
+        The witnesses are called beforehand too, because others can read a commit before it is confirmed.
+        """
+        self._have_witnessed()
+        if (revision := self._transact(request)) is None:
+            return None
+        try:
+            written = self._read({"key": self._key(key), "revision": revision})
+            self._have_witnessed()
+        except UnavailableError as error:
+            raise OutcomeUnknownError(str(error)) from error
+        if [entry.revision for entry in self._entries(written).values()] != [revision]:
+            raise OutcomeUnknownError("one member of the catalog confirmed a commit that the others lack")
+        return revision
+
+    def _have_witnessed(self) -> None:
+        if self._supervisors:
+            self._supervisors.tell_most()
+
+    def _transact(self, request: Json) -> int | None:
+        reply = self._members.call("kv/txn", request, repeatable=False)
+        if not reply.get("succeeded") and self._wait_if_forming(at=reply["header"]["revision"]):
+            reply = self._members.call("kv/txn", request, repeatable=False)
+        return int(reply["header"]["revision"]) if reply.get("succeeded") else None
+
+    def _wait_if_forming(self, at: int = 0) -> bool:
+        """Whether the catalog was forming at this revision, or else now. If so, it has since formed."""
+        request = {"key": self._key(FORMING)}
+        if "kvs" not in self._members.call("kv/range", request | {"revision": at}):
+            return False
+        deadline = time.monotonic() + _FORMING_SECONDS
+        while "kvs" in self._members.call("kv/range", request):
+            if time.monotonic() > deadline:
+                raise UnavailableError(
+                    "waiting for every member to join the new catalog: see `graphquilt cluster status`"
+                )
+            time.sleep(0.2)
+        return True
 
     def _key(self, key: str) -> str:
         return _text((self._prefix + key).encode())
@@ -130,52 +161,6 @@ class EtcdCatalog:
             )
             for pair in reply.get("kvs", ())
         }
-
-    def _call(self, route: str, request: Json, *, repeatable: bool = True) -> Json:
-        deadline = time.monotonic() + self._patience
-        members = len(self._endpoints)
-        for attempt in itertools.count(1):
-            member = self._member
-            # The timeout starts short, to leave a paused member quickly, and grows if all of them seem slow.
-            timeout = _FIRST_TIMEOUT * (1 + (attempt - 1) // members) if repeatable else _COMMIT_TIMEOUT
-            try:
-                return self._post(f"{self._endpoints[member]}/v3/{route}", request, timeout)
-            except (_NotAppliedError, _NoAnswerError) as error:
-                failure = error
-            self._member = (member + 1) % members
-            if isinstance(failure, _NoAnswerError) and not repeatable:
-                raise OutcomeUnknownError(f"{self._endpoints[member]} did not confirm a commit: {failure}")
-            if attempt % members == 0:
-                if time.monotonic() > deadline:
-                    break
-                time.sleep(0.2)
-        raise UnavailableError(f"waiting for a majority of the catalog's {members} member(s): {failure}")
-
-    def _post(self, url: str, request: Json, timeout: float) -> Json:
-        try:
-            response = self._http.post(
-                url,
-                json=request,
-                timeout=httpx.Timeout(timeout, connect=min(timeout, _FIRST_TIMEOUT * 2)),
-            )
-            reply: Json = response.json() if response.is_success else {"error": response.text}
-        except (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout) as error:
-            raise _NotAppliedError(repr(error)) from error
-        except (httpx.HTTPError, OSError, ValueError) as error:
-            raise _NoAnswerError(repr(error)) from error
-        if "error" in reply:
-            raise _interpret(str(reply["error"]))
-        return reply
-
-
-def _interpret(message: str) -> Exception:
-    if "lease not found" in message:
-        return _LeaseEndedError()
-    if "permission denied" in message:
-        return AccessDeniedError(f"the catalog does not allow this with these credentials: {message}")
-    if re.search(_TOO_LARGE, message):
-        return UsageError(f"a commit is too large for the catalog: {message}")
-    return _NotAppliedError(message) if re.search(_NOT_PROPOSED, message) else _NoAnswerError(message)
 
 
 def key_span(prefix: str) -> Json:

@@ -4,13 +4,14 @@ import logging
 import re
 import secrets
 import shutil
+from base64 import b64encode
 from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, Final, NamedTuple
 
 import httpx
-from pydantic import AliasPath, BaseModel, Field
+from pydantic import AliasChoices, AliasPath, BaseModel, Field
 
 from graphquilt.cluster.membership.member_disk import SLOTS
 from graphquilt.errors import UnavailableError, UsageError
@@ -33,8 +34,10 @@ _TUNING = {
     "experimental-peer-skip-client-san-verification": "true",
 }
 _MAINTENANCE_SECONDS: Final = 300
-
-
+_HASH_SECONDS: Final = 10
+_COMMIT_SECONDS: Final = 5
+_PROBE_KEY: Final = "probe" * 400
+"""It does not fit in one packet."""
 _FULL_SHARE: Final = 0.9
 _ACTIVE_PEER: Final = re.compile(r'^etcd_network_active_peers\{.*Remote="(\w+)"\} [1-9]', re.MULTILINE)
 
@@ -82,7 +85,7 @@ def etcd_command(
 class Identity(BaseModel):
     """An entry in etcd's list of members."""
 
-    id: str = Field(alias="ID")
+    id: str = Field(validation_alias=AliasChoices("ID", "id"), coerce_numbers_to_str=True)
     node: str = Field("", alias="name")
     """The node's name, which is empty until the member has started for the first time."""
     peer_url: str = Field(validation_alias=AliasPath("peerURLs", 0))
@@ -94,6 +97,43 @@ class Status(NamedTuple):
     is_learner: bool
     committed: int
     applied: int
+
+
+class Fingerprint(NamedTuple):
+    """A hash of a member's data, from the revision that it has `compacted` up to `revision`."""
+
+    revision: int
+    compacted: int
+    hash: int
+
+
+class Peer:
+    """A member's peer port, which answers even if it is a learner or has no quorum. Errors are `Admin`'s."""
+
+    def __init__(self, http: httpx.Client, url: str) -> None:
+        self._http = http
+        self._url = url
+
+    def identities(self) -> list[Identity]:
+        return [Identity.model_validate(member) for member in self._get("members")]
+
+    def fingerprint(self, revision: int = 0) -> Fingerprint:
+        """At this revision, or else at its latest. etcd refuses to be given the one that it has compacted."""
+        answer = self._get("members/hashkv", _HASH_SECONDS, revision=0)
+        latest = answer["header"]["revision"]
+        if revision not in (0, latest):
+            answer = self._get("members/hashkv", _HASH_SECONDS, revision=revision)
+        return Fingerprint(revision or latest, answer.get("compact_revision", 0), answer.get("hash", 0))
+
+    def _get(self, path: str, seconds: float | None = None, /, **request: object) -> Any:
+        timeout = (
+            httpx.Timeout(seconds, connect=self._http.timeout.connect) if seconds else self._http.timeout
+        )
+        try:
+            response = self._http.request("GET", f"{self._url}/{path}", json=request, timeout=timeout)
+            return response.raise_for_status().json()
+        except (httpx.HTTPError, ValueError) as error:
+            raise UnavailableError(f"{self._url} did not answer {path}: {error!r}") from error
 
 
 class Admin:
@@ -115,6 +155,19 @@ class Admin:
     def confirm(self) -> None:
         """Make a linearisable read, which succeeds only if the member has a quorum and is up to date."""
         self._call("kv/range", key="AA==")
+
+    def probe(self) -> None:
+        """Pass an entry through the log. Deleting a key that is not there works even in a full catalog."""
+        self.delete(_PROBE_KEY)
+
+    def has(self, key: str) -> bool:
+        return "kvs" in self._call("kv/range", key=_text(key))
+
+    def put(self, key: str) -> None:
+        self._call("kv/put", _COMMIT_SECONDS, key=_text(key))
+
+    def delete(self, key: str) -> None:
+        self._call("kv/deleterange", _COMMIT_SECONDS, key=_text(key))
 
     def identities(self) -> list[Identity]:
         return _identities(self._call("cluster/member/list"))
@@ -171,6 +224,10 @@ class Admin:
         if response.is_success:
             return dict(response.json())
         raise UnavailableError(f"{self.node.name} declined {method}: {response.text}")
+
+
+def _text(key: str) -> str:
+    return b64encode(key.encode()).decode()
 
 
 def _identities(answer: dict[str, Any]) -> list[Identity]:

@@ -11,15 +11,18 @@ from prometheus_client import Metric
 from prometheus_client.parser import text_string_to_metric_families
 
 from graphquilt.cluster import processes, reports
+from graphquilt.cluster.membership import copies, lost_voters
+from graphquilt.cluster.membership.checkup import QUORUM, Checkup
 from graphquilt.cluster.membership.etcd import Admin, Identity, etcd_command, find_etcd
 from graphquilt.cluster.membership.member_disk import SLOTS, Count, MemberDisk
 from graphquilt.cluster.membership.starting import OTHERS, Start, Starter
-from graphquilt.cluster.membership.witnesses import sending_heartbeats
+from graphquilt.cluster.membership.witnesses import Heartbeats
 from graphquilt.cluster.reports import RoleState
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node
 from graphquilt.storage.durable import sync_folder
+from graphquilt.storage.etcd import FORMING
 
 log = logging.getLogger(__name__)
 
@@ -28,8 +31,15 @@ _ELECTION_SECONDS = 3.0
 _TIMEOUT_SECONDS = 2.0
 _POLL_SECONDS = 0.05
 _ALARM_SECONDS = 5
+_COMPARISONS = 3
+"""How often a new copy must differ from the others before we believe it. They may be compacting."""
+_TAKE_BACK_SECONDS = 60
 
 _CATCHING_UP = "its copy to catch up"
+_AGREEMENT = (
+    "the other members to agree, since one of their copies is damaged; "
+    "`graphquilt cluster resume` takes the leader's"
+)
 _ROOM = "room: its data fills the quota, so raise catalog_quota_mib"
 
 Process = subprocess.Popen[bytes]
@@ -44,8 +54,13 @@ class Member:
         self._others = [member for member in home.require_cluster().having("catalog") if member != node]
         self._http = reports.client(home, _TIMEOUT_SECONDS)
         self._me = Admin(self._http, node)
+        self._heartbeats: Heartbeats | None = None
+        self._breaks_a_tie = False
+        self._passed_over: list[str] = []
+        """The members that are yet to be told that the catalog went on without their disks."""
         self.starter = Starter(home, node, self.disk)
         self.state = RoleState()
+        self.voters: list[str] = []
 
     def run(self) -> None:
         self.state.waiting_for = OTHERS
@@ -55,6 +70,15 @@ class Member:
             log.warning("the catalog member will start again: %s", error)
         finally:
             self.state = RoleState()
+            self.voters = []
+            self._heartbeats = None
+
+    def confirm(self) -> None:
+        """Return once this member has every commit, and its witnesses would notice if its disk lost one."""
+        if (heartbeats := self._heartbeats) is None:
+            raise UnavailableError(f"{self._node.name} does not vote")
+        self._me.confirm()
+        heartbeats.confirm()
 
     def metrics(self) -> list[Metric]:
         try:
@@ -65,6 +89,10 @@ class Member:
 
     def _start(self) -> None:
         began = time.monotonic()
+        if self._breaks_a_tie:
+            self._breaks_a_tie = False
+            if self.starter.decide()[0] is Start.RESUME:
+                return self._resume()
         while True:
             if leader := self._leader():
                 if self._is_sealed(leader.node) and self._learner_place_is_free(leader):
@@ -73,8 +101,11 @@ class Member:
                 start, self.state.waiting_for = self.starter.decide()
                 if start is Start.FOUND:
                     return self._found()
-                if start is Start.RESUME and time.monotonic() - began > _ELECTION_SECONDS:
-                    return self._resume()
+                if time.monotonic() - began > _ELECTION_SECONDS:
+                    if start is Start.RESUME:
+                        return self._resume()
+                    if self.disk.state() != "sound" and (identities := self._stranded_voters()):
+                        return self._take_back(identities)
             time.sleep(2 * _POLL_SECONDS)
 
     def _found(self) -> None:
@@ -86,6 +117,7 @@ class Member:
                 with suppress(UnavailableError):
                     if self._me.status().is_leader:
                         break
+            self._me.put(FORMING)
             crash_point("member-founded")
             self._seal("a", self.starter.highest_count())
             self._watch(etcd, "a")
@@ -94,11 +126,41 @@ class Member:
         """Start from our own disk, because the other members cannot form a quorum without us."""
         if (slot := self.disk.slot()) is None:
             return
+        self._passed_over += self.starter.passed_over
         if self.disk.state() == "suspect":
-            log.warning("most catalog disks are restored copies: whatever they all lack is lost")
+            log.warning("most catalog disks are restored copies: whatever the voters all lack is lost")
             self._seal(slot, self.starter.highest_count())
         log.info("resuming the catalog member from its disk, since the others have no quorum")
         with self._etcd(slot, {}) as etcd:
+            self._watch(etcd, slot)
+
+    def _stranded_voters(self) -> list[Identity]:
+        """A member that has just started shows an old list at first, so we look twice."""
+        if identities := lost_voters.needing(self._node, self._home, self._http):
+            time.sleep(_ELECTION_SECONDS)
+            if identities == lost_voters.needing(self._node, self._home, self._http):
+                return identities
+        return []
+
+    def _take_back(self, identities: list[Identity]) -> None:
+        """Start empty under our old identity. `lost_voters` says when that is safe."""
+        log.warning("half of the catalog's voters are lost, so this one takes its old place with no data")
+        self.state.waiting_for = _CATCHING_UP
+        (mine,) = (each for each in identities if self._is_mine(each) and not each.is_learner)
+        slot = next(slot for slot, port in SLOTS.items() if self._node.url(port) == mine.peer_url)
+        heartbeats = self.starter.highest_count()
+        if slot == self.disk.slot():
+            self.disk.set_aside(slot)
+        self.disk.wipe(slot)
+        deadline = time.monotonic() + _TAKE_BACK_SECONDS
+        with self._etcd(slot, {each.id: each.peer_url for each in identities if each != mine}) as etcd:
+            for _ in _while_running(etcd):
+                if time.monotonic() > deadline:
+                    raise UnavailableError("the other voters did not take it back")
+                with suppress(UnavailableError):
+                    self._me.confirm()
+                    break
+            self._seal(slot, heartbeats)
             self._watch(etcd, slot)
 
     def _rejoin(self, leader: Admin) -> None:
@@ -111,7 +173,10 @@ class Member:
         heartbeats = self.starter.highest_count()
         old = [identity for identity in leader.identities() if self._is_mine(identity)]
         taken = {identity.peer_url for identity in old}
-        slot = next(slot for slot, port in SLOTS.items() if self._node.url(port) not in taken)
+        free = [slot for slot, port in SLOTS.items() if self._node.url(port) not in taken]
+        slot = min(free, key=lambda slot: slot == self.disk.slot())
+        if leader.has(_passed_over_key(self._node.name)):
+            self.disk.set_aside(slot)
         self.disk.wipe(slot)
         identities = leader.add_learner(self._node.url(SLOTS[slot]))
         crash_point("member-added")
@@ -119,9 +184,13 @@ class Member:
         peers = {identity.id: identity.peer_url for identity in identities if identity != new}
         with self._etcd(slot, peers) as etcd:
             self._catch_up(etcd, leader)
+            self._check_copy(etcd, leader, slot, may_fall_back=bool(old))
             crash_point("member-caught-up")
             for identity in old:
                 leader.remove(identity)
+            # etcd saves that an entry was committed only with the next one. `lost_voters` needs that.
+            leader.probe()
+            self._catch_up(etcd, leader)
             crash_point("member-removed")
             self._seal(slot, heartbeats)
             crash_point("member-sealed")
@@ -136,6 +205,23 @@ class Member:
             with suppress(UnavailableError):
                 if self._me.status().applied >= target:
                     return
+
+    def _check_copy(self, etcd: Process, leader: Admin, slot: str, *, may_fall_back: bool) -> None:
+        """A damaged copy of the leader's must not gain a second vote. Our old disk can say which is sound."""
+        for comparisons, _ in enumerate(_while_running(etcd, pause=1), 1):
+            found = copies.compare(self._http, self._node.url(SLOTS[slot]), leader.identities(), self._node)
+            if found.bears_out(leader.node.name, is_its_copy=self.disk.came_as_a_whole(slot)):
+                return
+            if comparisons < _COMPARISONS:
+                continue
+            if found.has_a_majority(len(self._others) + 1):
+                raise UnavailableError("its new copy differs from most others")
+            if may_fall_back and self.disk.state() == "sound":
+                self._breaks_a_tie = True
+                raise UnavailableError("the other members' copies differ")
+            if self.starter.permission == "resume":
+                return
+            self.state.waiting_for = _AGREEMENT
 
     def _promote(self, etcd: Process, leader: Admin, learner: Identity) -> None:
         for _ in _while_running(etcd):
@@ -155,12 +241,13 @@ class Member:
         with suppress(OSError):  # In a read-only home the token stays, but the witnesses stop its use.
             self._home.founding_token.unlink()
             sync_folder(self._home.path)
-        with sending_heartbeats(self._node.name, self.disk, slot, self.starter.witnesses, self._http):
+        self._heartbeats = Heartbeats(self._home.require_cluster(), self._node, self.disk, slot, self._http)
+        with self._heartbeats.beating():
             self._await_quorum(etcd)
-            self._serve(etcd)
+            self._serve(etcd, slot)
 
     def _await_quorum(self, etcd: Process) -> None:
-        self.state.waiting_for = "a quorum"
+        self.state.waiting_for = QUORUM
         for _ in self._while_sound(etcd, _POLL_SECONDS):
             if self._is_a_learner():
                 raise UnavailableError("it crashed just short of its promotion, and was resumed")
@@ -168,16 +255,32 @@ class Member:
                 self._me.confirm()
                 return
 
-    def _serve(self, etcd: Process) -> None:
-        self.state.waiting_for = None
-        log.info("the catalog member is ready")
+    def _serve(self, etcd: Process, slot: str) -> None:
+        log.info("the catalog member has a quorum")
         quota = self._home.config.catalog_quota_mib << 20
+        checkup = Checkup(self._home, self._node, self.disk, self._http)
+        has_room = True
         for second, _ in enumerate(self._while_sound(etcd, pause=1)):
-            if second % _ALARM_SECONDS == 0:
+            if second % _ALARM_SECONDS == 0 or self.state.waiting_for:
+                trouble = checkup.look()
+                self.voters = checkup.voters
                 with suppress(UnavailableError):
-                    self.state.waiting_for = None if self._me.make_room(quota) else _ROOM
+                    has_room = self._me.make_room(quota)
+                self.state.waiting_for = trouble or (None if has_room else _ROOM)
                 with suppress(UnavailableError):
                     self.state.note_unreachable(self._me.unreachable_peers())
+                with suppress(UnavailableError):
+                    self._keep_last_copies(slot)
+
+    def _keep_last_copies(self, slot: str) -> None:
+        """A member that the catalog went on without, though in doubt, never deletes the disk that it had."""
+        while self._passed_over:
+            self._me.put(_passed_over_key(self._passed_over[-1]))
+            self._passed_over.pop()
+        if self._me.has(key := _passed_over_key(self._node.name)):
+            for other in SLOTS.keys() - {slot}:
+                self.disk.set_aside(other)
+            self._me.delete(key)
 
     def _while_sound(self, etcd: Process, pause: float) -> Iterator[None]:
         for _ in _while_running(etcd, pause):
@@ -225,6 +328,10 @@ class Member:
         command = etcd_command(self._home, self._node, self.disk.folder, slot=slot, peers=peers, found=found)
         # etcd also takes settings, and a proxy, from the environment. Ours must be the only ones.
         return processes.child(command, env={})
+
+
+def _passed_over_key(name: str) -> str:
+    return f"passed-over/{name}"
 
 
 def _peer_urls(node: Node) -> set[str]:

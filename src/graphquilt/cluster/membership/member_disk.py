@@ -1,19 +1,29 @@
 """A catalog member's folder, and the *seal* that tells its original disk from a restored copy.
 
 The folder has two slots, each with its own data and peer port. A member that rejoins takes a new identity in
-the free slot, so it can catch up while its old identity is still there to fall back on.
+the free slot, so it can catch up while its old identity is still there to fall back on. The old slot stays
+until the next rejoin needs its place. One that may hold what the catalog has lost is set aside for good.
 """
 
 import errno
 import shutil
+import time
+from collections.abc import Collection
 from pathlib import Path
 from typing import Final, NamedTuple
 
 from graphquilt.cluster.reports import DiskState
 from graphquilt.home import Port
-from graphquilt.storage.durable import overwrite_checked, read_checked, replace_file, sync_folder
+from graphquilt.storage.durable import (
+    overwrite_checked,
+    read_checked,
+    replace_file,
+    sync_folder,
+    write_checked,
+)
 
 SLOTS: Final = {"a": Port.CATALOG_PEER_A, "b": Port.CATALOG_PEER_B}
+_SET_ASIDE: Final = "set-aside-"
 _SHORTAGES: Final = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 
@@ -35,6 +45,8 @@ class MemberDisk:
         self.folder = folder
         self._seal = folder / "seal"
         self._empty_file = folder / "witness"
+        self._old = folder / "old"
+        self._last_written: tuple[str, int] | None = None
 
     def slot(self) -> str | None:
         """The sealed slot, if it has a log. Without a log, etcd would start empty under the old identity."""
@@ -59,32 +71,70 @@ class MemberDisk:
             return error.errno not in _SHORTAGES
 
     def seal(self, slot: str) -> None:
-        """Make this slot the one to resume from, and drop the other."""
+        """Make this slot the one to resume from."""
         replace_file(self._empty_file, b"")
         replace_file(self._seal, self._imprint(slot).encode())
         for folder in (self.folder / slot, self.folder, self.folder.parent, self.folder.parent.parent):
             sync_folder(folder)
-        for other in SLOTS.keys() - {slot}:
-            self.wipe(other)
+        self._old.unlink(missing_ok=True)
 
-    def break_seal(self) -> None:
-        """Mark the disk as suspect from now on, as if it were a copy."""
+    def condemn(self) -> None:
+        """Note that the disk is old or damaged. It is suspect from now on, as if it were a copy."""
+        replace_file(self._old, b"")
         self._empty_file.unlink(missing_ok=True)
         sync_folder(self.folder)
 
+    def is_condemned(self) -> bool:
+        return self.state() == "suspect" and self._old.exists()
+
     def count(self, slot: str) -> Count:
         heartbeats, witnessed = (read_checked(self.folder / slot / "heartbeats") or "0 0").split()
-        return Count(int(heartbeats), witnessed == "1")
+        confirmed = read_checked(self.folder / slot / "confirmed") or 0
+        return Count(max(int(heartbeats), int(confirmed)), witnessed == "1")
 
     def record(self, slot: str, count: Count) -> None:
         overwrite_checked(self.folder / slot / "heartbeats", f"{count.heartbeats} {count.witnessed:d}")
+        self._last_written = (slot, count.heartbeats)
+
+    def record_confirmation(self, slot: str, count: int) -> None:
+        """Record a count that was asked for between two heartbeats."""
+        overwrite_checked(self.folder / slot / "confirmed", str(count))
+        self._last_written = (slot, count)
+
+    def is_as_we_left_it(self, slot: str) -> bool:
+        """Whether this very process wrote the slot's count, and no later one."""
+        return self._last_written == (slot, self.count(slot).heartbeats)
+
+    def listeners(self, slot: str) -> set[str] | None:
+        """The witnesses that were listening last. Version 0.3 did not record them."""
+        names = read_checked(self.folder / slot / "listeners")
+        return None if names is None else set(names.split())
+
+    def record_listeners(self, slot: str, names: Collection[str]) -> None:
+        write_checked(self.folder / slot / "listeners", " ".join(sorted(names)))
+
+    def came_as_a_whole(self, slot: str) -> bool:
+        """Whether etcd may have copied the leader's database, and not built its own from the log."""
+        return any((self.folder / slot).glob("member/snap/*.snap"))
+
+    def set_aside(self, slot: str) -> None:
+        if (self.folder / slot / "member").exists():
+            self._unseal(slot)
+            (self.folder / slot).rename(self.folder / f"{_SET_ASIDE}{time.time_ns()}")
+            sync_folder(self.folder)
+
+    def folders_set_aside(self) -> list[str]:
+        return sorted(map(str, self.folder.glob(f"{_SET_ASIDE}*")))
 
     def wipe(self, slot: str) -> None:
+        self._unseal(slot)
+        if (self.folder / slot).exists():
+            shutil.rmtree(self.folder / slot)
+
+    def _unseal(self, slot: str) -> None:
         if self._read_seal().partition(" ")[0] == slot:
             self._seal.unlink()
             sync_folder(self.folder)
-        if (self.folder / slot).exists():
-            shutil.rmtree(self.folder / slot)
 
     def _imprint(self, slot: str) -> str:
         return f"{slot} {self._empty_file.stat().st_ctime_ns}"

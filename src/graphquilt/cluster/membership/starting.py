@@ -7,15 +7,15 @@ overrule them with `found` and `resume`. journal/etcd-membership.md and journal/
 
 import logging
 import time
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence, Set
 from enum import Enum, auto
 from typing import Final
 
 import httpx
 
 from graphquilt.cluster import reports
-from graphquilt.cluster.membership.member_disk import Count, MemberDisk
-from graphquilt.cluster.membership.witnesses import majority_of
+from graphquilt.cluster.membership.member_disk import MemberDisk
+from graphquilt.cluster.membership.witnesses import Panel, majority_of
 from graphquilt.cluster.reports import DiskState, NodeReport
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home, Node, Port
@@ -27,7 +27,7 @@ PERMIT_PATH: Final = "/permit"
 _PERMISSION_SECONDS: Final = 10.0
 """A permission expires quickly, because it applies to the state that the operator saw."""
 _PATIENCE_SECONDS: Final = 120
-_STORE_WITNESSES: Final = 3
+_ADVICE: Final = "`graphquilt cluster resume` goes on"
 
 
 class Start(Enum):
@@ -44,17 +44,25 @@ class Age(Enum):
     UNKNOWN = auto()
 
 
-def age_of_disk(own: Count, remembered: Collection[int], witnesses: int) -> Age:
+def age_of_disk(own: int, listeners: Set[str], remembered: Mapping[str, int], panel: Panel) -> Age:
     """Compare the disk's count with the counts that are `remembered` by the witnesses that answered."""
-    if any(count > own.heartbeats for count in remembered):
+    if any(count > own for count in remembered.values()):
         return Age.OLD
-    # With so many answers, one of them comes from the majority that would have heard a later heartbeat.
-    enough = len(remembered) + majority_of(witnesses) > witnesses
-    return Age.CURRENT if own.witnessed and enough else Age.UNKNOWN
+    return Age.CURRENT if panel.can_vouch(remembered.keys(), listeners) else Age.UNKNOWN
 
 
-def start_without_quorum(me: str, disks: Mapping[str, DiskState | None], age: Age = Age.CURRENT) -> Start:
-    """`disks` has every member's disk, in the order of cluster.toml. A silent member's is None."""
+def start_without_quorum(
+    me: str,
+    disks: Mapping[str, DiskState | None],
+    age: Age = Age.CURRENT,
+    *,
+    old: Collection[str] = (),
+    is_permitted: bool = False,
+) -> Start:
+    """`disks` has every member's disk, in the order of cluster.toml. A silent member's is None.
+
+    `old` has the suspect disks that are known to be old or damaged.
+    """
     majority = majority_of(len(disks))
     sound = [name for name, state in disks.items() if state == "sound"]
     suspect = [name for name, state in disks.items() if state == "suspect"]
@@ -69,6 +77,9 @@ def start_without_quorum(me: str, disks: Mapping[str, DiskState | None], age: Ag
         return Start.WAIT  # The silent member may hold what this one has lost.
     if not sound and not suspect:
         return Start.FOUND if me == next(iter(disks)) else Start.WAIT
+    if me in old and len(old) < len(disks) and not is_permitted:
+        return Start.WAIT  # What it has lost may be on a disk that is not mounted, or not chosen.
+    suspect.sort(key=lambda name: name in old)
     # Most disks are restored copies, so waiting will not help. Only just enough copies take part to make a
     # quorum. A leader then needs the votes of the sound disks, which refuse a candidate with a shorter log.
     missing = max(0, majority - len(sound))
@@ -82,9 +93,10 @@ class Starter:
         self._disk = disk
         cluster = home.require_cluster()
         self._members = cluster.having("catalog")
-        stores = [store for store in cluster.having("store") if store not in self._members]
-        self._stores = stores[:_STORE_WITNESSES]
-        self.witnesses = [member for member in self._members if member != node] + self._stores
+        self._panel = Panel.of(cluster, node)
+        self._witnesses = [cluster.node(name) for name in self._panel.names]
+        self.passed_over: list[str] = []
+        """The members whose disks may have what is lost if this one starts as was last decided."""
         self._permission = ""
         self._permitted_until = 0.0
 
@@ -93,10 +105,14 @@ class Starter:
         self._permission = permission
         self._permitted_until = time.monotonic() + _PERMISSION_SECONDS
 
+    @property
+    def permission(self) -> str | None:
+        return self._permission if time.monotonic() < self._permitted_until else None
+
     def decide(self) -> tuple[Start, str]:
         """How to start now, and what the member waits for meanwhile."""
-        permission = self._permission if time.monotonic() < self._permitted_until else None
-        answers = reports.ask(self._home, self.witnesses)
+        permission = self.permission
+        answers = reports.ask(self._home, self._witnesses)
         age = self._check_age(answers)
         known = {name: report.catalog_disk for name, report in answers.items()}
         own = known[self._name] = self._disk.state()
@@ -105,43 +121,55 @@ class Starter:
         if is_all_empty and permission != "found" and (objection := self._objection_to_founding(answers)):
             return Start.WAIT, objection
         silent = ", ".join(name for name, state in disks.items() if state is None)
-        if permission == "resume" and own != "empty":
+        old = {name for name, report in answers.items() if report.catalog_disk_is_old}
+        old |= {self._name} if self._disk.is_condemned() else set()
+        is_permitted = permission == "resume" and own != "empty"
+        is_in_doubt = own == "suspect" or (is_permitted and age is not Age.CURRENT)
+        unheard = [name for name, state in disks.items() if state in (None, "suspect") and name != self._name]
+        self.passed_over = unheard if is_in_doubt else []
+        if is_permitted:
             disks = {name: state or "empty" for name, state in disks.items()}
-        start = start_without_quorum(self._name, disks, age)
+        start = start_without_quorum(self._name, disks, age, old=old, is_permitted=is_permitted)
+        if start is Start.WAIT and not silent and self._name in old:
+            return start, f"{OTHERS}, since its own disk is an old copy; {_ADVICE} with what the disks have"
         if start is not Start.WAIT or not silent:
             return start, OTHERS
         if own == "empty" or (own == "sound" and age is Age.CURRENT):
             return start, f"{OTHERS}: no answer from {silent}"
         doubt = "is an old copy" if own == "suspect" else "may be an old copy"
-        advice = f"`graphquilt cluster resume` goes on without {silent}"
-        return start, f"{silent}, since its own disk {doubt}; {advice}"
+        return start, f"{silent}, since its own disk {doubt}; {_ADVICE} without {silent}"
 
     def highest_count(self) -> int:
         """The highest count of heartbeats that this member's disk, or any witness that answers, has."""
         slot = self._disk.slot()
         own = self._disk.count(slot).heartbeats if slot else 0
-        return max([own, *self._remembered(reports.ask(self._home, self.witnesses))])
+        return max([own, *self._remembered(reports.ask(self._home, self._witnesses)).values()])
 
     def _check_age(self, answers: Mapping[str, NodeReport]) -> Age:
         """An old disk loses its seal, so that it stays suspect even if the witness goes away."""
         if (slot := self._disk.slot()) is None:
             return Age.UNKNOWN
-        age = age_of_disk(self._disk.count(slot), self._remembered(answers), len(self.witnesses))
-        if age is Age.OLD and self._disk.state() == "sound":
+        own = self._disk.count(slot).heartbeats
+        age = age_of_disk(
+            own, self._panel.listeners(self._disk, slot), self._remembered(answers), self._panel
+        )
+        if age is Age.OLD and not self._disk.is_condemned():
             log.warning("this catalog disk is older than the one that its witnesses last heard from")
-            self._disk.break_seal()
-        return age
+            self._disk.condemn()
+        return Age.CURRENT if age is Age.UNKNOWN and self._disk.is_as_we_left_it(slot) else age
 
-    def _remembered(self, answers: Mapping[str, NodeReport]) -> list[int]:
-        return [each.heartbeats[self._name] for each in answers.values() if self._name in each.heartbeats]
+    def _remembered(self, answers: Mapping[str, NodeReport]) -> dict[str, int]:
+        counts = {name: report.heartbeats.get(self._name) for name, report in answers.items()}
+        return {name: count for name, count in counts.items() if count is not None}
 
     def _objection_to_founding(self, answers: Mapping[str, NodeReport]) -> str | None:
         """A copy of a spent token may turn up, so we trust one only if no node knows of a catalog."""
         is_used = any(report.heartbeats or report.store_catalog for report in answers.values())
         if is_used or not self._home.founding_token.exists():
             return reports.NO_CATALOG
-        silent = [store.name for store in self._stores if store.name not in answers]
-        if silent and len(self._stores) - len(silent) < majority_of(len(self._stores)):
+        stores = self._panel.stores
+        silent = [store for store in stores if store not in answers]
+        if silent and len(stores) - len(silent) < majority_of(len(stores)):
             return f"{', '.join(silent)} to confirm that this cluster is new"
         return None
 
@@ -163,10 +191,10 @@ def resume(home: Home) -> None:
     cluster = home.require_cluster()
     members = cluster.having("catalog")
     answers = reports.ask(home, members)
-    with_data = [cluster.node(name) for name, report in answers.items() if report.catalog_disk != "empty"]
+    with_data = [name for name, report in answers.items() if report.catalog_disk != "empty"]
     if len(with_data) < (needed := majority_of(len(members))):
         raise UsageError(f"a quorum needs {needed} members with data, and {len(with_data)} of those answer")
-    _permit(home, with_data, "resume")
+    _permit(home, [cluster.node(name) for name in answers], "resume")
 
 
 def _permit(home: Home, chosen: Sequence[Node], permission: str) -> None:

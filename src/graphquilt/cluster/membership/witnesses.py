@@ -4,19 +4,23 @@ A disk that is restored from a volume snapshot looks sound in every way, so the 
 be kept elsewhere. A running member therefore counts heartbeats on its disk, and tells each count to its
 witnesses. A disk whose count is lower than a witness remembers is an old copy. The witnesses are the other
 members and the first few stores.
+
+That would miss a snapshot from the last second. So a client that commits something lasting has most members
+count once more, before and after, and waits until their witnesses have heard it.
 """
 
 import logging
 import threading
-from collections.abc import Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Iterator, Set
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple, Self
 
 import httpx
 
 from graphquilt.cluster.membership.member_disk import Count, MemberDisk
+from graphquilt.errors import UnavailableError
 from graphquilt.home import ClusterDescription, Node, Port
 from graphquilt.settings import Frozen
 from graphquilt.storage.durable import make_folder, overwrite_checked, read_checked
@@ -27,6 +31,8 @@ HEARTBEAT_PATH: Final = "/heartbeat"
 _HEARTBEAT_SECONDS: Final = 1.0
 _SLACK: Final = 3
 """A witness that is at most this many heartbeats behind still counts as listening."""
+_CONFIRM_SECONDS: Final = 5.0
+_STORE_WITNESSES: Final = 3
 
 
 class Heartbeat(Frozen):
@@ -36,6 +42,46 @@ class Heartbeat(Frozen):
 
 def majority_of(voters: int) -> int:
     return voters // 2 + 1
+
+
+class Panel(NamedTuple):
+    """The witnesses of one member, by name, and how many of them it takes.
+
+    Any witnesses that `can_vouch` for a disk include one of any that `are_enough` to have heard a later
+    count. journal/bug-x7-snapshot-of-a-stopped-machine.md has the argument, and its one gap.
+    """
+
+    members: tuple[str, ...]
+    stores: tuple[str, ...]
+
+    @classmethod
+    def of(cls, cluster: ClusterDescription, member: Node) -> Self:
+        others = [node.name for node in cluster.having("catalog") if node != member]
+        stores = [node.name for node in cluster.having("store") if "catalog" not in node.roles]
+        return cls(tuple(others), tuple(stores[:_STORE_WITNESSES]))
+
+    @property
+    def names(self) -> tuple[str, ...]:
+        return self.members + self.stores
+
+    def can_vouch(self, answered: Set[str], listeners: Set[str]) -> bool:
+        """Whether these would know if the member had gone on from a disk that names those `listeners`."""
+        if self.stores:
+            return len(answered) >= majority_of(len(self.names)) and bool(answered & listeners)
+        return len(answered & listeners) >= majority_of(len(listeners))
+
+    def are_enough(self, heard: Set[str]) -> bool:
+        quorum = majority_of(len(self.members) + 1)
+        if not self.stores:
+            return len(heard) >= quorum - 1
+        is_in_every_quorum = len(heard & set(self.members)) >= quorum
+        return is_in_every_quorum or len(heard) + majority_of(len(self.names)) > len(self.names)
+
+    def listeners(self, disk: MemberDisk, slot: str) -> set[str]:
+        """A disk that names none may say that most were listening. We then assume that all were."""
+        if (names := disk.listeners(slot)) is not None:
+            return names
+        return set(self.names) if disk.count(slot).witnessed else set()
 
 
 class Witness:
@@ -61,41 +107,98 @@ class Witness:
         return Heartbeat(member=heartbeat.member, count=count)
 
 
-@contextmanager
-def sending_heartbeats(
-    name: str, disk: MemberDisk, slot: str, witnesses: Sequence[Node], http: httpx.Client
-) -> Iterator[None]:
-    """Inside the block, write each count to the member's own disk, and then tell it to the witnesses."""
-    confirmed: dict[Node, int] = {}
-    stop = threading.Event()
+class Heartbeats:
+    """Writes each count to the member's own disk, and then tells it to the witnesses."""
 
-    def tell(node: Node, count: int) -> None:
-        url = f"{node.url(Port.SUPERVISOR)}{HEARTBEAT_PATH}/{node.name}"
-        with suppress(httpx.HTTPError):
-            reply = http.post(url, content=Heartbeat(member=name, count=count).model_dump_json())
-            confirmed[node] = Heartbeat.model_validate_json(reply.raise_for_status().content).count
+    def __init__(
+        self, cluster: ClusterDescription, member: Node, disk: MemberDisk, slot: str, http: httpx.Client
+    ) -> None:
+        self._name = member.name
+        self._panel = Panel.of(cluster, member)
+        self._witnesses = [cluster.node(name) for name in self._panel.names]
+        self._disk = disk
+        self._slot = slot
+        self._http = http
+        self._changed = threading.Condition()
+        self._stop = threading.Event()
+        self._count = disk.count(slot).heartbeats
+        self._heard: dict[str, int] = {}
+        self._missed = dict.fromkeys(self._panel.listeners(disk, slot), 0)
+        """How many heartbeats have passed since each witness last answered."""
 
-    def beat(count: int) -> None:
-        calls: dict[Node, Future[None]] = {}
-        while not stop.is_set():
-            heard = list(confirmed.values())
-            listening = sum(last >= count - _SLACK for last in heard)
-            # A witness may remember a higher count, from a disk that this member had before.
-            count = max([count, *heard]) + 1
+    @contextmanager
+    def beating(self) -> Iterator[None]:
+        with ThreadPoolExecutor(1 + len(self._witnesses)) as pool:
+            jobs = [pool.submit(self._keep_telling, node, self._count) for node in self._witnesses]
+            jobs.append(pool.submit(self._keep_beating))
             try:
-                disk.record(slot, Count(count, witnessed=listening >= majority_of(len(witnesses))))
+                yield
+            finally:
+                with self._changed:
+                    self._stop.set()
+                    self._changed.notify_all()
+                for job in jobs:
+                    job.result()
+
+    def confirm(self) -> None:
+        """Return once every earlier copy of this disk would be found to be old."""
+        with self._changed:
+            if self._stop.is_set():
+                raise UnavailableError(f"{self._name} has stopped")
+            count = self._next_count()
+            self._disk.record_confirmation(self._slot, count)
+            self._announce(count)
+
+            def reached() -> set[str]:
+                return {name for name, heard in self._heard.items() if heard >= count}
+
+            if not self._changed.wait_for(lambda: self._panel.are_enough(reached()), _CONFIRM_SECONDS):
+                silent = ", ".join(name for name in self._panel.names if name not in reached())
+                raise UnavailableError(f"{self._name} has no answer from its witnesses {silent}")
+
+    def _keep_beating(self) -> None:
+        while not self._stop.is_set():
+            try:
+                with self._changed:
+                    self._beat()
             except OSError as error:
                 log.warning("cannot record a heartbeat: %s", error)
-            else:
-                for node in witnesses:
-                    if node not in calls or calls[node].done():
-                        calls[node] = pool.submit(tell, node, count)
-            stop.wait(_HEARTBEAT_SECONDS)
+            self._stop.wait(_HEARTBEAT_SECONDS)
 
-    with ThreadPoolExecutor(1 + len(witnesses)) as pool:
-        beating = pool.submit(beat, disk.count(slot).heartbeats)
-        try:
-            yield
-        finally:
-            stop.set()
-            beating.result()
+    def _beat(self) -> None:
+        listening = {name for name, missed in self._missed.items() if missed <= _SLACK}
+        self._missed = {name: missed + 1 for name, missed in self._missed.items()}
+        # If nobody listens, nothing is confirmed, and those that listened last still know the most.
+        if listening and listening != self._disk.listeners(self._slot):
+            self._disk.record_listeners(self._slot, listening)
+        count = self._next_count()
+        witnessed = len(listening) >= majority_of(len(self._witnesses))
+        self._disk.record(self._slot, Count(count, witnessed))
+        self._announce(count)
+
+    def _next_count(self) -> int:
+        """A witness may remember a higher count, from a disk that this member had before."""
+        return max([self._count, *self._heard.values()]) + 1
+
+    def _announce(self, count: int) -> None:
+        self._count = count
+        self._changed.notify_all()
+
+    def _keep_telling(self, node: Node, told: int) -> None:
+        url = f"{node.url(Port.SUPERVISOR)}{HEARTBEAT_PATH}/{node.name}"
+        while True:
+            with self._changed:
+                while self._count == told and not self._stop.is_set():
+                    self._changed.wait()
+                told = self._count
+            if self._stop.is_set():
+                return
+            with suppress(httpx.HTTPError, OSError, ValueError):
+                reply = self._http.post(
+                    url, content=Heartbeat(member=self._name, count=told).model_dump_json()
+                )
+                heard = Heartbeat.model_validate_json(reply.raise_for_status().content).count
+                with self._changed:
+                    self._heard[node.name] = heard
+                    self._missed[node.name] = 0
+                    self._changed.notify_all()

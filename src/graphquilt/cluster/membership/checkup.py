@@ -1,0 +1,98 @@
+"""What a member that votes keeps checking: that commits pass, and that its copy is like the others'."""
+
+import logging
+import time
+from contextlib import suppress
+from typing import Final
+
+import httpx
+
+from graphquilt.cluster.membership import copies
+from graphquilt.cluster.membership.etcd import Admin
+from graphquilt.cluster.membership.member_disk import SLOTS, MemberDisk
+from graphquilt.errors import UnavailableError
+from graphquilt.home import Home, Node
+from graphquilt.storage.etcd import FORMING
+
+log = logging.getLogger(__name__)
+
+QUORUM: Final = "a quorum"
+COMMITS: Final = "its commits to pass: check its disk and the MTU of its links"
+REPORT_SECONDS: Final = 10.0
+"""A member says that it is not ready once it has failed for this long. An election takes less."""
+STAND_DOWN_SECONDS: Final = 20.0
+COMPARE_SECONDS: Final = 30.0
+
+
+class Checkup:
+    def __init__(self, home: Home, node: Node, disk: MemberDisk, http: httpx.Client) -> None:
+        members = home.require_cluster().having("catalog")
+        self._node = node
+        self._names = [member.name for member in members]
+        self._disk = disk
+        self._http = http
+        self._me = Admin(http, node)
+        self._others = [Admin(http, member) for member in members if member != node]
+        self._is_formed = False
+        self._passed_at = self._compared_at = time.monotonic()
+        self._stuck_since: float | None = None
+        """Since when it has led, and no commit has passed."""
+        self.voters: list[str] = []
+
+    def look(self) -> str | None:
+        """What the member waits for. Raises `UnavailableError` if its etcd must be stopped."""
+        is_stuck = self._is_formed and self._leads_in_vain()
+        now = time.monotonic()
+        self._stuck_since = (self._stuck_since or now) if is_stuck else None
+        if self._stuck_since and now - self._stuck_since > STAND_DOWN_SECONDS:
+            # etcd hands over only to a member that has its whole log, so we make the others elect one.
+            raise UnavailableError("it leads, but no commit passes through it")
+        with suppress(UnavailableError):
+            self._count_voters()
+            if not is_stuck:
+                self._passed_at = now
+        if now - self._passed_at > REPORT_SECONDS:
+            return COMMITS if is_stuck else QUORUM
+        if not self._is_formed:
+            absent = ", ".join(name for name in self._names if name not in self.voters)
+            return f"{absent} to join the new catalog" if absent and self.voters else QUORUM
+        if now - self._compared_at > COMPARE_SECONDS:
+            self._compared_at = now
+            if self._is_the_odd_one() and self._is_the_odd_one():
+                log.error("this member's copy of the catalog is damaged, and will be replaced")
+                self._disk.condemn()
+                raise UnavailableError("its copy differs from most others")
+        return None
+
+    def _count_voters(self) -> None:
+        """With fewer voters than members, the loss of one machine could be the end of a new catalog."""
+        is_forming = self._me.has(FORMING)  # This read takes a quorum.
+        voters = {each.node for each in self._me.identities() if not each.is_learner}
+        self.voters = [name for name in self._names if name in voters]
+        if is_forming and self.voters == self._names:
+            self._me.delete(FORMING)
+            is_forming = False
+        self._is_formed = not is_forming
+
+    def _leads_in_vain(self) -> bool:
+        """Small packets keep it the leader. A probe that is sent to another member takes large ones too."""
+        try:
+            if len(self.voters) < 2 or not self._me.status().is_leader:
+                return False
+        except UnavailableError:
+            return False
+        for other in self._others:
+            with suppress(UnavailableError):
+                other.probe()
+                return False
+            self._others = [*self._others[1:], other]
+        return True
+
+    def _is_the_odd_one(self) -> bool:
+        with suppress(UnavailableError):
+            if slot := self._disk.slot():
+                found = copies.compare(
+                    self._http, self._node.url(SLOTS[slot]), self._me.identities(), self._node
+                )
+                return found.has_a_majority(len(self._names))
+        return False

@@ -1,0 +1,256 @@
+"""Calls the members of an etcd, and believes only what two of them say.
+
+Each member answers a read from its own copy of the data, in which etcd checks nothing. So a bit that has
+flipped there can alter a value, rename a key or hide one. A member that has stalled goes on confirming
+renewals that count for nothing. In both cases no second member says the same.
+"""
+
+import itertools
+import re
+import ssl
+import threading
+import time
+from collections.abc import Callable, Generator, Sequence
+from contextlib import closing, suppress
+from functools import partial
+from queue import Empty, SimpleQueue
+from typing import Any, Final, TypeAlias, TypeVar
+
+import httpx
+
+from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, UnavailableError, UsageError
+
+Json: TypeAlias = dict[str, Any]
+T = TypeVar("T")
+
+_FIRST_TIMEOUT: Final = 2.0
+_COMMIT_TIMEOUT: Final = 5.0
+_RETRY_SECONDS: Final = 0.2
+_LATE_SECONDS: Final = 0.2
+"""Whenever no answer has come for this long, one more member is asked."""
+NEEDS_LEADER: Final = {"Grpc-Metadata-hasleader": "true"}
+"""With this header, a member that has no leader refuses at once, before it has proposed anything."""
+
+# etcd's status codes lump together errors with different meanings, so we match on the message.
+_NOT_PROPOSED: Final = "no leader|too many requests|not supported for learner"
+_TOO_LARGE: Final = "request is too large|larger than max|too many operations"
+
+
+class _NotAppliedError(Exception):
+    """The member certainly did nothing, so the request may go to another."""
+
+
+class _NoAnswerError(Exception):
+    """The member may have acted on the request."""
+
+
+class LeaseEndedError(Exception):
+    pass
+
+
+class UnconfirmedError(UnavailableError):
+    """Some members answered, but too few of them, or not alike."""
+
+
+class Members:
+    """Asks first those that have answered lately. A call gives up after about `patience` seconds.
+
+    A quorum of three members or more has two in it, so asking two costs no availability. If there are fewer
+    `endpoints`, or if each of them `compares` members for us, one answer is believed.
+    """
+
+    def __init__(
+        self, endpoints: Sequence[str], tls: ssl.SSLContext, *, patience: float, compares: bool = False
+    ) -> None:
+        self._order = [endpoint.rstrip("/") for endpoint in endpoints]
+        self._needed = 1 if compares or len(endpoints) < 3 else 2
+        self._patience = patience
+        self._http = httpx.Client(verify=tls, trust_env=False, headers=NEEDS_LEADER)
+        self._asking: set[threading.Thread] = set()
+
+    def call(self, route: str, request: Json, *, repeatable: bool = True) -> Json:
+        """The answer of one member."""
+        deadline = time.monotonic() + self._patience
+        for attempt in itertools.count(1):
+            # The timeout starts short, to leave a paused member quickly, and grows if all of them seem slow.
+            timeout = _FIRST_TIMEOUT * attempt if repeatable else _COMMIT_TIMEOUT
+            for member in self._order:
+                try:
+                    return self._post(f"{member}/v3/{route}", request, timeout)
+                except (_NotAppliedError, _NoAnswerError) as error:
+                    failure = error
+                self._order = sorted(self._order, key=member.__eq__)
+                if isinstance(failure, _NoAnswerError) and not repeatable:
+                    raise OutcomeUnknownError(f"{member} did not confirm a commit: {failure}")
+            if time.monotonic() > deadline:
+                break
+            time.sleep(_RETRY_SECONDS)
+        raise UnavailableError(self._waiting(failure))
+
+    def read(self, request: Json) -> Json:
+        """A range of keys that two members give alike. Its header names a revision at which it held."""
+        seen: dict[str, Json] = {}
+        with closing(self._answers(partial(self._read_from, request), self._needed)) as answers:
+            while True:
+                member, reply = next(answers)
+                seen[member] = reply
+                alike = [name for name, other in seen.items() if _content(other) == _content(reply)]
+                revisions = {int(other["header"]["revision"]) for other in seen.values()}
+                if len(alike) >= self._needed:
+                    self._prefer(alike)
+                    return reply
+                if len(revisions) > 1 and not request.get("revision"):
+                    break
+        # A commit may have come between the answers. At the later revision, sound members must agree.
+        return self.read(request | {"revision": max(revisions)})
+
+    def renew(self, lease: int, *, key: str) -> bool:
+        """Whether the lease lives. Of two members, one at least passes this on to the real leader.
+
+        A single member proves that it is not left behind by reading `key`, which takes a quorum.
+        """
+
+        def renew_at(member: str, timeout: float) -> bool:
+            try:
+                reply = self._post(f"{member}/v3/lease/keepalive", {"ID": lease}, timeout)
+            except LeaseEndedError:
+                reply = {"result": {}}
+            if self._needed == 1:
+                self._post(f"{member}/v3/kv/range", {"key": key}, timeout)
+            return int(reply["result"].get("TTL", 0)) > 0
+
+        said: dict[bool, list[str]] = {True: [], False: []}
+        with closing(self._answers(renew_at, self._needed)) as answers:
+            while True:
+                member, is_alive = next(answers)
+                said[is_alive].append(member)
+                if len(said[is_alive]) >= self._needed:
+                    self._prefer(said[is_alive])
+                    return is_alive
+
+    def tell_most(self) -> None:
+        """Post to the endpoints themselves, until a majority of them has answered."""
+
+        def tell(member: str, timeout: float) -> None:
+            with suppress(AccessDeniedError):  # It runs an older version, and can do no more.
+                self._post(member, {}, timeout)
+
+        majority = len(self._order) // 2 + 1
+        with closing(self._answers(tell, majority)) as answers:
+            self._prefer([member for member, _ in itertools.islice(answers, majority)])
+
+    def close(self) -> None:
+        """A member that was late may still be being asked, and its connection is closed after that."""
+
+        def close_after(threads: list[threading.Thread]) -> None:
+            for thread in threads:
+                thread.join()
+            self._http.close()
+
+        if late := list(self._asking):
+            threading.Thread(target=close_after, args=[late], daemon=True).start()
+        else:
+            self._http.close()
+
+    def _read_from(self, request: Json, member: str, timeout: float) -> Json:
+        reply = self._post(f"{member}/v3/kv/range", request, timeout)
+        if request.get("revision"):
+            reply["header"]["revision"] = request["revision"]
+        return reply
+
+    def _answers(self, ask: Callable[[str, float], T], at_once: int) -> Generator[tuple[str, T], None, None]:
+        """Each member's answer as it comes, until the caller has enough. Raises if it never has."""
+        results: SimpleQueue[tuple[str, T | Exception]] = SimpleQueue()
+        has_enough = threading.Event()
+        deadline = time.monotonic() + self._patience
+        unasked = list(self._order)
+
+        def keep_asking(member: str) -> T:
+            attempt = 1
+            while True:
+                try:
+                    return ask(member, _FIRST_TIMEOUT * attempt)
+                except (_NotAppliedError, _NoAnswerError):
+                    if time.monotonic() > deadline or has_enough.wait(_RETRY_SECONDS):
+                        raise
+                attempt += 1
+
+        def report(member: str) -> None:
+            result: T | Exception
+            try:
+                result = keep_asking(member)
+            except Exception as error:
+                result = error
+            self._asking.discard(threading.current_thread())
+            results.put((member, result))
+
+        def ask_next() -> None:
+            if unasked:
+                thread = threading.Thread(target=report, args=[unasked.pop(0)], name="catalog", daemon=True)
+                self._asking.add(thread)
+                thread.start()
+
+        def next_result() -> tuple[str, T | Exception]:
+            while unasked:
+                with suppress(Empty):
+                    return results.get(timeout=_LATE_SECONDS)
+                ask_next()
+            return results.get()
+
+        answered = []
+        failure: Exception | None = None
+        try:
+            for _ in range(at_once):
+                ask_next()
+            for ended in range(1, len(self._order) + 1):
+                member, result = next_result()
+                if isinstance(result, _NotAppliedError | _NoAnswerError):
+                    failure = result
+                elif isinstance(result, Exception):
+                    raise result
+                else:
+                    answered.append(member)
+                    yield member, result
+                if ended >= at_once:
+                    ask_next()
+        finally:
+            has_enough.set()
+        if len(answered) >= at_once:
+            raise UnconfirmedError(f"waiting for the catalog to agree: {', '.join(answered)} differ")
+        raise (UnconfirmedError if answered else UnavailableError)(self._waiting(failure))
+
+    def _prefer(self, members: Sequence[str]) -> None:
+        self._order = sorted(self._order, key=lambda member: member not in members)
+
+    def _waiting(self, failure: Exception | None) -> str:
+        return f"waiting for a majority of the catalog's {len(self._order)} member(s): {failure}"
+
+    def _post(self, url: str, request: Json, timeout: float) -> Json:
+        try:
+            response = self._http.post(
+                url,
+                json=request,
+                timeout=httpx.Timeout(timeout, connect=min(timeout, _FIRST_TIMEOUT * 2)),
+            )
+            reply: Json = response.json() if response.is_success else {"error": response.text}
+        except (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout) as error:
+            raise _NotAppliedError(repr(error)) from error
+        except (httpx.HTTPError, OSError, ValueError) as error:
+            raise _NoAnswerError(repr(error)) from error
+        if "error" in reply:
+            raise _interpret(str(reply["error"]))
+        return reply
+
+
+def _content(reply: Json) -> tuple[object, object]:
+    return reply.get("kvs"), reply.get("more")
+
+
+def _interpret(message: str) -> Exception:
+    if "lease not found" in message:
+        return LeaseEndedError()
+    if "permission denied" in message:
+        return AccessDeniedError(f"the catalog does not allow this with these credentials: {message}")
+    if re.search(_TOO_LARGE, message):
+        return UsageError(f"a commit is too large for the catalog: {message}")
+    return _NotAppliedError(message) if re.search(_NOT_PROPOSED, message) else _NoAnswerError(message)
