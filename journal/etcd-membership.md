@@ -40,11 +40,8 @@ Over those 24 faults 5,128 writes were acknowledged and none was lost. The longe
 slow group is late by about etcd's request timeout of 7 s. Our guess is that the new member's announcement of itself
 arrives inside the snapshot, so that it never sees the answer and asks again. We did not confirm it.
 
-## What remains
+## What has changed since
 
-- A rollback below the file system, such as a VM's snapshot, keeps the seal. It does harm only if another member is
-  down at that moment *and* the third one lags.
-- Silent corruption of etcd's database is not detected if the member resumes from it, which it does only when the
-  others have no quorum.
-- For the few milliseconds between the removal and the promotion there are two voters. A crash there is recovered
-  from; losing one of the other two disks before that is not.
+- A rollback below the file system, such as a VM's snapshot, keeps the seal, so [witnesses](bug-x7-snapshot-of-a-stopped-machine.md) look for it.
+- Corruption does need detection, because a running member serves it and a rejoin copies it: see [x4](bug-x4-a-flipped-bit-in-one-member.md).
+- Between the removal and the promotion there are two voters. Losing one of those is [recovered from](bug-x6-two-voters.md).

@@ -61,11 +61,8 @@ may be there from before. In a test with a quota of 8 MiB, writes of 1 MiB raise
 
 ## What remains
 
-- A snapshot is not noticed if it was taken within a second of the member's stopping, or within about four seconds of its
-  losing touch with its witnesses. Harm then also needs a second member that lags and a third that is away.
+- The rules for resuming have since changed, and commits now wait for the witnesses: see [x7](bug-x7-snapshot-of-a-stopped-machine.md).
 - A snapshot that includes the machine's memory resumes a running etcd, which nothing checks.
-- Where three machines hold every role, the members are the only witnesses. If one has been down for a while and
-  another restarts, the catalog waits for the first, or for `cluster resume`.
 - Two stores in different folders of one physical disk cannot be told from two machines. A local cluster relies on that.
 - A store with no stamp goes to the first catalog that writes to it. If that is the wrong one, nothing is deleted,
   `cluster status` warns, and `adopt` puts it right.

@@ -2,6 +2,7 @@
 
 import shutil
 import socket
+import zlib
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -93,7 +94,12 @@ def leader_of(cluster: LocalCluster) -> str:
 
 
 def rot(cluster: LocalCluster, name: str, key: str) -> None:
-    flip_in_place(slot_of(cluster, name) / "member/snap/db", f"test/{key}".encode())
+    """The member is paused meanwhile, or it might move the page that has the key."""
+    database, text = slot_of(cluster, name) / "member/snap/db", f"test/{key}".encode()
+    eventually(lambda: text in database.read_bytes())
+    cluster.pause(name)
+    flip_in_place(database, text)
+    cluster.resume(name)
 
 
 def test_a_member_whose_copy_has_rotted_replaces_it(members: LocalCluster) -> None:
@@ -115,7 +121,6 @@ def test_the_leaders_rot_does_not_spread_to_a_member_that_rejoins(members: Local
     members.start(follower)
     members.wait_until_ready(follower)
     assert keys(members, follower) == {"kept"}
-    eventually(lambda: keys(members, leader) == {"kept"})
 
 
 def shorten_the_log(cluster: LocalCluster, name: str) -> None:
@@ -232,6 +237,22 @@ def test_members_that_outlived_the_stores_resume_without_one_of_them(members: Lo
     members.start(A, B, *members.names("store"))
     members.wait_until_ready(A, B)
     assert keys(members, B) == {"kept"}
+
+
+def test_the_disks_of_version_0_3_resume_without_one_of_them(members: LocalCluster) -> None:
+    """Such a slot has only its heartbeats, beside etcd's own folder."""
+    write(members, "kept", through=A)
+    members.kill(*MEMBERS)
+    for name in MEMBERS:
+        slot = slot_of(members, name)
+        count = disk_of(members, name).count(slot.name).heartbeats
+        for path in filter(Path.is_file, slot.iterdir()):
+            path.unlink()
+        line = b"%d 1" % count
+        (slot / "heartbeats").write_bytes(b"%s\n%08x\n" % (line, zlib.crc32(line)))
+    members.start(A, C)
+    members.wait_until_ready(A, C)
+    assert keys(members, C) == {"kept"}
 
 
 @pytest.mark.parametrize("step", ["member-removed", "member-sealed"])

@@ -17,8 +17,8 @@ from graphquilt.home import Home, Port
 from graphquilt.home.setup import create_cluster, create_reader
 from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.etcd import EtcdCatalog
-from support.services import Authority, Etcd
-from tests.local_cluster import LocalCluster
+from support.services import Authority, Etcd, flip_in_place
+from tests.local_cluster import LocalCluster, eventually
 from tests.published_runs import publish, random_nodes
 from tests.runs.calm_run import DIGEST, run_until_saved, train_starts
 
@@ -95,6 +95,23 @@ def test_a_reader_holds_a_run_without_a_gateway_and_a_member_of_etcd(cluster, re
     with graphquilt.open(reader.path) as run, closing(cluster.home.catalog()) as catalog:
         assert Ledger(catalog).holds.spaces() == {"run-night-1"}
         np.testing.assert_allclose(run.vectors("product", ids), vectors, atol=1e-4)
+
+
+def test_a_gateway_compares_the_members_for_its_readers(cluster, reader, etcd, whole_etcd, authority):
+    def is_misled():
+        whole_etcd.commit(expect={}, put={PREFIX + "test/key": b"night-3"})
+        flip_in_place(etcd.members[0].folder / "member/snap/db", b"night-3")
+        whole_etcd.commit(expect={}, put={"other": b"etcd serves its latest writes from memory"})
+        return any(credulous.get(PREFIX + "test/key").value != b"night-3" for _ in range(100))
+
+    with closing(EtcdCatalog(etcd.urls[:1], authority.client(), patience=60)) as credulous:
+        eventually(is_misled)
+    with closing(reader.catalog()) as theirs:
+        assert theirs.get("test/key").value == b"night-3"
+        lease = theirs.grant(600)
+        assert theirs.renew(lease)
+        theirs.revoke(lease)
+        assert not theirs.renew(lease)
 
 
 def test_a_reader_neither_writes_nor_sees_the_keys_of_others(cluster, reader, whole_etcd):

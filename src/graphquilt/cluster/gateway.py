@@ -20,11 +20,12 @@ from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node
 from graphquilt.settings import Frozen
 from graphquilt.storage.etcd import key_span
-from graphquilt.storage.etcd_members import NEEDS_LEADER, Members
+from graphquilt.storage.etcd_members import NEEDS_LEADER, Json, Members
 
 _LAST_READER_LEASE: Final = 2**32
 """The IDs that etcd picks for nodes' leases are far larger, so a reader cannot name one of those."""
 _TIMEOUT_SECONDS: Final = 10
+_PATIENCE_SECONDS: Final = 3
 _LONGEST_LEASE_SECONDS: Final = 600
 _LARGEST_PAGE: Final = 5000
 _WRITES_PER_SECOND: Final = 500
@@ -112,18 +113,23 @@ class Gateway:
         self._http = httpx.Client(verify=tls, timeout=_TIMEOUT_SECONDS, trust_env=False, headers=NEEDS_LEADER)
         self._turn = threading.Lock()
         # A reader compares our own members itself, but cannot choose among those of an external etcd.
-        self._external = Members(self._members, tls, patience=0) if home.require_cluster().etcd else None
+        self._external = (
+            Members(self._members, tls, patience=_PATIENCE_SECONDS) if home.require_cluster().etcd else None
+        )
 
     def forward(self, path: str, body: bytes) -> tuple[int, bytes]:
         try:
             request = _ALLOWED[path].model_validate_json(body, extra="forbid", context=self._prefix.encode())
         except (KeyError, ValidationError):
             return HTTPStatus.FORBIDDEN, b"permission denied: a reader may only read, and hold a run"
-        if isinstance(request, _Range) and self._external:
-            return _read(self._external, request)
         if not isinstance(request, _Range):
             with self._turn:
                 time.sleep(1 / _WRITES_PER_SECOND)
+        try:
+            if answer := self._compared(path, request):
+                return HTTPStatus.OK, json.dumps(answer).encode()
+        except UnavailableError as error:
+            return HTTPStatus.SERVICE_UNAVAILABLE, f"no leader: {error}".encode()
         # Until this member has answered, requests go to the next. So a reader's retry avoids a paused one.
         member = self._member
         self._member = (member + 1) % len(self._members)
@@ -142,14 +148,16 @@ class Gateway:
             self._member = member
         return response.status_code, response.content
 
+    def _compared(self, path: str, request: Frozen) -> Json | None:
+        """What two members of an external etcd say, if this is a read or a renewal."""
+        if self._external and isinstance(request, _Range):
+            return self._external.read(request.model_dump(mode="json"))
+        if self._external and isinstance(request, _OwnLease) and path.endswith("keepalive"):
+            is_alive = self._external.renew(request.ID, key=key_span(self._prefix)["key"])
+            return {"result": {"TTL": int(is_alive)}}
+        return None
+
     def _count_holds(self, url: str) -> int:
         request = {**key_span(f"{self._prefix}holds/"), "count_only": True}
         reply = self._http.post(f"{url}/v3/kv/range", json=request).raise_for_status()
         return int(reply.json().get("count", 0))
-
-
-def _read(members: Members, request: _Range) -> tuple[int, bytes]:
-    try:
-        return HTTPStatus.OK, json.dumps(members.read(request.model_dump(mode="json"))).encode()
-    except UnavailableError as error:
-        return HTTPStatus.SERVICE_UNAVAILABLE, f"no leader: {error}".encode()

@@ -126,7 +126,8 @@ class Starter:
         is_permitted = permission == "resume" and own != "empty"
         is_in_doubt = own == "suspect" or (is_permitted and age is not Age.CURRENT)
         unheard = [name for name, state in disks.items() if state in (None, "suspect") and name != self._name]
-        self.passed_over = unheard if is_in_doubt else []
+        known_to_be_older = set() if self._name in old else old
+        self.passed_over = [name for name in unheard if is_in_doubt and name not in known_to_be_older]
         if is_permitted:
             disks = {name: state or "empty" for name, state in disks.items()}
         start = start_without_quorum(self._name, disks, age, old=old, is_permitted=is_permitted)
