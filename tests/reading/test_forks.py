@@ -116,3 +116,30 @@ def test_an_inherited_reader_keeps_its_run_after_the_parent_has_closed_its_own(h
         join(child)
         """,
     )
+
+
+def test_a_child_of_a_process_that_has_read_a_bucket_reads_holds_and_exports(s3_url):
+    publish(s3_url, random_nodes(shopper=range(10)))
+    play(
+        s3_url,
+        """
+        import signal
+        from graphquilt.storage.bucket import Bucket
+        run = graphquilt.open(home)
+        expected = run.vectors("shopper", [3]).tolist()
+        run.preload("shopper")
+
+        def work():
+            signal.alarm(60)
+            assert run.vectors("shopper", [3]).tolist() == expected
+            assert run.similar("shopper", 3)
+            with graphquilt.open(home) as own:
+                assert len(holds()) >= 2
+                assert own.export(f"{home}/export-{os.getpid()}") == 10
+            assert Bucket(home).get(f"export-{os.getpid()}/_SUCCESS") is not None
+            assert Bucket(home).get("absent") is None
+
+        join(fork(lambda: (work(), join(fork(work)))))
+        assert run.vectors("shopper", [3]).tolist() == expected
+        """,
+    )

@@ -3,7 +3,7 @@
 import functools
 import os
 from datetime import timedelta
-from typing import TYPE_CHECKING, Final
+from typing import TYPE_CHECKING, Final, cast
 
 from graphquilt.errors import UsageError
 
@@ -33,21 +33,38 @@ def locate(url: str, *, timeout: int = 30) -> tuple["ObjectStore", str]:
     The client repeats a request that fails or is throttled, but gives it up after `timeout` seconds.
     An absolute path counts as a bucket too.
     """
+    root, key = url, ""
+    if not url.startswith("/"):
+        scheme, _, path = tidy_url(url).partition("://")
+        bucket, _, key = path.partition("/")
+        root = f"{scheme}://{bucket}"
+    if is_relayed():
+        from graphquilt.storage.relayed_store import RelayedStore
+
+        return cast("ObjectStore", RelayedStore(root, timeout, environment())), key
     if url.startswith("/"):
         from obstore.store import LocalStore
 
-        return LocalStore(url, mkdir=True), ""
-    scheme, _, path = tidy_url(url).partition("://")
-    bucket, _, key = path.partition("/")
-    environment = frozenset(item for item in os.environ.items() if item[0].startswith(_VARIABLES))
-    return _connect(f"{scheme}://{bucket}", timeout, environment, os.getpid()), key
+        return LocalStore(url, mkdir=True), key
+    return _connect(root, timeout, frozenset(environment().items())), key
+
+
+def environment() -> dict[str, str]:
+    return {name: value for name, value in os.environ.items() if name.startswith(_VARIABLES)}
+
+
+def is_relayed() -> bool:
+    """Whether this process was forked from one that had opened a store, so that the library is dead here."""
+    return _first_user() != os.getpid()
 
 
 @functools.cache
-def _connect(
-    bucket_url: str, timeout: int, environment: frozenset[tuple[str, str]], _pid: int
-) -> "ObjectStore":
-    """A forked process needs clients of its own, since connections cannot be shared."""
+def _first_user() -> int:
+    return os.getpid()
+
+
+@functools.cache
+def _connect(bucket_url: str, timeout: int, environment: frozenset[tuple[str, str]]) -> "ObjectStore":
     # Most processes never open an object store, and need not load the library.
     from obstore.exceptions import BaseError
     from obstore.store import from_url

@@ -9,6 +9,7 @@ import errno
 import os
 import re
 import uuid
+import tempfile
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -21,7 +22,7 @@ from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.published.export.options import ExportOptions, Format, Precision
 from graphquilt.settings import Frozen
 from graphquilt.storage.durable import make_folder, sync_folder
-from graphquilt.storage.object_stores import is_object_url, locate
+from graphquilt.storage.object_stores import is_object_url, is_relayed, locate
 
 CLAIM: Final = "_EXPORT"
 SUCCESS: Final = "_SUCCESS"
@@ -192,6 +193,12 @@ class Bucket:
             self._store.put(self._prefix + name, content, mode="create")
 
     def write(self, name: str, chunks: Iterable[bytes]) -> None:
+        if is_relayed():  # The library's writer needs one of its own stores.
+            with tempfile.NamedTemporaryFile() as spool, self._our_errors():
+                spool.writelines(chunks)
+                spool.flush()
+                self._store.put(self._prefix + name, Path(spool.name))
+            return
         with self._our_errors():
             writer = open_writer(self._store, self._prefix + name, buffer_size=_PART_BYTES, max_concurrency=2)
             for chunk in chunks:
