@@ -84,7 +84,7 @@ def embed(
         RefusedError: A partition would not align, or the run differs too much from the last (`HeldError`).
         GraphquiltError: The run failed in another way, or was cancelled.
     """
-    from graphquilt.embedding import carried_out, raise_unless_usable
+    from graphquilt.embedding import carried_out, once_reached, raise_unless_usable, settings_of
     from graphquilt.home import Home
     from graphquilt.runs.submission import Submission, new_run_id
 
@@ -101,13 +101,13 @@ def embed(
         fresh=fresh or not (named or incremental),
         incremental=incremental,
         promote=promote,
-        deadline=installation.config.deadline_seconds(deadline),
+        deadline=settings_of(installation, deadline).deadline_seconds(deadline),
     )
     with carried_out(
         request, installation, scheduler=scheduler, workers=workers, progress=progress
     ) as outcome:
         raise_unless_usable(outcome.record, installation)
-        return open(named, outcome.record.id)
+        return once_reached(lambda: open(named, outcome.record.id))
 
 
 def open(home: str | os.PathLike[str] | None = None, run: str | None = None) -> "Run":

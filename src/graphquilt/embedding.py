@@ -1,23 +1,36 @@
 """Making a run from start to end. `graphquilt.embed` and `graphquilt run` are two doors to `carried_out`."""
 
+import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, nullcontext
 from dataclasses import replace
-from typing import Final, NamedTuple
+from functools import partial
+from typing import Final, NamedTuple, TypeVar
 
 from graphquilt import logs
 from graphquilt.driver.caller import Caller, Scheduler
-from graphquilt.errors import BadInputError, GraphquiltError, HeldError, RefusedError, UsageError
-from graphquilt.home import Home
+from graphquilt.errors import (
+    BadInputError,
+    GraphquiltError,
+    HeldError,
+    RefusedError,
+    UnavailableError,
+    UsageError,
+)
+from graphquilt.home import Config, Home
 from graphquilt.progress import say, showing_progress
 from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.records import ExportStatus
 from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
-from graphquilt.runs.retention import fail_abandoned
-from graphquilt.runs.submission import Submission, Submitter
+from graphquilt.runs.retention import INTERRUPTED
+from graphquilt.runs.submission import REMINDER_SECONDS, Submission, Submitter
+from graphquilt.storage.catalog import CatalogDamagedError
+
+T = TypeVar("T")
 
 _NOT_SUBMITTED: Final = (
     "interrupted while submitting run {run_id}. Unless `graphquilt runs` lists it, it will not start."
@@ -54,19 +67,24 @@ def carried_out(
     if scheduler and home.cluster:
         raise UsageError(f"{home.location} is a cluster with a scheduler of its own, so it takes no other")
     with ExitStack() as stack:
-        ledger = Ledger(stack.enter_context(closing(home.catalog())))
+        once_reached(lambda: home.config, request.deadline)
+        ledger = Ledger(stack.enter_context(closing(once_reached(home.catalog, request.deadline))))
         blobs = stack.enter_context(closing(home.blobs()))
         if home.log_file:
             stack.enter_context(logs.diverted_to(home.log_file))
         caller = None
         if not home.cluster:  # This comes first, so that the pipeline loads there and here at the same time.
-            caller = Caller(home, ledger, blobs, say, scheduler=scheduler, workers=workers)
+            caller = Caller(
+                home, ledger, blobs, say, run_id=request.run_id, scheduler=scheduler, workers=workers
+            )
             stack.callback(caller.close)
+            once_reached(caller.turns.announce, request.deadline)
+            stack.callback(caller.turns.withdraw)
             caller.start_workers(request.run_id)
         load_pipeline()
 
         if caller:  # An interrupted run may hold the space that our snapshot needs.
-            fail_abandoned(ledger, own_id=request.run_id)
+            once_reached(partial(caller.turns.fail_abandoned, spare_distant=False), request.deadline)
         submitter = Submitter(ledger, blobs, home.config, say)
         exports = ExportClient(ledger, blobs, say, has_fleet=caller is None)
         with _on_ctrl_c(_NOT_SUBMITTED.format(run_id=request.run_id)):
@@ -79,11 +97,37 @@ def carried_out(
             if caller:
                 caller.carry_out(record)
             record = submitter.wait(record.id)
+            while caller and record.state == "failed" and record.reason == INTERRUPTED:
+                say("this process was paused or cut off, and was taken for gone; it resumes its run")
+                record = submitter.resume(request)
+                exported = exports.request_with(record, export)
+                caller.carry_out(record)
+                record = submitter.wait(record.id)
         if record.facts and record.facts.census:
             for line in record.facts.census.skipped:
                 say(line)
         current = submitter.current()
         yield Outcome(record, current, wait_for_export=lambda: exports.wait(exported) if exported else None)
+
+
+def once_reached(job: Callable[[], T], deadline: float | None = None) -> T:
+    """Do a job that needs the home, for which it waits an hour, or as long as the run's deadline."""
+    reminder_due = 0.0
+
+    def meanwhile(error: UnavailableError) -> None:
+        nonlocal reminder_due
+        if isinstance(error, CatalogDamagedError):  # No wait mends that.
+            raise error
+        if time.monotonic() >= reminder_due:
+            say(str(error))
+            reminder_due = time.monotonic() + REMINDER_SECONDS
+
+    return patiently(job, min(deadline or GIVE_UP_SECONDS, GIVE_UP_SECONDS), meanwhile=meanwhile)
+
+
+def settings_of(home: Home, deadline: str | None) -> Config:
+    """The home's settings, which are the first thing that a run asks of it."""
+    return once_reached(lambda: home.config, Config().deadline_seconds(deadline))
 
 
 def raise_unless_usable(record: RunRecord, home: Home) -> None:

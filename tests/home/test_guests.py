@@ -8,15 +8,18 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
+from unittest.mock import Mock
 
 import numpy as np
 import psutil
 import pytest
 
-from graphquilt.errors import BlobLostError, UsageError
+from graphquilt.driver import caller
+from graphquilt.errors import BlobLostError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.home.config import ScratchSettings
 from graphquilt.home.guest import WorkerStore, guest_blobs, invite
+from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.storage.disk import Disk
 from graphquilt.storage.formats import CACHED
 from support.services import eventually, flip_byte
@@ -309,3 +312,20 @@ def test_a_scratch_folder_that_another_user_could_have_prepared_is_passed_over(t
     assert folder != prepared
     assert folder.stat().st_mode & 0o077 == 0
     assert precious.exists()
+
+
+def test_a_deposed_driver_commits_no_rosters(tmp_path, monkeypatch):
+    home = Home(tmp_path / "home")
+    catalog = home.catalog()
+    monkeypatch.setattr(caller, "_connect", Mock())
+    with closing(
+        caller.Caller(home, Ledger(catalog), home.blobs(), print, run_id="a", scheduler="x")
+    ) as first:
+        first.start_workers("a")
+        blobs = first._fleet.blobs
+        blobs.note_stores({"a": "https://127.0.0.1:1"})
+        monkeypatch.setattr(blobs._stores, "spaces", set)
+        catalog.commit(expect={}, put={LEADER: b"another"})
+        with pytest.raises(UnavailableError, match="taken over"):
+            blobs.roster_of(SCRATCH)
+    assert catalog.get("rosters") is None

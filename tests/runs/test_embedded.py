@@ -143,21 +143,20 @@ def test_a_run_id_stays_with_its_input_and_settings(cli):
 
 
 def test_processes_that_share_a_home_take_turns(cli):
-    processes = [cli.start_run(run_id, "--fresh") for run_id in "aab"]
+    cli.home.path.mkdir()
+    (cli.home.path / "graphquilt.toml").write_text("keep_runs = 5")
+    processes = [stop_before_stitching(cli, "a"), cli.start_run("a")]
+    for run_id in "bcde":
+        cli.graph = cli.graph.with_name(f"{run_id}.csv")
+        cli.graph.write_text(f"src,dst\n1,2\n2,{run_id}\n")
+        processes.append(cli.start_run(run_id))
+        assert any("waiting for another" in line for line in processes[-1].stderr)
+    cli.graph.with_name("go").touch()
     for process in processes:
-        assert "Traceback" not in process.communicate()[1]
-    # Either run may get the first turn. If the one with the newer snapshot does, the other must be held.
-    current = cli.current()
-    with closing(cli.home.catalog()) as catalog:
-        assert current == max("ab", key=lambda run_id: Ledger(catalog).find(run_id)[0].order)
-    for run_id, process in zip("aab", processes, strict=True):
-        status = cli.status(run_id)
-        if status["state"] == "held":
-            assert process.returncode == 3 and run_id != current
-            assert f"run {current} has a newer snapshot" in status["reason"]
-        else:
-            assert (process.returncode, status["state"]) == (0, "published")
-    assert {cli.status(run_id)["digest"] for run_id in "ab"} == {DIGEST}
+        cli.finish(process)
+    assert [cli.status(run_id)["continues"] for run_id in "abcde"] == [None, *"abcd"]
+    assert cli.current() == "e"
+    assert cli.status("a")["digest"] == DIGEST
     assert set(cli.starts("a").values()) == {1}
 
 

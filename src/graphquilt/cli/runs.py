@@ -66,11 +66,11 @@ def run(
     csv_delimiter: options.CsvDelimiter = None,
 ) -> None:
     """Give every node of a graph a vector, and publish them."""
-    from graphquilt.embedding import carried_out
+    from graphquilt.embedding import carried_out, settings_of
     from graphquilt.runs.submission import Submission, new_run_id
 
     reading = options.input_settings(
-        home.config.input,
+        settings_of(home, deadline).input,
         columns=column,
         defaults=default,
         since=since,

@@ -22,7 +22,7 @@ from graphquilt import logs
 from graphquilt.driver.executor import Executor
 from graphquilt.driver.permits import Permits
 from graphquilt.engines.task_processes import WORKPLACE_VARIABLE, Workplace
-from graphquilt.home import DATA_DIR_VARIABLE, Home
+from graphquilt.home import DATA_DIR_VARIABLE, Config, Home
 from graphquilt.home.guest import guest_blobs
 from graphquilt.runs.pipeline_loader import Pipeline, load_pipeline
 from graphquilt.storage.disk import Disk
@@ -37,6 +37,8 @@ def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Our parent decides what Ctrl-C means.
     workplace = Workplace.model_validate_json(os.environ.pop(WORKPLACE_VARIABLE))
     home = Home(workplace.home)
+    if workplace.scratch:
+        home.config = Config(scratch=workplace.scratch)
     logs.configure(None if workplace.invitation else home.log_file, node=workplace.name, role="task")
     pipeline = load_pipeline()
     gc.freeze()  # Otherwise each child's garbage collector would touch, and so copy, every page.

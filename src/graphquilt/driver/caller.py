@@ -1,13 +1,12 @@
 """Drives a run from the calling process: on this machine alone, or on someone else's Dask or Ray cluster."""
 
+import math
 import os
-import socket
 import time
 import zlib
 from collections.abc import Callable, Collection
 from contextlib import ExitStack, closing, suppress
 from functools import cache, partial
-from pathlib import Path
 from typing import TYPE_CHECKING, Final, TypeAlias
 
 import psutil
@@ -21,6 +20,8 @@ from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Jobs
 from graphquilt.driver.permits import Permits
+from graphquilt.driver.recorder import deadline_reason
+from graphquilt.driver.turns import Turns, pid_namespace
 from graphquilt.engines import Engine, Machine
 from graphquilt.engines.local import LocalEngine
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
@@ -30,10 +31,11 @@ from graphquilt.home.guest import Invitation, guest_blobs, invite
 from graphquilt.runs import retention
 from graphquilt.runs.exporting.exporter import end_due, in_this_process
 from graphquilt.runs.exporting.records import Exports
-from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.patience import patiently
+from graphquilt.runs.ledger import LEADER, Ledger
+from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
+from graphquilt.storage.catalog import ABSENT
 
 if TYPE_CHECKING:
     from distributed import Client
@@ -41,6 +43,9 @@ if TYPE_CHECKING:
 Scheduler: TypeAlias = "str | Client"
 
 LEASE_SECONDS: Final = 15
+READS_PER_LEASE: Final = 24
+"""In a slow home a lease lasts as long as this many reads. A renewal takes up to six."""
+LONGEST_LEASE_SECONDS: Final = 600
 POLL_SECONDS: Final = 0.25
 ROWS_PER_WORKER: Final = 50_000
 """With fewer rows than this for each, starting another task process costs more time than it saves."""
@@ -60,6 +65,7 @@ class Caller:
         blobs: Blobs,
         say: Callable[[str], None],
         *,
+        run_id: str,
         scheduler: "Scheduler | None" = None,
         workers: int | None = None,
     ) -> None:
@@ -71,17 +77,24 @@ class Caller:
         self._say_once = cache(say)
         self._scheduler = scheduler
         self._workers = workers or 0
-        self._processes = None if scheduler else TaskProcesses(Workplace(name="local", home=home.location))
+        workplace = Workplace(name="local", home=home.location, scratch=home.config.scratch)
+        self._processes = None if scheduler else TaskProcesses(workplace)
+        engine = scheduler if isinstance(scheduler, str) else type(scheduler).__name__
+        self.turns = Turns(ledger, run_id, engine=engine)
         self._turn = ExitStack()
         """Undoes all that belongs to this process's term."""
         self._fleet: Fleet | None = None
         self._rested: set[str] = set()
+        self._clock = (0, 0.0)
+        """A revision of our run's record, and when the run's time would have begun had it never stopped."""
+        self._stalled = (-1, 0.0)
+        """How many tasks were done when we last lost our turn, and when we first lost it at that count."""
 
     def start_workers(self, run_id: str) -> None:
         """Have a scheduler's workers load graphquilt while we do, unless another process is using them."""
         term = None
         with suppress(UnavailableError):
-            if self._scheduler and not self._ledger.stored(run_id):
+            if self._scheduler and not self._ledger.stored(run_id) and not self._ledger.queue():
                 term = self._campaign()
         if term:
             self._fleet = self._begin_turn(term)
@@ -89,36 +102,82 @@ class Caller:
     def carry_out(self, run: RunRecord) -> None:
         """Return once the run and its export have ended, whether this process drove it or another did.
 
-        Processes that share a home take turns, by the same election that a cluster uses.
+        Processes that share a home go in the order of their runs, fenced by the election that a cluster uses.
         """
         rows = run.spec.snapshot.edge_rows + run.spec.snapshot.node_rows
         self._workers = self._workers or min(usable_cores(), max(2, rows // ROWS_PER_WORKER))
-        while patiently(partial(self._has_work, run)):
-            if not self._fleet and (term := patiently(self._campaign)):
+        patiently(self.turns.announce, GIVE_UP_SECONDS)
+        while patiently(partial(self._has_work, run), GIVE_UP_SECONDS):
+            if not (due := patiently(partial(self._next_run, run), GIVE_UP_SECONDS)):
+                self._end_turn()
+            elif not self._fleet and (term := patiently(self._campaign, GIVE_UP_SECONDS)):
                 self._fleet = self._begin_turn(term)
-            if not self._fleet:
+                continue  # An older run may have been resumed meanwhile.
+            if not (due and self._fleet):
                 self._say_once("waiting for another `graphquilt run` on this home")
                 time.sleep(POLL_SECONDS)
                 continue
+            if due.id != run.id:
+                self._say_once(f"run {due.id} goes first, and its command is paused, so this one drives it")
             try:
                 with self._turn:
-                    self._lead(run, self._fleet)
+                    self._lead(due, self._fleet)
             except DeposedError:
                 self._say("this process was paused or cut off, and lost its turn; it will wait for another")
+                self._give_up_if_stalled(due)
             self._fleet = None
+        self._end_turn()
 
     def close(self) -> None:
-        self._turn.close()
+        self._end_turn()
         if self._processes:
             self._processes.close()
+
+    def _end_turn(self) -> None:
+        self._turn.close()
+        self._fleet = None
+
+    def _next_run(self, run: RunRecord) -> RunRecord | None:
+        """If our run has ended, only exports are left, which need no order."""
+        self._keep_time(run)
+        return self.turns.next_run(run) if self._ledger.run(run.id).state == "running" else run
+
+    def _keep_time(self, run: RunRecord) -> None:
+        """A leader counts the time towards each deadline. We count our own, for when nobody can lead."""
+        stored = self._ledger.find(run.id)
+        if not (deadline := stored.record.terms.deadline) or stored.record.state != "running":
+            return
+        if self._clock[0] != stored.revision:
+            self._clock = (stored.revision, time.monotonic() - self._ledger.seconds_used(run))
+        if time.monotonic() - self._clock[1] >= deadline:
+            self._ledger.stop(stored, "failed", deadline_reason(deadline), expect={LEADER: ABSENT})
+
+    def _give_up_if_stalled(self, run: RunRecord) -> None:
+        done = len(patiently(partial(self._ledger.receipts, run), GIVE_UP_SECONDS))
+        if done != self._stalled[0]:
+            self._stalled = (done, time.monotonic())
+        elif time.monotonic() - self._stalled[1] >= GIVE_UP_SECONDS:
+            raise UnavailableError(
+                f"gave up after an hour in which this process kept losing its turn, and run {run.id} "
+                f"finished no task: {self._home.location} may be too slow. Repeat the command to resume"
+            )
 
     def _has_work(self, run: RunRecord) -> bool:
         return self._ledger.run(run.id).state == "running" or bool(Exports(self._ledger).due())
 
     def _campaign(self) -> Term | None:
         catalog = self._ledger.catalog
-        name = f"{os.getpid()}@{_pid_namespace()}"
-        return election.campaign(catalog, name, "", seconds=LEASE_SECONDS, is_dead=_has_exited)
+        name = f"{os.getpid()}@{pid_namespace()}"
+        seconds = self._lease_seconds()
+        if seconds > LEASE_SECONDS:  # One slow answer is not a slow home.
+            seconds = min(seconds, self._lease_seconds())
+        return election.campaign(catalog, name, "", seconds=seconds, is_dead=_has_exited)
+
+    def _lease_seconds(self) -> int:
+        began = time.monotonic()
+        election.leader(self._ledger.catalog)
+        wanted = math.ceil(READS_PER_LEASE * (time.monotonic() - began))
+        return min(max(LEASE_SECONDS, wanted), LONGEST_LEASE_SECONDS)
 
     def _begin_turn(self, term: Term) -> Fleet:
         self._turn.callback(term.lease.release)
@@ -129,7 +188,12 @@ class Caller:
         else:
             patiently(partial(retention.free_old_directions, self._ledger, self._blobs, term.fence))
             invitation = patiently(partial(invite, self._home))
-            blobs = guest_blobs(invitation, here=None, catalog_identity=self._home.catalog_identity)
+            blobs = guest_blobs(
+                invitation,
+                here=None,
+                catalog_identity=self._home.catalog_identity,
+                fence={LEADER: term.fence},
+            )
             self._turn.callback(blobs.close)
             engine = _connect(self._scheduler, invitation, term)
         self._turn.callback(engine.close)
@@ -146,7 +210,8 @@ class Caller:
         if (run := patiently(partial(ledger.run, run.id))).state == "running":
             patiently(partial(retention.make_room, ledger, fleet.blobs))
             self._drive(run, fleet)
-        patiently(partial(retention.fail_abandoned, ledger, own_id=run.id))
+        patiently(partial(self.turns.fail_abandoned, spare_distant=True))
+        patiently(self.turns.forget_the_gone)
         if patiently(Exports(ledger).due):
             perform_all = partial(chores.export, fleet) if self._scheduler else in_this_process(fleet.blobs)
             patiently(partial(end_due, ledger, fleet.blobs, perform_all, fence))
@@ -225,19 +290,9 @@ def _connect(scheduler: "Scheduler | None", invitation: Invitation, term: Term) 
     return engine
 
 
-def _pid_namespace() -> str:
-    """A name for the machine or the container in which our process ID means something.
-
-    Two machines may have one host name, and the root namespace has the same number on all of them.
-    """
-    boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-    namespace = Path("/proc/self/ns/pid").stat().st_ino
-    return f"{socket.gethostname()}:{boot}:{namespace}"
-
-
 def _has_exited(leader: election.Leader) -> bool:
     pid, _, namespace = leader.name.partition("@")
     try:
-        return namespace == _pid_namespace() and psutil.Process(int(pid)).status() == psutil.STATUS_ZOMBIE
+        return namespace == pid_namespace() and psutil.Process(int(pid)).status() == psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return True

@@ -2,8 +2,7 @@
 
 The leader is whoever has written the catalog's key `leader`, which disappears if its lease is not renewed.
 The revision of that key is the *fence*, or fencing token: each of the leader's commits expects it, so a
-leader that has been replaced can change no run. Only the key `rosters` is written without the fence, and
-`storage.guest_blobs` says why.
+leader that has been replaced can change nothing.
 """
 
 from collections.abc import Callable

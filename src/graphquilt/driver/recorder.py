@@ -178,6 +178,10 @@ class Recorder:
             raise DeposedError
 
 
+def deadline_reason(deadline: float) -> str:
+    return f"its deadline of {timedelta(seconds=deadline)} passed; repeat the command to resume it"
+
+
 class Deadlines:
     """Fails the runs whose deadline has passed.
 
@@ -204,6 +208,4 @@ class Deadlines:
                 expect = self._fenced | {run_key(run.id): stored.revision}
                 self._ledger.catalog.commit(expect=expect, put={clock_key(run): b"%f" % used})
             else:
-                allowed = timedelta(seconds=deadline)
-                reason = f"its deadline of {allowed} passed; repeat the command to resume it"
-                self._ledger.stop(stored, "failed", reason, expect=self._fenced)
+                self._ledger.stop(stored, "failed", deadline_reason(deadline), expect=self._fenced)

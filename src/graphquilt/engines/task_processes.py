@@ -20,6 +20,7 @@ from typing import Final, NamedTuple, TypeAlias
 from graphquilt.engines import STARTING, Machine, Report
 from graphquilt.engines.hangs import HangDetector, HungError
 from graphquilt.errors import GraphquiltError, describe
+from graphquilt.home.config import ScratchSettings
 from graphquilt.home.guest import Invitation, WorkerStore
 from graphquilt.paths import PYTHON
 from graphquilt.settings import Frozen
@@ -54,6 +55,8 @@ class Workplace(Frozen):
     invitation: Invitation | None = None
     """On someone else's worker, this gives the way to the other workers' stores."""
     store_folder: Path | None = None
+    scratch: ScratchSettings | None = None
+    """The home's, if the driver has read them. A new process then need not ask a home that may be down."""
 
 
 class TaskProcessError(GraphquiltError):

@@ -14,7 +14,7 @@ import sys
 import tempfile
 import threading
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
@@ -139,12 +139,22 @@ class WorkerStore:
                     self._child = child
 
 
-def guest_blobs(invitation: Invitation, *, here: Disk | None, catalog_identity: Callable[[], str]) -> Blobs:
-    """`here` is the disk of this task's worker, or None on the driver."""
+def guest_blobs(
+    invitation: Invitation,
+    *,
+    here: Disk | None,
+    catalog_identity: Callable[[], str],
+    fence: Mapping[str, int] | None = None,
+) -> Blobs:
+    """`here` is the disk of this task's worker, or None on the driver, whose commits expect its `fence`."""
     home = Home(invitation.home)
     stores = ReplicatedBlobs({}, invitation.keys(), lambda: invitation.catalog, here=here)
     return GuestBlobs(
-        home=home.precious_blobs(catalog_identity), stores=stores, here=here, catalog=home.catalog
+        home=home.precious_blobs(catalog_identity),
+        stores=stores,
+        here=here,
+        catalog=home.catalog,
+        fence=fence or {},
     )
 
 

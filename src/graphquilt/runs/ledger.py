@@ -18,6 +18,7 @@ unsaved                        the partitions that may be trained now
 failing                        the workers that the leader has rested, and why
 scrub                          the seconds that leaders have counted since the last scrub
 rosters                        which of someone else's workers keep each space; see `storage.guest_blobs`
+callers/ID/TOKEN               a command that waits for the run, with no cluster; see `driver.turns`
 progress/SPACE                 the Progress
 timeline/SPACE                 the latest time in the run's history
 clock/SPACE                    the seconds that count towards the run's deadline

@@ -9,7 +9,7 @@ even when a leader that has been deposed does it.
 """
 
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from functools import partial
 from typing import Final, TypeAlias
 
@@ -36,6 +36,7 @@ NOTES_KEPT: Final = 200
 GRAPH_NOTES_KEPT: Final = 10_000
 """Removing one stored graph leaves a note for each of its parts."""
 _PRUNED_AT_ONCE: Final = 100
+INTERRUPTED: Final = "interrupted: repeat the command with this run ID to resume it"
 
 Sweep: TypeAlias = Callable[[str, Sequence[BlobRef]], None]
 """Deletes every blob in a space except the given ones."""
@@ -164,14 +165,13 @@ def _empty(sweep: Sweep, spaces: set[str]) -> None:
         sweep(space, ())
 
 
-def fail_abandoned(ledger: Ledger, own_id: str) -> None:
-    """Fail the other runs whose caller has gone, since nobody else will drive them."""
+def fail_abandoned(ledger: Ledger, *, spared: Collection[str]) -> None:
+    """Fail the runs that nobody holds and that are not `spared`, since nobody else will drive them."""
     running = [stored for stored in ledger.all_stored() if stored.record.state == "running"]
     needed = ledger.holds.spaces()
     for stored in running:
-        if stored.record.space not in needed and stored.record.id != own_id:
-            reason = "interrupted: repeat the command with this run ID to resume it"
-            ledger.stop(stored, "failed", reason, expect={})
+        if stored.record.space not in needed and stored.record.id not in spared:
+            ledger.stop(stored, "failed", INTERRUPTED, expect={})
 
 
 def _retire(ledger: Ledger, fence: int, *, keep_runs: int) -> None:

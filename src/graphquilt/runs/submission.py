@@ -4,9 +4,10 @@ import logging
 import math
 import re
 import secrets
+import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Final, TypeVar
@@ -40,6 +41,7 @@ POLL_SECONDS: Final = 0.1
 REMINDER_SECONDS: Final = 60.0
 OVERDUE_SECONDS: Final = 60.0
 SNAPSHOT_TRIES: Final = 3
+_CHECK_HOLD_SECONDS: Final = 1.0
 
 
 def new_run_id() -> str:
@@ -81,6 +83,7 @@ class Submitter:
         self._stopwatch = Stopwatch()
         self._deadline = math.inf
         self._reminder_due = 0.0
+        self._hold: Lease | None = None
 
     @contextmanager
     def submitted(self, request: Submission) -> Iterator[RunRecord]:
@@ -94,9 +97,38 @@ class Submitter:
             order = self._with_retries(partial(self._take_order, request))
             record = self._submit(request, settings, order, holds) if order else None
             if record is None:
-                holds.callback(self._with_retries(partial(self._ledger.hold, request.run_id)).release)
+                self._hold = self._with_retries(partial(self._ledger.hold, request.run_id))
+                holds.callback(self._hold.release)
                 record = self._with_retries(partial(self._rejoin, request, settings))
+            holds.enter_context(self._kept_held(record.id))
             yield record
+
+    def resume(self, request: Submission) -> RunRecord:
+        """Inside `submitted`: queue the run again, after someone took us for gone and failed it."""
+        settings = self._config.run_settings(request.overrides)
+        return self._with_retries(partial(self._rejoin, request, settings))
+
+    @contextmanager
+    def _kept_held(self, run_id: str) -> Iterator[None]:
+        """Take the hold again whenever it has run out, as it does while we are paused or cut off."""
+        done = threading.Event()
+
+        def keep(hold: Lease) -> None:
+            with ExitStack() as later_holds:
+                while not done.wait(_CHECK_HOLD_SECONDS):
+                    with suppress(GraphquiltError):
+                        if not hold.alive:
+                            hold.let_lapse()
+                            hold = self._ledger.hold(run_id)
+                            later_holds.callback(hold.release)
+
+        keeper = threading.Thread(target=keep, args=[self._hold], name="hold", daemon=True)
+        keeper.start()
+        try:
+            yield
+        finally:
+            done.set()
+            keeper.join()
 
     def wait(self, run_id: str) -> RunRecord:
         began = time.monotonic()
@@ -152,6 +184,7 @@ class Submitter:
                 # Until the run is recorded, only this hold shows that no dead client left the space.
                 if not (hold := self._with_retries(partial(self._ledger.holds.take, space, {}))):
                     raise _SnapshotLostError
+                self._hold = hold
                 holds.callback(hold.release)
                 draft = self._with_retries(partial(self._draft, request, settings, order, space))
                 crash_point("before-submission")

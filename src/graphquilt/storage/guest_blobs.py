@@ -59,11 +59,13 @@ class GuestBlobs(SplitBlobs):
         stores: ReplicatedBlobs,
         here: Disk | None,
         catalog: Callable[[], Catalog],
+        fence: Mapping[str, int],
     ) -> None:
-        """`here` is None on the driver, which alone opens the `catalog`."""
+        """`here` is None on the driver, which alone opens the `catalog`, and commits if its `fence` holds."""
         super().__init__(home=home, scratch=stores, fill=stores.fill if here else None)
         self._stores = stores
         self._open_catalog = catalog
+        self._fence = fence
         self._lock = threading.Lock()
         """Never held during a request, so `note_stores` never waits."""
         self._opening = threading.Lock()
@@ -124,18 +126,15 @@ class GuestBlobs(SplitBlobs):
         super().close()
 
     def _begin_roster(self, roster: Roster) -> None:
-        """A driver that resumes a run finds the rosters in the catalog, and the spaces on the stores.
-
-        The commit is not fenced, because rosters say only where to look for scratch. If a replaced driver
-        overwrites them, the next may miss some scratch and make it again, but never reads a wrong blob.
-        """
+        """A driver that resumes a run finds the rosters in the catalog, and the spaces on the stores."""
         in_use = self._opened | {step_space(space) for space in self._stores.spaces()}
         with closing(self._open_catalog()) as catalog:
             rosters = self._directory.rosters
             if not self._opened and (entry := catalog.get(_ROSTERS_KEY)):
                 rosters = _Rosters.model_validate_json(zlib.decompress(entry.value))
             rosters = rosters.followed_by(roster, in_use=in_use)
-            catalog.commit(expect={}, put={_ROSTERS_KEY: _compressed(rosters)})
+            if catalog.commit(expect=self._fence, put={_ROSTERS_KEY: _compressed(rosters)}) is None:
+                raise UnavailableError("waiting for a turn: another driver has taken over")
         with self._lock:
             self._use(_Directory(urls=self._directory.urls, rosters=rosters))
 

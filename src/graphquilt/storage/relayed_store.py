@@ -68,7 +68,9 @@ class RelayedStore:
                 line.send(tuple(self._call(method, plain, options)))
                 error, answer = line.recv()
         except (EOFError, OSError) as failure:
-            raise exceptions.GenericError(f"the process that makes our requests failed: {failure!r}") from None
+            raise exceptions.GenericError(
+                f"the process that makes our requests failed: {failure!r}"
+            ) from None
         if error:
             kind = getattr(exceptions, error, None) or getattr(builtins, error, exceptions.GenericError)
             raise kind(answer)

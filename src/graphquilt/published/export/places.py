@@ -8,8 +8,8 @@ whole or not at all, and has the same contents whoever writes it, so any write m
 import errno
 import os
 import re
-import uuid
 import tempfile
+import uuid
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path

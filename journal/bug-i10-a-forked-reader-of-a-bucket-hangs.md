@@ -1,0 +1,11 @@
+# i10: after a process had read a bucket, its forked children hung
+
+**How it showed.** `graphquilt.open` in a `multiprocessing.Pool` gave neither an answer nor an error.
+
+**Cause.** obstore starts its threads once in a process. A child has none of them, so neither requests nor timeouts run.
+
+**Fix.** Such a child starts a fresh Python process, and has it make every call (`storage/relayed_store.py`). That serves homes, inputs and exports alike. Our own task processes are forked before any store is opened, so they use none.
+
+**Test.** `test_a_child_of_a_process_that_has_read_a_bucket_reads_holds_and_exports`.
+
+**Cost.** Each such child has one more process, and its bytes are copied once more. Its exports pass through a temporary file. If only the user's own code had used obstore before the fork, we cannot tell, and the child still hangs.

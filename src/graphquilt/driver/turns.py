@@ -1,0 +1,151 @@
+"""Says whose turn it is, among the commands that share a home with no cluster: the oldest run's.
+
+Each command drives its own run, since only it knows the scheduler and has the keys. It leaves its name under
+`callers/RUN/` until it ends, and holds the run. A run is waited for while it is held. If its hold has lapsed
+and the name is still there, its command may be paused, cut off or dead, and it gets a little longer. After
+that, we drive it ourselves if we can see that its command lives and does as we would. Otherwise it is passed.
+"""
+
+import os
+import secrets
+import socket
+import time
+from collections import defaultdict
+from contextlib import suppress
+from pathlib import Path
+from typing import Final, Self
+
+from graphquilt.errors import UnavailableError, UnreadableRecordError
+from graphquilt.runs import retention
+from graphquilt.runs.ledger import Ledger, past_key
+from graphquilt.runs.records import PastRun, RunRecord
+from graphquilt.settings import Frozen
+from graphquilt.storage.catalog import readable_values
+
+GRACE_SECONDS: Final = 30.0
+"""Enough to take a hold again after an outage, to restart a killed command, or to queue a small run."""
+_PREFIX: Final = "callers/"
+
+
+def pid_namespace() -> str:
+    """A name for the machine or the container in which our process ID means something.
+
+    Two machines may have one host name, and the root namespace has the same number on all of them.
+    """
+    boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    namespace = Path("/proc/self/ns/pid").stat().st_ino
+    return f"{socket.gethostname()}:{boot}:{namespace}"
+
+
+def _started(pid: int) -> str | None:
+    """When the process started, which tells it from others that had its ID, or None if it has ended."""
+    with suppress(FileNotFoundError, ProcessLookupError):
+        state, *fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        return None if state == "Z" else fields[18]
+    return None
+
+
+class _Command(Frozen):
+    namespace: str
+    pid: int
+    started: str | None
+    engine: str
+
+    @classmethod
+    def ours(cls, engine: str) -> Self:
+        return cls(namespace=pid_namespace(), pid=os.getpid(), started=_started(os.getpid()), engine=engine)
+
+    def lives(self) -> bool | None:
+        """None if it is on another machine, so that we cannot tell."""
+        return _started(self.pid) == self.started if self.namespace == pid_namespace() else None
+
+
+class Turns:
+    def __init__(self, ledger: Ledger, run_id: str, *, engine: str) -> None:
+        self._ledger = ledger
+        self._run_id = run_id
+        self._us = _Command.ours(engine)
+        self._key = f"{_PREFIX}{run_id}/{secrets.token_hex(4)}"
+        self._waited_for: set[str] = set()
+        self._silent_since: dict[str, float] = {}
+
+    def announce(self) -> None:
+        if self._ledger.catalog.get(self._key) is None:
+            self._ledger.catalog.commit(expect={}, put={self._key: self._us.model_dump_json().encode()})
+
+    def withdraw(self) -> None:
+        with suppress(UnavailableError):
+            self._ledger.catalog.commit(expect={}, delete=[self._key])
+
+    def next_run(self, own: RunRecord) -> RunRecord | None:
+        """The run that we may drive now, or None if we must wait for another command."""
+        commands = self._commands()
+        held = self._ledger.holds.spaces()
+        for run_id, run in self._older_than(own, commands):
+            lives = {command.lives() for command in commands[run_id].values()}
+            if run and run.space in held and lives != {False}:
+                self._waited_for.add(run_id)
+                self._silent_since.pop(run_id, None)
+                return None
+            if not (lives - {False} or (lives and run_id in self._waited_for)):
+                continue
+            now = time.monotonic()
+            if now - self._silent_since.setdefault(run_id, now) < GRACE_SECONDS:
+                return None
+            alike = [command for command in commands[run_id].values() if command.engine == self._us.engine]
+            if run and run.code_version == own.code_version and any(command.lives() for command in alike):
+                return run
+            self._forget([key for key, command in commands[run_id].items() if command.lives() is None])
+        return own
+
+    def fail_abandoned(self, *, spare_distant: bool) -> None:
+        """Fail the runs whose commands are gone. One that was only silent reopens its run when it is back."""
+        spared = {self._run_id}
+        for run_id, commands in self._commands().items():
+            lives = {command.lives() for command in commands.values()}
+            if True in lives or (spare_distant and None in lives):
+                spared.add(run_id)
+        retention.fail_abandoned(self._ledger, spared=spared)
+
+    def forget_the_gone(self) -> None:
+        """Remove the names that killed commands have left, once nobody could be waiting for their runs."""
+        queued = {run.id for run in self._ledger.queue()}
+        for run_id, commands in self._commands().items():
+            if run_id not in queued:
+                is_over = self._has_ended(run_id)
+                gone = (False, None) if is_over else (False,)
+                self._forget([key for key, command in commands.items() if command.lives() in gone])
+
+    def _older_than(
+        self, own: RunRecord, commands: dict[str, dict[str, _Command]]
+    ) -> list[tuple[str, RunRecord | None]]:
+        """The runs before ours, oldest first. Those that a command has yet to queue come without records."""
+        found: dict[str, tuple[int, RunRecord | None]] = {}
+        for run_id in commands.keys() - {own.id}:
+            with suppress(UnreadableRecordError):
+                if stored := self._ledger.stored(run_id):
+                    if stored.record.is_resumable:
+                        found[run_id] = stored.record.order, None
+                elif past := self._ledger.catalog.get(past_key(run_id)):
+                    found[run_id] = PastRun.model_validate_json(past.value).input_order, None
+        found |= {run.id: (run.order, run) for run in self._ledger.queue()}
+        in_order = sorted(found.items(), key=lambda item: item[1][0])
+        return [(run_id, run) for run_id, (order, run) in in_order if order < own.order]
+
+    def _has_ended(self, run_id: str) -> bool:
+        with suppress(UnreadableRecordError):
+            return bool((stored := self._ledger.stored(run_id)) and not stored.record.is_resumable)
+        return False
+
+    def _commands(self) -> defaultdict[str, dict[str, _Command]]:
+        """For each run, its commands by their keys."""
+        found = defaultdict[str, dict[str, _Command]](dict)
+        for name, command in readable_values(
+            self._ledger.catalog, _PREFIX, _Command.model_validate_json
+        ).items():
+            found[name.partition("/")[0]][_PREFIX + name] = command
+        return found
+
+    def _forget(self, keys: list[str]) -> None:
+        if keys:
+            self._ledger.catalog.commit(expect={}, delete=keys)

@@ -1,0 +1,204 @@
+"""Commands that share a home with no cluster, while some are paused, cut off or dead, or the home is slow."""
+
+import itertools
+import signal
+import subprocess
+import sys
+import time
+from contextlib import closing, suppress
+from types import SimpleNamespace
+
+import pytest
+
+from graphquilt import embed
+from graphquilt.driver import caller, election
+from graphquilt.driver.election import DeposedError
+from graphquilt.embedding import carried_out
+from graphquilt.errors import GraphquiltError, UnavailableError
+from graphquilt.home import Config, Home
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.retention import make_room
+from graphquilt.runs.submission import Submission, Submitter
+from graphquilt.storage.bucket import Bucket
+from tests.local_cluster import eventually
+from tests.runs.commands import Commands, toy_environment
+
+
+@pytest.fixture
+def cli(tmp_path):
+    return Commands(tmp_path)
+
+
+@pytest.fixture
+def ledger(cli):
+    with closing(cli.home.catalog()) as catalog:
+        yield Ledger(catalog)
+
+
+@pytest.fixture
+def queue(cli, ledger):
+    """Starts a command behind `first`, whose run goes on once the file `go` exists."""
+    processes = {"first": cli.start_run("first", TOY_STITCH_AFTER=cli.graph.with_name("go"))}
+    eventually(lambda: cli.receipted("first", "train"))
+
+    def start(run_id):
+        cli.graph = cli.graph.with_name(f"{run_id}.csv")
+        cli.graph.write_text(f"src,dst\n1,2\n2,{run_id}\n")
+        processes[run_id] = cli.start_run(run_id)
+        assert any("waiting for another" in line for line in processes[run_id].stderr)
+        return processes[run_id]
+
+    def finish_first():
+        cli.graph.with_name("go").touch()
+        cli.finish(processes["first"])
+
+    yield SimpleNamespace(start=start, finish_first=finish_first)
+    for process in processes.values():
+        with process:
+            process.kill()
+
+
+@pytest.fixture
+def toy(monkeypatch):
+    for name, value in toy_environment().items():
+        monkeypatch.setenv(name, value)
+
+
+def end_holds(ledger, run_id):
+    for key in ledger.catalog.scan(f"holds/{ledger.run(run_id).space}/"):
+        ledger.catalog.revoke(int(key.rpartition("/")[2]))
+
+
+def test_a_paused_night_is_not_overtaken(cli, queue):
+    paused = queue.start("b")
+    later = queue.start("c")
+    paused.send_signal(signal.SIGSTOP)
+    queue.finish_first()
+    with suppress(subprocess.TimeoutExpired):
+        later.wait(5)
+    paused.send_signal(signal.SIGCONT)
+    cli.finish(paused)
+    cli.finish(later)
+    assert [cli.status(run_id)["continues"] for run_id in "bc"] == ["first", "b"]
+
+
+def test_a_night_that_stays_paused_is_driven_by_the_next(cli, ledger, queue, toy, monkeypatch):
+    monkeypatch.setattr("graphquilt.driver.turns.GRACE_SECONDS", 0)
+    paused = queue.start("b")
+    paused.send_signal(signal.SIGSTOP)
+    end_holds(ledger, "b")
+    queue.finish_first()
+    assert ledger.run("b").state == "running"
+    graph = cli.graph.with_name("c.csv")
+    graph.write_text("src,dst\n1,2\n2,c\n")
+    with carried_out(Submission(str(graph), "c"), cli.home, progress=False) as outcome:
+        assert (outcome.record.state, outcome.record.continues) == ("published", "b")
+    paused.send_signal(signal.SIGCONT)
+    cli.finish(paused)
+
+
+def test_a_night_whose_hold_has_lapsed_is_not_failed_by_the_one_before(cli, ledger, queue):
+    waiting = queue.start("b")
+    waiting.send_signal(signal.SIGSTOP)
+    end_holds(ledger, "b")
+    queue.finish_first()
+    assert ledger.run("b").state == "running"
+    waiting.send_signal(signal.SIGCONT)
+    cli.finish(waiting)
+
+
+def test_a_command_that_was_taken_for_gone_resumes_its_run(cli, ledger, queue):
+    waiting = queue.start("b")
+    reason = "interrupted: repeat the command with this run ID to resume it"
+    waiting.send_signal(signal.SIGSTOP)
+    assert ledger.stop(ledger.find("b"), "failed", reason, expect={})
+    make_room(ledger, cli.home.blobs())
+    waiting.send_signal(signal.SIGCONT)
+    queue.finish_first()
+    cli.finish(waiting)
+    assert cli.current() == "b"
+    assert not ledger.catalog.scan("callers/")
+
+
+def test_a_submitter_takes_a_lapsed_hold_again(nights, tmp_path):
+    (tmp_path / "edges.csv").write_text("src,dst\n1,2\n")
+    submitter = Submitter(nights.ledger, nights.blobs, Config(), print)
+    with submitter.submitted(Submission(str(tmp_path / "edges.csv"))) as run:
+        submitter._hold.release()
+        eventually(lambda: nights.ledger.holds.spaces() == {run.space})
+    assert not nights.ledger.holds.spaces()
+
+
+def test_a_silent_command_on_another_machine_is_waited_for_a_while_and_then_passed(nights, monkeypatch):
+    from graphquilt.driver import turns
+
+    with monkeypatch.context() as there:
+        there.setattr(turns, "pid_namespace", lambda: "another machine")
+        turns.Turns(nights.ledger, "old", engine="").announce()
+    nights.ledger.take_order("old", "still taking its snapshot")
+    own = nights.submit("new")
+    ours = turns.Turns(nights.ledger, "new", engine="")
+    assert ours.next_run(own) is None
+    monkeypatch.setattr(turns, "GRACE_SECONDS", 0)
+    assert ours.next_run(own) == own
+    assert not nights.ledger.catalog.scan("callers/")
+
+
+def test_a_deadline_passes_though_nobody_can_lead(cli, toy, monkeypatch):
+    polls = itertools.count()
+
+    def never(*_, **__):
+        assert next(polls) < 100
+
+    monkeypatch.setattr(election, "campaign", never)
+    with pytest.raises(GraphquiltError, match="deadline of 0:00:02 passed"):
+        embed(cli.graph, cli.home.path, deadline="2s", progress=False)
+
+
+def test_a_command_that_keeps_losing_its_turn_gives_up(cli, toy, monkeypatch):
+    turns = itertools.count()
+
+    def deposed(*_):
+        assert next(turns) < 5
+        raise DeposedError
+
+    monkeypatch.setattr(caller.Caller, "_lead", deposed)
+    monkeypatch.setattr(caller, "GIVE_UP_SECONDS", 0, raising=False)
+    with pytest.raises(UnavailableError, match="kept losing its turn"):
+        embed(cli.graph, cli.home.path, progress=False)
+
+
+def test_in_a_slow_home_the_leader_takes_a_longer_lease(cli, toy, monkeypatch):
+    def slowly(catalog):
+        time.sleep(1)
+
+    def campaign(*_, seconds, **__):
+        sys.exit(seconds)
+
+    monkeypatch.setattr(election, "leader", slowly)
+    monkeypatch.setattr(election, "campaign", campaign)
+    with pytest.raises(SystemExit) as asked:
+        embed(cli.graph, cli.home.path, progress=False)
+    assert asked.value.code >= 24
+
+
+@pytest.mark.parametrize("first_failure", range(8))
+def test_a_run_waits_for_a_bucket_that_is_down_as_it_starts(cli, s3_url, toy, monkeypatch, first_failure):
+    request = Bucket._request
+    numbers = itertools.count()
+
+    def down_for_a_moment(*arguments):
+        if next(numbers) == first_failure:
+            raise UnavailableError("connection refused")
+        return request(*arguments)
+
+    monkeypatch.setattr(Bucket, "_request", down_for_a_moment)
+    monkeypatch.setattr(caller.Caller, "carry_out", lambda *_: sys.exit())
+    with pytest.raises(SystemExit):
+        embed(cli.graph, s3_url, run_id="a", progress=False)
+    assert Ledger(Home(s3_url).catalog()).run("a").state == "running"
+
+
+def test_a_new_task_process_needs_no_answer_from_the_bucket(tmp_path, s3_url, bucket_proxy):
+    Commands(tmp_path, Home(s3_url)).run("a")
+    assert bucket_proxy.count("graphquilt.toml") == {"GET": 1}
