@@ -10,6 +10,8 @@ Airflow variables:
     graphquilt_command      /opt/graphquilt/bin/graphquilt; without it, the command is found on the PATH
 """
 
+import json
+import re
 import subprocess
 from datetime import UTC, datetime, timedelta
 
@@ -22,17 +24,33 @@ NOT_WORTH_RETRYING = {
 }
 
 
+def refuse_old_night(graphquilt: str, home: str, night: str) -> None:
+    """Unless its edges have times, graphquilt would take a night that is backfilled for the newest."""
+    listing = subprocess.run([graphquilt, "runs", "--json", home], check=False, capture_output=True)
+    if listing.returncode == 2:  # There is no home before the first night. `run` reports any other mistake.
+        return
+    listing.check_returncode()
+    states = {run["run_id"]: run["state"] for run in json.loads(listing.stdout)["runs"]}
+    for other, state in states.items():
+        is_later = re.fullmatch(r"\d{4}-\d\d-\d\d", other) and other > night
+        if is_later and state in ("running", "published") and night not in states:
+            raise AirflowFailException(f"The night of {other} has been made, and this one is older.")
+
+
 @task(retries=5, retry_delay=timedelta(seconds=10), retry_exponential_backoff=2)
 def run_and_export() -> str:
     """Returns the place of the export, for the tasks that load it."""
     context = get_current_context()
     night = (context.get("logical_date") or context["dag_run"].run_after).date().isoformat()
     export = f"{Variable.get('graphquilt_exports').rstrip('/')}/{night}"
+    graphquilt = Variable.get("graphquilt_command", default="graphquilt")
+    home = f"--home={Variable.get('graphquilt_home')}"
+    refuse_old_night(graphquilt, home, night)
     command = [
-        Variable.get("graphquilt_command", default="graphquilt"),
+        graphquilt,
         "run",
         f"{Variable.get('graphquilt_graphs').rstrip('/')}/{night}",
-        f"--home={Variable.get('graphquilt_home')}",
+        home,
         f"--run-id={night}",  # Every try has the same ID, so it resumes the run and then the export.
         f"--export={export}",
     ]

@@ -16,7 +16,7 @@ ROOT = Path(__file__).parents[2]
 RECORDING_COMMAND = """#!/bin/sh
 {python} -m graphquilt "$@"
 code=$?
-echo $code >>{tries}
+[ "$1" = run ] && echo $code >>{tries}
 exit $code
 """
 
