@@ -136,7 +136,7 @@ def raise_unless_usable(record: RunRecord, home: Home) -> None:
         return
     if record.rolled_back:
         raise HeldError(
-            f"run {record.id} was {record.reason}. "
+            f"run {record.id} was rolled back. "
             f"To return to it: graphquilt rollback {record.id} --home {home.location}"
         )
     if record.state == "held":

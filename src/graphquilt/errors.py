@@ -83,6 +83,13 @@ class OutcomeUnknownError(UnavailableError):
     """A write was sent and no answer came, so it may or may not have been applied."""
 
 
+class FirstVersionError(UsageError):
+    """The home has a run of version 0.1, whose record lacks the `terms` that every later version writes."""
+
+    def __init__(self) -> None:
+        super().__init__("this home was made by graphquilt 0.1, whose runs cannot be read: start a new home")
+
+
 class UnreadableRecordError(GraphquiltError):
     def __init__(self, run_id: str) -> None:
         super().__init__(f"this version cannot read the record of run {run_id}: upgrade this machine")

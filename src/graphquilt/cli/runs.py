@@ -252,7 +252,7 @@ def _announce(record: "RunRecord", current: "RunRecord | None", home: Home) -> N
     facts = record.facts
     echo(f"{record.state} run {record.id}: {facts.nodes:,} nodes, digest {facts.digest[:16]}")
     if record.rolled_back:
-        echo(f"run {record.id} was {record.reason}", err=True)
+        echo(f"run {record.id} was rolled back", err=True)
     if record.state == "published" and current and current.id != record.id:
         echo(f"run {record.id} is no longer current: readers get run {current.id}")
         echo(f"To return to it: graphquilt rollback {record.id} --home {home.location}", err=True)

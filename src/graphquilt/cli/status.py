@@ -18,6 +18,8 @@ def print_status(status: RunStatus) -> None:
     saved = sum(partition.saved for partition in status.partitions)
     errors = [p.alignment_error for p in status.partitions if p.alignment_error is not None]
     echo(f"run {status.run_id}: {status.state}" + (f" ({status.reason})" if status.reason else ""))
+    if status.rolled_back:
+        echo("it was rolled back")
     if status.state == "running":
         for concern in status.concerns:
             echo(warning(concern))

@@ -39,6 +39,7 @@ from pydantic import TypeAdapter, ValidationError
 
 from graphquilt.dataflow.tasks import PARTITION_STEP, RunSpec
 from graphquilt.errors import (
+    FirstVersionError,
     OutcomeUnknownError,
     RefusedError,
     UnavailableError,
@@ -119,6 +120,13 @@ def _now() -> float:
     return datetime.now().timestamp()  # On a cluster's coordinator, `time.time` is not the wall clock.
 
 
+def _parsed(value: bytes) -> RunRecord:
+    record = RunRecord.model_validate_json(value)
+    if "terms" not in record.model_fields_set:
+        raise FirstVersionError
+    return record
+
+
 def _night_key(run_id: str) -> str:
     return f"nights/{run_id}"
 
@@ -160,7 +168,7 @@ class Ledger:
     def stored(self, run_id: str) -> Stored | None:
         entry = self.catalog.get(run_key(run_id))
         try:
-            return entry and Stored(RunRecord.model_validate_json(entry.value), entry.revision)
+            return entry and Stored(_parsed(entry.value), entry.revision)
         except ValidationError as error:
             raise UnreadableRecordError(run_id) from error
 
@@ -170,7 +178,7 @@ class Ledger:
         unreadable = {}
         for key, (value, revision) in self.catalog.scan(run_key("")).items():
             try:
-                readable.append(Stored(RunRecord.model_validate_json(value), revision))
+                readable.append(Stored(_parsed(value), revision))
             except ValidationError:
                 unreadable[key.removeprefix(run_key(""))] = RunOutline.of(value)
         return sorted(readable, key=lambda stored: stored.record.order), unreadable
@@ -545,21 +553,13 @@ class Ledger:
         kept.append(run.id)
         put = {ROLLBACK: b"%d" % begun, SUCCESSION: " ".join(kept[-SUCCESSION_LENGTH:]).encode()}
         for left, revision in (runs[each] for each in succession if each in runs and each not in kept):
-            reason = f"rolled back in favour of run {run.id}"
-            rejected = left.changed(rolled_back=True, reason=reason, exit_code=RefusedError.exit_code)
+            rejected = left.changed(rolled_back=True, exit_code=RefusedError.exit_code)
             expect[run_key(left.id)] = revision
             put[run_key(left.id)] = rejected.model_dump_json().encode()
             if left.marks().isdisjoint(run.marks()):
                 put |= dict.fromkeys(_rejected_keys(left), b"1")
-        reason_now = run.restarted if run.rolled_back else run.reason
         return self.change(
-            target,
-            expect=expect,
-            make_current=True,
-            also_put=put,
-            rolled_back=False,
-            reason=reason_now,
-            exit_code=0,
+            target, expect=expect, make_current=True, also_put=put, rolled_back=False, exit_code=0
         )
 
     def hold(self, run_id: str) -> Lease:

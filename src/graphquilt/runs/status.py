@@ -48,6 +48,7 @@ class RunStatus(Frozen):
     reason: str | None
     """Why it was not made current, what it is waiting for, or why it was started again."""
     current: bool
+    rolled_back: bool
     concerns: tuple[str, ...]
     """The reasons to hold it: those found when it completed or, while it runs, those known so far."""
     census: Census | None
@@ -96,6 +97,7 @@ def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
         state=run.state,
         reason=reason,
         current=current is not None and current.id == run.id,
+        rolled_back=run.rolled_back,
         concerns=concerns(ledger, run),
         census=promotion.census(ledger, run),
         deadline=run.terms.deadline,

@@ -8,7 +8,7 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Final
 
-from graphquilt.errors import UnavailableError
+from graphquilt.errors import FirstVersionError, UnavailableError
 from graphquilt.storage.catalog import CatalogDamagedError, Entry
 from graphquilt.storage.commit_log import State, Term
 
@@ -27,6 +27,7 @@ def freeze(file: Path) -> bool:
         db.execute("PRAGMA synchronous = FULL")
         db.execute("BEGIN IMMEDIATE")
         if "leases" in _tables(db):
+            _refuse_first_version(db)
             if db.execute(_HAS_LEADER, [time.monotonic()]).fetchone():
                 return False
             db.execute(f"ALTER TABLE leases RENAME TO {_FROZEN}")
@@ -42,6 +43,7 @@ def read(file: Path, now: float) -> State:
         db.execute("BEGIN")
         if "clock" not in (tables := _tables(db)):
             return state
+        _refuse_first_version(db)
         leases = _FROZEN if _FROZEN in tables else "leases"
         for lease, seconds in db.execute(f"SELECT id, seconds FROM {leases}"):
             state.leases[lease] = Term(seconds, now)
@@ -58,6 +60,13 @@ def read(file: Path, now: float) -> State:
 def is_frozen(file: Path) -> bool:
     with _errors(file), closing(_connect_to_read(file)) as db:
         return "leases" not in _tables(db)
+
+
+def _refuse_first_version(db: sqlite3.Connection) -> None:
+    """Such a home is left as it is, so that its own version can still export from it."""
+    for (record,) in db.execute("SELECT value FROM entries WHERE key GLOB 'runs/*'"):
+        if b'"snapshot_cost"' in record and b'"terms"' not in record:
+            raise FirstVersionError
 
 
 def _connect_to_read(file: Path) -> sqlite3.Connection:

@@ -70,7 +70,7 @@ class ExportRecord(ExportStatus):
         fields = dict(self)
         if run.rolled_back:
             if not self.is_due(run) and self.state != "complete":
-                fields |= {"state": "waiting", "reason": f"the run was {run.reason}"}
+                fields |= {"state": "waiting", "reason": "the run was rolled back"}
         elif not self.is_due(run) and run.state != "running":
             later = {"held": ", and `promote` will export it", "failed": ", and resuming it will export it"}
             fields["state"] = "waiting" if run.state in later else "dropped"
@@ -103,7 +103,7 @@ class Exports:
     def require_due(self, export: ExportRecord) -> None:
         run = self._ledger.run(export.run_id)
         if not export.is_due(run):
-            raise NotDueError(f"run {run.id} was {run.reason}")
+            raise NotDueError(f"run {run.id} was rolled back")
 
     def due(self) -> list[tuple[ExportRecord, RunRecord]]:
         """The open exports that can be written now, each with its run."""
