@@ -36,4 +36,4 @@ others at once. `delete` tells only those four, so a copy that strayed further w
 
 - Repair passes through the caller, four whole blobs at a time. That keeps nodes ignorant of each other, but
   one machine's network bounds how fast a large disk is replaced.
-- A late put that finishes after all leaves a third copy until the blob is deleted.
+- A late put that finishes after all leaves a third copy until the next scrub.

@@ -68,6 +68,7 @@ tests:
       - {series: 'graphquilt_store_unreachable_seconds{job="graphquilt", store="m2"}', values: 0x15 0+60x25}
       - {series: 'graphquilt_store_free_bytes{job="graphquilt"}', values: 1e12x20 1e9x20}
       - {series: 'graphquilt_blobs_lost{job="graphquilt"}', values: 0x20 3x20}
+      - {series: 'graphquilt_blobs_short{job="graphquilt"}', values: 0x20 3x20}
       - {series: 'graphquilt_starts_total{job="graphquilt", role="worker"}', values: 1x15 2x4 3+1x20}
       - {series: 'graphquilt_credentials_expiry_timestamp_seconds{job="graphquilt"}', values: 7777800x40}
     promql_expr_test:
@@ -86,5 +87,6 @@ tests:
           - {labels: '{alertname="GraphquiltStoreIsUnreachable"}', value: 1}
           - {labels: '{alertname="GraphquiltStoreIsNearlyFull"}', value: 1}
           - {labels: '{alertname="GraphquiltBlobsAreLost"}', value: 1}
+          - {labels: '{alertname="GraphquiltBlobsLackACopy"}', value: 1}
           - {labels: '{alertname="GraphquiltRoleKeepsDying"}', value: 1}
           - {labels: '{alertname="GraphquiltCredentialsExpireSoon"}', value: 1}

@@ -23,8 +23,11 @@ from graphquilt.engines import Machine, Report
 from graphquilt.runs.ledger import Ledger, queue_key, run_key
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.runs.records import HistoryEntry
+from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.disk import Copies
 from graphquilt.storage.folder import FolderBlobs
 from graphquilt.storage.folder_catalog import FolderCatalog
+from graphquilt.storage.surplus import WARRANT_SECONDS
 from tests.driver.fakes import MemoryBlobs, toy_run
 from tests.driver.simulation import Simulation
 from tests.local_cluster import eventually
@@ -203,3 +206,50 @@ def test_a_clean_up_that_fails_is_tried_again_during_the_next_run(ledger, elect,
         with suppress(OSError):
             duties._clean_up()
     assert clean_up.call_count == 2
+
+
+def test_a_scrub_is_put_off_by_the_bytes_that_it_reads_and_not_by_its_waits(ledger, elect, monkeypatch):
+    clock, repeat = Mock(monotonic=lambda: 0.0), Mock()
+    blobs = Mock(repair=Mock(return_value=[]), copies=2, nodes="ab")
+    large = BlobRef("run", "digest", 10**9, 0, 1, 0)
+    monkeypatch.setattr(coordinator, "time", clock)
+    monkeypatch.setattr(coordinator, "Inventory", lambda *_: Mock(refs=lambda: [large]))
+    monkeypatch.setattr(Jobs, "repeat", repeat)
+    leader, scrubs = leader_duties(ledger, blobs, elect()), []
+    for seconds in (300, 400, 600):
+        clock.monotonic = lambda now=seconds: now
+        leader._scrub()
+        scrubs.append(blobs.repair.call_count)
+    assert scrubs == [1, 1, 2]
+    monkeypatch.setattr(leader, "_next_run", Mock(side_effect=DeposedError))
+    with pytest.raises(DeposedError):
+        leader.lead()
+    [call] = [call for call in repeat.call_args_list if call.args[0] == leader._scrub]
+    assert "share" not in call.kwargs
+
+
+def test_the_leader_says_how_many_blobs_it_cannot_give_a_second_copy(ledger, elect, monkeypatch):
+    blobs = MemoryBlobs()
+    refs = [blobs.put_sections("graph", [b"one copy"])]
+    blobs.examine = lambda refs, **_: [Copies(blobs.copies_found, 0) for _ in refs]
+    monkeypatch.setattr(coordinator, "Inventory", lambda *_: Mock(refs=lambda: refs))
+    leader = leader_duties(ledger, blobs, elect())
+    for blobs.copies_found, short in ((1, b"1"), (2, b"0")):
+        leader._repairer._full_check_due = 0
+        leader._repairer.repair()
+        leader._measure()
+        assert ledger.catalog.get("short").value == short
+
+
+def test_a_leader_trims_only_once_its_predecessors_warrants_have_expired(ledger, elect, monkeypatch):
+    clock, blobs = Mock(monotonic=lambda: 0.0), Mock(repair=Mock(return_value=[]))
+    monkeypatch.setattr(coordinator, "time", clock)
+    monkeypatch.setattr(coordinator, "Inventory", lambda *_: Mock(refs=list))
+    leader_duties(ledger, blobs, elect())._scrub()
+    _, may_trim = blobs.trim.call_args.args
+    clock.monotonic = lambda: WARRANT_SECONDS
+    assert not may_trim()
+    clock.monotonic = lambda: coordinator.SCRUB_SECONDS
+    assert may_trim()
+    elect()
+    assert not may_trim()

@@ -237,3 +237,14 @@ def test_idle_strangers_use_up_no_ports_descriptors(cluster: LocalCluster, name:
         # The newest are kept, so nobody has merely waited for them all to time out.
         with pytest.raises(BlockingIOError):
             idle[-1].recv(1, socket.MSG_DONTWAIT)
+
+
+def test_another_catalog_cannot_take_a_replaced_store(idle_cluster: LocalCluster) -> None:
+    names = [*idle_cluster.names("catalog"), *idle_cluster.names("store")]
+    idle_cluster.start(*names)
+    idle_cluster.wait_until_ready(*names)
+    home = idle_cluster.home
+    with closing(home.blobs(catalog_identity=lambda: "theirs")) as theirs, closing(home.blobs()) as ours:
+        with pytest.raises(GraphquiltError):
+            theirs.put_sections("test", [b"theirs"])
+        ours.put_sections("test", [b"ours"])

@@ -81,3 +81,11 @@ def test_an_export_is_finished_by_the_one_worker_that_can_write_it(tmp_path, mon
 def test_an_export_that_no_worker_can_reach_says_so(tmp_path, monkeypatch):
     with pytest.raises(OutOfReachError, match="no such folder"):
         exported_by(Workers(tmp_path, "blind-0", "blind-1"), monkeypatch)
+
+
+def test_a_blob_is_short_only_if_no_worker_counts_all_its_copies(tmp_path):
+    workers, refs = Workers(tmp_path, "a", "b"), large_blobs(3)
+    workers._blobs.copies = 2
+    workers._blobs.audit.side_effect = [[2, 0, 1], [0, 2, 1]]
+    fleet = Mock(engine=workers, code_version="toy", catalog="", directions="")
+    assert chores.short_to_the_workers(fleet, refs) == refs[2:]

@@ -5,7 +5,7 @@ import dataclasses
 import pytest
 
 from graphquilt.dataflow.tasks import Output
-from graphquilt.driver import dispatcher
+from graphquilt.driver import chores, dispatcher
 from graphquilt.driver.requests import read_step_index
 from graphquilt.engines import Report
 from graphquilt.runs.patience import GIVE_UP_SECONDS
@@ -340,7 +340,6 @@ def test_making_lost_scratch_again_is_progress_however_long_it_takes():
         bench.finish(bench.latest(name))
     bench.lost = {ref("x4")}
     bench.fail(bench.latest("x5"), "lost", ref("x4"))
-    bench.lost = set()
     for name in names:
         bench.wait(GIVE_UP_SECONDS / 3)
         assert (bench.end, bench.schedule.waiting_for) == (None, None)
@@ -395,3 +394,51 @@ def test_a_task_is_not_taken_to_loop_because_everything_was_paused_or_its_step_i
     slow.finish(slow.latest("x", 0), cost=COST.model_copy(update={"seconds": 600.0}))
     slow.wait(2 * GIVE_UP_SECONDS)
     assert not (paused.end or slow.end)
+
+
+def fail_for_want_of(bench, blob, *, seconds):
+    while bench.now < seconds and not bench.end:
+        for start in bench.running():
+            bench.fail(start, "lost", blob)
+        bench.wait(5)
+
+
+def test_a_saved_partition_that_is_only_out_of_reach_is_never_trained_again():
+    bench = Bench(step("train", 1, keeps=("out",)), step("z", 1, reads_all=(Output("train", "out"),)))
+    bench.finish(bench.latest("train"))
+    bench.lost = {ref("train")}
+    bench.blobs.surely_lost = lambda refs, overdue: []
+    fail_for_want_of(bench, ref("train"), seconds=2 * GIVE_UP_SECONDS)
+    assert bench.started().count("train/0") == 1
+    assert "Repeat the command to resume" in bench.end.reason
+
+
+def test_the_workers_count_the_copies_that_the_driver_cannot_reach(monkeypatch):
+    bench = Bench(step("train", 1, keeps=("out",)))
+    bench.lost = {ref("train")}
+    bench.blobs.unreachable = lambda seconds: ["store"]
+    monkeypatch.setattr(chores, "short_to_the_workers", lambda fleet, refs: [], raising=False)
+    bench.finish(bench.latest("train"))
+    bench.wait(2 * PATIENCE)
+    assert bench.started() == ["train/0"]
+    assert bench.end.state == "published"
+
+
+def test_a_remake_is_called_off_when_the_lost_blobs_come_back():
+    last = step("z", 1, reads_own=(Output("y", "out"),))
+    plan = step("w", 1), step("x", 1, reads_all=(Output("w", "out"),)), CHAIN[1], last
+    bench = Bench(*plan, workers=[("a", 1)])
+    for name in "wxy":
+        bench.finish(bench.latest(name))
+    bench.lost = {ref("y")}
+    bench.fail(bench.latest("z"), "lost", ref("y"))
+    bench.finish(bench.latest("w"))
+    bench.wait(5)
+    bench.schedule.unneeded.clear()
+    bench.lost = set()
+    bench.wait(5)
+    assert [str(start.request.task) for start in bench.running()] == ["z/0"]
+    assert bench.schedule.unneeded == [ref("w")]
+    bench.finish(bench.latest("z"))
+    assert bench.started()[4:] == ["w/0", "x/0", "z/0"]
+    assert bench.end.state == "published"

@@ -1,7 +1,11 @@
 """If a part of last night's run is lost or damaged, tonight's run makes it anew, in the same space."""
 
+import errno
 import json
+import os
 from contextlib import closing
+from functools import partial
+from pathlib import Path
 
 import pytest
 from typer.testing import CliRunner
@@ -9,6 +13,7 @@ from typer.testing import CliRunner
 from graphquilt.cli import app
 from graphquilt.home import Home
 from graphquilt.published.format import Manifest
+from graphquilt.runs.copies import plan_without_lost_blobs
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.tools.synth.recipe import Recipe
@@ -113,3 +118,28 @@ def test_a_cluster_whose_stores_all_answer_does_not_wait_for_what_none_of_them_h
         cluster.down()
     assert (exit_code, status["state"]) == (0, "published")
     assert status["drift"] < 0.1
+
+
+@pytest.mark.parametrize("error", [errno.EIO, errno.EMFILE, errno.EACCES])
+def test_a_previous_run_that_cannot_be_read_is_not_taken_for_lost(tmp_path, graph, monkeypatch, error):
+    """Only a file that still gives a disk's error when it is overdue is done without."""
+    manifest, ref = first_night(tmp_path, graph)
+    unreadable = manifest.shards[1].vectors
+
+    def failing(opener):
+        def fail_or_open(path, *rest, **options):
+            if str(path).endswith(unreadable.digest):
+                raise OSError(error, os.strerror(error))
+            return opener(path, *rest, **options)
+
+        return fail_or_open
+
+    monkeypatch.setattr(os, "open", failing(os.open))
+    monkeypatch.setattr(Path, "open", failing(Path.open))
+    with closing(Home(tmp_path).catalog()) as catalog, closing(Home(tmp_path).blobs()) as blobs:
+        ledger = Ledger(catalog)
+        one = ledger.run("one")
+        two = one.changed(continues="one", spec=one.spec.model_copy(update={"previous": ref}))
+        plan = partial(plan_without_lost_blobs, two, ledger, blobs, {unreadable.digest})
+        assert plan(overdue=False) is None
+        assert bool(plan(overdue=True)) == (error == errno.EIO)

@@ -109,3 +109,17 @@ def test_retention_frees_what_the_removal_of_a_graph_could_not_reach(nights, gra
         graphs.remove(URL)
     nights.clean_up(keep=1)
     assert not nights.blobs.spaces()
+
+
+def test_a_plain_verify_covers_stored_graphs_and_the_snapshots_of_other_runs(nights, graphs, upload):
+    upload()
+    assert nights.command("verify").exit_code == 0
+    nights.publish("mon")
+    queued = nights.submit("tue")
+    assert nights.command("verify").exit_code == 0
+    for lost in (graphs.blobs(URL)[1], queued.spec.snapshot.listing):
+        nights.blobs.delete([lost])
+        verified = nights.command("verify")
+        assert verified.exit_code == 1
+        assert lost.digest in verified.stdout
+    assert nights.command("verify", "--run", "mon").exit_code == 0

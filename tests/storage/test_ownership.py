@@ -9,7 +9,7 @@ import pytest
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.ownership import Stamp, WrongOwnerError
 from graphquilt.storage.replicated import ReplicatedBlobs
-from support.services import Stores, flip_byte
+from support.services import NODE, Stores, flip_byte
 
 
 def test_another_catalog_neither_writes_nor_deletes_until_it_adopts_the_stores(stores: Stores) -> None:
@@ -63,3 +63,12 @@ def test_a_corrupt_stamp_does_not_lock_out_the_owner(tmp_path: Path) -> None:
     flip_byte(tmp_path / ".owner", 5)
     stamp.claim("ours")
     assert stamp.owner() == ("one", "ours")
+
+
+def test_an_empty_store_goes_to_its_own_clusters_catalog_whoever_writes_first(stores: Stores) -> None:
+    for node in stores.nodes:
+        node.command[2] = NODE.replace("cores=int(cores)", "cores=1, own_catalog=lambda: 'ours'")
+        node.restart()
+    with pytest.raises(UnavailableError, match="belongs to catalog ours"):
+        stores.client(catalog="theirs").put_sections("run", [b"theirs"])
+    stores.client().put_sections("run", [b"ours"])

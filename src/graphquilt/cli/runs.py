@@ -223,26 +223,40 @@ def rollback(
 
 
 def verify(home: HomeOption, run_id: RunOption = None) -> None:
-    """Read every copy of a run's blobs. Exits 0 only if all are sound."""
+    """Read every copy of all that the home keeps, or of one run's blobs. Exits 0 only if all are sound."""
+    from graphquilt.inputs.stored import StoredGraphs
     from graphquilt.progress import say
     from graphquilt.runs import copies
     from graphquilt.runs.status import chosen_run
 
+    verdicts: dict[str, copies.Verdict] = {}
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs, ExitStack() as stack:
-        record = chosen_run(ledger, run_id)
-        with suppress(AccessDeniedError):
-            stack.callback(ledger.hold(record.id).release)
+        has_only_graphs = not (run_id or ledger.runs()) and StoredGraphs(ledger.catalog, blobs).urls()
+        record = None if has_only_graphs else chosen_run(ledger, run_id)
         absent = copies.absent_stores(blobs, say)
-        refs, problems = copies.verify(ledger, blobs, record, absent)
+        verified = []
+        if record:
+            with suppress(AccessDeniedError):
+                stack.callback(ledger.hold(record.id).release)
+            verdict = copies.verify(ledger, blobs, record, absent)
+            verdicts[f"run {record.id}" + ("" if verdict.problems else f" ({record.state})")] = verdict
+            verified = verdict.refs
+        if run_id is None and (verdict := copies.verify_the_rest(ledger, blobs, verified, absent)).refs:
+            verdicts["the rest of the home"] = verdict
         each = "one copy" if blobs.copies == 1 else f"{blobs.copies} copies"
-    for problem in problems[:PROBLEMS_LISTED]:
-        echo(problem)
     uncounted = f", not counting any on {', '.join(absent)}, which gave no answer" if absent else ""
-    if problems:
-        found = f"{len(problems):,} problem(s) with the copies of its {len(refs):,} blobs"
-        raise GraphquiltError(f"run {record.id} is not sound: {found}{uncounted}")
-    found = f"{len(refs):,} blobs, {sum(ref.size for ref in refs) / 1e6:,.1f} MB, {each} of each"
-    echo(f"run {record.id} ({record.state}) is sound: {found}{uncounted}")
+    failures = []
+    for what, (refs, problems) in verdicts.items():
+        for problem in problems[:PROBLEMS_LISTED]:
+            echo(problem)
+        if problems:
+            found = f"{len(problems):,} problem(s) with the copies of its {len(refs):,} blobs"
+            failures.append(f"{what} is not sound: {found}")
+        else:
+            found = f"{len(refs):,} blobs, {sum(ref.size for ref in refs) / 1e6:,.1f} MB, {each} of each"
+            echo(f"{what} is sound: {found}{uncounted}")
+    if failures:
+        raise GraphquiltError("; ".join(failures) + uncounted)
 
 
 def _announce(record: "RunRecord", current: "RunRecord | None", home: Home) -> None:

@@ -31,12 +31,13 @@ from graphquilt.home import Home, Node, Port
 from graphquilt.runs import retention
 from graphquilt.runs.copies import Inventory
 from graphquilt.runs.exporting.exporter import end_due
-from graphquilt.runs.ledger import FAILING, LEADER, REASONS, SCRUB, Ledger
+from graphquilt.runs.ledger import FAILING, LEADER, REASONS, SCRUB, SHORT, Ledger
 from graphquilt.runs.metrics import RunMetrics
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import value_of
+from graphquilt.storage.surplus import WARRANT_SECONDS
 
 if TYPE_CHECKING:
     from graphquilt.published.export.tasks import ExportTask, Written
@@ -48,6 +49,8 @@ POLL_SECONDS: Final = 0.1
 PING_SECONDS: Final = 5.0
 SCRUB_SECONDS: Final = 30.0
 SCRUB_OVERDUE_SECONDS: Final = 4 * 3600.0
+SCRUB_BYTES_PER_SECOND: Final = 4e6
+"""Scrubs are so far apart that each store reads about this much, on average."""
 CLEAN_UP_SECONDS: Final = 60.0
 MEASURE_SECONDS: Final = 0.5
 RUN_METRICS_SECONDS: Final = 5.0
@@ -67,6 +70,7 @@ TASKS_DONE = Gauge("graphquilt_run_tasks_done", "Those that have a receipt.")
 WAITING = Gauge("graphquilt_run_waiting", "1 while the run waits for machines.")
 RUNS_ENDED = Counter("graphquilt_runs_ended", "Runs that this coordinator ended.", ["state"])
 BLOBS_LOST = Gauge("graphquilt_blobs_lost", "Blobs of which the last repair found no copy.")
+BLOBS_SHORT = Gauge("graphquilt_blobs_short", "Precious blobs that the last repair left short of a copy.")
 UNREACHABLE = Gauge("graphquilt_store_unreachable_seconds", "How long it has been out of reach.", ["store"])
 
 
@@ -184,8 +188,11 @@ class Leader:
         """When each run that was set aside may be tried again, by its space."""
         self._failing: dict[str, str] | None = None
         self._failing_key = OrderedKey(FAILING)
+        self._short: int | None = None
+        self._short_key = OrderedKey(SHORT)
         self._versions_seen: list[str | None] = [None] * 3
         """The code version that most workers had, at each of the last few looks."""
+        self._elected_at = time.monotonic()
         self._scrub_counted_until = time.monotonic()
         self._quiet_at = 0.0
         """After a run, the disks are left to its readers, such as `verify`, for as long as the run took."""
@@ -205,7 +212,7 @@ class Leader:
             stack.callback(REGISTRY.unregister, run_metrics)
             jobs.repeat(self._export, 2 * POLL_SECONDS)
             jobs.repeat(self._repairer.repair, REPAIR_SECONDS, share=0.5)
-            jobs.repeat(self._scrub, SCRUB_SECONDS, share=0.02)
+            jobs.repeat(self._scrub, SCRUB_SECONDS)
             jobs.repeat(self._clean_up, CLEAN_UP_SECONDS, share=0.02)
             jobs.repeat(self._follow_the_workers, VERSION_SECONDS)
             jobs.repeat(self._measure, MEASURE_SECONDS)
@@ -294,26 +301,44 @@ class Leader:
         TASKS_DONE.set(sum(step.done for step in steps))
         WAITING.set(bool(driver and driver.progress.waiting_for))
         BLOBS_LOST.set(self._repairer.lost)
+        BLOBS_SHORT.set(short := self._repairer.short)
         if failing != self._failing:  # This is for `cluster status`. It ends with our lease, as strikes do.
             put = {FAILING: REASONS.dump_json(failing)}
             term = self._fleet.term
             self._failing_key.commit(self._ledger, term.fence, put, lease=term.lease.id)
             self._failing = failing
+        if short != self._short:
+            term = self._fleet.term
+            self._short_key.commit(self._ledger, term.fence, {SHORT: b"%d" % short}, lease=term.lease.id)
+            self._short = short
 
     def _scrub(self) -> None:
-        """Read every copy and repair the corrupt ones.
+        """Read every copy, repair the corrupt ones, and remove those that are too many.
 
         This waits for a gap between runs, which need the disks, unless it has already waited for hours.
+        It is paced by the bytes that it reads, since its own time may have gone on waiting for a store.
         """
         counted = float(value_of(self._ledger.catalog, SCRUB, b"0"))
         unscrubbed = counted + time.monotonic() - self._scrub_counted_until
         self._note_unscrubbed(unscrubbed)
-        if self._is_busy() and unscrubbed < SCRUB_OVERDUE_SECONDS:
+        if unscrubbed < SCRUB_OVERDUE_SECONDS and self._is_busy():
             return
-        lost = set(self._fleet.blobs.repair(self._repairer.wanted(), deep=True))
+        blobs = self._fleet.blobs
+        wanted = self._repairer.wanted()
+        size = sum(ref.size for ref in wanted)
+        seconds_to_rest = size and size * blobs.copies / max(len(blobs.nodes), 1) / SCRUB_BYTES_PER_SECOND
+        if unscrubbed < min(seconds_to_rest, SCRUB_OVERDUE_SECONDS):
+            return
+        lost = set(blobs.repair(wanted, deep=True))
         self._note_unscrubbed(0)
+        blobs.trim(wanted, self._may_trim)
         if lost and (lost := lost.intersection(self._repairer.wanted())):
             log.error("the scrub found blobs with no sound copy", extra={"blobs": len(lost)})
+
+    def _may_trim(self) -> bool:
+        """The last leader's warrants have expired. So have those of our last scrub, which is longer ago."""
+        is_settled = time.monotonic() > self._elected_at + 2 * WARRANT_SECONDS
+        return is_settled and self._ledger.is_leader(self._fleet.term.fence)
 
     def _note_unscrubbed(self, seconds: float) -> None:
         """The count is in the catalog, or leaders that each lasted an hour would never find a scrub due."""

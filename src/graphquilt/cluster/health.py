@@ -14,7 +14,7 @@ from graphquilt.cluster.reports import NodeReport
 from graphquilt.driver import election
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port, Role
-from graphquilt.runs.ledger import RELIEVED, Ledger
+from graphquilt.runs.ledger import RELIEVED, SHORT, Ledger
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import value_of
 from graphquilt.storage.ownership import IDENTITY_KEY
@@ -69,6 +69,7 @@ class _CatalogView:
     """Empty if the catalog has never written to a store."""
     failing: dict[str, str] = field(default_factory=dict)
     relieved: str = ""
+    short_of_copies: int = 0
     unreadable_runs: list[str] = field(default_factory=list)
     kept_versions: dict[str, str] = field(default_factory=dict)
     """The code version of each queued run that has a saved partition, by its ID."""
@@ -84,6 +85,11 @@ def cluster_status(home: Home) -> ClusterStatus:
     gateways = [node for node in home.require_cluster().gateways if node.name in serving]
     known = _ask_catalog(home, gateways) if gateways else _CatalogView()
     warnings = list(concerns(home, heard, known.identity))
+    if known.short_of_copies:
+        warnings.append(
+            f"{known.short_of_copies:,} blob(s) lack a copy that cannot be made: "
+            "take no store out, and see `graphquilt verify`"
+        )
     if known.unreadable_runs:
         warnings.append(
             f"this version cannot read the record of {_some(known.unreadable_runs)}. A coordinator of this "
@@ -138,6 +144,7 @@ def _ask_catalog(home: Home, gateways: Sequence[Node]) -> _CatalogView:
             ledger = Ledger(catalog)
             view.failing = ledger.failing_workers()
             view.relieved = value_of(catalog, RELIEVED).decode()
+            view.short_of_copies = int(value_of(catalog, SHORT, b"0"))
             _, unreadable = ledger.records()
             view.unreadable_runs = list(unreadable)
             view.kept_versions = {

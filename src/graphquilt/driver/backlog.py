@@ -67,6 +67,8 @@ class Backlog:
         self._own_spaces = run.space_of("")
         self._claims: dict[str, list[BlobRef]] = {}
         """Every entry of the steps' `stored`, by digest. Several results may name the same blob."""
+        self.given_up: set[BlobRef] = set()
+        """The blobs that were lost, and have been neither made nor found again."""
         for state in self.steps.values():
             for name, output in state.step.reads_all:
                 state.reads_all[name] = self.steps[name]
@@ -105,15 +107,18 @@ class Backlog:
             for ref in stored.values()
         }
 
+    def saved(self) -> set[BlobRef]:
+        """The stored blobs of the saved partitions."""
+        states = (state for state in self.steps.values() if state.step.saved)
+        return {ref for state in states for stored in state.stored.values() for ref in stored.values()}
+
     def finish(self, task: TaskId, result: Result) -> list[BlobRef]:
         """Record the result of a task that is due, and return the blobs that nothing needs any more."""
         state = self.steps[task.step]
         state.results[task.number] = result
         state.due.remove(task.number)
         for output, ref in result.blobs.items():
-            if self._is_ours(ref) and task.number not in state.stored[output]:
-                state.stored[output][task.number] = ref
-                self._claims.setdefault(ref.digest, []).append(ref)
+            self._claim(state, output, task.number, ref)
         for readers in state.own_readers.values():
             for reader in readers:
                 reader.candidates.add(task.number)
@@ -131,13 +136,43 @@ class Backlog:
         `finish` makes it one again when an input of its own is back.
         """
         for state in reversed(self.steps.values()):
-            for output, stored in state.stored.items():
+            for stored in state.stored.values():
                 for number in [number for number, ref in stored.items() if ref in lost]:
+                    self.given_up.add(stored[number])
                     self._drop_claim(stored.pop(number))
-                for number in state.needed(output, state.results.keys() - stored.keys()):
-                    if (ref := state.results[number].blobs.get(output)) and self._is_ours(ref):
-                        state.due.add(number)
-                        state.candidates.add(number)
+            to_remake = self._to_remake(state)
+            state.due |= to_remake
+            state.candidates |= to_remake
+
+    def regain(self, found: Collection[BlobRef]) -> tuple[list[TaskId], list[BlobRef]]:
+        """Undo `lose`. Returns the tasks that are no longer due, and the blobs that nothing now needs."""
+        found = self.given_up.intersection(found)
+        called_off = []
+        for state in reversed(self.steps.values()):
+            for number, result in state.results.items():
+                for output, ref in result.blobs.items():
+                    if ref in found:
+                        self._claim(state, output, number, ref)
+            needless = state.due.intersection(state.results) - self._to_remake(state)
+            called_off += [TaskId(state.step.name, number) for number in sorted(needless)]
+            state.due -= needless
+            state.candidates |= state.due
+        return called_off, self._free(self.steps.values())
+
+    def _to_remake(self, state: StepState) -> set[int]:
+        """The tasks that have a result, of which a blob is needed and is not stored."""
+        return {
+            number
+            for output, stored in state.stored.items()
+            for number in state.needed(output, state.results.keys() - stored.keys())
+            if (ref := state.results[number].blobs.get(output)) and self._is_ours(ref)
+        }
+
+    def _claim(self, state: StepState, output: str, number: int, ref: BlobRef) -> None:
+        if self._is_ours(ref) and number not in state.stored[output]:
+            state.stored[output][number] = ref
+            self._claims.setdefault(ref.digest, []).append(ref)
+            self.given_up.discard(ref)
 
     def _is_ours(self, ref: BlobRef) -> bool:
         """A result may also name a blob of the snapshot or of an earlier run, which we must not free."""

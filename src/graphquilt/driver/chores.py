@@ -14,10 +14,10 @@ from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Loop
 from graphquilt.driver.requests import ExportRequest, Outcome, RepairRequest, Request, TaskSuccess
 from graphquilt.errors import GraphquiltError, UnavailableError
-from graphquilt.runs.copies import short_of_copies
+from graphquilt.runs.copies import in_need_of_repair, short_of_copies
 from graphquilt.runs.patience import PATIENCE_SECONDS
 from graphquilt.runs.records import TaskId
-from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.blobs import BlobRef, is_scratch
 
 if TYPE_CHECKING:
     from graphquilt.published.export.tasks import ExportTask, Written
@@ -27,6 +27,8 @@ BYTES_PER_REPAIR: Final = 64 << 20
 MOST_REPAIRS: Final = 64
 SHARED_REPAIR_SECONDS: Final = 60.0
 """How long the workers get for a repair, before the driver does whatever is left."""
+_COUNTERS: Final = 2
+"""How many workers are asked to count copies. One of them may be cut off too."""
 REPAIR_SECONDS: Final = 3.0
 """How often to look for blobs that are short of copies."""
 SPOT_CHECK_BLOBS: Final = 100
@@ -54,6 +56,16 @@ def repair(fleet: Fleet, refs: list[BlobRef]) -> list[BlobRef]:
         with suppress(GraphquiltError):
             _perform(fleet, "repair", shares, seconds=SHARED_REPAIR_SECONDS)
     return fleet.blobs.repair(refs, deep=False)
+
+
+def short_to_the_workers(fleet: Fleet, refs: list[BlobRef]) -> list[BlobRef]:
+    """The blobs, less those of which a worker has counted all the copies."""
+    whole: set[int] = set()
+    requests = [RepairRequest(repair=refs, only_count=True)] * min(_COUNTERS, len(fleet.engine.machines()))
+    with suppress(GraphquiltError):
+        for result in _perform(fleet, "count", requests, seconds=SHARED_REPAIR_SECONDS):
+            whole.update(result.facts.get("whole", ()))
+    return [ref for position, ref in enumerate(refs) if position not in whole]
 
 
 def _perform(
@@ -102,6 +114,8 @@ class Repairer:
         self._full_check_due = 0.0
         self.lost = 0
         """How many blobs had no copy at the last full check."""
+        self.short = 0
+        """How many precious blobs that check could not bring back to all their copies."""
 
     def wanted(self) -> list[BlobRef]:
         """Every blob that must have all its copies, listed afresh."""
@@ -113,10 +127,14 @@ class Repairer:
             return
         began = time.thread_time()
         # A thorough audit would ask every store about each of the thousands that are freed meanwhile.
-        short = short_of_copies(self._fleet.blobs, list(set(self.wanted())), quick=True)
-        lost = set(repair(self._fleet, self._still_wanted(short)))
+        damaged = self._still_wanted(in_need_of_repair(self._fleet.blobs, list(set(self.wanted()))))
+        lost = set(repair(self._fleet, damaged))
+        precious = [ref for ref in damaged if not is_scratch(ref.space) and ref not in lost]
+        short = set(short_of_copies(self._fleet.blobs, precious))
         self._full_check_due = time.monotonic() + (time.thread_time() - began) / FULL_CHECK_SHARE
-        self.lost = len(lost.intersection(self.wanted())) if lost else 0
+        wanted = self.wanted() if lost or short else ()
+        self.lost = len(lost.intersection(wanted))
+        self.short = len(short.union(ref for ref in lost if not is_scratch(ref.space)).intersection(wanted))
 
     def _passes_spot_check(self) -> bool:
         """A lost store shows even in a small sample."""

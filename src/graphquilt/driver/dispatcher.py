@@ -165,6 +165,12 @@ class Dispatcher:
         for attempt in assignment.attempts.copy():
             self._cancel(attempt)
 
+    def call_off(self, task: TaskId) -> None:
+        """The task need not be done after all, so its troubles no longer hold anything up."""
+        if task in self.assignments:
+            self.withdraw(task)
+        self._troubles.pop(task, None)
+
     def advance(self) -> None:
         """Look at the machines, retry and race. Call `submit` afterwards."""
         if (now := self._loop.now()) < self._tick_due:

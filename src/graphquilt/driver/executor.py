@@ -74,6 +74,9 @@ class Executor:
         self.catalog = request.catalog
         self._blobs.follow(request.directions)
         self._blobs.avoid(request.avoid)
+        if isinstance(request, RepairRequest) and request.only_count:
+            counts = enumerate(self._blobs.audit(request.repair, deep=False, quick=True))
+            return Result(facts={"whole": [at for at, count in counts if count >= self._blobs.copies]})
         if isinstance(request, RepairRequest):
             self._blobs.repair(request.repair, deep=False)
             return Result()

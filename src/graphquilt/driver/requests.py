@@ -81,6 +81,8 @@ class ExportRequest(Request):
 
 class RepairRequest(Request):
     repair: list[BlobRef]
+    only_count: bool = False
+    """If so, the result's facts list as "whole" the positions of the blobs that have all their copies."""
 
 
 class TaskSuccess(Frozen):

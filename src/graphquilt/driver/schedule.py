@@ -15,6 +15,7 @@ from typing import Final, NamedTuple
 from graphquilt.dataflow.tasks import Replan, Step
 from graphquilt.driver import chores
 from graphquilt.driver.backlog import Backlog, StepState
+from graphquilt.driver.blame import LONGEST_RETRY_SECONDS
 from graphquilt.driver.dispatcher import Assignment, Dispatcher, UndecidedError
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Loop
@@ -22,7 +23,15 @@ from graphquilt.driver.opinions import Opinion
 from graphquilt.driver.recorder import End
 from graphquilt.driver.requests import Outcome, TaskFailure, TaskRequest, TaskSuccess, write_step_index
 from graphquilt.errors import GraphquiltError, RefusedError, brief
-from graphquilt.runs.copies import find_lost, plan_without_lost_blobs, short_of_copies
+from graphquilt.runs.copies import (
+    SHORT_PING_SECONDS,
+    find_lost,
+    found_again,
+    is_of_previous_run,
+    is_snapshot_lost,
+    plan_without_lost_blobs,
+    short_of_copies,
+)
 from graphquilt.runs.patience import GIVE_UP_SECONDS
 from graphquilt.runs.records import (
     HistoryEntry,
@@ -44,7 +53,12 @@ LONGEST_TRAINING_SHARE: Final = 100
 """No sound task takes this many times as long as all the run's work before it, at the usual effort."""
 CHECK_COPIES_SECONDS: Final = 1.0
 OVERDUE_SECONDS: Final = 900.0
-"""How long to wait for the storage nodes that hold a blob which we cannot recompute, or do not want to."""
+"""How long to wait for a blob that we cannot recompute, or do not want to.
+
+A saved partition and the previous run are waited for beyond that, as long as any disk may still have a copy.
+"""
+LOOK_AGAIN_SECONDS: Final = 3.0
+"""How often to look for the blobs that are being made again."""
 
 
 class Batch(NamedTuple):
@@ -102,10 +116,12 @@ class Schedule:
         self._recorded: dict[TaskId, Receipt] = {}
         self._remakes: Counter[TaskId] = Counter()
 
-        self._overdue_seconds = OVERDUE_SECONDS if fleet.blobs.nodes else 0
+        self._overdue_seconds = OVERDUE_SECONDS
         self._absences: dict[str, _Absence] = {}
         self._missed_by_task: defaultdict[TaskId, set[str]] = defaultdict(set)
         self._is_auditing = False
+        self._is_proving_loss = False
+        self._is_looking_again = False
         self._is_checking_copies = False
         self._short_of_copies: str | None = None
 
@@ -368,37 +384,62 @@ class Schedule:
         """Go on without the lost parts of the previous run. Anything else that is older is the snapshot's."""
         # One machine's word is not enough, since it may be the only one that cannot reach the blob.
         absences = [self._absences[digest] for digest in digests]
-        overdue = any(
-            self._is_overdue(absence) and self.dispatcher.machines.confirm(absence.machines, self._loop.now())
-            for absence in absences
-        )
+        now = self._loop.now()
+        confirmed = [each for each in absences if self.dispatcher.machines.confirm(each.machines, now)]
+        overdue = any(map(self._is_overdue, confirmed))
+        fleet = self._fleet
+
+        def audit() -> Replan | None:
+            if is_of_previous_run(self.run, fleet.ledger, digests):
+                return plan_without_lost_blobs(self.run, fleet.ledger, fleet.blobs, digests, overdue=overdue)
+            # With no storage node that could return, a loss that is sure needs no wait.
+            is_final = confirmed and not fleet.blobs.nodes
+            if overdue or (is_final and is_snapshot_lost(self.run, fleet.blobs, digests)):
+                advice = "It is of the snapshot, which repeating the command puts back"
+                raise GraphquiltError(f"{reason}. {advice}")
+            return None
 
         def on_audited(replan: Replan | None) -> None:
             self._is_auditing = False
-            if overdue and not replan:
-                advice = "It is of the snapshot, which repeating the command puts back"
-                raise GraphquiltError(f"{reason}. {advice}")
             self.end = self.end or replan
 
         self._is_auditing = True
-        fleet = self._fleet
-        audit = partial(
-            plan_without_lost_blobs, self.run, fleet.ledger, fleet.blobs, digests, overdue=overdue
-        )
         self._loop.later(audit, on_audited)
 
     def _remake(self, missing: list[BlobRef]) -> None:
-        """Recompute scratch at once, and anything else when it has been waited for long enough."""
-        protected = self.backlog.protected() if missing else ()
-        lost = set()
-        for ref in missing:
-            if ref not in protected or self._is_overdue(self._note_absent(ref.digest)):
-                lost.add(ref)
+        """Recompute scratch at once, and what is kept when it has been waited for long enough.
+
+        A saved partition must be surely lost too. With no storage nodes, a loss that is sure needs no wait.
+        """
+        if not missing:
+            return
+        protected = self.backlog.protected()
+        saved = self.backlog.saved()
+        awaited = {ref for ref in missing if ref in protected}
+        overdue = {ref for ref in awaited if self._is_overdue(self._note_absent(ref.digest))}
+        self._lose(set(missing).difference(awaited) | (overdue - saved))
+        blobs = self._fleet.blobs
+        late = sorted(overdue & saved)
+        early = [] if blobs.nodes else sorted(awaited - overdue)
+
+        def prove() -> list[BlobRef]:
+            return blobs.surely_lost(late, overdue=True) + blobs.surely_lost(early, overdue=False)
+
+        def on_proved(lost: list[BlobRef]) -> None:
+            self._is_proving_loss = False
+            self._lose(set(lost))
+
+        if (late or early) and not self._is_proving_loss:
+            self._is_proving_loss = True
+            self._loop.later(prove, on_proved)
+
+    def _lose(self, lost: set[BlobRef]) -> None:
         if not lost:
             return
         self._found(ref.digest for ref in lost)  # Their new copies get new clocks.
         self._short_of_copies = None
         self.backlog.lose(lost)
+        self._look_again()
         # The newest go first, or each would start in the slot that an older one gives up.
         for task in list(reversed(self.dispatcher.assignments)):
             state = self.backlog.steps[task.step]
@@ -406,12 +447,29 @@ class Schedule:
                 self.dispatcher.withdraw(task)
                 state.candidates.add(task.number)
 
+    def _look_again(self) -> None:
+        """Machines that were only away may return long before their blobs have been made again."""
+        given_up = list(self.backlog.given_up)
+
+        def on_looked(found: list[BlobRef]) -> None:
+            self._is_looking_again = False
+            if found and not self.dispatcher.disputed:  # A remake that has given another result must go on.
+                called_off, unneeded = self.backlog.regain(found)
+                self.unneeded += unneeded
+                for task in called_off:
+                    self.dispatcher.call_off(task)
+            self._look_again()
+
+        if given_up and not self._is_looking_again:
+            self._is_looking_again = True
+            look = partial(found_again, self._fleet.blobs, given_up)
+            self._loop.later(look, on_looked, after=LOOK_AGAIN_SECONDS)
+
     def _note_absent(self, digest: str) -> _Absence:
         now = self._loop.now()
         absence = self._absences.get(digest)
-        # If nobody has missed it for a long time, it may have been back in between. Where we do not wait at
-        # all, that does not matter, and starting afresh would forget the machines that have missed it.
-        forget_after = self._overdue_seconds / 3 if self._overdue_seconds else math.inf
+        # If nobody has missed it for a long time, it may have been back in between.
+        forget_after = max(self._overdue_seconds / 3, 3 * LONGEST_RETRY_SECONDS)
         if absence is None or now - absence.last_noticed > forget_after:
             absence = self._absences[digest] = _Absence(first_noticed=now, last_noticed=now)
         absence.last_noticed = now
@@ -432,6 +490,8 @@ class Schedule:
 
         def repair() -> tuple[list[BlobRef], list[BlobRef]]:
             short = short_of_copies(self._fleet.blobs, kept, quick=True)
+            if short and self._fleet.blobs.unreachable(SHORT_PING_SECONDS):
+                short = chores.short_to_the_workers(self._fleet, short)  # It may be we who are cut off.
             return chores.repair(self._fleet, short), short_of_copies(self._fleet.blobs, short)
 
         self._is_checking_copies = True

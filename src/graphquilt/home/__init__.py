@@ -226,7 +226,11 @@ class Home:
             return BucketBlobs(self._bucket, catalog_identity)
         from graphquilt.storage.folder import FolderBlobs
 
-        return FolderBlobs(self.path / "blobs", catalog_identity)
+        return FolderBlobs(self.path / "blobs", catalog_identity, has_catalog=self._has_catalog_files)
+
+    def _has_catalog_files(self) -> bool:
+        """This reads none of them, and counts the SQLite file that version 0.3 kept."""
+        return (self.path / "catalog").is_dir() or (self.path / "catalog.sqlite").exists()
 
     def files(self) -> "Bucket":
         """The home as plain files, whether it is a bucket or a folder."""

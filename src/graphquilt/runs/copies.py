@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Collection
 from contextlib import suppress
+from itertools import compress
 from typing import Final, NamedTuple
 
 from graphquilt.dataflow.tasks import Replan
@@ -34,21 +35,42 @@ def absent_stores(blobs: Blobs, say: Callable[[str], None]) -> list[str]:
 def verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str] = ()) -> Verdict:
     """Read every copy of every blob that the run keeps. Copies on the `absent` nodes do not count."""
     refs = ledger.kept(run)
+    return Verdict(refs, [problem for _, problem in _problems(blobs, refs, absent)])
+
+
+def verify_the_rest(
+    ledger: Ledger, blobs: Blobs, verified: Collection[BlobRef], absent: Collection[str] = ()
+) -> Verdict:
+    """Likewise for all else that the home keeps, less what a later run has found lost and done without."""
+    inventory = Inventory(ledger, blobs)
+    written_off = {digest for run in ledger.runs() for digest in run.spec.lost}
+    refs = sorted(ref for ref in set(inventory.refs()).difference(verified) if ref.digest not in written_off)
+    problems = _problems(blobs, refs, absent)
+    still_kept = set(inventory.refs() if problems else ())  # Nothing was held, so some may have been freed.
+    return Verdict(refs, [problem for ref, problem in problems if ref in still_kept])
+
+
+def _problems(blobs: Blobs, refs: list[BlobRef], absent: Collection[str]) -> list[tuple[BlobRef, str]]:
     problems = []
     for ref, (sound, corrupt) in zip(refs, blobs.examine(refs, without=absent), strict=True):
+        name = f"{ref.space}/{ref.digest}"
         if sound < blobs.copies:
-            problems.append(
-                f"{ref.space}/{ref.digest} has {sound} sound copies, and should have {blobs.copies}"
-            )
+            problems.append((ref, f"{name} has {sound} sound copies, and should have {blobs.copies}"))
         if corrupt:
-            problems.append(f"{ref.space}/{ref.digest} has a corrupt copy")
-    return Verdict(refs, problems)
+            problems.append((ref, f"{name} has a corrupt copy"))
+    return problems
 
 
 def short_of_copies(blobs: Blobs, refs: list[BlobRef], *, quick: bool = False) -> list[BlobRef]:
     """The blobs that have too few copies. This asks the stores what they have, and reads no data."""
     copies = blobs.audit(refs, deep=False, quick=quick)
     return [ref for ref, found in zip(refs, copies, strict=True) if found < blobs.copies]
+
+
+def in_need_of_repair(blobs: Blobs, refs: list[BlobRef]) -> list[BlobRef]:
+    """The blobs of which the likely holders have too few copies, or one that is known to be corrupt."""
+    examined = zip(refs, blobs.examine(refs, deep=False, quick=True), strict=True)
+    return [ref for ref, (sound, corrupt) in examined if sound < blobs.copies or corrupt]
 
 
 def find_lost(blobs: Blobs, suspects: list[BlobRef], stored: Callable[[], list[BlobRef]]) -> list[BlobRef]:
@@ -64,25 +86,45 @@ def find_lost(blobs: Blobs, suspects: list[BlobRef], stored: Callable[[], list[B
     return lost
 
 
+def found_again(blobs: Blobs, refs: list[BlobRef]) -> list[BlobRef]:
+    """Those of the blobs that have a sound copy. Only the copies that seem to be there are read."""
+    there = list(compress(refs, blobs.audit(refs, deep=False, quick=True)))
+    return list(compress(there, blobs.audit(there, deep=True, quick=True)))
+
+
+def is_snapshot_lost(run: RunRecord, blobs: Blobs, missed: Collection[str]) -> bool:
+    """Whether one of the `missed` digests is of the run's snapshot, and is surely lost."""
+    refs = [run.spec.snapshot.listing]
+    with suppress(BlobLostError):
+        refs = [ref for ref in snapshot_blobs(blobs, run.spec.snapshot) if ref.digest in missed]
+    return bool(blobs.surely_lost(refs, overdue=False))
+
+
+def is_of_previous_run(run: RunRecord, ledger: Ledger, missed: Collection[str]) -> bool:
+    return any(ref.digest in missed for ref in _of_previous_run(run, ledger))
+
+
+def _of_previous_run(run: RunRecord, ledger: Ledger) -> list[BlobRef]:
+    """Tonight reads only what was published."""
+    previous = ledger.stored(run.continues) if run.continues else None
+    return ledger.kept(previous.record, saved_partitions=False) if previous else []
+
+
 def plan_without_lost_blobs(
     run: RunRecord, ledger: Ledger, blobs: Blobs, missed: Collection[str], *, overdue: bool
 ) -> Replan | None:
     """A replan if some of the `missed` digests are of the previous run, and have no sound copy left.
 
-    A storage node that is down may have one, so it is waited for until the blobs are `overdue`. What is lost
+    Doing without them changes the vectors, so we wait while any disk may still have a copy. What is lost
     is written into the new spec, so that the run's tasks stay pure even if a lost blob turns up later.
     """
-    if not (previous := run.continues and ledger.stored(run.continues)):
-        return None
-    kept = ledger.kept(previous.record, saved_partitions=False)  # Tonight reads only what was published.
+    kept = _of_previous_run(run, ledger)
     suspects = [ref for ref in kept if ref.digest in missed]
-    if not suspects or (not overdue and blobs.unreachable(LONG_PING_SECONDS)):
-        return None
-    if all(blobs.audit(suspects, deep=True)):
+    if not suspects or not blobs.surely_lost(suspects, overdue=overdue):
         return None
     # One audit of the whole run saves a restart for each further blob that a task would find lost.
     lost = [ref for ref, copies in zip(kept, blobs.audit(kept, deep=True), strict=True) if not copies]
-    if not lost or (not overdue and blobs.unreachable(LONG_PING_SECONDS)):
+    if not lost or len(blobs.surely_lost(lost, overdue=overdue)) < len(lost):
         return None
     if run.spec.previous in lost or len(lost) > _MOST_LOST_BLOBS:
         return Replan(run.spec.model_copy(update={"previous": None}), "too much of the previous run is lost")

@@ -17,6 +17,7 @@ relieved                       for an hour, the last of those, if its successor 
 unsaved                        the partitions that may be trained now
 failing                        the workers that the leader has rested, and why
 scrub                          the seconds that leaders have counted since the last scrub
+short                          how many precious blobs the leader could not bring back to all their copies
 rosters                        which of someone else's workers keep each space; see `storage.guest_blobs`
 callers/ID/TOKEN               a command that waits for the run, with no cluster; see `driver.turns`
 progress/SPACE                 the Progress
@@ -79,6 +80,7 @@ RELIEVED: Final = "relieved"
 UNSAVED: Final = "unsaved"
 FAILING: Final = "failing"
 SCRUB: Final = "scrub"
+SHORT: Final = "short"
 SUCCESSION_LENGTH: Final = 100
 NIGHTS_REMEMBERED: Final = 8
 """The current run and a week before it."""

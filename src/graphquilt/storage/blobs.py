@@ -12,7 +12,7 @@ The name of a blob's space says how well the blob must be kept. *Scratch* can be
 on a worker and is never synced to the disk. Every other blob is *precious*.
 """
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Protocol
 
 import numpy as np
@@ -112,8 +112,16 @@ class Blobs(Protocol):
         """
 
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
-        """Bring each blob back to `copies` sound copies if possible, and return those that have none."""
+        """Bring each blob back to `copies` sound copies if it can, and return those that showed none."""
         return [ref for ref, sound in zip(refs, self.audit(refs, deep=deep), strict=True) if not sound]
+
+    def surely_lost(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
+        """The blobs of which every disk that could hold a copy has said that it has none, or a corrupt one.
+
+        A disk that does not answer, or cannot tell, may have a sound one. So may one that fails to read that
+        very file, until the blob is `overdue`.
+        """
+        return [ref for ref, sound in zip(refs, self.audit(refs, deep=True), strict=True) if not sound]
 
     def secure(self, refs: Sequence[BlobRef], *, deep: bool = False) -> list[BlobRef]:
         """Like `repair`, but it raises `UnavailableError` unless all the others end up with all their copies.
@@ -129,6 +137,13 @@ class Blobs(Protocol):
             except BlobLostError:
                 lost.add(ref)
         return [ref for ref in refs if ref in lost]
+
+    def trim(self, refs: Sequence[BlobRef], may_trim: Callable[[], bool]) -> None:
+        """Remove one copy of each blob that has too many.
+
+        `may_trim` must be True only if no other call has been told so within `surplus.WARRANT_SECONDS`.
+        """
+        return
 
     def note_stores(self, urls: Mapping[str, str]) -> None:
         """On the driver: these are now the workers' stores, by name. A fixed cluster already knows."""

@@ -112,14 +112,20 @@ class StoreConnections:
             self._keep_probing()
 
     def broadcast(
-        self, requests: Iterable[tuple[str, HttpRequest]], *, patient: bool = False, deep: bool = False
+        self,
+        requests: Iterable[tuple[str, HttpRequest]],
+        *,
+        patient: bool = False,
+        deep: bool = False,
+        least_progress: int = 0,
     ) -> set[str]:
         """Send the requests, and return the nodes that did not answer in full.
 
         Late nodes are waited for only if `patient`. `deep` allows time for a node to hash whole blobs.
+        Nodes that together send no more than `least_progress` bytes in that time are late too.
         """
         with RequestGroup(self, self.timing.disk_patience if deep else self.timing.patience) as group:
-            group.least_progress = 0
+            group.least_progress = least_progress
             group.in_flight = _DEEP_IN_FLIGHT if deep else _IN_FLIGHT
             group.late_after = self.timing.patience if deep else self.timing.late
             calls = [group.start(node, request) for node, request in requests]

@@ -13,8 +13,9 @@ import time
 import uuid
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from enum import Enum
 from pathlib import Path
-from typing import NamedTuple, Protocol
+from typing import Final, NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,6 +23,7 @@ from numpy.typing import NDArray
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UsageError
 from graphquilt.storage.durable import make_folder, sync_folder
+from graphquilt.storage.failed_copies import FailedCopies
 from graphquilt.storage.formats import HEADER, OFFSET, ROW_CHECKSUM_BYTES, BlobRef, Sealed, is_scratch
 from graphquilt.storage.ownership import Stamp
 
@@ -44,7 +46,12 @@ _DENSE = 2
 _MOST_TABLES = 4096
 """Each mapped table holds a file descriptor."""
 NOTHING = memoryview(b"")
-"""What a read gives for a part that is missing or unreadable. No stored part is empty."""
+"""What a read gives for a part that is missing or malformed. No stored part is empty."""
+OVERLOADED: Final = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+"""These errors are the process's, and say nothing about any file."""
+_DAMAGED: Final = (errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.EISDIR)
+_ABSENT: Final = (FileNotFoundError, NotADirectoryError)
+_HASHED_AT_ONCE: Final = 4 << 20
 
 
 class Copies(NamedTuple):
@@ -57,8 +64,27 @@ class Copies(NamedTuple):
 MISSING = Copies(sound=0, corrupt=0)
 SOUND = Copies(sound=1, corrupt=0)
 CORRUPT = Copies(sound=0, corrupt=1)
-VERDICTS = (MISSING, SOUND, CORRUPT)
-"""A node answers an audit with a position in this list."""
+
+
+class Condition(Enum):
+    """What a disk says of one copy, as the bytes of an audit's answer. Older clients read only the first."""
+
+    MISSING = b"\0"
+    SOUND = b"\1"
+    CORRUPT = b"\2"
+    UNREADABLE = b"\2\1"
+    """The disk fails to read this file, though it can read another. That may pass."""
+    UNKNOWN = b"\2\2"
+    """The store or its whole disk is in trouble, so it cannot tell."""
+
+    @property
+    def copies(self) -> Copies:
+        is_corrupt = self in (Condition.CORRUPT, Condition.UNREADABLE)
+        return Copies(sound=int(self is Condition.SOUND), corrupt=int(is_corrupt))
+
+    def is_hopeless(self, *, overdue: bool) -> bool:
+        """Whether a deep inspection that found this shows that the disk will never give a sound copy."""
+        return self in (Condition.MISSING, Condition.CORRUPT) or (overdue and self is Condition.UNREADABLE)
 
 
 class Fill(Protocol):
@@ -79,7 +105,8 @@ def _check_digest(digest: str) -> None:
 class Disk:
     """Files at `root/space/digest`. Safe to share between threads and between processes.
 
-    Reads return the stored bytes unchecked: the checksums are for whoever finally uses them.
+    Reads return the stored bytes unchecked: the checksums are for whoever finally uses them. They raise
+    `OSError` if a file that may be there cannot be read.
     """
 
     def __init__(self, root: Path, name: str = "embedded", *, cache_tables: bool = False) -> None:
@@ -88,6 +115,7 @@ class Disk:
         self.name = name
         self.stamp = Stamp(self.root, name)
         self._incoming = self.root / ".incoming"
+        self._failed = FailedCopies()
         self._open_table = _cached_table if cache_tables else _map_table
 
     def put(self, blob: Sealed, catalog: str) -> None:
@@ -114,21 +142,33 @@ class Disk:
                 crash_point("blob-before-fsync")
                 if durable:
                     os.fsync(file.fileno())
+                written = os.fstat(file.fileno())
             crash_point("blob-after-fsync")
+            is_new = durable and not target.exists()
             while not _move(draft, target):
                 pass
         except BaseException:
             draft.unlink(missing_ok=True)
             raise
-        if durable:
-            sync_folder(target.parent)
-            # The root is always synced, because whoever made the space's folder may not have done so yet.
-            sync_folder(self.root)
+        try:
+            if durable:
+                self._sync_folders(target)
+        except OSError:
+            # No audit may count this copy. One that has replaced another is better than none, so it stays.
+            self._failed.add(written)
+            if is_new and os.path.samestat(written, target.stat()):
+                target.unlink()
+            raise
+
+    def _sync_folders(self, file: Path) -> None:
+        sync_folder(file.parent)
+        # The root is always synced, because whoever made the space's folder may not have done so yet.
+        sync_folder(self.root)
 
     def section(self, space: str, digest: str, index: int) -> memoryview:
         try:
             fd = os.open(self._path(space, digest), os.O_RDONLY)
-        except OSError:
+        except _ABSENT:
             return NOTHING
         try:
             os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_RANDOM)
@@ -138,8 +178,12 @@ class Disk:
                 return NOTHING
             stored = _read(fd, start, end)
             return stored if len(stored) == end - start else NOTHING
-        except (OSError, OverflowError, struct.error):
+        except (OverflowError, struct.error):
             return NOTHING
+        except OSError as error:
+            if error.errno in (errno.EINVAL, errno.EOVERFLOW):  # A corrupt offset.
+                return NOTHING
+            raise
         finally:
             os.close(fd)
 
@@ -155,29 +199,47 @@ class Disk:
                 # Huge pages are for a gather that would bring nearly every block from the disk anyway.
                 table = self._open_table(path, width, huge=count * width <= _BLOCK_BYTES * len(indices))
             return table.take(indices, axis=0).reshape(-1).data
-        except (OSError, ValueError, IndexError):
+        except (*_ABSENT, ValueError, IndexError):
             return NOTHING
 
     def whole(self, space: str, digest: str) -> memoryview:
         try:
             return memoryview(Path(self._path(space, digest)).read_bytes())
-        except OSError:
+        except _ABSENT:
             return NOTHING
 
-    def inspect(self, space: str, digest: str, size: int, *, deep: bool) -> Copies:
+    def inspect(self, space: str, digest: str, size: int | None = None, *, deep: bool) -> Condition:
+        """Only a `deep` inspection reads the copy. If that fails, so does every other until it is mended."""
         path = Path(self._path(space, digest))
+        file = None
         try:
-            if path.stat().st_size != size:
-                return CORRUPT
-            if deep:
-                with path.open("rb") as file:
-                    if hashlib.file_digest(file, "sha256").hexdigest() != digest:
-                        return CORRUPT
-        except FileNotFoundError:
-            return MISSING
-        except OSError:
-            return CORRUPT
-        return SOUND
+            file = path.stat()
+            if size not in (None, file.st_size):
+                return Condition.CORRUPT
+            if not deep:
+                return Condition.CORRUPT if file in self._failed else Condition.SOUND
+            if _sha256(path, from_disk=not is_scratch(space)) != digest:
+                self._failed.add(file)
+                return Condition.CORRUPT
+            if file in self._failed:
+                self._sync_folders(path)  # That may be what failed.
+                self._failed.discard(file)
+        except _ABSENT:
+            return Condition.MISSING
+        except OSError as error:
+            if file and error.errno not in OVERLOADED:
+                self._failed.add(file)
+            is_this_file = error.errno in _DAMAGED and self.stamp.is_readable()
+            return Condition.UNREADABLE if is_this_file else Condition.UNKNOWN
+        return Condition.SOUND
+
+    def digests(self, space: str, written_before: float) -> list[str]:
+        found = []
+        for path in (self.root / space).glob("*"):
+            with suppress(OSError):
+                if _DIGEST.fullmatch(path.name) and path.stat().st_mtime < written_before:
+                    found.append(path.name)
+        return found
 
     def delete(self, space: str, digest: str) -> None:
         with suppress(OSError):
@@ -235,6 +297,31 @@ def _read(fd: int, start: int, end: int) -> memoryview:
     # Linux reads less than 2 GiB at a time.
     pieces = [os.pread(fd, min(_ONE_READ, end - at), at) for at in range(start, end, _ONE_READ)]
     return memoryview(b"".join(pieces))
+
+
+def _sha256(path: Path, *, from_disk: bool) -> str:
+    """The page cache would hide a bad sector, so `from_disk` goes around it where the file system can."""
+    if from_disk:
+        try:
+            return _sha256_with(path, os.O_DIRECT)
+        except OSError as error:
+            if error.errno != errno.EINVAL:
+                raise
+    return _sha256_with(path, 0)
+
+
+def _sha256_with(path: Path, flags: int) -> str:
+    running = hashlib.sha256()
+    descriptor = os.open(path, os.O_RDONLY | flags)
+    try:
+        left = os.fstat(descriptor).st_size
+        aligned = memoryview(mmap.mmap(-1, _HASHED_AT_ONCE, flags=mmap.MAP_PRIVATE))
+        while left > 0 and (got := os.readv(descriptor, [aligned[: left + -left % _BLOCK_BYTES]])):
+            running.update(aligned[:got])
+            left -= got
+    finally:
+        os.close(descriptor)
+    return running.hexdigest()
 
 
 def _move(draft: Path, target: Path) -> bool:

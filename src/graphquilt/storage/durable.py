@@ -2,6 +2,7 @@
 
 import os
 import zlib
+from contextlib import suppress
 from pathlib import Path
 
 
@@ -12,6 +13,15 @@ def sync_folder(folder: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def sync_parents(folder: Path) -> None:
+    """Whoever made the folders above this one may not have synced them. Those that we cannot are not new."""
+    device = folder.stat().st_dev
+    for parent in folder.parents:
+        with suppress(PermissionError):
+            if parent.stat().st_dev == device:
+                sync_folder(parent)
 
 
 def make_folder(folder: Path) -> None:

@@ -1,11 +1,14 @@
 """Completes a reading from whichever storage nodes turn out to have its parts."""
 
 import random
-from collections.abc import Iterable, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 
 from graphquilt.errors import UnavailableError
 from graphquilt.storage import wire
 from graphquilt.storage.connections import RequestGroup, StoreCall, StoreConnections
+from graphquilt.storage.formats import BlobRef
 from graphquilt.storage.links import HttpRequest
 from graphquilt.storage.placement import Ring
 from graphquilt.storage.readings import Reading
@@ -13,11 +16,22 @@ from graphquilt.storage.readings import Reading
 _FEW_FOR_EACH_NODE = 4
 
 
-def fetch(reading: Reading, stores: StoreConnections, ring: Ring) -> None:
-    """Each item tries its blob's nodes in order, and moves on when one lacks it, fails or is late."""
+def fetch(
+    reading: Reading, stores: StoreConnections, ring: Ring, on_bad_part: Callable[[tuple[str, BlobRef]], None]
+) -> None:
+    """Each item tries its blob's nodes in order, and moves on when one lacks it, fails or is late.
+
+    The items for a node gather until it has answered what it was asked before, and a node that has failed is
+    asked nothing more. So a silent node costs one request, however many items turn to it.
+    """
     suspects = stores.suspects()
     tries = [0] * len(reading.refs)
     unsettled: dict[StoreCall, list[int]] = {}
+    running: Counter[str] = Counter()
+    gathered: defaultdict[str, list[int]] = defaultdict(list)
+    stalled: set[str] = set()
+    """The nodes that are late or have failed. No item waits for them before it tries the next."""
+    failures: dict[str, str] = {}
     # The first copies of many blobs are spread evenly, and leaving the second copies unread keeps them
     # from crowding the page cache. The readers of only a few blobs share the load between both copies.
     second_copy_first = len(reading.refs) < _FEW_FOR_EACH_NODE * len(ring.names) and random.random() < 0.5
@@ -34,24 +48,47 @@ def fetch(reading: Reading, stores: StoreConnections, ring: Ring) -> None:
             likely[:2] = reversed(likely[:2])
         return [likely[tried]]
 
-    def ask_next(group: RequestGroup, items: Iterable[int]) -> None:
-        pairs = ((node, item) for item in items if item in reading.missing for node in next_nodes(item))
-        for node, share in wire.shares(pairs, reading.items_per_request):
-            request = HttpRequest(
-                "POST", reading.route, reading.request_body(share), on_part=wire.in_turn(share, reading.offer)
-            )
-            unsettled[group.start(node, request)] = share
+    def move_on(items: Iterable[int]) -> None:
+        for item in items:
+            while item in reading.missing and (nodes := next_nodes(item)):
+                for node in nodes:
+                    if node not in failures:
+                        gathered[node].append(item)
+                if not stalled.issuperset(nodes):
+                    break
 
-    failures: dict[str, str] = {}
+    def receive(node: str, item: int, part: memoryview) -> None:
+        if not reading.offer(item, part) and part:
+            on_bad_part((node, reading.refs[item]))
+
+    def ask(group: RequestGroup) -> None:
+        idle = [node for node in gathered if not running[node]]
+        pairs = ((node, item) for node in idle for item in gathered.pop(node) if item in reading.missing)
+        for node, share in wire.shares(pairs, reading.items_per_request):
+            on_part = wire.in_turn(share, partial(receive, node))
+            request = HttpRequest("POST", reading.route, reading.request_body(share), on_part=on_part)
+            unsettled[group.start(node, request)] = share
+            running[node] += 1
+
     anyone_answered = False
     with RequestGroup(stores, stores.timing.patience) as group:
-        ask_next(group, sorted(reading.missing))
+        move_on(sorted(reading.missing))
+        ask(group)
         group.expect(reading.expected_bytes())
         for call in group:
+            node = call.node
+            items = unsettled.pop(call, [])
             anyone_answered |= call.succeeded
+            if call.succeeded or call.error:
+                running[node] -= 1
+            if not call.succeeded and node not in stalled:
+                stalled.add(node)
+                items = items + gathered.get(node, [])
             if call.error:
-                failures[call.node] = f"{call.node}: {call.error}"
-            ask_next(group, unsettled.pop(call, ()))
+                failures[node] = f"{node}: {call.error}"
+                gathered.pop(node, None)
+            move_on(items)
+            ask(group)
             # A prompt reply is read to its very end, so that its connection can be kept.
             # But a suspect may never answer.
             if not reading.missing and all(other.node in suspects for other in unsettled):

@@ -6,9 +6,9 @@ from collections.abc import Callable, Collection, Sequence
 from contextlib import nullcontext
 from pathlib import Path
 
-from graphquilt.errors import UnavailableError
-from graphquilt.storage.blobs import BlobRef, Blobs, Sealed
-from graphquilt.storage.disk import Copies, Disk
+from graphquilt.errors import UnavailableError, UsageError
+from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
+from graphquilt.storage.disk import Condition, Copies, Disk
 from graphquilt.storage.ownership import check_same_catalog, no_catalog
 from graphquilt.storage.readings import Reading, Sections
 
@@ -16,27 +16,68 @@ from graphquilt.storage.readings import Reading, Sections
 class FolderBlobs(Blobs):
     """Many processes may share the folder."""
 
-    def __init__(self, path: Path | str, catalog_identity: Callable[[], str] = no_catalog) -> None:
-        """Without `catalog_identity` it is a temporary folder, which no catalog owns."""
+    def __init__(
+        self,
+        path: Path | str,
+        catalog_identity: Callable[[], str] = no_catalog,
+        *,
+        has_catalog: Callable[[], bool] | None = None,
+    ) -> None:
+        """Without `catalog_identity` it is a temporary folder, which no catalog owns.
+
+        If it is a home's, `has_catalog` says whether this machine sees that home's catalog.
+        """
         self._catalog_identity = functools.cache(catalog_identity)
+        self._has_catalog = has_catalog
         self._disk = Disk(Path(path))
         self._turn = threading.Lock()
+        self._has_seen_stamp = False
 
     def put(self, blob: Sealed) -> BlobRef:
+        ref = blob.ref
         try:
-            self._disk.put(blob, self._catalog_identity())
+            catalog = self._catalog_identity()
+            self._require_home()
+            self._disk.put(blob, catalog)
+            self._require_home()
+            # The home may have been away for just the time of the write.
+            if self._has_catalog and not is_scratch(ref.space):
+                (self._disk.root / ref.space / ref.digest).stat()
         except OSError as error:
             raise UnavailableError(
                 f"waiting until {self._disk.root} can be written: {error.strerror}"
             ) from error
-        return blob.ref
+        return ref
 
     def read(self, reading: Reading) -> None:
+        errors = set()
         # Threads that each read thousands of small sections would spend most of their time passing the GIL.
         with self._turn if isinstance(reading, Sections) else nullcontext():
             for item in sorted(reading.missing):
-                reading.offer(item, reading.stored_on(self._disk, item))
-        reading.check_complete()
+                try:
+                    reading.offer(item, reading.stored_on(self._disk, item))
+                except OSError as error:
+                    errors.add(f"{self._disk.root} ({error.strerror})")
+        if (reading.missing or not self._has_seen_stamp) and not errors:
+            self._require_home()
+        reading.check_complete(unreached=errors)
+
+    def _require_home(self) -> None:
+        """A machine that lacks the mount sees an empty folder, in which nothing is saved and nothing lost."""
+        if not self._has_catalog:
+            return
+        home = self._disk.root.parent
+        try:
+            if self._disk.stamp.exists():
+                if not self._has_seen_stamp:
+                    self._disk.stamp.share()  # Version 0.3 kept it from other users.
+                self._has_seen_stamp = True
+            elif self._has_seen_stamp:
+                raise UnavailableError(f"waiting for {home}, which has gone: is it still mounted?")
+            elif not self._has_catalog():
+                raise UsageError(f"{home} is not the home on this machine: all must mount it at that path")
+        except OSError as error:
+            raise UnavailableError(f"waiting until {home} can be read: {error.strerror}") from error
 
     def delete(self, refs: Sequence[BlobRef]) -> None:
         self._disk.stamp.check(self._catalog_identity())
@@ -65,4 +106,21 @@ class FolderBlobs(Blobs):
         quick: bool = False,
         without: Collection[str] = (),
     ) -> list[Copies]:
-        return [self._disk.inspect(ref.space, ref.digest, ref.size, deep=deep) for ref in refs]
+        return [found.copies for found in self._inspect(refs, deep=deep)]
+
+    def surely_lost(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
+        inspected = zip(refs, self._inspect(refs, deep=True), strict=True)
+        return [ref for ref, found in inspected if found.is_hopeless(overdue=overdue)]
+
+    def _inspect(self, refs: Sequence[BlobRef], *, deep: bool) -> list[Condition]:
+        def inspect(ref: BlobRef) -> Condition:
+            return self._disk.inspect(ref.space, ref.digest, ref.size, deep=deep)
+
+        found = []
+        for ref in refs:
+            if (condition := inspect(ref)) is Condition.MISSING and self._has_catalog:
+                self._require_home()
+                condition = inspect(ref)  # The home may have only just come back.
+                self._require_home()
+            found.append(condition)
+        return found

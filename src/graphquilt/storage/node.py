@@ -32,12 +32,14 @@ from pydantic import FailFast, Field, TypeAdapter
 
 from graphquilt.cores import usable_cores
 from graphquilt.crashpoints import crash_point
-from graphquilt.errors import GraphquiltError, UsageError
+from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.paths import close_to_others
 from graphquilt.storage import handshakes, wire
-from graphquilt.storage.disk import CORRUPT, NOTHING, VERDICTS, Disk, Fill, map_table_once
+from graphquilt.storage.disk import NOTHING, OVERLOADED, Condition, Disk, Fill, map_table_once
+from graphquilt.storage.doubts import Doubts
 from graphquilt.storage.formats import BlobRef, is_scratch
 from graphquilt.storage.ownership import WrongOwnerError
+from graphquilt.storage.surplus import Warrants
 
 log = logging.getLogger(__name__)
 
@@ -71,6 +73,7 @@ _Listing = Annotated[list[_Item], FailFast()]
 _NAMES = TypeAdapter(_Listing[str])
 _REFS = TypeAdapter(_Listing[BlobRef])
 _BLOBS = TypeAdapter(_Listing[tuple[str, str]])
+_WARRANTED = TypeAdapter(list[tuple[str, str, str]])
 _NUMBERED = TypeAdapter(_Listing[tuple[str, str, _Number]])
 _ROW_BLOCKS = TypeAdapter(_Listing[tuple[str, str, _Number, _Number]])
 
@@ -86,9 +89,14 @@ class _RefusalError(Exception):
 class _Store:
     """What the node's processes share. It is also a Prometheus collector."""
 
-    def __init__(self, name: str, data_dir: Path, fill: Fill | None) -> None:
+    def __init__(
+        self, name: str, data_dir: Path, fill: Fill | None, own_catalog: Callable[[], str] | None
+    ) -> None:
         self.disk = Disk(data_dir, name, cache_tables=True)
+        self.doubts = Doubts(self.disk)
+        self.warrants = Warrants()
         self.fill = fill
+        self.own_catalog = own_catalog
         self.process = 0
         """Each process counts in a slot of its own, in memory that stays shared after the fork."""
         self._counts = {name: memoryview(mmap.mmap(-1, 8 * _MAX_PROCESSES)).cast("Q") for name in _COUNTERS}
@@ -112,9 +120,11 @@ def serve(
     *,
     cores: int | None = None,
     fill: Fill | None = None,
+    own_catalog: Callable[[], str] | None = None,
 ) -> NoReturn:
     """Serve until killed, as there is nothing to flush. A store that caches a home's blobs has a `fill`.
 
+    An empty disk goes to the catalog whose identity `own_catalog` gives, or else to the first that writes.
     This forks a process for each of the `cores` that it may use, so call it in a fresh process.
     """
     wire.allow_many_sockets()
@@ -123,13 +133,14 @@ def serve(
     handshakes.guarded(tls)
     with suppress(OSError):  # A disk that cannot be written can still be read.
         close_to_others(Path(data_dir))
-    store = _Store(name, Path(data_dir), fill)
+    store = _Store(name, Path(data_dir), fill, own_catalog)
     with suppress(OSError):  # A disk too full for a stamp can still be read.
         store.disk.stamp.claim()
     store.disk.drop_drafts(older_than=0)
     REGISTRY.register(store)  # So that the node's supervisor serves the metrics too.
     store.process = _fork_together(min(cores or _MAX_PROCESSES, _MAX_PROCESSES, usable_cores()))
     threading.Thread(target=_keep_unmapping_tables, daemon=True).start()
+    threading.Thread(target=store.doubts.keep_checking, daemon=True).start()
 
     def handle(plain: socket.socket) -> None:
         # The handshake runs in the connection's own thread, so a stranger who stalls holds up nobody.
@@ -261,7 +272,11 @@ class _Session:
         if not catalog.isalnum():
             raise WrongOwnerError(f"{route} needs the identity of a catalog")
         try:
+            if self._store.own_catalog and route != "/adopt" and stamp.is_unclaimed(catalog):
+                stamp.claim(self._store.own_catalog())
             stamp.claim(catalog, take_over=route == "/adopt")
+        except (UnavailableError, AccessDeniedError) as error:
+            raise _RefusalError(HTTPStatus.SERVICE_UNAVAILABLE, f"no stamp yet: {error}") from error
         except OSError as error:
             # A disk that is too full for its first stamp must still be able to make room.
             if route == "/adopt" or error.errno not in _DISK_FULL:
@@ -306,12 +321,12 @@ class _Session:
         match route:
             case "/sections":
                 for space, digest, index in _NUMBERED.validate_json(listing):
-                    yield self._disk.section(space, digest, index)
+                    yield self._read(self._disk.section, space, digest, index)
             case "/rows":
                 yield from self._rows(listing, tail)
             case "/blobs":
                 for space, digest in _BLOBS.validate_json(listing):
-                    yield self._disk.whole(space, digest)
+                    yield self._read(self._disk.whole, space, digest)
             case "/audit" | "/scrub":
                 yield from self._inspect(listing, deep=route == "/scrub")
             case "/spaces":
@@ -320,6 +335,13 @@ class _Session:
             case "/delete":
                 for space, digest in _BLOBS.validate_json(listing):
                     self._disk.delete(space, digest)
+                    yield NOTHING
+            case "/warrant":
+                yield memoryview(self._store.warrants.issue().encode())
+            case "/trim":
+                for space, digest, warrant in _WARRANTED.validate_json(listing):
+                    if self._store.warrants.is_fresh(warrant):
+                        self._disk.delete(space, digest)
                     yield NOTHING
             case "/sweep":
                 space, *keep = _NAMES.validate_json(listing) or [""]
@@ -331,6 +353,18 @@ class _Session:
             case _:
                 raise _RefusalError(HTTPStatus.NOT_FOUND, "no such route")
 
+    def _read(self, read: Callable[..., memoryview], space: str, digest: str, *where: object) -> memoryview:
+        """One bad file must not keep the client from the others."""
+        try:
+            stored = read(space, digest, *where)
+        except OSError as error:
+            if error.errno in OVERLOADED:
+                raise _RefusalError(HTTPStatus.SERVICE_UNAVAILABLE, error.strerror) from error
+            stored = NOTHING
+        if not stored:
+            self._store.doubts.doubt(space, digest)
+        return stored
+
     def _rows(self, listing: bytes, tail: bytes) -> _Parts:
         blocks = _ROW_BLOCKS.validate_json(listing)
         indices = wire.unpack_indices(tail)
@@ -339,7 +373,7 @@ class _Session:
         for space, digest, width, count in blocks:
             if count * (width + 4) > _MAX_PART_OF_ROWS:
                 raise UsageError("too many rows in one item")
-            stored = self._disk.rows(space, digest, width, indices[:count])
+            stored = self._read(self._disk.rows, space, digest, width, indices[:count])
             indices = indices[count:]
             # One sum of the checksums proves as much to the reader, and may save a tenth of the bytes.
             records = np.frombuffer(stored, np.uint32).reshape(-1, width // 4 + 1)
@@ -349,10 +383,12 @@ class _Session:
     def _inspect(self, listing: bytes, *, deep: bool) -> _Parts:
         for space, digest, size in _NUMBERED.validate_json(listing):
             found = self._disk.inspect(space, digest, size, deep=deep)
-            if found is CORRUPT:
-                log.warning("the copy of %s/%s is corrupt", space, digest)
+            if found.copies.corrupt:
+                log.warning("the copy of %s/%s is %s", space, digest, found.name.lower())
                 self._store.count("rotten_copies")
-            yield memoryview(bytes([VERDICTS.index(found)]))
+            if deep and not is_scratch(space) and found not in (Condition.SOUND, Condition.MISSING):
+                self._store.doubts.doubt_the_others()
+            yield memoryview(found.value)
 
     def _body(self) -> _Parts:
         """The request's body, in pieces that share one buffer."""

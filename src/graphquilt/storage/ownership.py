@@ -2,7 +2,8 @@
 
 Every catalog has a random identity. The first catalog to write to a store leaves that identity in a file, its
 *stamp*, and from then on the store accepts writes and deletions from no other. So a new or mistaken catalog
-cannot delete another's runs. journal/identity.md gives the reasons.
+cannot delete another's runs. A cluster's store asks its own catalog for that identity, so that no other can
+be first. journal/identity.md gives the reasons.
 """
 
 import fcntl
@@ -14,7 +15,7 @@ from typing import Final, NamedTuple
 
 from graphquilt.errors import OutcomeUnknownError, UnavailableError, UsageError
 from graphquilt.storage.catalog import ABSENT, Catalog
-from graphquilt.storage.durable import make_folder, read_checked, write_checked
+from graphquilt.storage.durable import make_folder, read_checked, sync_parents, write_checked
 
 IDENTITY_KEY: Final = "identity"
 
@@ -64,6 +65,20 @@ class Stamp:
         store, catalog = text.split(" ")
         return Owner(store, catalog)
 
+    def exists(self) -> bool:
+        return self._file.exists()
+
+    def is_readable(self) -> bool:
+        try:
+            return bool(self._file.read_bytes())
+        except OSError:
+            return False
+
+    def share(self) -> None:
+        """It holds no secret, and whoever may write to the folder must read it."""
+        with suppress(OSError):
+            self._file.chmod(self._folder.stat().st_mode & 0o666)
+
     def check(self, catalog: str = "") -> None:
         """Raise `WrongOwnerError` if the folder belongs to another store or to another catalog."""
         if (owner := self.owner()) is None:
@@ -78,18 +93,20 @@ class Stamp:
 
     def claim(self, catalog: str = "", *, take_over: bool = False) -> None:
         """Like `check`, but a folder that has no owner yet is stamped first."""
-        if take_over or self._is_unclaimed(catalog):
+        if take_over or self.is_unclaimed(catalog):
             make_folder(self._folder)
             lock = os.open(self._folder, os.O_RDONLY)
             try:
                 fcntl.flock(lock, fcntl.LOCK_EX)
-                if take_over or self._is_unclaimed(catalog):
+                if take_over or self.is_unclaimed(catalog):
                     self.check()
                     write_checked(self._file, f"{self.store} {catalog}")
+                    self.share()
+                    sync_parents(self._folder)
             finally:
                 os.close(lock)
         self.check(catalog)
 
-    def _is_unclaimed(self, catalog: str) -> bool:
+    def is_unclaimed(self, catalog: str) -> bool:
         owner = self.owner()
         return owner is None or bool(catalog and not owner.catalog)

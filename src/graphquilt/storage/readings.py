@@ -25,10 +25,13 @@ class Reading(ABC):
         self.refs = refs
         self.missing = set(range(len(refs)))
 
-    def offer(self, item: int, stored: memoryview) -> None:
-        """A second answer for an item is ignored, so that a corrupt one cannot overwrite the first."""
-        if item in self.missing and self._accept(item, stored):
-            self.missing.remove(item)
+    def offer(self, item: int, stored: memoryview) -> bool:
+        """Returns False if the part is rejected. A second one is ignored, so it cannot spoil the first."""
+        if item in self.missing:
+            if not self._accept(item, stored):
+                return False
+            self.missing.discard(item)
+        return True
 
     def check_complete(self, unreached: Iterable[str] = ()) -> None:
         if self.missing:

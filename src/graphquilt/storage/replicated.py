@@ -10,16 +10,16 @@ from contextlib import suppress
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import BlobLostError, UnavailableError
-from graphquilt.storage import wire
+from graphquilt.storage import surplus, wire
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
 from graphquilt.storage.connections import RequestGroup, StoreConnections, Timing
-from graphquilt.storage.disk import Copies, Disk, check_space
+from graphquilt.storage.disk import Condition, Copies, Disk, check_space
 from graphquilt.storage.fetch import fetch
 from graphquilt.storage.links import HttpRequest
 from graphquilt.storage.ownership import WrongOwnerError, check_same_catalog
 from graphquilt.storage.placement import COPIES, Ring
 from graphquilt.storage.readings import Reading
-from graphquilt.storage.survey import Findings, survey
+from graphquilt.storage.survey import Findings, read_back, report, survey
 
 log = logging.getLogger(__name__)
 
@@ -68,12 +68,27 @@ class ReplicatedBlobs(Blobs):
         return blob.ref
 
     def read(self, reading: Reading) -> None:
-        if here := self._here:
-            for item in sorted(reading.missing):
-                if here.name in self._ring.likely_holders(reading.refs[item]):
-                    reading.offer(item, reading.stored_on(here, item))
-        if reading.missing:
-            fetch(reading, self._stores, self._ring)
+        failed = self._read_here(self._here, reading) if self._here else set()
+        try:
+            if reading.missing:
+                fetch(reading, self._stores, self._ring, on_bad_part=failed.add)
+        finally:
+            report(self._stores, failed)
+
+    def _read_here(self, here: Disk, reading: Reading) -> set[tuple[str, BlobRef]]:
+        """Take what is on our own disk, and return the precious copies there that gave a bad part."""
+        failed = set()
+        for item in sorted(reading.missing):
+            if here.name in self._ring.likely_holders(ref := reading.refs[item]):
+                with suppress(OSError):
+                    if reading.offer(item, reading.stored_on(here, item)):
+                        continue
+                if not is_scratch(ref.space):
+                    failed.add(ref)
+        present = (
+            ref for ref in failed if here.inspect(ref.space, ref.digest, deep=False) is Condition.SOUND
+        )
+        return {(here.name, ref) for ref in present}
 
     def fill(self, refs: Sequence[BlobRef], *, deep: bool) -> None:
         """Have the first store that will fetch each of these cached blobs from the home, unless it has it."""
@@ -136,11 +151,26 @@ class ReplicatedBlobs(Blobs):
         return [Copies(sound=len(findings.sound), corrupt=len(findings.corrupt)) for findings in surveyed]
 
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
-        surveyed = survey(self._stores, self._ring, list(dict.fromkeys(refs)), deep=deep)
-        damaged = [findings for findings in surveyed if len(findings.sound) < self.copies or findings.corrupt]
-        with ThreadPoolExecutor(_PARALLEL_REPAIRS) as pool:
-            alive = list(pool.map(self._repair_one, damaged))
-        return [findings.ref for findings, is_alive in zip(damaged, alive, strict=True) if not is_alive]
+        refs = list(dict.fromkeys(refs))
+        if not deep:  # What can be copied at once must not wait for the search on a slow or silent node.
+            refs = self._repair(survey(self._stores, self._ring, refs, deep=False, patient=False))
+        return self._repair(survey(self._stores, self._ring, refs, deep=deep))
+
+    def surely_lost(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
+        def is_lost(findings: Findings) -> bool:
+            answers = (
+                findings.others.get(node, Condition.UNKNOWN) for node in self._ring.order(findings.ref)
+            )
+            return all(found.is_hopeless(overdue=overdue) for found in answers)
+
+        return [
+            findings.ref
+            for findings in survey(self._stores, self._ring, refs, deep=True)
+            if is_lost(findings)
+        ]
+
+    def trim(self, refs: Sequence[BlobRef], may_trim: Callable[[], bool]) -> None:
+        surplus.trim(self._stores, self._ring, refs, self._catalog_identity(), may_trim)
 
     def close(self) -> None:
         self._stores.close()
@@ -148,14 +178,17 @@ class ReplicatedBlobs(Blobs):
     def _change(self, route: str, items: Sequence[object]) -> HttpRequest:
         return HttpRequest("POST", route, wire.request_body(items), catalog=self._catalog_identity())
 
+    def _put_request(self, blob: Sealed) -> HttpRequest:
+        path = f"/blobs/{blob.ref.space}/{blob.ref.digest}"
+        return HttpRequest("PUT", path, blob.data, catalog=self._catalog_identity())
+
     def _writable(self, ref: BlobRef) -> Iterator[str]:
         suspects = self._stores.suspects()
         return iter(sorted(self._ring.order(ref), key=suspects.__contains__))
 
     def _store(self, blob: Sealed, nodes: Iterator[str], copies: int) -> None:
         """Write to the first `copies` nodes, and to one more for each node that fails or is late."""
-        path = f"/blobs/{blob.ref.space}/{blob.ref.digest}"
-        request = HttpRequest("PUT", path, blob.data, catalog=self._catalog_identity())
+        request = self._put_request(blob)
         late = self._stores.timing.late
         began = time.monotonic()
         chosen = list(itertools.islice(nodes, copies))
@@ -193,22 +226,44 @@ class ReplicatedBlobs(Blobs):
             silent.clear()
         self._stores.broadcast((node, request) for node, request in requests if node not in silent)
 
+    def _repair(self, surveyed: Sequence[Findings]) -> list[BlobRef]:
+        damaged = [findings for findings in surveyed if len(findings.sound) < self.copies or findings.corrupt]
+        with ThreadPoolExecutor(_PARALLEL_REPAIRS) as pool:
+            alive = list(pool.map(self._repair_one, damaged))
+        return [findings.ref for findings, is_alive in zip(damaged, alive, strict=True) if not is_alive]
+
     def _repair_one(self, findings: Findings) -> bool:
-        """Replace a blob's missing and corrupt copies. Returns False if it has no sound one."""
-        ref, sound, corrupt = findings
-        if not sound:
+        """Replace a blob's missing and corrupt copies. Returns False if no sound one can be read.
+
+        A copy that has failed once may be readable again, so one is tried even if there is no other.
+        """
+        ref, sound, others = findings
+        if not (sound or findings.corrupt):
             return False
-        unfit = self._stores.silent() | sound | corrupt
-        targets = [*corrupt, *(node for node in self._writable(ref) if node not in unfit)]
+        failing = {node for node, found in others.items() if found is not Condition.MISSING}
+        unfit = self._stores.silent() | sound | failing
+        spares = [node for node in self._writable(ref) if node not in unfit]
+        is_short = len(sound) < self.copies
+        # A store that has just refused to replace a copy is left alone for a while, unless it is needed.
+        corrupt = findings.corrupt - (set() if is_short and not spares else self._stores.suspects())
+        if sound and not corrupt and not (is_short and spares):
+            return True
         try:
-            if targets:
-                copies = max(len(corrupt), self.copies - len(sound))
-                self._store(self.read_whole(ref), iter(targets), copies)
+            blob = self.read_whole(ref)
+            if (lacking := self.copies - len(sound) - self._overwrite(blob, corrupt)) > 0:
+                self._store(blob, iter(spares), lacking)
         except BlobLostError:
             return False
         except UnavailableError as error:
             log.warning("cannot yet repair %s/%s: %s", ref.space, ref.digest, error)
+            return bool(sound)
         return True
+
+    def _overwrite(self, blob: Sealed, nodes: Collection[str]) -> int:
+        """Replace these nodes' copies, and return how many are then sound. A dying disk may take writes."""
+        request = self._put_request(blob)
+        failed = self._stores.broadcast(((node, request) for node in nodes), deep=True)
+        return len(read_back(self._stores, blob.ref, [node for node in nodes if node not in failed]))
 
 
 def _put_directly(disk: Disk, blob: Sealed, catalog: str) -> bool:

@@ -9,7 +9,7 @@ from contextlib import suppress
 
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
-from graphquilt.storage.disk import SOUND, Copies, Disk, Fill
+from graphquilt.storage.disk import Condition, Copies, Disk, Fill
 from graphquilt.storage.formats import CACHED
 from graphquilt.storage.readings import Reading
 from graphquilt.storage.wire import grouped
@@ -18,7 +18,7 @@ from graphquilt.storage.wire import grouped
 def fill_from(home: Blobs, disk: Disk) -> Fill:
     def fill(refs: Sequence[BlobRef], *, deep: bool) -> None:
         def lacks(ref: BlobRef) -> bool:
-            return disk.inspect(ref.space, ref.digest, ref.size, deep=deep) is not SOUND
+            return disk.inspect(ref.space, ref.digest, ref.size, deep=deep) is not Condition.SOUND
 
         for ref in filter(lacks, refs):
             original = ref._replace(space=ref.space.removesuffix(CACHED))
@@ -106,6 +106,10 @@ class SplitBlobs(Blobs):
 
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
         return [ref for store, share in self._shares(refs).items() for ref in store.repair(share, deep=deep)]
+
+    def surely_lost(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
+        shares = self._shares(refs).items()
+        return [ref for store, share in shares for ref in store.surely_lost(share, overdue=overdue)]
 
     def close(self) -> None:
         self._scratch.close()

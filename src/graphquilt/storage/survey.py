@@ -8,15 +8,24 @@ from graphquilt.errors import UnavailableError
 from graphquilt.storage import wire
 from graphquilt.storage.blobs import BlobRef, is_scratch
 from graphquilt.storage.connections import StoreConnections
-from graphquilt.storage.disk import VERDICTS
+from graphquilt.storage.disk import Condition
 from graphquilt.storage.links import HttpRequest
 from graphquilt.storage.placement import COPIES, LIKELY_HOLDERS, Ring
+
+_CONDITIONS = {condition.value: condition for condition in Condition}
+_TRICKLE_BYTES = 200 * (wire.LENGTH.size + 1)
+"""A disk that gives fewer answers than these in the time after which a node is late must hold up nobody."""
 
 
 class Findings(NamedTuple):
     ref: BlobRef
     sound: set[str]
-    corrupt: set[str]
+    others: dict[str, Condition]
+    """What each of the other nodes that answered said."""
+
+    @property
+    def corrupt(self) -> set[str]:
+        return {node for node, found in self.others.items() if found.copies.corrupt}
 
 
 def survey(
@@ -26,36 +35,59 @@ def survey(
     *,
     deep: bool,
     quick: bool = False,
+    patient: bool = True,
+    spares: bool = False,
     without: Collection[str] = (),
 ) -> list[Findings]:
     """Ask each blob's preferred nodes, and then more and more nodes about those that are short of copies.
 
-    We wait for silent nodes only if a blob would otherwise be declared lost, since that may make the
-    driver recompute it. The nodes in `without` are never asked. A `quick` survey asks only each
-    blob's likely holders.
+    We wait for silent nodes only if we are `patient` and a blob would otherwise be declared lost, since
+    that may make the driver recompute it. The nodes in `without` are never asked. A `quick` survey asks only
+    each blob's likely holders.
     """
-    blobs = [Findings(ref, sound=set(), corrupt=set()) for ref in refs]
+    blobs = [Findings(ref, sound=set(), others={}) for ref in refs]
     silent = set(without) if deep else stores.silent().union(without)
 
-    # Only a deep survey cares about spare copies, which may be corrupt.
-    reaches = [0, LIKELY_HOLDERS] if deep else [0, COPIES, LIKELY_HOLDERS]
+    # A deep survey always looks for `spares`, since they may be corrupt.
+    reaches = [0, LIKELY_HOLDERS] if deep or spares else [0, COPIES, LIKELY_HOLDERS]
     if not quick:
         reaches.append(len(ring.everyone))
     for asked, reach in pairwise(reaches):
         short = (blob for blob in blobs if len(blob.sound) < COPIES)
         pairs = ((node, blob) for blob in short for node in islice(ring.order(blob.ref), asked, reach))
-        silent |= stores.broadcast(_requests(pairs, skipping=silent, deep=deep), deep=deep)
+        requests = _requests(pairs, skipping=silent, deep=deep)
+        silent |= stores.broadcast(requests, deep=deep, least_progress=0 if deep else _TRICKLE_BYTES)
 
     unheard = silent.difference(without)
     unfound = [blob for blob in blobs if not blob.sound]
     if deep and not unheard.issuperset(ring.names):
         # A deep survey has already waited as long as a reader does, and scratch is not worth more.
         unfound = [blob for blob in unfound if not is_scratch(blob.ref.space)]
-    if unfound and not quick:
+    if unfound and patient and not quick:
         pairs = ((node, blob) for blob in unfound for node in ring.order(blob.ref) if node in unheard)
         if stores.broadcast(_requests(pairs, deep=deep), patient=True, deep=deep).issuperset(ring.names):
             raise UnavailableError(f"waiting for any of {len(ring.names)} storage node(s)")
     return blobs
+
+
+def report(stores: StoreConnections, failed: Collection[tuple[str, BlobRef]]) -> None:
+    """Have each node check the precious copy that gave a reader a bad part, unless it knows already.
+
+    It remembers what it finds, so the next audit has that copy replaced.
+    """
+    pairs = [
+        (node, Findings(ref, sound=set(), others={})) for node, ref in failed if not is_scratch(ref.space)
+    ]
+    if pairs:
+        stores.broadcast(_requests(pairs, deep=False))
+        stores.broadcast(_requests(((node, blob) for node, blob in pairs if blob.sound), deep=True))
+
+
+def read_back(stores: StoreConnections, ref: BlobRef, nodes: Collection[str]) -> set[str]:
+    """Those of the nodes whose disks give a sound copy."""
+    blob = Findings(ref, sound=set(), others={})
+    stores.broadcast(_requests(((node, blob) for node in nodes), deep=True), deep=True)
+    return blob.sound
 
 
 def _requests(
@@ -64,11 +96,11 @@ def _requests(
     for node, blobs in wire.shares(pairs):
 
         def note(blob: Findings, part: memoryview, node: str = node) -> None:
-            found = VERDICTS[part[0]]
-            if found.sound:
+            if (found := _CONDITIONS[bytes(part)]) is Condition.SOUND:
                 blob.sound.add(node)
-            if found.corrupt:
-                blob.corrupt.add(node)
+                blob.others.pop(node, None)
+            else:
+                blob.others[node] = found
 
         if node not in skipping:
             body = wire.request_body([(ref.space, ref.digest, ref.size) for ref, _, _ in blobs])

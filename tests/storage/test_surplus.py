@@ -1,0 +1,59 @@
+"""A third copy goes, and no other ever does."""
+
+import shutil
+
+import pytest
+
+from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.connections import StoreConnections
+from support.services import NODE, Stores, flip_byte
+from tests.storage.test_failing_disks import PATIENT
+
+
+def put_thrice(stores: Stores, content: bytes) -> BlobRef:
+    ref = stores.client(timing=PATIENT).put_sections("run", [content])
+    source = stores.holders(ref)[0].file(ref)
+    for node in stores.nodes:
+        if not node.file(ref).exists():
+            node.file(ref).parent.mkdir(exist_ok=True)
+            shutil.copy(source, node.file(ref))
+    return ref
+
+
+def test_a_third_copy_is_removed_only_while_two_others_are_sound(stores: Stores) -> None:
+    blobs = stores.client(timing=PATIENT)
+    plentiful, rotten, dwindling = refs = [put_thrice(stores, b"%d" % n) for n in range(3)]
+    flip_byte(stores.nodes[0].file(rotten), 30)
+    blobs.trim(refs, lambda: False)
+    assert [len(stores.holders(ref)) for ref in refs] == [3, 3, 3]
+
+    def lose_a_preferred_copy() -> bool:
+        first = next(blobs._ring.order(dwindling))
+        (stores.nodes[0].folder.with_name(first) / "run" / dwindling.digest).unlink(missing_ok=True)
+        return True
+
+    blobs.trim(refs, lose_a_preferred_copy)
+    assert blobs.audit(refs, deep=True) == [2, 2, 2]
+    assert len(stores.holders(plentiful)) == 2
+
+
+@pytest.mark.parametrize("meanwhile", ["its time passes", "the store restarts"])
+def test_a_trim_that_comes_late_removes_nothing(stores: Stores, monkeypatch, meanwhile: str) -> None:
+    ref, broadcast, trims = put_thrice(stores, b"a"), StoreConnections.broadcast, []
+    for node in stores.nodes if meanwhile == "its time passes" else ():
+        node.command[2] = "from graphquilt.storage import surplus; surplus.WARRANT_SECONDS = 0" + NODE
+        node.restart()
+
+    def delay_trims(connections, requests, **options):
+        requests = list(requests)
+        for name, request in requests:
+            if request.path == "/trim":
+                trims.append(name)
+                if meanwhile == "the store restarts":
+                    next(node for node in stores.nodes if node.folder.name == name).restart()
+        return broadcast(connections, requests, **options)
+
+    monkeypatch.setattr(StoreConnections, "broadcast", delay_trims)
+    stores.client(timing=PATIENT).trim([ref], lambda: True)
+    assert trims
+    assert len(stores.holders(ref)) == 3
