@@ -19,6 +19,10 @@ def never_steps_down(election):
     election.Term.alive = True
 
 
+def believes_that_it_leads(ledger):
+    ledger.Ledger.is_leader = lambda *_: True
+
+
 def sees_the_end_late(driver):
     """Otherwise a driver that wakes may see that its run is over before it has anything to commit."""
     watch = driver.Driver._watch
@@ -222,7 +226,11 @@ def checks_no_section(formats):
     )
 
 
-DEPOSED_AND_UNAWARE = {"driver.election": never_steps_down, "driver.driver": sees_the_end_late}
+DEPOSED_AND_UNAWARE = {
+    "driver.election": never_steps_down,
+    "runs.ledger": believes_that_it_leads,
+    "driver.driver": sees_the_end_late,
+}
 BUGS = {
     "one-copy": {"storage.replicated": one_copy},
     "no-fencing": DEPOSED_AND_UNAWARE | {"storage.etcd": commits_unfenced},
