@@ -95,8 +95,11 @@ class Nemesis(nemesis.Nemesis):
         self.undo.callback(self._signal_workers, lab.workers, signal.SIGCONT)
         first, before = operator.new(fresh=True, export=False, deadline="1h"), self._copies("run-*-train")
         self._signal_workers(lab.workers, signal.SIGSTOP)
-        threading.Timer(8, self._signal_workers, [lab.workers, signal.SIGCONT]).start()
-        calls = [self._run_until_saved(first)]
+        calls = [operator.pool.submit(operator.submit, first)]
+        operator._is_queued(first["run"], calls[0])
+        time.sleep(7)  # The leader sees the run before any partition is saved, as it would in a long night.
+        self._signal_workers(lab.workers, signal.SIGCONT)
+        until(lambda: calls[0].done() or operator.seen[first["run"]]["saved"], self.patience, 0.01)
         self._signal_workers(lab.workers, signal.SIGSTOP)
         time.sleep(2)
         if calls[0].done():
