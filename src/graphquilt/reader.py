@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import cached_property
 from itertools import compress
-from typing import Any, NamedTuple, Self, overload
+from typing import Any, BinaryIO, NamedTuple, Self, overload
 
 import numpy as np
 import pyarrow as pa
@@ -100,7 +100,7 @@ class Pin:
             undo.callback(self._connections.close)
             ledger = self.ledger
             self._open_blobs()
-            self.record, self._hold = _hold_published(ledger, run_id)
+            self.record, self._hold, self._mark = _hold_published(ledger, run_id)
             undo.pop_all()
         self._heirs = Heirs()
         """The forked children that still count on our hold."""
@@ -129,6 +129,8 @@ class Pin:
         with self._changing:
             self.closed.set()
             self._leave_forebears()
+            if self._mark:
+                self._mark.close()
             has_heirs = self._heirs.close()
             if self._hold and has_heirs:
                 self._hold.let_lapse()
@@ -173,12 +175,15 @@ class Pin:
                         self._hold = self.ledger.hold(self.record.id)
                     except CatalogReplacedError:  # A restored catalog may still have the run.
                         self._hold = None
-                        del self._connections.ledger
+                        vars(self._connections).pop("ledger", None)
+                        continue
+                    except AccessDeniedError:
+                        self._mark = self._mark or self.ledger.holds.mark(self.record.space)
                         continue
                     self._leave_forebears()
 
 
-def _hold_published(ledger: Ledger, run_id: str | None) -> tuple[RunRecord, Lease | None]:
+def _hold_published(ledger: Ledger, run_id: str | None) -> tuple[RunRecord, Lease | None, BinaryIO | None]:
     while True:
         record = ledger.current() if run_id is None else ledger.run(run_id)
         if record is None:
@@ -186,11 +191,22 @@ def _hold_published(ledger: Ledger, run_id: str | None) -> tuple[RunRecord, Leas
         if not record.has_vectors:
             raise UsageError(f"run {record.id} is {record.state}: only a published or held run has vectors")
         try:
-            return record, ledger.hold(record.id)
-        except (AccessDeniedError, UnavailableError):  # We may only read, or the catalog is full.
-            return record, None
+            try:
+                return record, ledger.hold(record.id), None
+            except (AccessDeniedError, UnavailableError):  # We may only read, or the catalog is full.
+                return record, None, _mark(ledger, record)
         except UnknownRunError:  # Retention deleted it between the two calls, so look again.
             continue
+
+
+def _mark(ledger: Ledger, record: RunRecord) -> BinaryIO | None:
+    """Retention retires a run before it last looks for marks. So ours counts unless it is retired."""
+    with ExitStack() as undo:
+        if mark := ledger.holds.mark(record.space):
+            undo.enter_context(mark)
+            ledger.find(record.id)
+        undo.pop_all()
+    return mark
 
 
 class Run:

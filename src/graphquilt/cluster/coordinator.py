@@ -354,6 +354,11 @@ class Leader:
             fence = self._fleet.term.fence
             keep_runs = self._home.config.keep_runs
             retention.clean_up(
-                self._ledger, self._fleet.blobs, fence, keep_runs=keep_runs, thorough=not self._is_busy()
+                self._ledger,
+                self._fleet.blobs,
+                fence,
+                keep_runs=keep_runs,
+                keep_hours=self._home.keep_hours,
+                thorough=not self._is_busy(),
             )
             self._cleaned_up_after = ended

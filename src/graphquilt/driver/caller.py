@@ -217,7 +217,12 @@ class Caller:
             patiently(partial(end_due, ledger, fleet.blobs, perform_all, fence))
         try:
             retention.clean_up(
-                ledger, fleet.blobs, fence, keep_runs=self._home.config.keep_runs, thorough=False
+                ledger,
+                fleet.blobs,
+                fence,
+                keep_runs=self._home.config.keep_runs,
+                keep_hours=self._home.keep_hours,
+                thorough=False,
             )
         except UnavailableError as error:
             self._say(f"the next run will finish the cleaning up: {error}")

@@ -42,6 +42,7 @@ __all__ = ["ClusterDescription", "Config", "Credentials", "Home", "Node", "Port"
 DATA_DIR_VARIABLE: Final = "GRAPHQUILT_DATA_DIR"
 """How a supervisor tells its children where their node's state is."""
 _SETTINGS: Final = "graphquilt.toml"
+_BUCKET_KEEP_HOURS: Final = 24
 
 
 def _require_private(folder: Path) -> None:
@@ -85,6 +86,13 @@ class Home:
             return parse_toml(content, Config, source=f"{self.location}/{_SETTINGS}")
         file = self.path / _SETTINGS
         return read_toml(file, Config) if file.exists() else Config()
+
+    @property
+    def keep_hours(self) -> float:
+        """A bucket's readers may have no way to hold a run. But whoever sets `keep_runs` alone means it."""
+        if self.config.keep_hours is not None:
+            return self.config.keep_hours
+        return _BUCKET_KEEP_HOURS if self._bucket and "keep_runs" not in self.config.model_fields_set else 0
 
     @cached_property
     def cluster(self) -> ClusterDescription | None:

@@ -38,6 +38,7 @@ class Config(Frozen):
     run: RunSettings = Field(default_factory=RunSettings.model_construct)
     input: InputSettings = Field(default_factory=InputSettings.model_construct)
     keep_runs: int = Field(default=3, ge=1, description="Published runs that retention keeps.")
+    keep_hours: float | None = Field(default=None, ge=0, description="How long a replaced run stays as well.")
     catalog_quota_mib: int = Field(default=8192, ge=1, description="The most that etcd may hold.")
     checks: CheckSettings = Field(default_factory=CheckSettings.model_construct)
     scratch: ScratchSettings = Field(default_factory=ScratchSettings.model_construct)

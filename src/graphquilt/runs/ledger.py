@@ -20,6 +20,7 @@ scrub                          the seconds that leaders have counted since the l
 short                          how many precious blobs the leader could not bring back to all their copies
 rosters                        which of someone else's workers keep each space; see `storage.guest_blobs`
 callers/ID/TOKEN               a command that waits for the run, with no cluster; see `driver.turns`
+replaced/SPACE                 when the run last stopped being current, by the wall clock
 progress/SPACE                 the Progress
 timeline/SPACE                 the latest time in the run's history
 clock/SPACE                    the seconds that count towards the run's deadline
@@ -129,6 +130,10 @@ def _parsed(value: bytes) -> RunRecord:
     return record
 
 
+def _replaced_key(run: RunRecord) -> str:
+    return f"replaced/{run.space}"
+
+
 def _night_key(run_id: str) -> str:
     return f"nights/{run_id}"
 
@@ -236,6 +241,11 @@ class Ledger:
             for run_id in self.succession()
             if (night := stored.get(_night_key(run_id)))
         }
+
+    def was_current_within(self, run: RunRecord, hours: float) -> bool:
+        """Whether another replaced it that recently. A clock that was far ahead does not keep it for good."""
+        entry = self.catalog.get(_replaced_key(run)) if hours else None
+        return bool(entry and abs(_now() - float(entry.value)) < hours * 3600)
 
     def last_rollback(self) -> int:
         """How many runs had been begun at the last rollback."""
@@ -354,6 +364,8 @@ class Ledger:
             expect.setdefault(CURRENT, self.pointer().revision)
             succession = _ending_with(self.succession(), record.id)[-SUCCESSION_LENGTH:]
             put |= {CURRENT: record.id.encode(), SUCCESSION: " ".join(succession).encode()}
+            if (current := self.current()) and current.id != record.id:
+                put[_replaced_key(current)] = b"%f" % _now()
             delete += _rejected_keys(record)
             if record.facts:
                 put[_night_key(record.id)] = record.facts.model_dump_json().encode()
@@ -471,7 +483,11 @@ class Ledger:
         receipt_batches.delete(self.catalog, record)
         self.catalog.delete_prefix(history_prefix(record))
         expect = {LEADER: fence, key: stored.revision}
-        self.catalog.commit(expect=expect, put=put, delete=[key, progress_key(record), timeline_key(record)])
+        self.catalog.commit(
+            expect=expect,
+            put=put,
+            delete=[key, progress_key(record), timeline_key(record), _replaced_key(record)],
+        )
 
     def delete_earlier_receipts(self, run: RunRecord) -> None:
         """Delete the receipts from before the run's last restart, which nobody will ever read again."""

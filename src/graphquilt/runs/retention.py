@@ -47,14 +47,16 @@ def sweeper(ledger: Ledger, blobs: Blobs) -> Sweep:
     return partial(blobs.sweep, decided_by=value_of(ledger.catalog, IDENTITY_KEY).decode())
 
 
-def clean_up(ledger: Ledger, blobs: Blobs, fence: int, *, keep_runs: int, thorough: bool = True) -> None:
+def clean_up(
+    ledger: Ledger, blobs: Blobs, fence: int, *, keep_runs: int, keep_hours: float = 0, thorough: bool = True
+) -> None:
     """Make one pass over all runs and spaces, and delete whatever is no longer needed.
 
     Only a `thorough` pass sweeps again the runs that have been swept, for what a late task may have written.
     That sends their lists of kept blobs to every store, which comes to a gigabyte on a large cluster.
     """
     sweep = sweeper(ledger, blobs)
-    _retire(ledger, fence, keep_runs=keep_runs)
+    _retire(ledger, fence, keep_runs=keep_runs, keep_hours=keep_hours)
     if ledger.queue():
         make_room(ledger, blobs)
     spaces, runs, needed = _take_stock(ledger, blobs)
@@ -67,7 +69,8 @@ def clean_up(ledger: Ledger, blobs: Blobs, fence: int, *, keep_runs: int, thorou
         own = {space for space in spaces if record.owns(space)}
         spaces -= own
         if record.retired:
-            if not _is_wanted(record, needed | ledger.holds.spaces(), runs):
+            is_marked = ledger.holds.is_marked(record.space)
+            if not (is_marked or _is_wanted(record, needed | ledger.holds.spaces(), runs)):
                 _empty(sweep, own)
                 Exports(ledger).erase(record)
                 ledger.erase(stored, fence)
@@ -174,14 +177,17 @@ def fail_abandoned(ledger: Ledger, *, spared: Collection[str]) -> None:
             ledger.stop(stored, "failed", INTERRUPTED, expect={})
 
 
-def _retire(ledger: Ledger, fence: int, *, keep_runs: int) -> None:
+def _retire(ledger: Ledger, fence: int, *, keep_runs: int, keep_hours: float) -> None:
     current, pointer = ledger.pointer()
     runs, needed = _runs_and_holds(ledger)
     runs = [stored for stored in runs if not stored.record.retired]
     spared = _spared([record for record, _ in runs], current, ledger.succession(), keep_runs)
     for stored in reversed(runs):
         record = stored.record
-        if record.id not in spared and record.state != "running" and not _is_wanted(record, needed, runs):
+        if record.id in spared or record.state == "running" or _is_wanted(record, needed, runs):
+            continue
+        # Either of these may be for a reader that cannot write a hold.
+        if not (ledger.holds.is_marked(record.space) or ledger.was_current_within(record, keep_hours)):
             ledger.change(stored, expect={LEADER: fence, CURRENT: pointer}, retired=True)
             crash_point("after-retiring")
 

@@ -29,9 +29,11 @@ from graphquilt.storage.commit_log import (
 )
 from graphquilt.storage.durable import make_folder, sync_folder
 from graphquilt.storage.folder_files import FolderFiles
+from graphquilt.storage.marks import Marks
 
 OLD_FILE: Final = "catalog.sqlite"
 _NOTE: Final = b"The catalog is in catalog/. This file keeps graphquilt 0.3, and earlier, out of this home.\n"
+_MARKS: Final = f"{FOLDER}/readers"
 _IDLE_SECONDS: Final = 1.0
 
 
@@ -43,6 +45,7 @@ class FolderCatalog(BucketCatalog):
         self._why_unmoved: UnavailableError | AccessDeniedError | None = None
         """Set while our state is that of the old file."""
         self._has_probed = True
+        self.marks = Marks(home / _MARKS)
         self._folder.tidy()
 
     def prepare(self) -> None:
@@ -55,6 +58,7 @@ class FolderCatalog(BucketCatalog):
         with suppress(OSError):  # Whoever made the home may not have synced it.
             sync_folder(home.parent)
         self._folder.make_folder(FOLDER)
+        self._folder.create(_MARKS, b"")
         self._folder.create(OLD_FILE, _NOTE)
         self._folder.tidy()
 
@@ -147,6 +151,7 @@ class FolderCatalog(BucketCatalog):
         ):
             raise AccessDeniedError(f"{self._old_file}: access is denied")
         self._folder.make_folder(FOLDER)
+        self._folder.create(_MARKS, b"")
         now = self._folder.now()
         if not sqlite.freeze(self._old_file):
             raise NotWrittenError(f"waiting for an earlier version's run in {self._files.url} to end")

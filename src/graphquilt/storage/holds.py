@@ -6,10 +6,11 @@ proves that the space is a leftover and not something that the catalog has merel
 
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from typing import Final
+from typing import BinaryIO, Final
 
 from graphquilt.errors import OutcomeUnknownError
 from graphquilt.storage.catalog import ABSENT, Catalog, Lease
+from graphquilt.storage.marks import Marks
 
 BEGUN: Final = b"begun"
 FREED: Final = b"freed"
@@ -29,6 +30,8 @@ def space_key(space: str) -> str:
 class Holds:
     def __init__(self, catalog: Catalog) -> None:
         self._catalog = catalog
+        self._marks: Marks | None = getattr(catalog, "marks", None)
+        """Only a folder has them."""
 
     def take(self, space: str, expect: Mapping[str, int]) -> Lease | None:
         """Hold a space until the lease is released or its holder dies. Returns None if `expect` fails."""
@@ -53,6 +56,13 @@ class Holds:
     def spaces(self) -> set[str]:
         """The spaces that someone holds. Readers write these keys, so their form is not trusted."""
         return {key.removeprefix("holds/").partition("/")[0] for key in self._catalog.scan("holds/")}
+
+    def mark(self, space: str) -> BinaryIO | None:
+        """Keep a space without writing, until the result is closed. Returns None if that cannot be done."""
+        return self._marks.mark(space) if self._marks else None
+
+    def is_marked(self, space: str) -> bool:
+        return bool(self._marks and self._marks.has(space))
 
     def note_begun(self, space: str) -> None:
         """Note that this space is about to be written, so that it can be deleted if no record follows."""

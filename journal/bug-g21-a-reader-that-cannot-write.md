@@ -1,0 +1,13 @@
+# g21: a reader that could not write lost its run, or could not open one
+
+**How it showed.** In a bucket, three refreshes deleted the run that it had open. In a folder it got `PermissionError`.
+
+**Cause.** Retention counted runs and not time, and such a reader leaves no trace. SQLite had to write even to be read.
+
+**Fix.** A folder's catalog can now be read without writing. The reader marks its run by a shared lock on one byte of `catalog/readers`, which retention asks about, so the run stays for as long as it is open.
+
+A bucket has nothing like that: a client that can only get and list cannot be seen, so no fix keeps its run for good. A replaced run now stays for `keep_hours`, so that the time no longer depends on how often runs are published. The default is 24, unless the home sets `keep_runs`, which then means what it did.
+
+**Test.** `tests/runs/test_readers_that_cannot_write.py`.
+
+**Cost.** A bucket keeps a day's refreshes, and an erased person stays that much longer. One setting, and one key for each replaced run.
