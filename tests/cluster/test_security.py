@@ -3,6 +3,7 @@
 import json
 import socket
 import ssl
+import time
 from base64 import b64encode
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
@@ -19,6 +20,7 @@ from graphquilt.home import Credentials, Home, Port
 from graphquilt.home.authority import create_credentials
 from graphquilt.home.setup import create_reader
 from graphquilt.storage import wire
+from graphquilt.storage.handshakes import HANDSHAKE_SECONDS
 from support.services import eventually
 from tests.local_cluster import LocalCluster
 
@@ -232,11 +234,11 @@ def test_idle_strangers_use_up_no_ports_descriptors(cluster: LocalCluster, name:
         for process in serving:
             stack.callback(process.rlimit, psutil.RLIMIT_NOFILE, process.rlimit(psutil.RLIMIT_NOFILE))
             process.rlimit(psutil.RLIMIT_NOFILE, (256, most))
-        idle = [stack.enter_context(socket.create_connection(address)) for _ in range(300 * len(serving))]
+        began = time.monotonic()
+        for _ in range(300 * len(serving)):
+            stack.enter_context(socket.create_connection(address))
         assert is_admitted(address, cluster.home.credentials.client_context())
-        # The newest are kept, so nobody has merely waited for them all to time out.
-        with pytest.raises(BlockingIOError):
-            idle[-1].recv(1, socket.MSG_DONTWAIT)
+        assert time.monotonic() - began < HANDSHAKE_SECONDS, "it had to wait for the strangers to time out"
 
 
 def test_another_catalog_cannot_take_a_replaced_store(idle_cluster: LocalCluster) -> None:

@@ -237,3 +237,14 @@ def test_workers_load_while_the_command_does_and_bad_input_leaves_nothing(cli, d
     with pytest.raises(graphquilt.UsageError):
         graphquilt.embed(tmp_path / "missing.csv", cli.home.location, scheduler=dask.address)
     assert_nothing_is_left(dask)
+
+
+def test_repeating_the_command_clears_what_a_driver_that_died_after_publishing_left(cli, dask, tmp_path):
+    (tmp_path / "go").touch()
+    driver = cli.start_run("a", "--scheduler", dask.address, GRAPHQUILT_CRASH_AT="after-publication")
+    cli.finish(driver, -signal.SIGKILL)
+    assert list(dask.folder.rglob("run-*.scratch"))
+    cli.run("a", "--scheduler", dask.address)
+    with closing(cli.home.precious_blobs()) as blobs:
+        assert not [space for space in blobs.spaces() if space.startswith("directions-")]
+    eventually(lambda: not list(dask.folder.rglob("run-*.scratch")))

@@ -226,3 +226,42 @@ def test_a_driver_that_stood_still_or_was_given_a_short_list_takes_no_worker_for
     monkeypatch.setattr(distributed.Client, "scheduler_info", unreliable)
     eventually(lambda: len(seen) > 3)
     assert set(seen) == {"toy"}
+
+
+def test_a_worker_that_never_got_the_plugin_is_given_it(dask, elect, monkeypatch):
+    def refuse(*_, **__):
+        raise OSError("the worker cannot be reached")
+
+    monkeypatch.setattr(distributed.Client, "register_plugin", refuse)
+    driver = elect()
+    driver.ask("late")
+    assert driver.answer() == "late"
+
+
+def test_a_worker_whose_heartbeats_have_stopped_is_kept_while_it_answers(dask, elect):
+    """They stop for as long as its clock has stepped back."""
+    driver = elect()
+    with dask.client() as client:
+        client.run(lambda dask_worker: dask_worker.periodic_callbacks["heartbeat"].stop())
+    looks = []
+    note_workers = driver.engine._note_workers
+    driver.engine._note_workers = lambda workers: looks.append(note_workers(workers))
+    eventually(lambda: len(looks) > 2 * adapter.SILENT_LOOKS)
+    eventually(lambda: driver.sees("a").code_version)
+
+
+def test_a_driver_connects_anew_if_events_no_longer_reach_it(dask, elect, monkeypatch):
+    monkeypatch.setattr(adapter, "UNHEARD_LOOKS", 10)
+    driver = elect()
+    deaf = driver.engine._client
+    deaf.unsubscribe_topic("ours")
+    eventually(lambda: driver.engine._client not in (None, deaf) and driver.sees("a").code_version)
+
+
+def test_a_driver_outlasts_the_client_that_it_was_given(dask):
+    client = dask.client()
+    with closing(DaskEngine(client, Echo, name="ours", term=SimpleNamespace(alive=True))) as engine:
+        eventually(lambda: engine.machines().get("a", Machine()).code_version)
+        client.close()  # Dask does this itself when the scheduler has been away for 30 s.
+        eventually(lambda: diary(dask).count("started") == 2)
+        eventually(lambda: engine.machines().get("a", Machine()).code_version)

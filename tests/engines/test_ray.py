@@ -139,3 +139,19 @@ def test_a_second_driver_kills_the_actors_of_a_paused_one_which_hold_the_stores_
     first.send_signal(signal.SIGCONT)
     cli.finish(first)
     assert cli.status()["digest"] == DIGEST
+
+
+@pytest.mark.parametrize("through", ["a node", "Ray Client"])
+def test_a_driver_outlasts_rays_head(cli, ray, tmp_path, through):
+    address = f"ray://{ray.head}" if through == "a node" else f"ray://{HOST}:10001"
+    driver = cli.start_run("a", "--scheduler", address)
+    eventually(lambda: len(cli.receipted("a", "train")) == PARTITIONS)
+    starts = train_starts(cli)
+    for node in ray.nodes:
+        ray.signal(node, signal.SIGKILL)
+        node.wait()
+    (tmp_path / "go").touch()
+    ray.start("--head", f"--port={ray.head.split(':')[1]}", "--include-dashboard=false")
+    cli.finish(driver)
+    assert cli.status()["digest"] == DIGEST
+    assert train_starts(cli) == starts

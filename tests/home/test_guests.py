@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -16,7 +17,7 @@ import pytest
 
 from graphquilt.driver import caller
 from graphquilt.errors import BlobLostError, UnavailableError, UsageError
-from graphquilt.home import Home
+from graphquilt.home import Home, guest
 from graphquilt.home.config import ScratchSettings
 from graphquilt.home.guest import WorkerStore, guest_blobs, invite
 from graphquilt.runs.ledger import LEADER, Ledger
@@ -296,7 +297,7 @@ def test_a_scratch_folder_that_another_user_could_have_prepared_is_passed_over(t
     precious = tmp_path / "precious" / "shard"
     precious.parent.mkdir()
     precious.touch()
-    prepared = tmp_path / f"graphquilt-{invitation.catalog}-w"
+    prepared = tmp_path / f"{invitation.name}-w"
     if how == "link":
         prepared.symlink_to(precious.parent)
     else:
@@ -329,3 +330,41 @@ def test_a_deposed_driver_commits_no_rosters(tmp_path, monkeypatch):
         with pytest.raises(UnavailableError, match="taken over"):
             blobs.roster_of(SCRATCH)
     assert catalog.get("rosters") is None
+
+
+def test_a_copy_of_a_home_has_other_names_on_the_workers(tmp_path):
+    original = invite(Home(tmp_path / "home"))
+    shutil.copytree(tmp_path / "home", tmp_path / "copy")
+    copy = invite(Home(tmp_path / "copy"))
+    assert copy.catalog == original.catalog
+    stores = [
+        WorkerStore(each, name="w", host="127.0.0.1", default_folder=tmp_path) for each in (original, copy)
+    ]
+    stores[0].close(remove=False)
+    stores[1].close(remove=True)
+    assert stores[0].folder.exists()
+
+
+def test_scratch_goes_on_with_one_copy_when_one_of_two_stores_can_take_none(fleet):
+    fleet.join("a", "b")
+    fleet.driver.roster_of(SCRATCH)
+    task = fleet.task_on("a")
+    fleet.stores.pop("b").close(remove=False)
+    assert reads_back(task, put_some(task, SCRATCH))
+
+
+def test_a_store_that_stays_paused_is_replaced(fleet, monkeypatch):
+    monkeypatch.setattr(guest, "STOPPED_LOOKS", 2)
+    fleet.join("a")
+    paused = fleet.stores["a"]._child
+    os.killpg(paused.pid, signal.SIGSTOP)
+    eventually(lambda: fleet.stores["a"]._child is not paused)
+    eventually(lambda: fleet.driver.unreachable(5) == [])
+
+
+def test_the_scratch_of_a_worker_that_has_gone_is_removed_with_the_others(fleet):
+    fleet.join("gone", "busy", "done")
+    folders = {name: store.folder for name, store in fleet.stores.items()}
+    fleet.leave("gone", remove=False)
+    fleet.leave("done")
+    assert [name for name, folder in folders.items() if folder.exists()] == ["busy"]

@@ -3,7 +3,6 @@
 import math
 import os
 import time
-import zlib
 from collections.abc import Callable, Collection
 from contextlib import ExitStack, closing, suppress
 from functools import cache, partial
@@ -84,6 +83,7 @@ class Caller:
         self._turn = ExitStack()
         """Undoes all that belongs to this process's term."""
         self._fleet: Fleet | None = None
+        self._has_led = False
         self._rested: set[str] = set()
         self._clock = (0, 0.0)
         """A revision of our run's record, and when the run's time would have begun had it never stopped."""
@@ -127,6 +127,17 @@ class Caller:
                 self._give_up_if_stalled(due)
             self._fleet = None
         self._end_turn()
+        with suppress(UnavailableError, DeposedError):  # Otherwise the next run does it.
+            self._clear_up_after_a_killed_driver(run.id)
+
+    def _clear_up_after_a_killed_driver(self, run_id: str) -> None:
+        """It may have died just after it had ended the run. A snapshot is the last thing to be swept."""
+        run = self._ledger.run(run_id)
+        if self._has_led or run.is_resumable or self._ledger.queue():
+            return
+        if run.snapshot_spaces() & self._blobs.spaces() and (term := self._campaign()):
+            with self._turn:
+                self._lead(run, self._begin_turn(term))
 
     def close(self) -> None:
         self._end_turn()
@@ -202,6 +213,7 @@ class Caller:
     def _lead(self, run: RunRecord, fleet: Fleet) -> None:
         ledger = self._ledger
         fence = fleet.term.fence
+        self._has_led = True
         if self._scheduler:
             jobs = self._turn.enter_context(closing(Jobs()))
             jobs.repeat(lambda: self._name_unfit_workers(fleet), PING_SECONDS / 5)
@@ -279,15 +291,18 @@ def _connect(scheduler: "Scheduler | None", invitation: Invitation, term: Term) 
     setup = partial(TaskProcesses.as_guest, invitation.model_dump_json())
     if isinstance(scheduler, str) and scheduler.startswith("ray://"):
         try:
+            import ray
+
             from graphquilt.engines.ray import RayEngine
+            from graphquilt.engines.ray_process import RayProcess
         except ModuleNotFoundError as error:
             raise UsageError(f"{scheduler} needs Ray: pip install 'graphquilt[ray]'") from error
-        # A copy of a home has the same catalog, and a leader of its own.
-        name = f"graphquilt-{invitation.catalog}-{zlib.crc32(invitation.home.encode()):08x}"
-        return RayEngine(scheduler, setup, name=name, term=term)
+        # A connection that the calling program has made is its own to keep up.
+        kind = RayEngine if ray.is_initialized() else RayProcess
+        return kind(scheduler, setup, name=invitation.name, term=term)
     from graphquilt.engines.dask import DaskEngine
 
-    engine = DaskEngine(scheduler, setup, name=f"graphquilt-{invitation.catalog}", term=term)
+    engine = DaskEngine(scheduler, setup, name=invitation.name, term=term)
     if not engine.has_connected.wait(CONNECT_SECONDS):
         problems = "".join(f": {machine.problem}" for machine in engine.machines().values())
         engine.close()

@@ -1,6 +1,7 @@
 """What the driver needs of an engine: someone else's program that queues calls and runs them on machines.
 
 local, dask, ray   the three adapters
+ray_process        what lets a driver outlast Ray's head
 task_processes     what each of them puts on a machine: the processes in which our tasks run
 hangs              how a process that has hung is told from a slow one
 

@@ -11,7 +11,8 @@ import logging
 import secrets
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections import Counter
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -23,7 +24,7 @@ from dask.base import annotate
 
 from graphquilt.engines import STARTING, UNREACHED, Call, Machine, Report, Term
 from graphquilt.engines.task_processes import Setup, TaskProcesses, keep_trying
-from graphquilt.errors import describe
+from graphquilt.errors import UnavailableError, describe
 
 log = logging.getLogger(__name__)
 
@@ -34,6 +35,10 @@ WORKERS_PER_LOOK_SECOND: Final = 80
 """In a larger fleet the looks are further apart, as Dask's heartbeats are."""
 SILENT_SCHEDULER_SECONDS: Final = 60
 """A scheduler that answers no look for this long has no machines for us. Dask would wait for ever."""
+UNGREETED_LOOKS: Final = 40
+"""A worker that has not begun to start after so many looks is asked whether it has our plugin."""
+UNHEARD_LOOKS: Final = 100
+"""If the scheduler answers so many looks, and yet passes on no event, we connect anew."""
 CONNECT_SECONDS: Final = 10
 CLOSE_SECONDS: Final = 15
 CALLS_PER_GRAPH: Final = 1000
@@ -111,6 +116,7 @@ def _wrapped(plugin: Plugin) -> distributed.WorkerPlugin:
         problem = ""
 
         def setup(self, worker: distributed.Worker) -> None:
+            self.token = token
             machine = {"problem": self.problem}
             worker.log_event(topic, {"token": token, "name": str(worker.name), "machine": machine})
 
@@ -148,6 +154,23 @@ def _sweeper(name: str, token: str) -> Callable[[Any], None]:
             plugin.teardown(dask_worker)
 
     return remove_scratch
+
+
+def _reminder(plugin: Plugin) -> Callable[[Any], Awaitable[None]]:
+    """Another local function. It has a worker give a sign of life, and gives it the plugin if it lacks it.
+
+    Dask sends a plugin once. It times its heartbeats by the wall clock, so they stop when that steps back.
+    """
+    name = plugin.name
+    token = plugin.token
+    wrapped = _wrapped(plugin)
+
+    async def remind(dask_worker: Any) -> None:
+        if getattr(dask_worker.plugins.get(name), "token", None) != token:
+            await dask_worker.plugin_add(plugin=wrapped, name=name)
+        dask_worker.log_event(name, {"token": token, "alive": True})
+
+    return remind
 
 
 def _janitor(name: str, token: str, driver: str) -> distributed.SchedulerPlugin:
@@ -188,8 +211,10 @@ class DaskEngine:
         So an engine changes nothing on the workers once its driver has been deposed.
         """
         self._term = term
-        self._scheduler = scheduler
-        self._security = security
+        self._given = None if isinstance(scheduler, str) else scheduler
+        """The caller's own client, for as long as it works."""
+        self._address = scheduler if isinstance(scheduler, str) else _address_of(scheduler)
+        self._security = security if isinstance(scheduler, str) else scheduler.security
         self._plugin = Plugin(name, secrets.token_hex(4), setup)
         self._client: distributed.Client | None = None
         self._futures: dict[int, distributed.Future[None]] = {}
@@ -201,6 +226,13 @@ class DaskEngine:
         """The addresses of the workers that have begun to set our plugin up."""
         self._heartbeats: dict[str, tuple[float, int]] = {}
         """The time of each worker's latest heartbeat, and for how many looks that has stayed the same."""
+        self._ungreeted: Counter[str] = Counter()
+        """For how many looks each worker has been without our plugin."""
+        self._reminders: dict[str, threading.Thread] = {}
+        self._alive: set[str] = set()
+        """The workers that have answered a reminder since the last look."""
+        self._unheard = 0
+        """How many looks there have been since the last event."""
         self._machines: dict[str, Machine] = {}
         self._looked = time.monotonic()
         self._rivals: set[str] = set()
@@ -250,16 +282,22 @@ class DaskEngine:
 
     def _receive(self, event: tuple[float, dict[str, Any]]) -> None:
         _, message = event
+        self._unheard = 0
         if message["token"] != self._plugin.token:
+            if "starting" in message:
+                self._reached.discard(message["worker"])
             if "machine" in message and message["token"] not in self._rivals:
                 self._rivals.add(message["token"])
                 self._install()  # A driver that has been replaced put its plugin back.
         elif "machine" in message:
             # The scheduler adds the address under which it lists the worker, and that has any name resolved.
             self._greetings[message["worker"]] = (message["name"], Machine(**message["machine"]))
+            self._reached.add(message["worker"])
         elif "starting" in message:
             self._reached.add(message["worker"])
             self._greetings.pop(message["worker"], None)
+        elif "alive" in message:
+            self._alive.add(message["worker"])
         elif "report" in message:
             self._pass_on(Report(**message["report"]))
         else:
@@ -279,16 +317,14 @@ class DaskEngine:
                 self._machines = {"the scheduler": Machine(problem=describe(error))}
                 self._looked = time.monotonic()
                 self._disconnect()
+                self._given = None  # Dask closes a client for good when its scheduler has been away for long.
                 self._closed.wait(LOOK_SECONDS)
 
     def _follow_scheduler(self) -> None:
         """Install the plugin, watch the workers until we close, and then take the plugin off them."""
-        client = self._scheduler
-        if isinstance(client, str):
-            client = distributed.Client(
-                client, timeout=CONNECT_SECONDS, security=self._security, set_as_default=False
-            )
-        self._client = client
+        client = self._client = self._given or distributed.Client(
+            self._address, timeout=CONNECT_SECONDS, security=self._security, set_as_default=False
+        )
         scheduler_id = client.scheduler_info()["id"]
         self._subscribe(client)
         self.has_connected.set()
@@ -301,6 +337,7 @@ class DaskEngine:
             if len(scheduler["workers"]) == scheduler["n_workers"]:
                 self._note_workers(scheduler["workers"])
             self._release_ended()
+            self._check_events(client)
             self._closed.wait(self._look_seconds())
         if self._term.alive:
             self._leave(client)
@@ -309,8 +346,17 @@ class DaskEngine:
     def _subscribe(self, client: distributed.Client) -> None:
         """Dask does not confirm a subscription, and a greeting that came before it would be missed."""
         self._echoed.clear()
+        self._unheard = 0
         client.subscribe_topic(self._plugin.name, self._receive)
         while not (self._echoed.wait(LOOK_SECONDS / 20) or self._closed.is_set()):
+            client.log_event(self._plugin.name, {"token": self._plugin.token})
+
+    def _check_events(self, client: distributed.Client) -> None:
+        """A stream of Dask's may stall when a clock steps back, while its other connections still work."""
+        self._unheard += 1
+        if self._unheard > UNHEARD_LOOKS:
+            raise ConnectionError("it passes on no events")
+        if self._unheard % SILENT_LOOKS == 0:
             client.log_event(self._plugin.name, {"token": self._plugin.token})
 
     def _look_seconds(self) -> float:
@@ -323,23 +369,43 @@ class DaskEngine:
         """Dask waits for every worker to take the plugin, but we use each as soon as it has greeted us."""
 
         def install(client: distributed.Client) -> None:
-            with suppress(Exception):  # A worker may die meanwhile.
-                name = self._plugin.name
-                for plugin in (_janitor(name, self._plugin.token, client.id), _wrapped(self._plugin)):
+            name = self._plugin.name
+            for plugin in (_janitor(name, self._plugin.token, client.id), _wrapped(self._plugin)):
+                with suppress(Exception):  # A worker may die meanwhile. One that lives is reminded.
                     if self._term.alive and not self._closed.is_set():
                         client.register_plugin(plugin, name=name)
 
         self._greetings = {}
         self._reached = set()
+        self._ungreeted = Counter()
         threading.Thread(target=install, args=[self._client], daemon=True).start()
+
+    def _remind(self, address: str) -> None:
+        """Each worker is asked in a thread of its own, since one that is paused never answers."""
+
+        def remind(client: distributed.Client) -> None:
+            with suppress(Exception):
+                client.run(_reminder(self._plugin), workers=[address])
+
+        earlier = self._reminders.get(address)
+        if self._term.alive and not (earlier and earlier.is_alive()):
+            self._reminders[address] = threading.Thread(target=remind, args=[self._client], daemon=True)
+            self._reminders[address].start()
 
     def _note_workers(self, workers: dict[str, dict[str, Any]]) -> None:
         heartbeats = {}
         machines = {}
+        alive, self._alive = self._alive, set()
+        self._ungreeted = Counter(
+            {each: self._ungreeted[each] + 1 for each in workers.keys() - self._reached}
+        )
         for address, worker in workers.items():
             earlier, looks = self._heartbeats.get(address, (0.0, 0))
-            looks = looks + 1 if worker["last_seen"] == earlier else 0
+            looks = looks + 1 if worker["last_seen"] == earlier and address not in alive else 0
             heartbeats[address] = (worker["last_seen"], looks)
+            if looks >= SILENT_LOOKS // 2 or self._ungreeted[address] > UNGREETED_LOOKS:
+                self._ungreeted[address] = 0
+                self._remind(address)
             unknown = Machine(problem=STARTING if address in self._reached else UNREACHED)
             name, machine = self._greetings.get(address, (str(worker["name"]), unknown))
             if looks < SILENT_LOOKS and worker.get("status", "running") == "running":
@@ -368,10 +434,16 @@ class DaskEngine:
         for call in list(self._listeners):
             self._pass_on(Report(call, "dropped", text="the scheduler has gone"))
             self.cancel(call)
-        if client and client is not self._scheduler:
+        if client and client is not self._given:
             logging.getLogger("distributed.client").addFilter(_is_not_a_cancellation)
             with suppress(Exception):
                 client.close(timeout=CONNECT_SECONDS)
+
+
+def _address_of(client: distributed.Client) -> str:
+    if client.scheduler is None:
+        raise UnavailableError("the Dask client is closed")
+    return str(client.scheduler.address)
 
 
 def _is_not_a_cancellation(record: logging.LogRecord) -> bool:

@@ -21,7 +21,7 @@ from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 from graphquilt.engines import STARTING, Call, Machine, Report, Term
 from graphquilt.engines.task_processes import Setup, TaskProcesses, keep_trying
-from graphquilt.errors import UnavailableError, describe
+from graphquilt.errors import describe
 
 CLIENT_PORT: Final = 10001
 LOOK_SECONDS: Final = 0.5
@@ -102,21 +102,28 @@ class _Submitted:
 
 
 class RayEngine:
-    def __init__(self, address: str, setup: Setup, *, name: str, term: Term) -> None:
+    def __init__(
+        self,
+        address: str,
+        setup: Setup,
+        *,
+        name: str,
+        term: Term,
+        on_look: Callable[[dict[str, Machine]], None] = lambda _: None,
+    ) -> None:
         """`ray://HOST:10001` is Ray Client. With any other port, this machine must be one of Ray's nodes.
 
         Engines that have the same `name` replace each other on the nodes. Others work side by side.
+        `on_look` is given the machines whenever Ray's head has answered.
         """
         self._owns_connection = not ray.is_initialized()
         if self._owns_connection:
             target = address if address.endswith(f":{CLIENT_PORT}") else address.removeprefix("ray://")
-            try:
-                ray.init(target, log_to_driver=False, logging_level=logging.WARNING)
-            except ConnectionError as error:
-                raise UnavailableError(f"Ray does not answer at {address}: {error}") from error
+            ray.init(target, log_to_driver=False, logging_level=logging.WARNING)
         self._setup = setup
         self._term = term
         self._name = name
+        self._on_look = on_look
         self._prefix = f"{name}-{secrets.token_hex(4)}-"
         self._hosts: dict[str, Any] = {}
         self._machines: dict[str, Machine] = {}
@@ -131,6 +138,9 @@ class RayEngine:
     def submit(self, calls: Sequence[Call], listener: Callable[[Report], None]) -> None:
         """Ray has no priorities, so an urgent call waits its turn."""
         for call in calls:
+            if call.machine not in self._hosts:  # It was a node of the head before this one.
+                listener(Report(call.id, "dropped", text="its machine has gone"))
+                continue
             submitted = _Submitted(self._hosts[call.machine], listener)
             self._submitted[call.id] = submitted
             queued = submitted.host.enqueue.remote(call.id, call.step, call.request)
@@ -193,6 +203,7 @@ class RayEngine:
                 machines[name] = machine._replace(slots=int(nodes[name]["Resources"]["CPU"]))
                 self._note_running(name, running)
         self._machines = machines
+        self._on_look(machines)
 
     def _kill_earlier_hosts(self) -> None:
         """The actors of a driver that is paused live on, and keep the ports of their stores."""

@@ -4,9 +4,11 @@ The driver makes an `Invitation`, and the engine takes it to every worker, where
 The driver tells its `GuestBlobs` which stores there are, and each task follows the directions in its request.
 """
 
+import fcntl
 import os
 import re
 import shutil
+import signal
 import socket
 import ssl
 import subprocess
@@ -14,11 +16,12 @@ import sys
 import tempfile
 import threading
 import zlib
-from collections.abc import Callable, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Final
 
+import psutil
 from pydantic import Field
 
 from graphquilt import logs
@@ -38,6 +41,8 @@ from graphquilt.storage.split import fill_from
 
 _LONGEST_NAME: Final = 100
 _RESTART_SECONDS: Final = 1.0
+STOPPED_LOOKS: Final = 10
+"""A store that is paused for so many looks, while its worker is not, is replaced."""
 
 
 class Invitation(Frozen):
@@ -50,6 +55,11 @@ class Invitation(Frozen):
     certificate: str
     """The only one that the stores and their clients trust."""
     key: str = Field(repr=False)
+
+    @property
+    def name(self) -> str:
+        """What all that is ours on the workers is named after. A copy of a home has the same catalog."""
+        return f"graphquilt-{self.catalog}-{zlib.crc32(self.home.encode()):08x}"
 
     def keys(self) -> wire.Keys:
         certificate = self.certificate.encode()
@@ -88,7 +98,7 @@ class WorkerStore:
         self.name = _safe(name)
         root = invitation.scratch.folder or default_folder
         try:
-            self.folder = private_folder(root.absolute(), f"graphquilt-{invitation.catalog}-{self.name}")
+            self.folder = private_folder(root.absolute(), f"{invitation.name}-{self.name}")
             with tempfile.TemporaryFile(dir=self.folder, buffering=0) as probe:
                 probe.write(b"room")
         except OSError as error:
@@ -101,11 +111,11 @@ class WorkerStore:
         self.url = f"https://{address}:{self._listener.getsockname()[1]}"
         self._invitation = invitation
         self._closing = threading.Event()
-        try:
+        with ExitStack() as opened:
+            opened.enter_context(self._listener)
+            opened.enter_context(_locked(self.folder, fcntl.LOCK_SH))
             self._child = self._start()
-        except OSError:
-            self._listener.close()
-            raise
+            self._opened = opened.pop_all()
         self._keeper = threading.Thread(target=self._keep_running, name="store", daemon=True)
         self._keeper.start()
 
@@ -116,9 +126,18 @@ class WorkerStore:
         self._child.communicate()
         with suppress(OSError):  # The store's forks outlive it by a moment, and must not keep the port.
             self._listener.shutdown(socket.SHUT_RDWR)
-        self._listener.close()
+        self._opened.close()
         if remove:
             shutil.rmtree(self.folder, ignore_errors=True)
+            self._remove_forsaken_folders()
+
+    def _remove_forsaken_folders(self) -> None:
+        """A worker that was killed, or has another name now, left scratch that nobody else would remove."""
+        for folder in self.folder.parent.glob(f"{self._invitation.name}-*"):
+            with suppress(OSError):
+                if folder.lstat().st_uid == os.geteuid():
+                    with _locked(folder, fcntl.LOCK_EX | fcntl.LOCK_NB):
+                        shutil.rmtree(folder)
 
     def _start(self) -> "subprocess.Popen[bytes]":
         listener = self._listener.fileno()
@@ -131,7 +150,13 @@ class WorkerStore:
         return child
 
     def _keep_running(self) -> None:
+        stopped = 0
         while not self._closing.wait(_RESTART_SECONDS):
+            with suppress(psutil.Error, OSError):
+                is_stopped = psutil.Process(self._child.pid).status() == psutil.STATUS_STOPPED
+                stopped = stopped + 1 if is_stopped else 0
+                if stopped >= STOPPED_LOOKS:
+                    os.killpg(self._child.pid, signal.SIGKILL)
             if self._child.poll() is not None:
                 with suppress(OSError):  # The machine may be short of memory for a moment.
                     child = self._start()
@@ -156,6 +181,13 @@ def guest_blobs(
         catalog=home.catalog,
         fence=fence or {},
     )
+
+
+@contextmanager
+def _locked(folder: Path, how: int) -> Iterator[None]:
+    with (folder / ".in-use").open("a") as file:
+        fcntl.flock(file, how)
+        yield
 
 
 def _safe(name: str) -> str:

@@ -63,7 +63,9 @@ class ReplicatedBlobs(Blobs):
 
     def put(self, blob: Sealed) -> BlobRef:
         check_space(blob.ref.space)
-        self._store(blob, self._writable(blob.ref), self.copies)
+        # With no third machine to turn to, scratch does not wait for the second, since it can be made again.
+        least = 1 if is_scratch(blob.ref.space) and len(self._ring.everyone) <= COPIES else self.copies
+        self._store(blob, self._writable(blob.ref), self.copies, least=least)
         crash_point("put-before-return")
         return blob.ref
 
@@ -186,8 +188,11 @@ class ReplicatedBlobs(Blobs):
         suspects = self._stores.suspects()
         return iter(sorted(self._ring.order(ref), key=suspects.__contains__))
 
-    def _store(self, blob: Sealed, nodes: Iterator[str], copies: int) -> None:
-        """Write to the first `copies` nodes, and to one more for each node that fails or is late."""
+    def _store(self, blob: Sealed, nodes: Iterator[str], copies: int, *, least: int = 0) -> None:
+        """Write to the first `copies` nodes, and to one more for each node that fails or is late.
+
+        It is an error if there are fewer copies in the end, or with `least`, fewer than that.
+        """
         request = self._put_request(blob)
         late = self._stores.timing.late
         began = time.monotonic()
@@ -211,7 +216,7 @@ class ReplicatedBlobs(Blobs):
                 elif call not in replaced and (spare := next(nodes, None)):
                     replaced.add(call)
                     calls.append(group.start(spare, request))
-        if confirmed < copies:
+        if confirmed < (least or copies):
             self._catalog_identity.cache_clear()  # The stores may have been given to a new catalog.
             reasons = "".join(f"; {call.node}: {call.error}" for call in calls[:5] if call.error)
             raise UnavailableError(
