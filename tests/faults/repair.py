@@ -17,9 +17,12 @@ def await_repair(commands: Commands, recording: Recording, seconds: float) -> bo
 
 def _complaint(commands: Commands) -> str | None:
     try:
-        for run in reversed(commands.ask("runs")["runs"]):
+        runs = commands.ask("runs")["runs"]
+        for run in reversed(runs):
             if run["state"] in ("published", "held", "running"):
                 commands.do("verify", "--run", run["run_id"])
+        if runs:
+            commands.do("verify")  # This covers the snapshots and the failed runs too.
     except CommandError as error:
         return str(error)
     return None

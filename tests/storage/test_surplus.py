@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from graphquilt.runs.copies import in_need_of_repair
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.connections import StoreConnections
 from support.services import NODE, Stores, flip_byte
@@ -57,3 +58,12 @@ def test_a_trim_that_comes_late_removes_nothing(stores: Stores, monkeypatch, mea
     stores.client(timing=PATIENT).trim([ref], lambda: True)
     assert trims
     assert len(stores.holders(ref)) == 3
+
+
+def test_a_third_copy_that_is_known_to_be_corrupt_is_mended_without_a_scrub(stores: Stores) -> None:
+    blobs, ref = stores.client(timing=PATIENT), put_thrice(stores, b"a")
+    *_, last = blobs._ring.order(ref)
+    flip_byte(stores.nodes[0].folder.with_name(last) / "run" / ref.digest, 30)
+    blobs.examine([ref])
+    assert blobs.repair(in_need_of_repair(blobs, [ref]), deep=False) == []
+    assert blobs.examine([ref]) == [(3, 0)]

@@ -42,7 +42,7 @@ def trim(
 ) -> None:
     """Remove the least preferred copy of each precious blob that has too many."""
     refs = [ref for ref in dict.fromkeys(refs) if not is_scratch(ref.space)]
-    listed = survey(stores, ring, refs, deep=False, quick=True, spares=True)
+    listed = survey(stores, ring, refs, deep=False, quick=True)
     plentiful = [blob.ref for blob in listed if len(blob.sound) > COPIES]
     surplus = [
         ([node for node in ring.likely_holders(blob.ref) if node in blob.sound][-1], blob.ref)

@@ -36,7 +36,6 @@ def survey(
     deep: bool,
     quick: bool = False,
     patient: bool = True,
-    spares: bool = False,
     without: Collection[str] = (),
 ) -> list[Findings]:
     """Ask each blob's preferred nodes, and then more and more nodes about those that are short of copies.
@@ -48,12 +47,13 @@ def survey(
     blobs = [Findings(ref, sound=set(), others={}) for ref in refs]
     silent = set(without) if deep else stores.silent().union(without)
 
-    # A deep survey always looks for `spares`, since they may be corrupt.
-    reaches = [0, LIKELY_HOLDERS] if deep or spares else [0, COPIES, LIKELY_HOLDERS]
+    reaches = [0, LIKELY_HOLDERS] if deep else [0, COPIES, LIKELY_HOLDERS]
     if not quick:
         reaches.append(len(ring.everyone))
     for asked, reach in pairwise(reaches):
-        short = (blob for blob in blobs if len(blob.sound) < COPIES)
+        # A precious blob may have a third copy, to be mended if it is corrupt, and otherwise removed.
+        seeks_spares = asked < LIKELY_HOLDERS
+        short = (b for b in blobs if len(b.sound) < COPIES or (seeks_spares and not is_scratch(b.ref.space)))
         pairs = ((node, blob) for blob in short for node in islice(ring.order(blob.ref), asked, reach))
         requests = _requests(pairs, skipping=silent, deep=deep)
         silent |= stores.broadcast(requests, deep=deep, least_progress=0 if deep else _TRICKLE_BYTES)
