@@ -63,6 +63,13 @@ def may_be_out_of_order(history: History, run: str) -> bool:
     )
 
 
+def may_be_rolled_back(history: History, run: str, by: float) -> bool:
+    """Whether a rollback to another run may have followed its publication, by that moment."""
+    began = history.first_clients[run].start
+    rollbacks = (switch for switch in history.switches if switch.event.op == "rollback" and switch.run != run)
+    return run in history.published and any(switch.end > began and switch.start < by for switch in rollbacks)
+
+
 def switches_stick(history: History) -> Findings:
     """After a promote or a rollback, readers get that run until something later replaces it."""
     for switch in history.switches:
