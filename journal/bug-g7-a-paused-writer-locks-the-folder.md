@@ -4,7 +4,7 @@
 
 **Cause.** The lock belonged to the process, and no lease ended it.
 
-**Fix.** The catalog is now a log that takes no lock ([g8](bug-g8-a-folder-home-on-two-machines.md)). Only the one move of an old catalog still takes SQLite's lock, for a few milliseconds.
+**Fix.** The catalog is now a log that takes no lock ([g8](bug-g8-a-folder-home-on-two-machines.md)). The first stamp of `blobs/` had a lock too, and is now linked into place. Only `adopt`, and the one move of an old catalog, still take a lock, for a few milliseconds.
 
 **Test.** `test_a_process_that_is_paused_anywhere_in_a_commit_keeps_nobody_out`.
 

@@ -5,7 +5,8 @@
 **Cause.** Leases were compared with each machine's own time since boot. SQLite's write-ahead log also needs memory that all its clients share, so commits could be lost.
 
 **Fix.** A folder now has the bucket's catalog: a log in `catalog/`, whose commits are synced and then linked into place. A lease ends by a commit, once a client has watched it run out,
-or once the files' own clock shows that it has. That clock may be this machine's wall clock, so a lease that was renewed on this machine is also checked against the monotonic one.
+or once the files' own clock shows that it has. That clock may be stepped, and on Lustre or CephFS it is each writer's own. So commits also hold their writer's uptime, and this machine must have been restarted, or have seen the lease's length pass since its own first commit after the renewal.
+Drafts of blobs are aged by the files' clock too.
 The parent of a new home is synced too.
 
 The first process that may write moves an old catalog: it freezes `catalog.sqlite`, so that no commit of an earlier version is lost, writes it as the first checkpoint, and leaves a note in its place.
@@ -13,4 +14,4 @@ While an earlier version drives a run on this machine, or if the process may not
 
 **Test.** `tests/storage/test_folder_catalog.py`, above all `test_a_machine_with_other_clocks_ends_no_lease`; and `tests/storage/test_catalogs_of_0_3.py` for the move. No real NFS was tested.
 
-**Cost.** A new format, with no way back: an earlier version fails on the note with `file is not a database`, and its open readers lose their holds. A commit syncs twice and not once. A dead holder's lease may last 10 s longer, and one from another machine up to its length again if the files' clock is behind.
+**Cost.** A new format, with no way back: an earlier version fails on the note with `file is not a database`, and its open readers lose their holds. A commit syncs twice and not once. A dead holder's lease may last 10 s longer, and one from another machine up to its length again.

@@ -55,7 +55,10 @@ def test_a_folders_runs_are_read_and_continued(home):
 
 
 def test_racing_processes_keep_every_entry_and_revision_and_shut_the_old_version_out(home, old_client):
+    old_client.execute("UPDATE leases SET ends = 1e9 + 100 WHERE seconds > 100")
     before = entries(old_client)
+    del before["leader"]
+    assert any(key.startswith("holds/") for key in before)
     with ThreadPoolExecutor(4) as pool:
         leases = list(pool.map(lambda _: Home(home).catalog().grant(600), range(4)))
     assert Home(home).catalog().scan("") == before

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from contextlib import closing
+from unittest.mock import Mock
 
 import pytest
 
@@ -75,6 +76,34 @@ def test_a_lease_that_ran_out_during_a_reboot_is_not_waited_for(leased, tmp_path
     catalog = Home(tmp_path).catalog()
     assert catalog.get("key") is None
     assert not catalog.renew(lease)
+
+
+def test_where_each_machine_stamps_its_own_files_a_lease_is_timed_on_one_machine(
+    leased, tmp_path, monkeypatch
+):
+    age_the_log(tmp_path, 86_400)
+    monkeypatch.setattr("graphquilt.storage.folder_catalog._boot", lambda: "another")
+    monkeypatch.setattr("socket.gethostname", lambda: "a day ahead")
+    assert Home(tmp_path).catalog().commit(expect={}, put={"other": b"1"})
+    assert Home(tmp_path).catalog().get("key")
+    real = time.monotonic
+    monkeypatch.setattr(time, "monotonic", lambda: real() + 601)
+    assert Home(tmp_path).catalog().get("key") is None
+
+
+def test_a_machine_whose_clock_is_ahead_leaves_a_blob_that_is_being_written(tmp_path, monkeypatch):
+    blobs = Home(tmp_path).blobs()
+    blobs.put_sections("run-1", [b"1"])
+    (draft := tmp_path / "blobs/.incoming/draft").touch()
+    now = time.time()
+    monkeypatch.setattr(time, "time", lambda: now + 7 * 86_400)
+    blobs.sweep("run-1")
+    assert draft.exists()
+
+
+def test_the_first_writer_of_a_blob_takes_no_lock_that_it_could_be_paused_with(tmp_path, monkeypatch):
+    monkeypatch.setattr("fcntl.flock", Mock(side_effect=AssertionError))
+    Home(tmp_path).blobs().put_sections("run-1", [b"1"])
 
 
 def test_a_lease_of_a_machine_that_is_gone_ends_whatever_the_files_times(tmp_path):

@@ -139,13 +139,13 @@ class BucketCatalog:
         self._transact(lambda: Commit(delete=keys) if (keys := self._keys(prefix)) else None)
 
     def grant(self, seconds: int) -> int:
-        lease = self._transact(lambda: Commit(grant=seconds, uptime=self._uptime()))
+        lease = self._transact(lambda: Commit(grant=seconds))
         assert lease is not None
         return lease
 
     def renew(self, lease: int) -> bool:
         def decide() -> Commit | None:
-            return Commit(renew=lease, uptime=self._uptime()) if lease in self._state.leases else None
+            return Commit(renew=lease) if lease in self._state.leases else None
 
         term = self._state.leases.get(lease)
         return bool(self._transact(decide, due_in=term.seconds / RENEWALS if term else 0))
@@ -234,10 +234,13 @@ class BucketCatalog:
             return True
         if max(self._state.written, self._store_time) - renewed <= seconds + _CLOCK_SLACK_SECONDS:
             return False
-        # That clock may have been stepped, which we can tell if the lease was renewed on this machine.
-        then = self._state.uptimes.get(lease)
-        now = self._uptime()
-        return not (then and now and then.boot == now.boot and 0 <= now.seconds - then.seconds <= seconds)
+        if (now := self._uptime()) is None:
+            return True
+        # A folder's clock may have been stepped, or be each writer's own. So ours must bear it out.
+        uptimes = self._state.uptimes.get(lease, ())
+        if uptimes and uptimes[0].host == now.host and uptimes[0].boot != now.boot:
+            return True  # This machine has been restarted since.
+        return any(then.boot == now.boot and abs(now.seconds - then.seconds) > seconds for then in uptimes)
 
     def _append(self, commit: Commit) -> int | None:
         """Try to make this the next commit, and return its revision unless another writer was first."""
@@ -245,6 +248,7 @@ class BucketCatalog:
         revision = self._state.revision + 1
         commit.parent = self._state.nonce
         commit.log = self._state.log
+        commit.uptime = self._uptime()
         for _ in range(_CATCH_UP_TRIES):
             try:
                 created = self._files.create(path_of(revision), commit.encode())

@@ -68,6 +68,7 @@ class Document(BaseModel):
 class Uptime(NamedTuple):
     """A reading of a machine's monotonic clock, which means something only until that machine stops."""
 
+    host: str
     boot: str
     seconds: float
 
@@ -87,7 +88,7 @@ class Commit(Document):
     renew: int | None = None
     revoke: Sequence[int] = ()
     uptime: Uptime | None = None
-    """When a lease was granted or renewed, if the store's clock may be the writer's wall clock."""
+    """When it was decided, if the store's clock may be nothing but each writer's wall clock."""
 
 
 class Term(NamedTuple):
@@ -109,7 +110,8 @@ class State(Document):
     entries: dict[str, Entry] = {}
     leases: dict[int, Term] = {}
     lease_of: dict[str, int] = {}
-    uptimes: dict[int, Uptime] = {}
+    uptimes: dict[int, tuple[Uptime, ...]] = {}
+    """For each lease, that of its last renewal, and of each other machine's first commit since."""
 
     def is_parent_of(self, commit: Commit) -> bool:
         return not (commit.parent and self.nonce) or commit.parent == self.nonce
@@ -138,7 +140,11 @@ class State(Document):
         if commit.renew is not None:
             self.leases[commit.renew] = self.leases[commit.renew]._replace(renewed=written)
         if commit.uptime:
-            self.uptimes[commit.renew or self.revision] = commit.uptime
+            self.uptimes.pop(commit.renew or ABSENT, None)
+            for lease in self.leases:
+                earlier = self.uptimes.get(lease, ())
+                if all(uptime.boot != commit.uptime.boot for uptime in earlier):
+                    self.uptimes[lease] = (*earlier, commit.uptime)
 
     def revision_of(self, key: str) -> int:
         return self.entries[key].revision if key in self.entries else ABSENT

@@ -9,6 +9,7 @@ import os
 import re
 import shutil
 import struct
+import tempfile
 import time
 import uuid
 from collections.abc import Collection, Iterable, Iterator, Sequence
@@ -270,8 +271,14 @@ class Disk:
         """Remove what writers that crashed have left behind."""
         for draft in self._incoming.glob("*"):
             with suppress(OSError):
-                if not older_than or time.time() - draft.stat().st_mtime >= older_than:
+                if not older_than or self._now() - draft.stat().st_mtime >= older_than:
                     draft.unlink()
+
+    def _now(self) -> float:
+        """The earlier of our clock and the files', since other machines may share the folder."""
+        with suppress(OSError), tempfile.TemporaryFile(dir=self._incoming) as probe:
+            return min(time.time(), os.fstat(probe.fileno()).st_mtime)
+        return time.time()
 
     def _check_room(self, size: int) -> None:
         usage = shutil.disk_usage(self._incoming)

@@ -1,6 +1,7 @@
 """Small writes that survive a power cut."""
 
 import os
+import secrets
 import zlib
 from contextlib import suppress
 from pathlib import Path
@@ -45,6 +46,20 @@ def replace_file(path: Path, content: bytes) -> None:
 def write_checked(path: Path, text: str) -> None:
     """Write one line of text with a checksum, so that a corrupt file is never believed."""
     replace_file(path, _with_checksum(text.encode()))
+
+
+def create_checked(path: Path, text: str, mode: int) -> None:
+    """Like `write_checked`, but any number may try at once, and a file that exists is left as it is."""
+    draft = path.with_name(f"{path.name}.{secrets.token_hex(8)}")
+    try:
+        write_checked(draft, text)
+        draft.chmod(mode)
+        os.link(draft, path)
+    except FileExistsError:
+        pass
+    finally:
+        draft.unlink(missing_ok=True)
+    sync_folder(path.parent)
 
 
 def overwrite_checked(path: Path, text: str) -> None:

@@ -8,6 +8,7 @@ catalog. Each step may be interrupted or raced. Until the move, the old file is 
 import math
 import os
 import secrets
+import socket
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
@@ -77,7 +78,7 @@ class FolderCatalog(BucketCatalog):
                 file.rename(home / f"{aside}-{file.name}")
 
     def _uptime(self) -> Uptime:
-        return Uptime(_boot(), time.monotonic())
+        return Uptime(socket.gethostname(), _boot(), time.monotonic())
 
     def _each(self, fetch: Callable[[int], Commit], revisions: range) -> list[Commit]:
         return list(map(fetch, revisions))

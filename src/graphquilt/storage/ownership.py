@@ -15,7 +15,7 @@ from typing import Final, NamedTuple
 
 from graphquilt.errors import OutcomeUnknownError, UnavailableError, UsageError
 from graphquilt.storage.catalog import ABSENT, Catalog
-from graphquilt.storage.durable import make_folder, read_checked, sync_parents, write_checked
+from graphquilt.storage.durable import create_checked, make_folder, read_checked, sync_parents, write_checked
 
 IDENTITY_KEY: Final = "identity"
 
@@ -93,6 +93,11 @@ class Stamp:
 
     def claim(self, catalog: str = "", *, take_over: bool = False) -> None:
         """Like `check`, but a folder that has no owner yet is stamped first."""
+        if not (take_over or self.exists()):  # This takes no lock, so a paused writer keeps nobody out.
+            make_folder(self._folder)
+            sync_parents(self._folder)
+            with suppress(OSError):  # The file system may have no links.
+                create_checked(self._file, f"{self.store} {catalog}", self._folder.stat().st_mode & 0o666)
         if take_over or self.is_unclaimed(catalog):
             make_folder(self._folder)
             lock = os.open(self._folder, os.O_RDONLY)

@@ -14,8 +14,11 @@ from graphquilt.storage.commit_log import State, Term
 
 _BUSY_SECONDS: Final = 10
 _FROZEN: Final = "leases_when_frozen"
-_HAS_LEADER: Final = """SELECT 1 FROM entries JOIN leases ON lease = leases.id
-                        WHERE key = 'leader' AND ends - ? BETWEEN 0 AND seconds + 1"""
+_IS_LIVE: Final = "ends - ? BETWEEN 0 AND seconds + 1"
+"""As those versions judged it, by the monotonic clock."""
+_HAS_LEADER: Final = (
+    f"SELECT 1 FROM entries JOIN leases ON lease = leases.id WHERE key = 'leader' AND {_IS_LIVE}"
+)
 
 
 def freeze(file: Path) -> bool:
@@ -37,7 +40,7 @@ def freeze(file: Path) -> bool:
 
 
 def read(file: Path, now: float) -> State:
-    """The catalog, with every lease renewed `now`, since its holder's clock may not be ours."""
+    """The catalog, with each lease that has not run out renewed `now`."""
     state = State(revision=1, written=now, log=secrets.token_hex(8), nonce=secrets.token_hex(8))
     with _errors(file), closing(_connect_to_read(file)) as db:
         db.execute("BEGIN")
@@ -45,11 +48,14 @@ def read(file: Path, now: float) -> State:
             return state
         _refuse_first_version(db)
         leases = _FROZEN if _FROZEN in tables else "leases"
-        for lease, seconds in db.execute(f"SELECT id, seconds FROM {leases}"):
+        for lease, seconds in db.execute(
+            f"SELECT id, seconds FROM {leases} WHERE {_IS_LIVE}", [time.monotonic()]
+        ):
             state.leases[lease] = Term(seconds, now)
         for key, value, revision, lease in db.execute("SELECT key, value, revision, lease FROM entries"):
-            state.entries[key] = Entry(value, revision)
-            if lease is not None:
+            if lease is None or lease in state.leases:
+                state.entries[key] = Entry(value, revision)
+            if lease in state.leases:
                 state.lease_of[key] = lease
         # A new lease takes its ID from the revision, and fences must go on growing.
         revisions = [revision for (revision,) in db.execute("SELECT revision FROM clock")]
