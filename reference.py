@@ -22,6 +22,8 @@ MAX_ALIGNMENT_ERROR = 0.85
 DAMPING_EXPONENT = -0.27
 ECHO = 0.7
 MASS_EXPONENT = 0.8
+ECHO_EXPONENT_OF_MASS = 3
+BEARABLE_EXCESS_OF_PUSH = 0.1
 DEGREE_OF_HALF_CONFIDENCE = 3
 CROWDING = 0.9
 FIRST_TEMPERATURE = 0.08
@@ -188,6 +190,7 @@ def train(graph: Graph, vectors: ndarray, speeds: ndarray, rates: list[float], t
     """
     weights = attention(graph)
     confidence = graph.degrees / (graph.degrees + DEGREE_OF_HALF_CONFIDENCE)
+    masses = graph.degrees**MASS_EXPONENT * (1 - ECHO / graph.degrees) ** ECHO_EXPONENT_OF_MASS
     kinds = [graph.types == kind for kind in np.unique(graph.types)]
     crowding = np.zeros(len(vectors), np.float32)
     for rate in rates:
@@ -197,14 +200,18 @@ def train(graph: Graph, vectors: ndarray, speeds: ndarray, rates: list[float], t
             crowding[moving] = 0
 
             # Its neighbours pull a node. All nodes push it, and the near and the popular push hardest.
-            gradient = weights[moving] @ vectors
+            pull = weights[moving] @ vectors
+            push = np.zeros_like(pull)
             for negatives in kinds:
                 share = confidence[moving] * weights[np.ix_(moving, negatives)].sum(axis=1)
-                masses = shares(graph.degrees[negatives] ** MASS_EXPONENT)
-                odds = masses * np.exp(x @ vectors[negatives].T / temperature)
-                gradient -= share[:, None] * (shares(odds) @ vectors[negatives])
+                odds = shares(masses[negatives]) * np.exp(x @ vectors[negatives].T / temperature)
+                push += share[:, None] * (shares(odds) @ vectors[negatives])
                 crowding[moving] += share * np.log(odds.sum(axis=1))
 
+            # A hub's visitors follow it wherever it goes, so it must not flee from them.
+            bearable = dots(pull, x).clip(min=0) + BEARABLE_EXCESS_OF_PUSH
+            restraint = (bearable / np.maximum(dots(push, x), bearable)) ** 3
+            gradient = pull - restraint[:, None] * push
             along_the_sphere = gradient - dots(gradient, x)[:, None] * x
             vectors[moving] = unit(x + rate * speeds[moving, None] * along_the_sphere)
     return crowding

@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from graphquilt.kernels.bitpack import Unpacker
-from support.shapes import communities, edge_table
+from support.inprocess import prepare, run
+from support.shapes import communities, edge_table, write_graph
 from tests.pipeline.embedding import by_id, embed
 
 NODES, FANS = 30_000, 10_000
@@ -43,3 +44,23 @@ def test_a_hub_swamps_no_task_and_lies_among_its_neighbours(with_hub):
         assert max(rows) <= 1.5 * np.median(rows), output
     closeness = by_id(done)[0][:NODES] @ by_id(done, kind)[0][-1]
     assert np.mean(closeness[:FANS] > np.median(closeness[FANS:])) > 0.9
+
+
+VISITORS = 4000 + np.arange(3000)
+VISITS = {
+    "one page": edge_table(VISITORS, VISITORS * 0),
+    "one page, up to three times": edge_table(VISITORS.repeat(1 + VISITORS % 3), np.zeros(6000, np.int64)),
+    "two pages": edge_table(VISITORS.repeat(2), np.tile([0, 1], len(VISITORS))),
+}
+
+
+@pytest.mark.parametrize("visits", VISITS)
+def test_a_hub_does_not_flee_from_its_visitors(tmp_path, visits):
+    customers = np.arange(2, 1000)
+    usual = np.hstack([communities(4000), [customers, customers * 0], [customers, customers * 0 + 1]])
+    graph = write_graph(tmp_path / "graph", edge_table(*usual), VISITS[visits])
+    last = run(*prepare(graph, tmp_path / "blobs", partitions=4))
+    tonight = run(*prepare(graph, tmp_path / "blobs", last.manifest, partitions=4))
+    cosines = (by_id(last)[0] * by_id(tonight)[0]).sum(axis=1)
+    assert cosines[0] > 0.8
+    assert cosines[VISITORS].mean() > 0.8

@@ -13,11 +13,16 @@ DAMPING_EXPONENT = -0.27
 """An arc weighs its head's degree to this power, since sharing a popular neighbour says little."""
 ECHO = 0.7
 """A neighbour's vector partly echoes the node's own, and wholly so if it has no other edge. So its weight is
-also multiplied by 1 - ECHO / its degree. With more, a hub would flee from its crowd of leaves."""
+also multiplied by 1 - ECHO / its degree."""
 MASS_EXPONENT = 0.8
 """A node counts as a negative by its degree to this power, so that cosines need not encode popularity."""
+ECHO_EXPONENT_OF_MASS = 3
+"""It is also multiplied by 1 - ECHO / its degree, to this power. An echo must push less than it pulls."""
 DEGREE_OF_HALF_CONFIDENCE = 3
 """A node with few edges is pushed less, since they cannot say what sets it apart from others like it."""
+BEARABLE_EXCESS_OF_PUSH = 0.1
+"""A node may be so much nearer to its negatives than to its neighbours. Beyond that, its push falls with the
+cube of the ratio. With no excess, or a higher power, the communities of a dense graph blur."""
 CROWDING = 0.9
 """The share of a node's ln Z that is taken off its bias."""
 
