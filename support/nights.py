@@ -80,6 +80,13 @@ def cosine_of_returning_nodes(before: Published, after: Published) -> float:
     return float(np.einsum("ij,ij->i", before.vectors[rows[rows >= 0]], after.vectors[rows >= 0]).mean())
 
 
+def cosine_after_best_rotation(before: Published, after: Published) -> float:
+    """The most that one rigid rotation of all the vectors could make of that cosine."""
+    rows = before.keys.find(after.keys)
+    products = before.vectors[rows[rows >= 0]].T @ after.vectors[rows >= 0]
+    return float(np.linalg.svd(products, compute_uv=False).sum() / np.count_nonzero(rows >= 0))
+
+
 def own_recall(done: Run) -> float:
     return round(float(done.facts("score", "recall")[0] or 0), 3)
 

@@ -151,7 +151,7 @@ def test_retraining_rescues_a_partition_that_was_trained_too_briefly(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("edges", "nodes", "threshold"), [(dense_noise(20_000), 2000, 0.3), (dense_noise(10_000), 1000, 0.49)]
+    ("edges", "nodes", "threshold"), [(dense_noise(20_000), 2000, 0.3), (dense_noise(10_000), 1000, 0.3)]
 )
 def test_only_recutting_rescues_a_partition_whose_edges_are_noise_that_scatters_its_anchors(
     tmp_path, edges, nodes, threshold

@@ -1,5 +1,7 @@
 """A run continues the last one when the graph is the same, and starts afresh when it only looks so."""
 
+import shutil
+
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
@@ -7,10 +9,12 @@ import pytest
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
 from graphquilt.pipeline.layout import layout
+from graphquilt.storage.folder import FolderBlobs
 from graphquilt.tools.synth.recipe import Recipe
 from graphquilt.tools.synth.writing import write_graph
 from support import shapes
-from support.inprocess import prepare, run
+from support.inprocess import Run, prepare, run
+from support.nights import cosine_after_best_rotation
 from tests.pipeline.embedding import by_id
 
 PARTITIONS = 4
@@ -141,3 +145,39 @@ def test_the_next_night_sees_old_accounts_that_have_been_taken_over(tmp_path):
     before = night("before", usual)
     tonight = likeness_of_fellows(night("tonight", taken_over, before))
     assert tonight > 0.8 * likeness_of_fellows(night("fresh", taken_over)) > 3 * likeness_of_fellows(before)
+
+
+def test_a_chain_of_nights_stays_in_the_space_of_the_first(tmp_path):
+    """Every fourth night is incremental. The unsold products never move, and must not be turned either."""
+    write_graph(tmp_path / "market", Recipe(edges=50_000), threads=1)
+    market = pq.read_table(tmp_path / "market/edges")
+    graph = shapes.write_graph(tmp_path / "graph", market, shapes.node_table(np.arange(500), "unsold"))
+    first = last = run(*prepare(graph, tmp_path / "blobs", partitions=2))
+    for night in range(1, 13):
+        continuation = "full" if night % 4 else "incremental"
+        last = run(*prepare(graph, tmp_path / "blobs", last.manifest, continuation, partitions=2))
+    for kind in ("shopper", "product", "unsold"):
+        before, after = by_id(first, kind)[0], by_id(last, kind)[0]
+        assert (before * after).sum(axis=1).mean() > 0.85, kind
+    best = cosine_after_best_rotation(first.published(), last.published())
+    assert cosine_of_stayers(first, last) > best - 0.02
+
+
+@pytest.mark.parametrize("continuation", ["full", "incremental"])
+def test_only_the_steps_that_training_waits_for_read_last_nights_run(tmp_path, continuation):
+    edges = shapes.communities(2000)
+    times = np.arange(edges.shape[1]).astype("datetime64[m]").astype("datetime64[s]")
+    before = shapes.write_graph(tmp_path / "before", shapes.edge_table(*edges[:, :-99], time=times[:-99]))
+    graph = shapes.write_graph(tmp_path / "graph", shapes.edge_table(*edges, time=times))
+    last = run(*prepare(before, tmp_path / "blobs", partitions=2), space="yesterday")
+    calm = run(*prepare(graph, tmp_path / "blobs", last.manifest, continuation, partitions=2))
+    assert calm.spec.continuation == continuation
+
+    earlier = ["train"]
+    for name in earlier:  # The list grows while it is read.
+        step = calm.steps[name]
+        earlier += {each.step for each in (*step.reads_all, *step.reads_own)}.difference(earlier)
+    shutil.rmtree(tmp_path / "blobs/yesterday")
+    done = {name: calm.results[name] for name in earlier[1:]}
+    bereft = Run(calm.spec, FolderBlobs(tmp_path / "blobs"), results=done).finish()
+    assert bereft.manifest == calm.manifest

@@ -74,18 +74,40 @@ def test_the_nodes_of_a_lost_shard_are_trained_again(tmp_path, graph, part, how)
     assert command(tmp_path, "verify").exit_code == 0
 
 
-@pytest.mark.parametrize("flag", ["--incremental", "--partitions=3"])
-def test_damage_that_is_noticed_only_in_publish_is_made_good_too(tmp_path, graph, flag):
-    cli = Commands(tmp_path)
+def late_damage(cli, graph):
+    """Publish a night. Returns a file of its vectors, and the environment in which that is zeroed late."""
     manifest, _ = first_night(cli.home.path, graph)
     ref = manifest.shards[1].vectors
     [file] = cli.home.path.rglob(f"{ref.space}/{ref.digest}")
-    environment = {PIPELINE_VARIABLE: "tests.runs.late_damage", "DAMAGE_BEFORE_PUBLISH": file}
-    cli.call("run", graph, "--run-id=two", "--workers=2", flag, **environment)
+    return file, {PIPELINE_VARIABLE: "tests.runs.late_damage", "DAMAGE_BEFORE_PUBLISH": file}
+
+
+def most_trainings_of_a_partition(cli):
+    return max(count for task, count in cli.starts("two").items() if task.step == "train")
+
+
+@pytest.mark.parametrize("flag", ["--incremental", "--partitions=3"])
+def test_damage_that_comes_after_training_costs_nothing(tmp_path, graph, flag):
+    cli = Commands(tmp_path)
+    _, environment = late_damage(cli, graph)
+    cli.call("run", graph, "--run-id=two", "--workers=1", flag, **environment)
     with closing(cli.home.catalog()) as catalog:
-        assert Ledger(catalog).run("two").spec.lost == (ref.digest,)
+        assert Ledger(catalog).run("two").spec.lost == ()
+    assert most_trainings_of_a_partition(cli) == 1
     assert cli.status("two")["drift"] < 0.1
     assert "is sound" in cli.call("verify")
+
+
+def test_a_run_whose_scratch_is_lost_too_fails_and_keeps_its_saved_partitions(tmp_path, graph):
+    cli = Commands(tmp_path)
+    file, environment = late_damage(cli, graph)
+    sound = file.read_bytes()
+    words = "run", graph, "--run-id=two", "--workers=1"
+    said = cli.call(*words, expect=1, SCRATCH_LOST_IN=cli.home.path, **environment)
+    assert "it has saved partitions" in " ".join(said.split())
+    file.write_bytes(sound)
+    cli.call(*words, **{PIPELINE_VARIABLE: "graphquilt.pipeline.plan"})
+    assert most_trainings_of_a_partition(cli) == 1
 
 
 def test_last_nights_saved_partitions_do_not_count_as_lost(tmp_path, graph):

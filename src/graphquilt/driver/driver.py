@@ -8,7 +8,7 @@ from functools import partial
 from typing import Final, TypeVar
 
 from graphquilt import logs
-from graphquilt.dataflow.tasks import Replan, RunSpec
+from graphquilt.dataflow.tasks import PARTITION_STEP, Replan, RunSpec
 from graphquilt.driver.bookkeeper import Bookkeeper
 from graphquilt.driver.election import DeposedError
 from graphquilt.driver.fleet import Fleet
@@ -102,6 +102,12 @@ class Driver:
             self._restart(self._run.spec, f"with code version {version} in place of {self._run.code_version}")
         while isinstance(ending := self._follow_plan(), Replan):
             why = f"because {ending.reason}"
+            if self._patiently(partial(self._fleet.ledger.receipts, self._run, PARTITION_STEP)):
+                # Only scratch that was lost too can have led a task back to the previous run.
+                raise GraphquiltError(
+                    f"the run would have to start again {why}, but it has saved partitions, which it keeps. "
+                    "Repeat the command if the blobs come back, or else run the input under another ID"
+                )
             if self._run.restarts >= MAX_RESTARTS:
                 raise GraphquiltError(f"after {MAX_RESTARTS} restarts, a step asked for another {why}")
             self._restart(ending.spec, why)

@@ -115,6 +115,8 @@ RELIABILITY_EXPONENT = 0.78
 DEGREE_OF_HALF_RELIABILITY = 20
 """In that mean, a neighbour of degree d weighs d^0.78 / (d + 20). One with few edges has an uncertain vector,
 and one with very many an unspecific one."""
+NODES_TO_TURN_BACK_BY = 65_536
+"""At most so many fit the last rotation of a continued night. Its error is then a thousandth of the drift."""
 
 # The frame.
 

@@ -1,15 +1,19 @@
-"""Finding last night's nodes again, and deciding which of them have changed."""
+"""Finding last night's nodes again, and deciding which of them have changed.
+
+Only steps that `train` waits for may read the previous run. If a part of it is lost the run starts again, and
+that must never cost a saved partition. So whatever the later steps need of it is handed on to them.
+"""
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import numpy as np
 
-from graphquilt.dataflow import Lookup, Task
+from graphquilt.dataflow import Facts, Lookup, Task
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask
 from graphquilt.kernels.keys import Keys
-from graphquilt.method import signatures
+from graphquilt.method import signatures, tuning
 from graphquilt.pipeline.common import Signed, Vectors
 from graphquilt.pipeline.graph_sample import quota_of_shard
 from graphquilt.pipeline.layout import layout
@@ -109,9 +113,24 @@ def _last_shards(task: Task, numbers: Sequence[int]) -> list[Shard]:
     return read_shards(task.blobs, task.spec.previous, numbers)
 
 
-def night_number(task: Task) -> int:
+class Night(Facts):
+    """What tonight takes over from last night's manifest. The defaults are those of a fresh run."""
+
+    number: int = 0
     """How many runs there have been since the last fresh one."""
-    return last_run(task).night + 1 if task.spec.continues else 0
+    first_temperature: float = tuning.FIRST_TEMPERATURE
+    half_life_days: float = tuning.HALF_LIFE_DAYS
+
+    @classmethod
+    def of(cls, task: Task) -> Self:
+        if not task.spec.continues:
+            return cls()
+        last = last_run(task)
+        return cls(
+            number=last.night + 1,
+            first_temperature=last.training_temperature,
+            half_life_days=last.ranking.half_life_days,
+        )
 
 
 def compare_with_last_run(

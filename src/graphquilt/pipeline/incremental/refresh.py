@@ -35,13 +35,13 @@ from graphquilt.pipeline.common import (
 from graphquilt.pipeline.cut.assignment import Members
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.graph_sample import GraphSample
-from graphquilt.pipeline.history import History, last_codes
+from graphquilt.pipeline.history import History, Night
 from graphquilt.pipeline.incremental.adrift import Moored
 from graphquilt.pipeline.incremental.stale_cut import Load, Touched
 from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.publish.shards import Published, publish_shard
+from graphquilt.pipeline.returning import Returning
 from graphquilt.pipeline.train.attempts import Attempt, train_until_passed
-from graphquilt.pipeline.train.proposals import agreed_temperature
 from graphquilt.published.format import NodeRows
 
 
@@ -61,11 +61,12 @@ def train(
     last_night: Lookup[CoarseVectors],
     offered: Lookup[Nodes],
     sizes: Sequence[ShardSize],
+    night: Night,
 ) -> Refreshed | Refused:
     """Train the partition's stale nodes, rotate them onto the frame, and save them if they pass the gate."""
     members = sent.rows
     touched = flags.rows.touched
-    whole, table = _subgraph(task, members, own.rows, touched, last_night, offered, sizes)
+    whole, table = _subgraph(task, members, own.rows, touched, last_night, offered, sizes, night)
 
     def start(subgraph: Subgraph, seed: int, attempt: Attempt) -> Trainee:
         return starts.among_fixed_neighbours(
@@ -74,7 +75,7 @@ def train(
 
     nodes = loads.rows.nodes.sum()
     edges = loads.rows.arcs.sum() // 2
-    outcome = train_until_passed(task, whole, start, tuning.INCREMENTAL, nodes=nodes, edges=edges)
+    outcome = train_until_passed(task, night, whole, start, tuning.INCREMENTAL, nodes=nodes, edges=edges)
     if isinstance(outcome, Refused):
         return outcome
     codes = np.empty((len(whole.owned), quantization.WIDTH_8), np.uint8)
@@ -94,6 +95,7 @@ def _subgraph(
     last_night: Lookup[CoarseVectors],
     offered: Lookup[Nodes],
     sizes: Sequence[ShardSize],
+    night: Night,
 ) -> tuple[Subgraph, I8]:
     """The stale nodes, the global anchors and then the other neighbours, with a table of their vectors."""
     sample = GraphSample.draw(task, offered, sizes)
@@ -114,7 +116,7 @@ def _subgraph(
         size=len(first),
         anchors=_anchors(nodes, arcs, table, touched, sampled[: len(sample.landmarks)], sizes),
         population=Population.of(nodes, sampled, sample.represents(sizes)),
-        temperature=agreed_temperature(task),
+        temperature=night.first_temperature,
     )
     return subgraph, table
 
@@ -152,6 +154,8 @@ def publish(
     degrees: Degrees,
     signed: Signed,
     history: History,
+    returning: Returning,
+    last_night: Vectors,
     labels: Labels,
     addresses: Lookup[Addresses],
     refreshed: Lookup[Embedding],
@@ -159,7 +163,7 @@ def publish(
 ) -> Published:
     """Publish the shard's touched nodes with their new vectors, and the others with last night's."""
     at = addresses.read()
-    codes = last_codes(task, history.shards, history.rows_to_start_from())
+    codes = last_night.codes.copy()
     biases = history.base_bias.copy()
     trained = refreshed.read().take(at.rows[history.touched])
     codes[history.touched] = trained.codes
@@ -167,4 +171,4 @@ def publish(
     codes[moored.rows.ranks] = moored.rows.codes
     biases[moored.rows.ranks] = moored.rows.base_bias
     nodes = NodeRows(keys, at.partitions, codes, biases, degrees)
-    return publish_shard(task, nodes, signed, history, labels)
+    return publish_shard(task, nodes, signed, history, returning, labels)

@@ -24,6 +24,7 @@ from graphquilt.pipeline.common import (
     Owners,
     Prices,
     ShardSize,
+    Vectors,
     look_up,
 )
 from graphquilt.pipeline.cut.assignment import Members, Probes, in_order_of_owner, send_members
@@ -50,6 +51,8 @@ class CarriedOver(Outputs):
     """Tables with a row for each of the shard's nodes. A new node's vector is zero, and its owner is NEW."""
 
     vectors: Lookup[CoarseVectors]
+    published: Vectors
+    """The same vectors to the last bit, for the nodes that keep theirs."""
     owners: Lookup[LastOwners]
     offered: Lookup[Nodes]
     """The shard's landmarks, and after them a random sample of its other nodes."""
@@ -58,9 +61,10 @@ class CarriedOver(Outputs):
 @step("frame", per="shard")
 def carry_over(task: Task, own: Nodes, history: History, size: ShardSize) -> CarriedOver:
     """Lay out last night's vectors, which are tonight's frame, by tonight's node numbers."""
-    coarse = quantization.coarsen_codes(last_codes(task, history.shards, history.rows))
+    codes = last_codes(task, history.shards, history.rows)
     return CarriedOver(
-        vectors=Lookup.write(task, CoarseVectors(coarse)),
+        vectors=Lookup.write(task, CoarseVectors(quantization.coarsen_codes(codes))),
+        published=Vectors(codes),
         owners=Lookup.write(task, LastOwners(history.partitions, history.displaced.astype(np.int32))),
         offered=offer(task, own, size),
     )

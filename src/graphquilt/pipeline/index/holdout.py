@@ -171,16 +171,18 @@ class Unseen(NamedTuple):
     """The lower tickets that were trained on all the same, because a node had no other edge."""
 
     @classmethod
-    def tonight(cls, task: Task, sampled: TestEdges) -> Self:
-        """If the last run's record is lost, any edge may have been trained on."""
-        lowest = threshold(task.spec)
-        exceptions = sampled.tickets[~sampled.held_out]
-        if task.spec.continues:
-            record = last_run(task).unseen
-            before = cls.read(task.blobs, record) if task.spec.can_use(record) else cls(0, exceptions)
-            lowest = min(lowest, before.threshold)
-            exceptions = np.append(exceptions, before.exceptions)
-        return cls(lowest, np.unique(exceptions[exceptions < lowest]))
+    def before_tonight(cls, task: Task) -> Self:
+        """Up to tonight's threshold. If the last run's record is lost, any edge may have been trained on."""
+        none = np.empty(0, np.int64)
+        if not task.spec.continues:
+            return cls(threshold(task.spec), none)
+        record = last_run(task).unseen
+        before = cls.read(task.blobs, record) if task.spec.can_use(record) else cls(0, none)
+        return cls(min(threshold(task.spec), before.threshold), before.exceptions)
+
+    def after_tonight(self, sampled: TestEdges) -> Self:
+        exceptions = np.append(sampled.tickets[~sampled.held_out], self.exceptions)
+        return self._replace(exceptions=np.unique(exceptions[exceptions < self.threshold]))
 
     def includes(self, tickets: I64) -> Mask:
         return (tickets < self.threshold) & ~np.isin(tickets, self.exceptions)

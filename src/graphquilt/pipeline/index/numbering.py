@@ -24,6 +24,7 @@ from graphquilt.pipeline.index.holdout import spared_edges
 from graphquilt.pipeline.index.parse import LabelCodes, Labels, SplitKeys
 from graphquilt.pipeline.index.route import Replies, RoutedArcs
 from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.returning import Returning, sample_by_type, sample_of_all
 from graphquilt.pipeline.survivors import Survey
 from graphquilt.pipeline.wanted import ShardNodes, Wanted, number_rows
 from graphquilt.settings import Frozen
@@ -51,6 +52,8 @@ class Numbered(Outputs):
     degrees: Degrees
     signed: Signed
     history: History
+    for_drift: Returning
+    for_turning: Returning
     replies: Shuffle[Replies]
     """For each split, the handle of each key that it sent."""
     counts: NodeCounts
@@ -85,6 +88,7 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
     np.add.at(checksums, node_of_key, sent.rows.checksums)
     signed = Signed(signatures.merge(sent.rows.signatures, node_of_key, len(keys)), checksums).take(order)
     by_relation = by_relation.take(order)
+    has_edges = by_relation.relation_counts > 0
     survey = Survey(by_relation, labels.relations_with_edges, _surveyed(labels))
     history, changes = compare_with_last_run(
         task, keys, labels.types, degrees=(degrees + spared)[order], signed=signed, survey=survey
@@ -107,6 +111,8 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
         degrees=by_relation,
         signed=signed,
         history=history,
+        for_drift=sample_by_type(task, history, has_edges, keys.types),
+        for_turning=sample_of_all(task, history, has_edges),
         replies=Shuffle(replies, sent.bounds),
         counts=_count(keys.types, by_relation, labels, changes, survey),
         size=ShardSize(nodes=len(keys), landmarks=int(chosen.sum())),

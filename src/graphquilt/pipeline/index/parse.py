@@ -21,10 +21,12 @@ from graphquilt.method.recency import UNDATED
 from graphquilt.method.signatures import Signatures, checksums, sign
 from graphquilt.method.weights import Moments, lifted, moments
 from graphquilt.pipeline.facts import DistinctEdges
+from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index.distinct import Fingerprints, count_distinct, sample_fingerprints, sum_rows
-from graphquilt.pipeline.index.holdout import EdgeSample, Period, sample_edges
+from graphquilt.pipeline.index.holdout import EdgeSample, Period, Unseen, sample_edges
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import Frozen, InputColumn
+from graphquilt.storage.blobs import BlobRef
 
 MOST_TYPES = 1024
 MOST_RELATIONS = 4096
@@ -244,6 +246,9 @@ class LabelCodes(Columns):
 class Listed(Outputs):
     labels: Labels
     codes: LabelCodes
+    night: Night
+    unseen: BlobRef
+    """The record of `Unseen`, as last night left it."""
 
 
 @step("index", per="run")
@@ -277,7 +282,7 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
     codes = LabelCodes(
         type_counts=type_counts, types=type_codes, relation_counts=relation_counts, relations=relation_codes
     )
-    return Listed(labels, codes)
+    return Listed(labels, codes, Night.of(task), Unseen.before_tonight(task).write(task.blobs, task.space))
 
 
 def codes_in(names: Iterable[str], names_by_split: list[list[str]]) -> tuple[I64, I32]:

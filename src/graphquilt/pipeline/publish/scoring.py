@@ -28,7 +28,7 @@ from graphquilt.method.bias import HALF_LIVES, TEMPERATURES, Ranking, choose, us
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import CoarseVectors, locate
 from graphquilt.pipeline.facts import Forecast, Holdout, Recall, largest_that_fit
-from graphquilt.pipeline.history import last_run
+from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index.holdout import Edges, TestEdges, Unseen, fits
 from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.layout import layout
@@ -75,10 +75,10 @@ class RandomExam(Outputs):
 
 
 @step("index", per="run")
-def set_random_exam(task: Task, sampled: TestEdges, labels: Labels) -> RandomExam:
+def set_random_exam(task: Task, sampled: TestEdges, labels: Labels, unseen_before: BlobRef) -> RandomExam:
     """Choose the held-out edges that no earlier night has seen. The fit can do with the others too."""
     sampled = sampled.merged()
-    unseen = Unseen.tonight(task, sampled)
+    unseen = Unseen.read(task.blobs, unseen_before).after_tonight(sampled)
     held_out = sampled.where(sampled.held_out)
     usable = unseen.includes(held_out.tickets) | fits(held_out.tickets)
     edges = held_out.where(usable & _is_tested(held_out, labels))
@@ -386,6 +386,7 @@ def score(
     size: SampleSize,
     labels: Labels,
     proposals: Proposals | None,
+    night: Night,
 ) -> Scored:
     """Fit a temperature for each relation, and one for all together. Then score the relations' own."""
     answers = _Answers(task, questions, rivals)
@@ -393,7 +394,7 @@ def score(
     def fit(some: Mask) -> int:
         # The sample may only make the bias warmer. Sources that copy one another give a held-out edge away to
         # the cosine, and the sample then wants less of the bias than truly new edges would.
-        usual = usual_temperature(agreed_temperature(task, proposals), questions.cosines[some])
+        usual = usual_temperature(agreed_temperature(night, proposals), questions.cosines[some])
         return answers.best_column(some, usual=usual, first=usual)
 
     names = labels.relations_with_edges
@@ -433,16 +434,21 @@ def _why_unscored(task: Task, size: SampleSize) -> str:
 
 @step("publish", per="run")
 def score_newest(
-    task: Task, exam: Exam, questions: Questions, rivals: Rivals, holdout: Holdout, labels: Labels
+    task: Task,
+    exam: Exam,
+    questions: Questions,
+    rivals: Rivals,
+    holdout: Holdout,
+    labels: Labels,
+    night: Night,
 ) -> Scored:
     """Fit the half-life, and add the score of the newest edges to that of the random sample.
 
     One night's edges are a small sample, so the half-life stays as it was unless they show a better one.
     """
     answers = _Answers(task, questions, rivals)
-    before = last_run(task).ranking.half_life_days if task.spec.continues else tuning.HALF_LIFE_DAYS
     # Last night's code may have had other half-lives to choose among.
-    nearest = min(HALF_LIVES, key=lambda days: abs(days - before))
+    nearest = min(HALF_LIVES, key=lambda days: abs(days - night.half_life_days))
     column = answers.best_column(answers.fitting, usual=HALF_LIVES.index(nearest))
     columns = np.full_like(questions.tickets, column)
     newest = Forecast(

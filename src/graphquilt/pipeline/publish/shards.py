@@ -16,12 +16,14 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import row_dots
 from graphquilt.method.bias import Ranking
 from graphquilt.method.degrees import Degrees
-from graphquilt.pipeline.common import Addresses, Embedding, Signed, Vectors
+from graphquilt.pipeline.common import Addresses, Embedding, Signed, Vectors, locate
 from graphquilt.pipeline.facts import Census, Holdout, Moved, PartitionFacts, RunFacts, fitting_names
-from graphquilt.pipeline.history import NEW, History, last_codes, night_number
+from graphquilt.pipeline.history import History, Night
 from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.inspection import ProbeCounts
+from graphquilt.pipeline.publish.turning import Turn
+from graphquilt.pipeline.returning import Returning, are_returning
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
 from graphquilt.published.cells import Directory, write_directory
 from graphquilt.published.format import (
@@ -39,8 +41,6 @@ from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 _ALL = slice(None)
-_DRIFT_SAMPLE = 256
-"""The most nodes of one type that a shard compares with last night's."""
 _FEWEST_NODES_FOR_DRIFT = 10
 """In a smaller type, a few nodes that have really changed would pass for a wreck."""
 _FAR = 0.5
@@ -92,18 +92,24 @@ def publish(
     degrees: Degrees,
     signed: Signed,
     history: History,
+    returning: Returning,
     labels: Labels,
     addresses: Lookup[Addresses],
     finished: Lookup[Embedding],
+    turn: Turn | None,
 ) -> Published:
     """Gather the vectors of the shard's nodes, check them, and write them in the published format."""
     at = addresses.read()
     gathered = finished.gather(at.partitions, at.rows)
+    if turn:
+        turn.apply(gathered.codes, has_edges=degrees.relation_counts > 0)
     nodes = NodeRows(keys, at.partitions, gathered.codes, gathered.base_bias, degrees)
-    return publish_shard(task, nodes, signed, history, labels)
+    return publish_shard(task, nodes, signed, history, returning, labels)
 
 
-def publish_shard(task: Task, nodes: NodeRows, signed: Signed, history: History, labels: Labels) -> Published:
+def publish_shard(
+    task: Task, nodes: NodeRows, signed: Signed, history: History, returning: Returning, labels: Labels
+) -> Published:
     """Check that each node has a sound vector, and write them all. Everything is in order of rank."""
     keys = nodes.keys
     has_direction = quantization.normalise(nodes.codes)
@@ -119,7 +125,7 @@ def publish_shard(task: Task, nodes: NodeRows, signed: Signed, history: History,
         vectors=shard.vectors,
         degrees=shard.degrees,
         signatures=task.blobs.put_sections(task.space, [in_order.signatures, in_order.checksums], task.index),
-        summary=_compare_with_last_night(task, nodes, history, labels),
+        summary=_compare_with_last_night(task, nodes, history, returning, labels),
         listing=Listing(
             types=keys.types, partitions=nodes.partitions, buckets=buckets, base_bias=nodes.base_bias
         ),
@@ -127,19 +133,21 @@ def publish_shard(task: Task, nodes: NodeRows, signed: Signed, history: History,
     )
 
 
-def _compare_with_last_night(task: Task, nodes: NodeRows, history: History, labels: Labels) -> Likeness:
-    """Nodes without edges never move, so a catalogue full of them would hide what befell the others."""
-    counted = (history.rows != NEW) & (nodes.degrees.relation_counts > 0)
+def _compare_with_last_night(
+    task: Task, nodes: NodeRows, history: History, returning: Returning, labels: Labels
+) -> Likeness:
+    counted = are_returning(history, has_edges=nodes.degrees.relation_counts > 0)
+    _, sample = locate(returning.numbers, layout(task.spec).shards)
+    all_cosines = row_dots(published_vectors(nodes.codes[sample]), published_vectors(returning.codes))
     likeness = Likeness(returning={}, sum_of_cosines={})
     for code, name in enumerate(labels.types):
-        returning = np.flatnonzero((nodes.keys.types == code) & counted)
-        sample = returning[:: len(returning) // _DRIFT_SAMPLE + 1]
-        if len(sample):
-            before = published_vectors(last_codes(task, history.shards[sample], history.rows[sample]))
-            cosines = row_dots(published_vectors(nodes.codes[sample]), before)
-            likeness.returning[name] = len(returning)
-            likeness.sum_of_cosines[name] = math.fsum(cosines) * len(returning) / len(sample)
-            settled = history.settled[sample]
+        is_of_type = nodes.keys.types[sample] == code
+        cosines = all_cosines[is_of_type]
+        if len(cosines):
+            count = int(np.count_nonzero((nodes.keys.types == code) & counted))
+            likeness.returning[name] = count
+            likeness.sum_of_cosines[name] = math.fsum(cosines) * count / len(cosines)
+            settled = history.settled[sample[is_of_type]]
             far = int((cosines[settled] < _FAR).sum())
             likeness.moved[name] = Moved(sampled=int(settled.sum()), far=far)
     return likeness
@@ -172,6 +180,7 @@ def write_manifest(
     statistics: Frozen,
     inspected: ProbeCounts,
     proposals: Proposals | None,
+    night: Night,
 ) -> Concluded | Refused:
     """Write the one blob that names all the others. To publish the run is then to point at that blob."""
     nodes = sum(census.nodes.values())
@@ -200,10 +209,10 @@ def write_manifest(
             for shard in range(len(keys))
         ),
         partition_count=layout(task.spec).partitions,
-        night=night_number(task),
+        night=night.number,
         cells=tuple(cells),
         directory=listed,
-        training_temperature=agreed_temperature(task, proposals),
+        training_temperature=agreed_temperature(night, proposals),
         unseen=unseen,
         latest=labels.period.latest,
         statistics={

@@ -15,9 +15,9 @@ from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Anchors, Subgraph
 from graphquilt.pipeline.common import CoarseVectors, Graph, Vectors
 from graphquilt.pipeline.facts import PartitionFacts
+from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.pack.subgraphs import NodeSample, PartitionSize
 from graphquilt.pipeline.train.attempts import Attempt, train_until_passed
-from graphquilt.pipeline.train.proposals import agreed_temperature
 from graphquilt.settings import DIMENSION
 
 
@@ -35,6 +35,7 @@ def train(
     anchors: Anchors,
     size: PartitionSize,
     last_night: Shuffle[Vectors] | None,
+    night: Night,
 ) -> Trained | Refused:
     """Train the partition, rotate it onto the frame, and save it if it passes the gate."""
     owned = graph.arcs.nodes
@@ -46,13 +47,15 @@ def train(
         size=size.subgraph_rows,
         anchors=anchors,
         population=sample.population(graph),
-        temperature=agreed_temperature(task),
+        temperature=night.first_temperature,
     )
 
     def start(subgraph: Subgraph, seed: int, attempt: Attempt) -> Trainee:
         return starts.from_frame(subgraph, codes, seed, anchors_fixed=attempt.recut)
 
-    outcome = train_until_passed(task, whole.alone(), start, tuning.ALONE, nodes=owned, edges=size.arcs // 2)
+    outcome = train_until_passed(
+        task, night, whole.alone(), start, tuning.ALONE, nodes=owned, edges=size.arcs // 2
+    )
     if isinstance(outcome, Refused):
         return outcome
     coarse = np.empty((owned, DIMENSION // 2), np.uint8)

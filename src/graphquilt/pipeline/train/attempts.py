@@ -12,7 +12,7 @@ from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Subgraph
 from graphquilt.method.tuning import Phase
 from graphquilt.pipeline.facts import PartitionFacts
-from graphquilt.pipeline.history import night_number
+from graphquilt.pipeline.history import Night
 
 
 class Attempt(NamedTuple):
@@ -47,13 +47,13 @@ class Passed(NamedTuple):
 
 
 def train_until_passed(
-    task: Task, whole: Subgraph, start: Start, phase: Phase, nodes: int, edges: int
+    task: Task, night: Night, whole: Subgraph, start: Start, phase: Phase, nodes: int, edges: int
 ) -> Passed | Refused:
     """`nodes` and `edges` say how many the partition owns, and are only reported."""
     settings = task.spec.settings
     errors: list[float] = []
     for attempt in ATTEMPTS:
-        parts = _make_attempt(task, attempt, whole, start, phase)
+        parts = _make_attempt(task, night, attempt, whole, start, phase)
         errors.append(round(max(part.error for part in parts), 4))
         facts = PartitionFacts(
             nodes=nodes,
@@ -74,10 +74,12 @@ def train_until_passed(
     return Refused(facts, reason)
 
 
-def _make_attempt(task: Task, attempt: Attempt, whole: Subgraph, start: Start, phase: Phase) -> list[Aligned]:
+def _make_attempt(
+    task: Task, night: Night, attempt: Attempt, whole: Subgraph, start: Start, phase: Phase
+) -> list[Aligned]:
     settings = task.spec.settings
     # The seed changes from night to night, or every night would draw the same negatives.
-    seed = derive(settings.seed, attempt.name, task.index, night_number(task))
+    seed = derive(settings.seed, attempt.name, task.index, night.number)
     phase = phase._replace(epochs=round(phase.epochs * settings.effort * attempt.effort))
     subgraphs = whole.halves(start(whole, seed, attempt).model, seed) if attempt.recut else [whole]
     parts = []

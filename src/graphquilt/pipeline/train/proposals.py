@@ -2,9 +2,9 @@
 
 from typing import Self
 
-from graphquilt.dataflow import Facts, Task
-from graphquilt.method import temperature, tuning
-from graphquilt.pipeline.history import last_run
+from graphquilt.dataflow import Facts
+from graphquilt.method import temperature
+from graphquilt.pipeline.history import Night
 
 _MILLION = 1_000_000
 
@@ -21,10 +21,8 @@ class Proposals(Facts):
         return cls(arcs=proposal.arcs, millionths=proposal.arcs * round(proposal.temperature * _MILLION))
 
 
-def agreed_temperature(task: Task, proposals: Proposals | None = None) -> float:
+def agreed_temperature(night: Night, proposals: Proposals | None = None) -> float:
     """The mean of all the proposals. Until there are any, a continued run keeps last night's temperature."""
     if proposals and proposals.arcs:
         return temperature.within_limits(proposals.millionths / proposals.arcs / _MILLION)
-    if task.spec.continues:
-        return last_run(task).training_temperature
-    return tuning.FIRST_TEMPERATURE
+    return night.first_temperature

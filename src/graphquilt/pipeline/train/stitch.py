@@ -12,6 +12,7 @@ from graphquilt.method import stitching, temperature, training, tuning
 from graphquilt.method.bias import base_bias
 from graphquilt.method.model import Model, Objective
 from graphquilt.pipeline.common import CoarseVectors, Embedding, Graph
+from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.pack.neighbours import Neighbours
 from graphquilt.pipeline.pack.subgraphs import NodeSample
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
@@ -32,10 +33,11 @@ def stitch(
     vectors: Lookup[CoarseVectors],
     handed: Shuffle[CoarseVectors] | None,
     proposals: Proposals | None,
+    night: Night,
 ) -> Stitched:
     """Do an early round, and hand the vectors on to the next."""
     model = _gather_model(task, graph, neighbours, vectors, handed)
-    objective = _objective(task, graph, sample, proposals)
+    objective = _objective(night, graph, sample, proposals)
     _train(task, turn, model, objective)
     own = model.table[: graph.arcs.nodes]
     return Stitched(
@@ -53,10 +55,11 @@ def last_stitch(
     vectors: Lookup[CoarseVectors],
     handed: Shuffle[CoarseVectors] | None,
     proposals: Proposals | None,
+    night: Night,
 ) -> Lookup[Embedding]:
     """Do the last round, and smooth the vectors for publishing."""
     model = _gather_model(task, graph, neighbours, vectors, handed)
-    _train(task, tuning.STITCHES, model, _objective(task, graph, sample, proposals))
+    _train(task, tuning.STITCHES, model, _objective(night, graph, sample, proposals))
     codes = stitching.smoothed(model, graph.handles, graph.arcs)
     return Lookup.write(task, Embedding(codes, base_bias(model.log_z)))
 
@@ -76,8 +79,8 @@ def _gather_model(
     return Model.on(table, movable=graph.arcs.nodes)
 
 
-def _objective(task: Task, graph: Graph, sample: NodeSample, proposals: Proposals | None) -> Objective:
-    agreed = agreed_temperature(task, proposals)
+def _objective(night: Night, graph: Graph, sample: NodeSample, proposals: Proposals | None) -> Objective:
+    agreed = agreed_temperature(night, proposals)
     return Objective.of(graph.handles, graph.arcs, sample.population(graph), temperature=agreed)
 
 

@@ -1,0 +1,41 @@
+"""Turning tonight's vectors back onto last night's, by one rigid rotation of them all.
+
+Nothing holds the space still during the stitch, and it turns by a few degrees. It turns the same way every
+night, so within weeks no vector would be like its first.
+"""
+
+from typing import Annotated
+
+import numpy as np
+
+from graphquilt.dataflow import Lookup, Task, step
+from graphquilt.kernels import quantization
+from graphquilt.kernels.columns import F32, U8, Columns, Mask, Width
+from graphquilt.kernels.linalg import multiply
+from graphquilt.method import procrustes
+from graphquilt.method.model import in_blocks
+from graphquilt.pipeline.common import Addresses, Embedding, locate
+from graphquilt.pipeline.returning import Returning
+from graphquilt.settings import DIMENSION
+
+
+class Turn(Columns):
+    rotation: Annotated[F32, Width(DIMENSION)]
+
+    def apply(self, codes: U8, has_edges: Mask) -> None:
+        """In place. A node without edges was not trained, and so has not turned with the others."""
+        for rows in in_blocks(np.flatnonzero(has_edges).astype(np.int32)):
+            codes[rows] = quantization.encode(multiply(quantization.decode(codes[rows]), self.rotation))
+
+
+@step("publish", per="run")
+def turn_back(
+    task: Task, returning: Returning, addresses: Lookup[Addresses], finished: Lookup[Embedding]
+) -> Turn:
+    """Fit the rotation that brings a sample of the returning nodes nearest to where they were last night."""
+    at = addresses.gather(*locate(returning.numbers, len(addresses.parts)))
+    codes = finished.gather(at.partitions, at.rows).codes
+    is_sound = quantization.normalise(codes)  # Any other is for `publish` to report.
+    tonight = quantization.decode(codes[is_sound])
+    last_night = quantization.decode(returning.codes[is_sound])
+    return Turn(procrustes.fit(tonight, last_night, weights=np.ones(len(tonight), np.float32)).rotation)

@@ -1,0 +1,57 @@
+"""Samples of the nodes that last night had too, with the vectors that they had then.
+
+They are taken before any training, because no later step may read the previous run: see `history`.
+"""
+
+import numpy as np
+
+from graphquilt.dataflow import Task
+from graphquilt.kernels.columns import I32, I64, Columns, Mask
+from graphquilt.kernels.quantization import Codes8
+from graphquilt.method import tuning
+from graphquilt.pipeline.history import NEW, History, last_codes
+from graphquilt.pipeline.layout import layout
+
+_OF_A_TYPE = 256
+"""The most nodes of one type by which a shard measures the drift."""
+
+
+class Returning(Columns):
+    """Some nodes that have edges, and that last night had too."""
+
+    numbers: I64
+    codes: Codes8
+    """Last night's."""
+
+
+def are_returning(history: History, has_edges: Mask) -> Mask:
+    """Nodes without edges never move, so a catalogue full of them would hide what befell the others."""
+    return np.asarray((history.rows != NEW) & has_edges)
+
+
+def sample_by_type(task: Task, history: History, has_edges: Mask, types: I32) -> Returning:
+    """A few of each type, however rare it is."""
+    ranks = np.flatnonzero(are_returning(history, has_edges))
+    types = types[ranks]
+    samples = [_evenly(ranks[types == code], _OF_A_TYPE) for code in np.unique(types)]
+    return _with_codes(task, history, np.concatenate([ranks[:0], *samples]))
+
+
+def sample_of_all(task: Task, history: History, has_edges: Mask) -> Returning:
+    """The shard's share of one fair sample of the whole graph, if tonight's vectors are to be turned back."""
+    ranks = np.flatnonzero(are_returning(history, has_edges))
+    if task.spec.is_incremental or not task.spec.continues:
+        ranks = ranks[:0]
+    share = -(-tuning.NODES_TO_TURN_BACK_BY // layout(task.spec).shards)
+    return _with_codes(task, history, _evenly(ranks, share))
+
+
+def _evenly(ranks: I64, most: int) -> I64:
+    return ranks[:: len(ranks) // most + 1]
+
+
+def _with_codes(task: Task, history: History, ranks: I64) -> Returning:
+    return Returning(
+        numbers=ranks * layout(task.spec).shards + task.index,
+        codes=last_codes(task, history.shards[ranks], history.rows[ranks]),
+    )
