@@ -196,6 +196,21 @@ def test_a_night_with_a_wrong_date_does_not_end_the_scoring_of_the_newest_edges(
     assert holdout(nights.next(dated(events))).newest.edges > 20
 
 
+@pytest.mark.parametrize("days", [[41], [45], [405], [2_932_896] * 500, 41 + 9 * np.arange(30)])
+def test_a_few_wrong_dates_change_no_bias_and_leave_no_night_unscored(tmp_path, days):
+    nights, events = Nights(tmp_path), log(days=42, size=12_000)
+    sound = events[:, events[2] <= 40]
+    wrong = np.stack([np.arange(len(days)), np.full(len(days), 7), days])
+    undated = table(wrong[:2], "chose", "shopper", "product")
+    expected = Nights(tmp_path / "undated").next(dated(sound), undated)
+    done = nights.next(dated(np.hstack([sound, wrong])))
+    assert Read(done, "product").popularity == pytest.approx(Read(expected, "product").popularity, abs=0.01)
+    assert done.facts("census", "stray_times") == [len(days)]
+    assert done.published().manifest.latest == 40 * 86_400
+    assert holdout(done).newest.edges > 20
+    assert holdout(nights.next(dated(np.hstack([events, wrong])))).newest.edges > 20
+
+
 def test_the_newest_edges_do_not_give_themselves_away(tmp_path):
     """On the last day, everyone fills a basket from one random aisle, with products that never sold well."""
     rng = np.random.default_rng(0)

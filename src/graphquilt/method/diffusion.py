@@ -10,7 +10,7 @@ sample, so every piece finds nearly the same whitening and the same means of the
 import numpy as np
 
 from graphquilt.kernels import elementary, fixed_point
-from graphquilt.kernels.columns import F32, I8, I64
+from graphquilt.kernels.columns import F32, I8, I64, Mask
 from graphquilt.kernels.linalg import cross_products, multiply, row_dots, svd, unit
 from graphquilt.kernels.randomness import random_vectors
 from graphquilt.method import handles, tuning
@@ -29,12 +29,27 @@ def blur(arcs: Arcs, table: I8, nodes: I64) -> F32:
     return _without_types(_mixed(arcs, table, tuning.OWN_WEIGHT_IN_BLUR), nodes[: arcs.nodes])
 
 
-def place_newcomers(arcs: Arcs, table: I8, nodes: I64, seed: int) -> F32:
-    """Last night's vectors. Each landmark that had none gets one that lies among its neighbours."""
+def newcomers(arcs: Arcs, table: I8, changed: Mask) -> Mask:
+    """The landmarks that had no vector last night, or whose edges have changed and left it without meaning.
+
+    So it is with a product that was listed long before it was sold.
+    """
     own = table[: arcs.nodes]
+    fit = row_dots(fixed_point.as_floats(own), unit(arcs.sums(table)))
+    is_astray = changed & (arcs.counts() > 0) & (fit < tuning.LEAST_FIT_OF_A_CHANGED_LANDMARK)
+    return np.asarray(is_astray | ~fixed_point.has_vector(own))
+
+
+def place_newcomers(arcs: Arcs, table: I8, nodes: I64, is_new: Mask, seed: int) -> F32:
+    """Last night's vectors, and for each newcomer one that lies among its neighbours."""
     noise = np.float32(tuning.NOISE_OF_NEW_LANDMARKS) * random_vectors(seed, nodes[: arcs.nodes])
     around = unit(arcs.sums(table)) + noise
-    return unit(np.where(fixed_point.has_vector(own)[:, None], fixed_point.as_floats(own), around))
+    return unit(np.where(is_new[:, None], around, fixed_point.as_floats(table[: arcs.nodes])))
+
+
+def settle_newcomers(arcs: Arcs, table: I8, vectors: F32, is_new: Mask) -> F32:
+    """A round of diffusion for the newcomers alone. In a new market they began as mere noise."""
+    return np.where(is_new[:, None], _mixed(arcs, table, tuning.OWN_WEIGHT_IN_DIFFUSION), vectors)
 
 
 def agreement(arcs: Arcs, table: I8, nodes: I64) -> float:

@@ -143,6 +143,10 @@ LEAST_VARIANCE = 0.1
 """This share of an even variance is added to every axis, so that mere noise is not stretched."""
 NOISE_OF_NEW_LANDMARKS = 0.1
 """New landmarks with the same links must not get the same vector."""
+DIFFUSIONS_OF_NEWCOMERS = 4
+"""On a continued night. These are not whitened, so with many more a new market would shrink to a point."""
+LEAST_FIT_OF_A_CHANGED_LANDMARK = 0.25
+"""The cosine of its old vector with the mean of those that it is now linked to. Chance stays under this."""
 
 # The cut.
 

@@ -116,6 +116,8 @@ class Census(Facts):
     distinct: DistinctEdges | None = None
     tables: list[Tally] = Field(default_factory=list)
     """How many rows each table of the input gave, and how many of them were skipped as bad."""
+    stray_times: int = 0
+    """About how many edges are dated so long after the others that they count as undated."""
     checksum: str | None = None
     """A hash of the rows that were read. It does not depend on their order, or on the files that had them."""
     survivors: dict[str, dict[str, Survivors]] = Field(default_factory=dict)
@@ -125,8 +127,13 @@ class Census(Facts):
 
     @property
     def skipped(self) -> list[str]:
-        """A line for each table that had bad rows."""
-        return [f"skipped {tally.describe()}" for tally in self.tables if tally.skipped]
+        """A line for each table that had bad rows, and one for the dates that were not believed."""
+        lines = [f"skipped {tally.describe()}" for tally in self.tables if tally.skipped]
+        if self.stray_times:
+            lines.append(
+                f"skipped the dates of about {self.stray_times:,} edge(s), long after all the others"
+            )
+        return lines
 
     def fitting(self) -> Self:
         """This census if it is small enough for the catalog, and otherwise a shorter one."""

@@ -9,9 +9,10 @@ import numpy as np
 
 from graphquilt.dataflow import Facts, Lookup, Outputs, Shuffle, Task, step
 from graphquilt.kernels import fixed_point, quantization
-from graphquilt.kernels.columns import F32, I8, I32
+from graphquilt.kernels.columns import F32, I8, I32, Columns, Mask
 from graphquilt.kernels.grouping import bounds_of, ranges
 from graphquilt.kernels.linalg import unit
+from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.randomness import derive, random_vectors
 from graphquilt.method import diffusion, handles, landmarks
 from graphquilt.pipeline.common import (
@@ -30,12 +31,19 @@ from graphquilt.pipeline.index.numbering import Cooccurrences
 from graphquilt.pipeline.layout import layout
 
 
+class LastNight(Columns):
+    codes: Codes8
+    """These are zero for a new landmark."""
+    changed: I32
+    """A mask, in a whole word because the rows of a table must be."""
+
+
 class Linked(Outputs):
     links: Lookup[Links]
     nodes: Lookup[Nodes]
     """Each shard's landmarks, and after them a random sample of its other nodes."""
-    last_night: Lookup[Vectors]
-    """Of the landmarks, with zeros for new ones. It is empty unless the run continues another."""
+    last_night: Lookup[LastNight]
+    """Of the landmarks. It is empty unless the run continues another."""
 
 
 @step("frame", per="shard")
@@ -52,7 +60,7 @@ def link(task: Task, pairs: Shuffle[Cooccurrences], own: Nodes, history: History
     return Linked(
         links=Lookup.write(task, Links(links)),
         nodes=offer(task, own, size),
-        last_night=Lookup.write(task, Vectors(last_night)),
+        last_night=Lookup.write(task, LastNight(last_night, history.changed[returning].astype(np.int32))),
     )
 
 
@@ -88,7 +96,13 @@ class Agreement(Facts):
     score: float
 
 
+class Newcomers(Columns):
+    is_new: Mask
+    """For each of a piece's landmarks, whether it is given a place tonight."""
+
+
 class Started(Round):
+    newcomers: Newcomers
     piece: Piece
     nodes: Lookup[Nodes]
     agreement: Agreement
@@ -96,7 +110,7 @@ class Started(Round):
 
 @step("frame", per="piece")
 def start_piece(
-    task: Task, links: Lookup[Links], offered: Lookup[Nodes], last_night: Lookup[Vectors]
+    task: Task, links: Lookup[Links], offered: Lookup[Nodes], last_night: Lookup[LastNight]
 ) -> Started:
     """Turn the piece's links into arcs, and start from last night's vectors or with one round of diffusion.
 
@@ -121,17 +135,21 @@ def start_piece(
 
     seed = derive(task.spec.settings.seed, "frame")
     if task.spec.continues:
-        table = fixed_point.table_of(unit(quantization.decode(look_up(last_night, nodes).codes)))
-        vectors = diffusion.place_newcomers(arcs, table, nodes, seed)
+        before = look_up(last_night, nodes)
+        table = fixed_point.table_of(unit(quantization.decode(before.codes)))
+        is_new = diffusion.newcomers(arcs, table, before.changed[: arcs.nodes] > 0)
+        vectors = diffusion.place_newcomers(arcs, table, nodes, is_new, seed)
         agreement = diffusion.agreement(arcs, table, nodes)
     else:
         table = fixed_point.table_of(unit(random_vectors(seed, handles.numbers(nodes))))
         vectors = diffusion.diffuse(1, arcs, table)
+        is_new = np.ones(arcs.nodes, np.bool_)
         agreement = 0.0
     written = _write_round(task, vectors)
     return Started(
         vectors=written.vectors,
         coarse=written.coarse,
+        newcomers=Newcomers(is_new),
         piece=piece,
         nodes=Lookup.write(task, own),
         agreement=Agreement(score=agreement),
@@ -142,6 +160,17 @@ def start_piece(
 def diffuse(task: Task, turn: int, piece: Piece, last: Lookup[CoarseVectors]) -> Round:
     """Mix each landmark's vector with those that it is linked to."""
     return _write_round(task, diffusion.diffuse(turn, piece.arcs, piece.table(last)))
+
+
+@step("frame", per="piece")
+def settle(
+    task: Task, piece: Piece, newcomers: Newcomers, first: Lookup[Vectors], last: Lookup[CoarseVectors]
+) -> Round:
+    """Mix each new landmark's vector with those that it is linked to. The others keep their `first` ones."""
+    vectors = quantization.decode(first.read().codes)
+    return _write_round(
+        task, diffusion.settle_newcomers(piece.arcs, piece.table(last), vectors, newcomers.is_new)
+    )
 
 
 @step("frame", per="piece")

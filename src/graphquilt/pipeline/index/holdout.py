@@ -27,6 +27,7 @@ from graphquilt.method import handles
 from graphquilt.method.recency import UNDATED, ages_of
 from graphquilt.pipeline.common import locate
 from graphquilt.pipeline.history import last_run
+from graphquilt.pipeline.index.stray_times import Marks, end_of_log
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 
@@ -201,6 +202,10 @@ class Period(Frozen):
 
     latest: int
     """The time of the latest edge that any night since the last fresh run has had, unless it looks wrong."""
+    end: int
+    """The time of tonight's latest edge, but for the `strays`."""
+    strays: int
+    """About how many edges have a date that is too late to be believed. They count as undated."""
     now: int
     """Ages are reckoned from here."""
     cutoff: int
@@ -208,11 +213,14 @@ class Period(Frozen):
     drawn_share: float
 
     @classmethod
-    def of(cls, task: Task, latest: int, sampled_times: Sequence[int]) -> Self:
+    def of(cls, task: Task, marks: Sequence[Marks], sampled_times: Sequence[int]) -> Self:
         """The times of the random sample stand in for those of all the edges."""
         settings = task.spec.settings
-        now = int(settings.as_of.timestamp()) if settings.as_of else latest
-        times = np.sort(np.array(sampled_times, np.int64))
+        as_of = int(settings.as_of.timestamp()) if settings.as_of else UNDATED
+        end, strays = end_of_log(marks, trusted_until=as_of)
+        now = as_of if settings.as_of else end
+        times = np.sort(_up_to(end, np.array(sampled_times, np.int64)))
+        latest = end
         if task.spec.continues and task.spec.snapshot.has_times:
             since = last_run(task).latest
             if latest < since <= latest + _LONGEST_STEP_BACK:
@@ -224,10 +232,15 @@ class Period(Frozen):
         wanted = _HELD_OUT_FOR_EACH_SCORED * settings.holdout_edges if settings.holdout_share else 0
         return cls(
             latest=latest,
+            end=end,
+            strays=strays,
             now=now,
             cutoff=0 if since == UNDATED else int(ages_of(np.array([since]), now)[0]),
             drawn_share=min(wanted / max(newest_edges, 1), _MOST_DRAWN),
         )
+
+    def believed(self, times: I64) -> I64:
+        return _up_to(self.end, times)
 
     def tickets(self, numbers: I64) -> I64:
         """Other nodes are drawn on each night, so that no customer always goes without their newest edges."""
@@ -249,6 +262,10 @@ class Period(Frozen):
             & take(established, graph.sources)
             & take(established, graph.targets)
         )
+
+
+def _up_to(end: int, times: I64) -> I64:
+    return np.where(times > end, UNDATED, times)
 
 
 def _before_the_newest(times: I64) -> int:

@@ -191,6 +191,7 @@ def census(task: Task, labels: Labels, counts: NodeCounts) -> Census | Replan:
         at_hubs=counts.at_hubs,
         distinct=labels.distinct,
         tables=labels.tables,
+        stray_times=labels.period.strays,
         checksum=labels.checksum,
         survivors=counts.survivors,
         other_kind_of_id=_types_with_other_ids(task, labels),

@@ -24,6 +24,7 @@ from graphquilt.pipeline.facts import DistinctEdges
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index.distinct import Fingerprints, count_distinct, sample_fingerprints, sum_rows
 from graphquilt.pipeline.index.holdout import EdgeSample, Period, Unseen, sample_edges
+from graphquilt.pipeline.index.stray_times import Marks
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import Frozen, InputColumn
 from graphquilt.storage.blobs import BlobRef
@@ -58,7 +59,7 @@ class SplitLabels(Frozen):
     sum_of_rows: int = 0
     tables: list[Tally]
     dated_relations: list[str]
-    latest_time: int
+    marks: Marks
     sampled_times: list[int]
 
 
@@ -184,7 +185,7 @@ def parse(task: Task) -> Parsed:
             sum_of_rows=sum_of_rows,
             tables=by_table(rows.tally for rows in split),
             dated_relations=_relation_names(each for each in edges if "time" in each),
-            latest_time=times.max(initial=UNDATED),
+            marks=Marks.of(times),
             sampled_times=sampled_times.tolist(),
         ),
         keys=Shuffle(sent, bounds),
@@ -271,7 +272,7 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
         dated_relations=sorted({name for split in splits for name in split.dated_relations}),
         period=Period.of(
             task,
-            latest=max(split.latest_time for split in splits),
+            marks=[split.marks for split in splits],
             sampled_times=[time for split in splits for time in split.sampled_times],
         ),
     )

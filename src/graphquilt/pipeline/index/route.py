@@ -61,7 +61,7 @@ def route(
     trained = ~held_out
     known = graph.known(tested=replies.rows.can_spare, seen=trained, shards=shards)
     if task.spec.snapshot.has_times:
-        ages = ages_of(edges.times, labels.period.now)
+        ages = ages_of(labels.period.believed(edges.times), labels.period.now)
         trained &= ~labels.period.holds_out(graph, ages, replies.rows.established)
 
     weights = _final_weights(task, labels, graph.relations, edges)

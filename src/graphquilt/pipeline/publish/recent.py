@@ -62,8 +62,9 @@ def date_edges(
     graph = split_graph(edges, replies, own, labels)
     numbers = handles.numbers(graph.nodes)
     shard_of, rank_of = locate(numbers, shards)
-    ages = recency.ages_of(edges.times, period.now)
-    dated = np.flatnonzero(edges.times != recency.UNDATED)
+    times = period.believed(edges.times)
+    ages = recency.ages_of(times, period.now)
+    dated = np.flatnonzero(times != recency.UNDATED)
 
     ends = np.append(graph.sources[dated], graph.targets[dated])
     relations = np.tile(graph.relations[dated], 2)
