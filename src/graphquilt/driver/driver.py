@@ -8,13 +8,13 @@ from functools import partial
 from typing import Final, TypeVar
 
 from graphquilt import logs
-from graphquilt.dataflow.tasks import PARTITION_STEP, Replan, RunSpec
+from graphquilt.dataflow.tasks import Replan, RunSpec
 from graphquilt.driver.bookkeeper import Bookkeeper
 from graphquilt.driver.election import DeposedError
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Loop
 from graphquilt.driver.recorder import Deadlines, End, EndedError, Recorder
-from graphquilt.driver.schedule import Schedule
+from graphquilt.driver.schedule import Discredited, Schedule
 from graphquilt.errors import GraphquiltError, UnavailableError, describe
 from graphquilt.runs import promotion
 from graphquilt.runs.fitting import check_fit
@@ -102,7 +102,8 @@ class Driver:
             self._restart(self._run.spec, f"with code version {version} in place of {self._run.code_version}")
         while isinstance(ending := self._follow_plan(), Replan):
             why = f"because {ending.reason}"
-            if self._patiently(partial(self._fleet.ledger.receipts, self._run, PARTITION_STEP)):
+            has_saved = self._patiently(partial(self._fleet.ledger.keeps_its_version, self._run))
+            if has_saved and not isinstance(ending, Discredited):
                 # Only scratch that was lost too can have led a task back to the previous run.
                 raise GraphquiltError(
                     f"the run would have to start again {why}, but it has saved partitions, which it keeps. "

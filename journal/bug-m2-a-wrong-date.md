@@ -1,0 +1,17 @@
+# One row with a wrong date spoiled every bias
+
+**How it showed.** One row of 293,385 was dated a year ahead. Every other edge then counted as old, the bias's correlation with the degree fell from .82 to -.38,
+and Recall@20 on the next nights from .118 to .098. The night became current. A row five days ahead left five nights unscored.
+
+**Cause.** "Now", and the manifest's `latest`, were the plain maximum of the times.
+
+**Fix.** `stray_times` finds where the log ends: the latest time at which, for no span of an hour or more, the last span has under a hundredth of the rows of the
+three before it. Later rows count as undated, and the run says about how many there are. A fixed quantile was not used, because it would move the end of a sound log, and
+the next night would then be scored on edges that had been trained on. Counting the strays as new was not either, because they stay in the snapshot and would be new for ever.
+
+It cannot tell wrong dates that are over a hundredth of the rows before them, unless they are after 2199. And a true trickle that follows a flood is taken for strays
+until it has grown, unless `as_of` vouches for it. A split is summarised by a few hundred times, so in a borderline case the end may depend on how the rows are divided among files.
+
+**Tests.** `test_a_few_wrong_dates_change_no_bias_and_leave_no_night_unscored`, in `tests/pipeline/test_time.py`, and `tests/pipeline/test_stray_times.py`.
+
+**Cost.** Each split sorts its times. A sound log ends where it did. The census has one more field.

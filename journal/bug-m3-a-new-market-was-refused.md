@@ -1,0 +1,13 @@
+# A new market was refused on every night
+
+**How it showed.** A market of 1 M edges gained a second one with a tenth as many. The partitions that it filled had an alignment error of about 1 after every attempt.
+Only `--fresh` published it.
+
+**Cause.** A new landmark was placed in one hop from the old ones. If all its links were new, its frame vector was noise, and the gate asked anchors to land on that.
+
+**Fix.** On a continued night the newcomers are diffused four times, in the step `settle`, while the other landmarks stand still. A changed landmark counts as a newcomer if
+its old vector has a cosine under .25 with the mean of its links. That covers a market whose products were listed, and so had random vectors, before they were sold.
+
+**Test.** `test_a_new_market_joins_the_space_of_the_old_one`, in `tests/pipeline/test_nights.py`.
+
+**Cost.** Four more small steps on a continued night, which is one fewer than a fresh night has for its frame.
