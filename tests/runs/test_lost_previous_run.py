@@ -95,7 +95,7 @@ def test_damage_that_comes_after_training_costs_nothing(tmp_path, graph, flag):
         assert Ledger(catalog).run("two").spec.lost == ()
     assert most_trainings_of_a_partition(cli) == 1
     assert cli.status("two")["drift"] < 0.1
-    assert "is sound" in cli.call("verify")
+    assert "is sound" in cli.call("verify", "--run=two")
 
 
 def test_a_run_whose_scratch_is_lost_too_fails_and_keeps_its_saved_partitions(tmp_path, graph):
