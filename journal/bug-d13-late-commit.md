@@ -4,7 +4,7 @@
 
 **Cause.** The list of permits and the progress were overwritten under the fence alone, which does not order one leader's own commits.
 
-**Fix.** Each such commit also expects the revision that the key had before it (`driver/ordered_key.py`). So does the list of failing workers.
+**Fix.** Each such commit also expects the revision that the key had before it (`driver/ordered_key.py`). So do the list of failing workers and a deadline's clock.
 
 **Test.** `tests/driver/test_late_commits.py`.
 

@@ -9,7 +9,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from graphquilt.cluster import dask_setup, relief
+from graphquilt.cluster import coordinator, dask_setup, relief
 from graphquilt.cluster.health import cluster_status
 from graphquilt.cluster.relief import RELIEVE_SECONDS, Announcer, Reliefs, Standby
 from graphquilt.driver import driver, election, loop
@@ -28,7 +28,7 @@ from tests.cluster.test_coordinator import process_of
 from tests.cluster.test_leader import queue
 from tests.driver.bench import Bench, step
 from tests.local_cluster import eventually
-from tests.runs.calm_run import DIGEST
+from tests.runs.calm_run import DIGEST, run_until_saved
 
 SPIN = """
 import sys, distributed
@@ -243,6 +243,26 @@ def test_a_standby_finishes_the_run_of_a_leader_that_is(ailment, ail, cli, idle_
     cli.finish(client)
     assert cli.status()["digest"] == DIGEST
     eventually(lambda: any(each.startswith(f"{sick} made no") for each in cluster_status(cli.home).warnings))
+
+
+def test_a_leader_whose_tasks_take_long_is_not_relieved(ail, cli, gate):
+    gate.unlink()
+    client = run_until_saved(cli)
+    with closing(cli.home.catalog()) as catalog:
+        for _ in range(35):
+            time.sleep(1)
+            assert not Reliefs.read(catalog).names
+    gate.touch()
+    cli.finish(client)
+
+
+def test_a_coordinator_that_left_a_run_to_a_leader_of_the_older_release_is_not_ready_until_it_ends(ledger):
+    """That leader would otherwise give way again, since it follows only the workers."""
+    with closing(Coordinators(ledger, has_pulse=False)):
+        run = queue(ledger, 1)
+        assert "needs code version toy" in coordinator._standing_by_for(ledger, run)
+        ledger.cancel(run.id)
+        assert coordinator._standing_by_for(ledger, run) is None
 
 
 def test_a_scheduler_that_spins_is_replaced_though_there_is_no_standby(ail, cli, idle_cluster):

@@ -8,11 +8,12 @@ import pytest
 
 from graphquilt.driver.election import campaign
 from graphquilt.driver.permits import Permits
-from graphquilt.driver.recorder import Recorder
+from graphquilt.driver.recorder import Deadlines, Recorder
 from graphquilt.errors import OutcomeUnknownError
 from graphquilt.home import Home
-from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.records import Progress
+from graphquilt.runs.ledger import Ledger, Stored
+from graphquilt.runs.records import Progress, RunOptions
+from graphquilt.storage.catalog import ABSENT
 from tests.driver.fakes import MemoryBlobs, toy_run
 
 
@@ -57,3 +58,15 @@ def test_late_progress_does_not_replace_newer(ledger, fence):
     recorder.write([], [], Progress(waiting_for="newer"))
     deliver()
     assert ledger.progress(run).waiting_for == "newer"
+
+
+def test_a_late_commit_does_not_turn_a_deadlines_clock_back(ledger, fence):
+    run = toy_run(MemoryBlobs(), 1).changed(terms=RunOptions(deadline=1000))
+    ledger.change(Stored(run, ABSENT), expect={})
+    now = [0]
+    deadlines = Deadlines(ledger, fence, lambda: now[0])
+    deliver = unanswered(ledger, deadlines.keep_time)
+    now[0] = 500
+    deadlines.keep_time()
+    deliver()
+    assert ledger.seconds_used(run) == 500

@@ -89,24 +89,28 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
     Jobs().repeat(partial(_ping_stores, blobs, state), PING_SECONDS)
     address = node.url(Port.SCHEDULER, "tls")
     tls = dask_setup.mutual_tls(home.credentials)
+    has_standby = len(home.require_cluster().having("coordinator")) > 1
+    left_run = None
     while True:
-        term, reliefs = _win_election(ledger, node.name, address, scheduler, state)
+        term, reliefs = _win_election(ledger, node.name, address, scheduler, state, left_run)
         engine = DaskEngine(
             address, TaskProcesses.on_node, name=dask_setup.ENGINE_NAME, term=term, security=tls
         )
         health = Health(machines=len(home.require_cluster().having("worker")))
-        pulse = reliefs.pulse_for(
-            node.name, has_standby=len(home.require_cluster().having("coordinator")) > 1
-        )
+        pulse = reliefs.pulse_for(node.name, has_standby=has_standby)
         fleet = Fleet(engine, ledger, blobs, Permits(home), term, health, pulse)
-        has_stood_aside = _take_term(home, fleet, reliefs, scheduler, state)
+        leader = Leader(home, fleet)
+        _take_term(leader, fleet, reliefs, scheduler, state)
+        left_run = leader.left_run
+        state.waiting_for = _end_of(left_run) if left_run else None
         gc.collect()
-        time.sleep(STAND_ASIDE_SECONDS if has_stood_aside else 0)
+        time.sleep(STAND_ASIDE_SECONDS if leader.stood_aside else 0)
 
 
-def _take_term(home: Home, fleet: Fleet, reliefs: Reliefs, scheduler: Scheduler, state: RoleState) -> bool:
-    """Lead until the term ends, and return whether we stood aside for another code version."""
-    leader = Leader(home, fleet)
+def _take_term(
+    leader: "Leader", fleet: Fleet, reliefs: Reliefs, scheduler: Scheduler, state: RoleState
+) -> None:
+    """Lead until the term ends."""
     announcer = Announcer(fleet.ledger, fleet.term, fleet.pulse, reliefs)
 
     def announce() -> None:
@@ -127,7 +131,6 @@ def _take_term(home: Home, fleet: Fleet, reliefs: Reliefs, scheduler: Scheduler,
         fleet.term.lease.release()
         log.warning("stepping down")
         fleet.engine.close()
-    return leader.stood_aside
 
 
 def _ping_stores(blobs: Blobs, state: RoleState) -> None:
@@ -139,7 +142,12 @@ def _ping_stores(blobs: Blobs, state: RoleState) -> None:
 
 
 def _win_election(
-    ledger: Ledger, name: str, address: str, scheduler: Scheduler, state: RoleState
+    ledger: Ledger,
+    name: str,
+    address: str,
+    scheduler: Scheduler,
+    state: RoleState,
+    left_run: RunRecord | None,
 ) -> tuple[Term, Reliefs]:
     catalog = ledger.catalog
     standby = Standby(catalog, name)
@@ -159,9 +167,10 @@ def _win_election(
             term = election.campaign(
                 catalog, name, address, seconds=LEASE_SECONDS, is_dead=must_go, has_pulse=True
             )
-            state.waiting_for = None
             if term:
+                state.waiting_for = None
                 return term, Reliefs.read(catalog)
+            state.waiting_for = _standing_by_for(ledger, left_run)
         except UnavailableError:
             state.waiting_for = "the election"
             if term:
@@ -169,11 +178,26 @@ def _win_election(
         time.sleep(2 * POLL_SECONDS)
 
 
+def _standing_by_for(ledger: Ledger, left_run: RunRecord | None) -> str | None:
+    """A leader of 0.3.0 gives way to any ready standby that has most workers' version, whatever its run has
+    saved. We would give way in turn, and so on for ever. So we are not ready while that run lasts.
+    """
+    if left_run and (leader := election.leader(ledger.catalog)) and not leader.has_pulse:
+        return _end_of(left_run) if any(run.space == left_run.space for run in ledger.queue()) else None
+    return None
+
+
+def _end_of(run: RunRecord) -> str:
+    return f"the end of run {run.id}, which needs code version {run.code_version}"
+
+
 class Leader:
     """Everything that a coordinator does during one term."""
 
     def __init__(self, home: Home, fleet: Fleet) -> None:
         self.stood_aside = False
+        self.left_run: RunRecord | None = None
+        """The run for which we stood aside, because it has saved partitions of another code version."""
         self._home = home
         self._fleet = fleet
         self._ledger = fleet.ledger
@@ -276,8 +300,10 @@ class Leader:
         commonest = max(versions, key=lambda version: (versions[version], version == ours), default=None)
         self._versions_seen = [*self._versions_seen[1:], commonest]
         needed = commonest if commonest and set(self._versions_seen) == {commonest} else ours
+        kept = None
         for run in self._ledger.queue()[:1]:
             if run.code_version != needed and self._ledger.keeps_its_version(run):
+                kept = run
                 needed = run.code_version
         if needed == ours:
             return
@@ -286,6 +312,7 @@ class Leader:
         if any(each.code_version == needed and "coordinator" not in each.waiting for each in answers):
             log.warning("standing aside for a standby", extra={"code_version": needed})
             self.stood_aside = True
+            self.left_run = kept
             self._fleet.term.lease.release()
 
     def _workers_have_our_version(self) -> bool:

@@ -30,6 +30,7 @@ from graphquilt.runs.ledger import (
 )
 from graphquilt.runs.records import HistoryEntry, Progress, Receipt, RunRecord, State
 from graphquilt.runs.submission import continuing
+from graphquilt.storage.catalog import ABSENT, Entry
 
 
 class End(NamedTuple):
@@ -204,8 +205,10 @@ class Deadlines:
             run = stored.record
             if not (deadline := run.terms.deadline):
                 continue
-            if (used := self._ledger.seconds_used(run) + passed) < deadline:
-                expect = self._fenced | {run_key(run.id): stored.revision}
+            clock = self._ledger.catalog.get(clock_key(run)) or Entry(b"0", ABSENT)
+            if (used := float(clock.value) + passed) < deadline:
+                # A commit that arrives late must not turn the clock back.
+                expect = self._fenced | {run_key(run.id): stored.revision, clock_key(run): clock.revision}
                 self._ledger.catalog.commit(expect=expect, put={clock_key(run): b"%f" % used})
             else:
                 self._ledger.stop(stored, "failed", deadline_reason(deadline), expect=self._fenced)
