@@ -20,10 +20,11 @@ from graphquilt.engines import STARTING, UNREACHED, Machine
 from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Config, Home
 from graphquilt.runs import submission
-from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.ledger import RELIEVED, Ledger
 from graphquilt.runs.patience import GIVE_UP_SECONDS
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.runs.records import RunOptions
+from graphquilt.storage.catalog import value_of
 from tests.cluster.test_coordinator import process_of
 from tests.cluster.test_leader import queue
 from tests.driver.bench import Bench, step
@@ -122,6 +123,19 @@ def test_in_an_outage_each_tries_once_and_then_ever_more_rarely_and_the_hour_is_
     leaders = len(coordinators.leaders)
     coordinators.wait(int(RELIEVE_SECONDS) + 5)
     assert len(coordinators.leaders) == leaders + 1
+
+
+@pytest.mark.parametrize(("held_up_for", "named"), [(0, b"a"), (100, b"")])
+def test_a_relieved_leader_is_named_only_if_its_successor_does_better(
+    ledger, held_up_for, named, monkeypatch
+):
+    clock = Mock(monotonic=lambda: 0)
+    monkeypatch.setattr(relief, "time", clock)
+    with closing(Coordinators(ledger, "ab")) as coordinators:
+        coordinators.wait(60)
+        clock.monotonic = lambda: held_up_for
+        coordinators.wait(2, Pulse.advance)
+    assert value_of(ledger.catalog, RELIEVED) == named
 
 
 def test_a_standby_that_was_itself_paused_relieves_nobody(coordinators):
@@ -242,7 +256,13 @@ def test_a_standby_finishes_the_run_of_a_leader_that_is(ailment, ail, cli, idle_
     eventually(lambda: client.poll() is not None, 500)
     cli.finish(client)
     assert cli.status()["digest"] == DIGEST
-    eventually(lambda: any(each.startswith(f"{sick} made no") for each in cluster_status(cli.home).warnings))
+    assert idle_cluster.leader() != sick
+
+
+def test_cluster_status_names_a_relieved_leader(cli, cluster):
+    with closing(cli.home.catalog()) as catalog:
+        catalog.commit(expect={}, put={RELIEVED: b"m7"})
+    eventually(lambda: any(each.startswith("m7 made no") for each in cluster_status(cli.home).warnings))
 
 
 def test_a_leader_whose_tasks_take_long_is_not_relieved(ail, cli, gate):

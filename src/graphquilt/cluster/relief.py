@@ -122,13 +122,15 @@ class Announcer:
         self._term = term
         self._pulse = pulse
         self._reliefs = reliefs
-        self._began = time.monotonic()
+        self._announced_at = time.monotonic()
         self._announced: tuple[float | None, str] = (None, "")
 
     def announce(self, *, has_scheduler: bool, unreachable: int) -> None:
         pulse = self._pulse
         fence = self._term.fence
         news = (pulse.beat_at, pulse.error)
+        if time.monotonic() - self._announced_at > RELIEVE_SECONDS:
+            self._reliefs = Reliefs()  # We are held up too, so it is an outage, and nobody is to be named.
         if news == self._announced or not (has_scheduler or pulse.error):
             is_leader = self._ledger.is_leader(fence)
         else:
@@ -142,16 +144,17 @@ class Announcer:
                 )
             )
             self._announced = news
+            self._announced_at = time.monotonic()
             if is_leader and has_advanced:
                 self._name_the_relieved()
         if not is_leader:
             self._term.lease.release()
 
     def _name_the_relieved(self) -> None:
-        """If we got on at once where the last leader could not, its machine is probably at fault."""
+        """If we got on where the last leader could not, its machine is probably at fault."""
         names = self._reliefs.names
         self._reliefs = Reliefs()
-        if names and names[-1] != self._term.name and time.monotonic() - self._began < RELIEVE_AGAIN_SECONDS:
+        if names and names[-1] != self._term.name:
             catalog = self._ledger.catalog
             with suppress(UnavailableError):
                 put = {RELIEVED: names[-1].encode()}
