@@ -14,11 +14,22 @@ The lease showed only that one thread could reach etcd. A leader that was cut of
 10 s, or the workers that it has reached are all still loading or unfit. While the driver itself waits for storage, only a task that has not failed counts.
 So slow tasks, slow workers and failing tasks change no leader. An idle leader's pulse beats as it reads the queue. None is written while its scheduler admits no caller.
 
-**A standby relieves it** after 45 s with no pulse, counting only the time in which it could look. It also relieves an idle leader that has reached fewer stores
+**A standby relieves it** after 45 s with no pulse, counting only the time in which it could look. A leader that has led for that long, and has known for 20 s that it lacks workers or storage, asks
+to be relieved at once. A standby also relieves an idle leader that has reached fewer stores
 than it has for that long. A leader of 0.3.0 has no pulse, says so by its claim, and is left alone.
 
 **In an outage** of the workers, or of the stores while the driver itself needs them, each coordinator tries once. One that was relieved tries again after five minutes, then ten, and so on,
 since the last to try may be the sick one. By arithmetic, two coordinators change the leader six times before the run gives up. The lost time is added up in the catalog, so that takes an hour as before.
+
+## What we ran
+
+All on a machine with three to four times as many busy processes as cores, and with the real pipeline.
+
+| Scene | What happened |
+|---|---|
+| Real cuts on the leader: from the workers, from the stores, from all callers, a wrong MTU, and a spinning scheduler | With the wait of 45 s alone, a standby led 48 to 57 s later. With the leader deaf, which also cost a catalog member, the next night then missed a limit of 120 s by 8 s. That is why a leader now asks after 20 s |
+| All the workers down for four minutes, with two coordinators | One change of leader, and the run was published |
+| No fault, but every node except the catalog's ran for a twelfth of the time, and three tasks took 70 s | SLOW |
 
 ## What it costs
 

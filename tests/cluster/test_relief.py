@@ -138,6 +138,22 @@ def test_a_relieved_leader_is_named_only_if_its_successor_does_better(
     assert value_of(ledger.catalog, RELIEVED) == named
 
 
+def test_a_leader_that_knows_that_it_is_stuck_goes_sooner_but_no_more_often(ledger, monkeypatch):
+    def stick(pulse):
+        pulse.is_stuck = True
+
+    monkeypatch.setattr(relief, "time", Mock(monotonic=lambda: 0))
+    with closing(Coordinators(ledger, "ab")) as coordinators:
+        relief.time.monotonic = lambda: coordinators.now
+        coordinators.wait(60, Pulse.beat)
+        coordinators.wait(int(relief.STUCK_SECONDS) + 4, stick)
+        assert coordinators.leaders == ["a", "b"]
+        coordinators.wait(int(relief.RELIEVE_AGAIN_SECONDS) - 20, stick)
+        assert coordinators.leaders == ["a", "b"]
+        coordinators.wait(30, stick)
+        assert coordinators.leaders == ["a", "b", "a"]
+
+
 def test_a_standby_that_was_itself_paused_relieves_nobody(coordinators):
     coordinators.now += 3600
     coordinators.wait(4)

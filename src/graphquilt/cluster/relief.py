@@ -27,6 +27,8 @@ log = logging.getLogger(__name__)
 PULSE_SECONDS: Final = 3.0
 RELIEVE_SECONDS: Final = 45.0
 """How long a standby waits for a pulse. A whole fleet must be able to join a new leader in that time."""
+STUCK_SECONDS: Final = 20.0
+"""A leader that knows what it lacks asks for relief sooner. No task is running, so none is lost."""
 RELIEVE_AGAIN_SECONDS: Final = 300.0
 """How long it waits if it has itself been relieved since the last advance. Each further time doubles this."""
 LONGEST_LOOK_SECONDS: Final = 2.0
@@ -40,6 +42,8 @@ class _Beat(Frozen):
     fence: int = ABSENT
     error: str = ""
     """The leader's driver has stopped for this, and a standby need not wait."""
+    is_stuck: bool = False
+    """A standby that has not yet tried need not wait either."""
     unreachable: int = 0
     """How many stores an idle leader cannot reach. Under a run, that shows as a lack of progress."""
 
@@ -91,15 +95,17 @@ class Standby:
         self._looked = now
         seen = (leader.fence, entry.revision if entry else ABSENT)
         # An idle leader that reaches fewer stores than we do would leave their blobs unrepaired.
-        if seen[0] != self._seen[0] or (seen != self._seen and beat.unreachable <= unreachable):
+        is_well = not beat.is_stuck and beat.unreachable <= unreachable
+        if seen[0] != self._seen[0] or (seen != self._seen and is_well):
             self._seconds = 0
         self._seen = seen
-        if self._seconds < RELIEVE_SECONDS and not beat.error:
+        if self._seconds < RELIEVE_SECONDS and not (beat.error or beat.is_stuck):
             return False
         reliefs = Reliefs.read(self._catalog)
         turns = reliefs.names.count(self._name)
         patience = RELIEVE_AGAIN_SECONDS * 2 ** (turns - 1) if turns else RELIEVE_SECONDS
-        if self._seconds < patience and not (beat.error and self._name not in reliefs.erred):
+        is_asked = (beat.error and self._name not in reliefs.erred) or (beat.is_stuck and not turns)
+        if self._seconds < patience and not is_asked:
             return False
         if reliefs.fence == leader.fence:
             return True
@@ -122,19 +128,27 @@ class Announcer:
         self._term = term
         self._pulse = pulse
         self._reliefs = reliefs
-        self._announced_at = time.monotonic()
-        self._announced: tuple[float | None, str] = (None, "")
+        self._began = time.monotonic()
+        self._moved_at = self._began
+        self._announced: tuple[float | None, str, bool] = (None, "", False)
 
     def announce(self, *, has_scheduler: bool, unreachable: int) -> None:
         pulse = self._pulse
         fence = self._term.fence
-        news = (pulse.beat_at, pulse.error)
-        if time.monotonic() - self._announced_at > RELIEVE_SECONDS:
+        now = time.monotonic()
+        beat_at = pulse.beat_at
+        has_moved = beat_at != self._announced[0]
+        has_waited = now - self._moved_at >= STUCK_SECONDS and now - self._began >= RELIEVE_SECONDS
+        was_stuck = self._announced[2]
+        is_stuck = not has_moved and (was_stuck or (pulse.is_stuck and has_waited))
+        news = (beat_at, pulse.error, is_stuck)
+        if is_stuck or now - self._moved_at > RELIEVE_SECONDS:
             self._reliefs = Reliefs()  # We are held up too, so it is an outage, and nobody is to be named.
         if news == self._announced or not (has_scheduler or pulse.error):
             is_leader = self._ledger.is_leader(fence)
         else:
-            beat = _Beat(fence=fence, error=brief(pulse.error)[:_ERROR_CHARACTERS], unreachable=unreachable)
+            error = brief(pulse.error)[:_ERROR_CHARACTERS]
+            beat = _Beat(fence=fence, error=error, is_stuck=is_stuck, unreachable=unreachable)
             has_advanced = pulse.has_advanced
             is_leader = bool(
                 self._ledger.catalog.commit(
@@ -144,7 +158,8 @@ class Announcer:
                 )
             )
             self._announced = news
-            self._announced_at = time.monotonic()
+            if has_moved:
+                self._moved_at = now
             if is_leader and has_advanced:
                 self._name_the_relieved()
         if not is_leader:

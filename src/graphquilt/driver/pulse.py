@@ -14,6 +14,8 @@ class Pulse:
         """When the driver's thread was last seen to run."""
         self.beat_at: float | None = None
         """When its work last moved, or waited for nothing that could be the fault of this machine."""
+        self.is_stuck = False
+        """Whether it has since found that it can reach no worker, or must wait while no task runs."""
         self.has_advanced = False
         """Whether it has committed a receipt, ended a run, or found nothing to do."""
         self.error = ""
@@ -33,6 +35,7 @@ class Pulse:
         self.turned_at = time.monotonic()
 
     def beat(self) -> None:
+        self.is_stuck = False
         self.beat_at = time.monotonic()
 
     def advance(self) -> None:

@@ -175,6 +175,8 @@ class Schedule:
             self._fleet.pulse.advance()
         elif not self.is_held_up:
             self._fleet.pulse.beat()
+        else:
+            self._fleet.pulse.is_stuck = bool(self.waiting_for)
 
     def progress(self) -> Progress:
         """This may be called from any thread."""
