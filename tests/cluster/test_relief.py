@@ -113,7 +113,7 @@ def test_in_an_outage_each_tries_once_and_then_ever_more_rarely_and_the_hour_is_
     coordinators.wait(int(relief.RELIEVE_AGAIN_SECONDS))
     assert coordinators.leaders == list("abc")
     coordinators.wait(1000)
-    assert len(coordinators.leaders) <= 6
+    assert len(coordinators.leaders) == 5
     lost = Reliefs.read(coordinators.ledger.catalog).seconds
     assert 3 * relief.RELIEVE_AGAIN_SECONDS < lost <= coordinators.now
     assert coordinators.pulse.has_lost(lost)
@@ -246,6 +246,16 @@ def test_a_run_is_held_up_if_its_calls_reach_nobody_or_its_driver_waits_while_no
     assert not bench.schedule.is_held_up
     bench.fail(bench.latest("x"), "unavailable")
     assert bench.schedule.is_held_up
+
+
+def test_a_run_is_not_held_up_by_a_lack_of_copies_that_the_workers_see_too():
+    """A new leader would only begin again the wait for a blob that is lost."""
+    bench = Bench(step("x", 1, keeps=("out",)))
+    bench.blobs.copies_found = 1
+    bench.finish(bench.latest("x"))
+    bench.wait(30)
+    assert "lack a copy" in bench.schedule.waiting_for
+    assert not bench.schedule.is_held_up
 
 
 @pytest.fixture

@@ -30,7 +30,7 @@ RELIEVE_SECONDS: Final = 45.0
 STUCK_SECONDS: Final = 20.0
 """A leader that knows what it lacks asks for relief sooner. No task is running, so none is lost."""
 RELIEVE_AGAIN_SECONDS: Final = 300.0
-"""How long it waits if it has itself been relieved since the last advance. Each further time doubles this."""
+"""How long it waits if it has itself been relieved since the last advance. Each second try doubles this."""
 LONGEST_LOOK_SECONDS: Final = 2.0
 """Of a longer gap between a standby's looks, no more counts. The fault may be its own, or the catalog's."""
 NAMED_SECONDS: Final = 3600
@@ -102,9 +102,10 @@ class Standby:
         if self._seconds < RELIEVE_SECONDS and not (beat.error or beat.is_stuck):
             return False
         reliefs = Reliefs.read(self._catalog)
-        turns = reliefs.names.count(self._name)
-        patience = RELIEVE_AGAIN_SECONDS * 2 ** (turns - 1) if turns else RELIEVE_SECONDS
-        is_asked = (beat.error and self._name not in reliefs.erred) or (beat.is_stuck and not turns)
+        has_tried = self._name in reliefs.names
+        repeats = len(reliefs.names) + 1 - len({*reliefs.names, leader.name})
+        patience = RELIEVE_AGAIN_SECONDS * 2**repeats if has_tried else RELIEVE_SECONDS
+        is_asked = (beat.error and self._name not in reliefs.erred) or (beat.is_stuck and not has_tried)
         if self._seconds < patience and not is_asked:
             return False
         if reliefs.fence == leader.fence:

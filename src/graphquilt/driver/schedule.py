@@ -190,8 +190,10 @@ class Schedule:
     @property
     def is_held_up(self) -> bool:
         """Whether the run stands still for a reason that may lie with the driver's own machine."""
-        if self._loop.waiting_for or self._short_of_copies:
+        if self._loop.waiting_for:
             return not self.dispatcher.is_working
+        if self._short_of_copies:  # The workers have seen that too, if there are any.
+            return not self.dispatcher.machines.fit
         return not self.dispatcher.is_up_to_the_machines
 
     def _note_waiting(self) -> None:
