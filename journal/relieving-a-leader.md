@@ -29,7 +29,8 @@ All on a machine with three to four times as many busy processes as cores, and w
 |---|---|
 | Real cuts on the leader: from the workers, from the stores, from all callers, a wrong MTU, and a spinning scheduler | With the wait of 45 s alone, a standby led 48 to 57 s later. With the leader deaf, which also cost a catalog member, the next night then missed a limit of 120 s by 8 s. That is why a leader now asks after 20 s |
 | All the workers down for four minutes, with two coordinators | One change of leader, and the run was published |
-| No fault, but every node except the catalog's ran for a twelfth of the time, and three tasks took 70 s | SLOW |
+| No fault, but every node except the catalog's ran for a quarter of the time, and three tasks took 70 s | No change of leader, and the run was published in 252 s |
+| The same, for a twelfth of the time | The 5 s lease ended twice. The workers then needed over 45 s to start again, which cost one relief. The run was published in 539 s |
 
 ## What it costs
 
