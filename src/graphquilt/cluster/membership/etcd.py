@@ -34,7 +34,7 @@ _TUNING = {
     "experimental-peer-skip-client-san-verification": "true",
 }
 _MAINTENANCE_SECONDS: Final = 300
-_HASH_SECONDS: Final = 10
+_HASH_SECONDS: Final = 30
 _COMMIT_SECONDS: Final = 5
 _PROBE_KEY: Final = "probe" * 400
 """It does not fit in one packet."""
