@@ -1,0 +1,15 @@
+# A night that had lost a whole relation was excused for a week
+
+**How it showed.** A relation was there for five nights, and its feed failed on the sixth. The edges fell by 60%, and the run exited 0.
+
+**Cause.** Any one of seven earlier nights that was like tonight cleared every concern, however many unlike nights had followed it.
+
+**Fix.** An excuse must now end a short spell, and the more is lost, the shorter. If a whole relation is gone, the spell may be one night. If edges
+are fewer or worse, it may be as long as the nights like tonight are many. If only listed nodes or recall have fallen, it may be three nights in any
+case. Drift is excused in the same way.
+
+**Test.** `test_a_relation_that_was_there_for_two_nights_is_missed_though_the_week_before_lacked_it` and
+`test_a_wreck_that_was_once_current_does_not_excuse_the_same_wreck`.
+
+**Cost.** The end of a long flood of junk needs one `promote`. A relation that fails on its second night is still excused, since that looks just like
+the end of one bad night.

@@ -1,0 +1,11 @@
+# `synth store://` and `upload` failed on one lost answer
+
+**How it showed.** The command exited 1, though the catalog was sound.
+
+**Cause.** The note that a space is begun was committed only once.
+
+**Fix.** It is repeated, as a hold is.
+
+**Test.** `test_the_note_that_begins_an_upload_outlasts_a_lost_answer`.
+
+**Cost.** None.

@@ -1,0 +1,14 @@
+# Sound nights were held when paths took turns
+
+**How it showed.** With the paths `a`, `b`, `a`, `b`, `a`, the third and fifth nights were held.
+
+**Cause.** Other bytes on a known path were always taken for that old night, corrected.
+
+**Fix.** The edges decide (`checks.moves_on`). Each census has a MinHash of 256 bytes. A later night keeps what last night changed and changes more,
+and a corrected old one undoes those changes. The guess from the path is dropped if the bytes that are kept, and those that are new, are each more
+than twice those that are undone.
+
+**Test.** `test_paths_may_take_turns` and `test_the_edges_of_a_corrected_night_do_not_pass_for_a_later_ones`, in `tests/runs/test_known_input.py`.
+
+**Cost.** If too few edges change for the sketch to show it, the night is held as before. The rule can err both ways: [the sound
+nights](holds-on-sound-nights.md) have the counts.

@@ -1,0 +1,11 @@
+# A doubled slash in a URL gave a traceback
+
+**How it showed.** `--export s3://vectors/exports//2027-01-05` exited 1, and no night was run.
+
+**Cause.** The library refuses such a path with an error that we did not catch.
+
+**Fix.** Doubled slashes count as one, and `.` and `..` are refused with exit code 2, wherever a URL is opened.
+
+**Test.** `test_doubled_slashes_in_a_url_count_as_one_and_dots_are_refused`, in `tests/export/test_places.py`.
+
+**Cost.** None.

@@ -1,0 +1,12 @@
+# An old night replaced a later one if its path was spelled another way
+
+**How it showed.** Monday was completed in place after Tuesday, and run by a relative path. It became current.
+
+**Cause.** Paths were compared as they were typed.
+
+**Fix.** A snapshot records its `place`: absolute, with links followed, and with `s3a://` as `s3://`. The typed path is compared too, for older
+records and for a link that moves every night.
+
+**Test.** `test_a_night_that_is_completed_in_place_is_known_however_its_path_is_spelled`, in `tests/runs/test_known_input.py`.
+
+**Cost.** One more field in the snapshot.

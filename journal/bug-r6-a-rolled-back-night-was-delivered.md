@@ -1,0 +1,14 @@
+# Repeating a rolled-back night exited 0 and exported it
+
+**How it showed.** Tuesday's process died before its export, and Tuesday was rolled back. The job system's retry wrote `_SUCCESS` and exited 0.
+
+**Cause.** A rollback left the record as it was, with exit code 0.
+
+**Fix.** The rollback's own commit marks each run that it leaves as `rolled_back`, with exit code 3, and returning to a run clears that. Such a run's
+own export is not due. Each phase of an export asks again, so one that is under way stops short of `_SUCCESS`.
+
+**Test.** `test_a_run_that_was_rolled_back_is_not_usable_but_one_that_was_succeeded_is` and
+`test_the_export_of_a_run_that_is_rolled_back_waits_until_someone_returns_to_it`.
+
+**Cost.** One more field in the record and in `status --json`. A rollback that comes while the last task writes `_SUCCESS` does not stop it. Runs that
+0.3 rolled back have no mark.

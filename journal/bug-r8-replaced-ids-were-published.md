@@ -1,0 +1,17 @@
+# A night in which every product id was wrong became current
+
+**How it showed.** The edges had another key in place of each product id. The run exited 0, and 20 of 20 recommendations were ids that did not exist.
+
+**Cause.** Every check compared counts, which were unchanged, and a type with fewer than ten returning nodes had no drift.
+
+**Fix.** The census counts, by relation and type, how many of the last run's nodes still have edges (`pipeline/survivors.py`). A node weighs its
+edges, up to five. A night is held if that share is below 0.8 of what four nights of the usual turnover would leave. The usual share is the better of
+the last two nights', or 0.95 until there is one. We first counted by type alone, which missed a wreck of `bought` because the products kept their
+edges of `sold_by`.
+
+**Test.** `tests/pipeline/test_wrecked_nights.py`, the wrecks in which targets have another id, and
+`test_the_nodes_that_are_lost_are_judged_by_how_many_usually_are`.
+
+**Cost.** One more pass over last night's degrees in each shard, which we did not time. The census has `survivors`, and the manifest's outline has
+`relations`. After a run of 0.3, each shard reads the whole manifest once. Only the 32 largest relations are counted. A wreck of under about a quarter
+of a relation's nodes passes, or a third on the second night. [The sound nights](holds-on-sound-nights.md) show what it holds that it should not.

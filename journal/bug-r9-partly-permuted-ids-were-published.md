@@ -1,0 +1,13 @@
+# A night with 45% of its product ids permuted became current
+
+**How it showed.** 45% of the products had a cosine under 0.5 with last night, and the run exited 0. So did one with 30%.
+
+**Cause.** Only a type's mean drift was tested, and it was .42.
+
+**Fix.** Of the sampled nodes with five edges or more on both nights, we count those whose cosine is under 0.5. A night is held above a quarter of
+`max_drift`, which is 12.5%.
+
+**Test.** `tests/pipeline/test_wrecked_nights.py`, the wreck "three tenths of the targets permuted".
+
+**Cost.** `RunFacts` has `moved`. A permutation of under an eighth of a type still passes, and so does one that the sample meets ten times or fewer.
+[The sound nights](holds-on-sound-nights.md) show what it holds that it should not.
