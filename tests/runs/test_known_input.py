@@ -28,6 +28,10 @@ def market(tmp_path_factory):
     return [counted(folder / str(night), folder / "blobs") for night in range(5)]
 
 
+def ending(census, day):
+    return census.model_copy(update={"end": round(day * 86_400)})
+
+
 def submit(nights, run_id, source, **reading):
     submitter = Submitter(nights.ledger, nights.blobs, Config(input=InputSettings(**reading)), print)
     with submitter.submitted(Submission(str(source), run_id)) as record:
@@ -118,3 +122,25 @@ def test_a_night_that_is_completed_in_place_is_known_however_its_path_is_spelled
 
 def test_a_url_has_one_spelling():
     assert canonical("s3a://graphs/monday/") == canonical("s3://graphs/monday")
+
+
+def test_a_night_that_is_backfilled_does_not_replace_a_later_one(nights, tmp_path):
+    states = []
+    for night in (5, 6, 1, 7):
+        write_graph(str(tmp_path / str(night)), Recipe(edges=20_000, night=night, times=True))
+        census = counted(tmp_path / str(night), tmp_path / "blobs")
+        states.append(nights.complete(nights.submit(f"n{night}"), census))
+    assert states == ["published", "published", "held", "published"]
+    assert "its newest edge is older than that of run n6" in nights.ledger.run("n1").reason
+
+
+def test_a_night_with_wrong_dates_does_not_hold_the_next(nights, market):
+    for night, day in enumerate([0, 1, 400, 3, 4]):
+        assert nights.complete(nights.submit(f"n{night}"), ending(market[night], day)) == "published"
+
+
+def test_later_dates_show_that_an_old_path_has_a_new_night(nights):
+    for day, path in enumerate("aba"):
+        tonight = nights.submit(f"n{day}", data=f"d{day}", path=path)
+        assert nights.complete(tonight, ending(FULL, day)) == "published"
+    assert nights.complete(nights.submit("corrected"), ending(FULL, 1.99)) == "published"

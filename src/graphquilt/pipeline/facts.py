@@ -118,6 +118,8 @@ class Census(Facts):
     """How many rows each table of the input gave, and how many of them were skipped as bad."""
     stray_times: int = 0
     """About how many edges are dated so long after the others that they count as undated."""
+    end: int | None = None
+    """The time of the latest edge whose date is believed, in seconds since the epoch, if any has a time."""
     checksum: str | None = None
     """A hash of the rows that were read. It does not depend on their order, or on the files that had them."""
     survivors: dict[str, dict[str, Survivors]] = Field(default_factory=dict)

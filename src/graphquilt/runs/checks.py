@@ -8,6 +8,7 @@ import math
 import operator
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from datetime import timedelta
 from typing import Final, Self
 
 from graphquilt.pipeline.facts import Census, Moved, Recall, RunFacts, Survivors
@@ -20,6 +21,8 @@ _FEWEST_SCORED_EDGES: Final = 100
 """With fewer, the standard error is itself too uncertain to go by."""
 _CLEARLY_MORE_SHARED: Final = 0.05
 """Sound nights share more edges with last night than with any other, so only noise could cross this."""
+_SAME_END_SECONDS: Final = 3600
+"""A night that is corrected may lose its last few edges."""
 _LONG_WEEKEND: Final = 3
 _USUAL_SURVIVAL: Final = 0.95
 """The share of a type's nodes that is expected to keep some edges, until the home's own nights tell."""
@@ -264,6 +267,14 @@ def moves_on(tonight: Figures, last_night: Figures, night_before: Figures) -> bo
         undone += now == before != last
         new += now not in (last, before)
     return min(kept, new) > 2 * undone
+
+
+def lag(night: Figures, other: Figures) -> timedelta | None:
+    """By how much the night's edges end before the other's, if they clearly do."""
+    if not (night.census and other.census) or night.census.end is None or other.census.end is None:
+        return None
+    seconds = other.census.end - night.census.end
+    return timedelta(seconds=seconds) if seconds > _SAME_END_SECONDS else None
 
 
 def _sketch(night: Figures) -> bytes:

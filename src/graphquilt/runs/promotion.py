@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from typing import Final
 
-from graphquilt.pipeline.facts import Census, RunFacts
+from graphquilt.pipeline.facts import Census
 from graphquilt.runs import checks
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import CENSUS_STEP, PastRun, RecordChanges, RunRecord, normalised
@@ -93,17 +93,27 @@ def _why_input_is_old(ledger: Ledger, run: RunRecord, current: RunRecord) -> str
     current_order = ledger.data_order(current, census(ledger, current))
     if ledger.data_order(run, counted) < current_order:
         return f"its input was first submitted before the input of run {current.id}"
-    if run.facts and run.input_order < current_order and not _is_plainly_later(ledger, run.facts, current):
+    return _why_edges_are_old(ledger, run, current, has_old_name=run.input_order < current_order)
+
+
+def _why_edges_are_old(
+    ledger: Ledger, run: RunRecord, current: RunRecord, *, has_old_name: bool
+) -> str | None:
+    """Unknown data may be a backfill, or an old night that was corrected in place."""
+    if run.facts is None or current.facts is None:
+        return None
+    tonight = checks.Figures.of(run.facts)
+    last_night = checks.Figures.of(current.facts)
+    earlier = [facts for run_id, facts in ledger.nights().items() if run_id != current.id]
+    night_before = checks.Figures.of(earlier[-1]) if earlier else None
+    moves_on = night_before is not None and checks.moves_on(tonight, last_night, night_before)
+    if lag := checks.lag(tonight, last_night):
+        # It may be the current run whose dates are wrong, and that must not hold the nights after it.
+        if not (night_before and moves_on and not checks.lag(tonight, night_before)):
+            return f"its newest edge is older than that of run {current.id}, by {lag}"
+    elif has_old_name and not (moves_on or checks.lag(last_night, tonight)):
         return f"its ID or its path was first submitted before the input of run {current.id}"
     return None
-
-
-def _is_plainly_later(ledger: Ledger, tonight: RunFacts, current: RunRecord) -> bool:
-    """Other data on an old path may be that night corrected, or a new night. Only its edges can tell."""
-    earlier = [facts for run_id, facts in ledger.nights().items() if run_id != current.id]
-    if not (earlier and current.facts):
-        return False
-    return checks.moves_on(*map(checks.Figures.of, (tonight, current.facts, earlier[-1])))
 
 
 def first_submitted(ledger: Ledger, new: RunRecord) -> RecordChanges:

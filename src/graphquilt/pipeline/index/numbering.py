@@ -16,7 +16,7 @@ from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import handles, landmarks, signatures, tuning
 from graphquilt.method.arcs import neighbourhoods
 from graphquilt.method.degrees import Degrees
-from graphquilt.method.recency import ages_of
+from graphquilt.method.recency import UNDATED, ages_of
 from graphquilt.pipeline.common import Adjacency, Nodes, ShardSize, Signed, is_landmark, locate
 from graphquilt.pipeline.facts import Census, Survivors
 from graphquilt.pipeline.history import Changes, History, compare_with_last_run, last_run
@@ -192,6 +192,7 @@ def census(task: Task, labels: Labels, counts: NodeCounts) -> Census | Replan:
         distinct=labels.distinct,
         tables=labels.tables,
         stray_times=labels.period.strays,
+        end=None if labels.period.end == UNDATED else labels.period.end,
         checksum=labels.checksum,
         survivors=counts.survivors,
         other_kind_of_id=_types_with_other_ids(task, labels),
