@@ -10,5 +10,5 @@ own export is not due. Each phase of an export asks again, so one that is under 
 **Test.** `test_a_run_that_was_rolled_back_is_not_usable_but_one_that_was_succeeded_is` and
 `test_the_export_of_a_run_that_is_rolled_back_waits_until_someone_returns_to_it`.
 
-**Cost.** One more field in the record and in `status --json`. A rollback that comes while the last task writes `_SUCCESS` does not stop it. Runs that
-0.3 rolled back have no mark.
+**Cost.** One more field in the record and in `status --json`. A rollback that comes while the last task writes `_SUCCESS` does not stop it. A run that 0.3
+rolled back is marked when its ID is repeated.

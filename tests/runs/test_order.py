@@ -291,6 +291,13 @@ def test_a_run_that_was_rolled_back_is_not_usable_but_one_that_was_succeeded_is(
         raise_unless_usable(nights.submit("wed"), Home(nights.folder / "home"))
 
 
+def test_a_run_that_an_earlier_version_rolled_back_is_not_usable_either(nights):
+    nights.publish("mon", "tue")
+    nights.roll_back()
+    nights.ledger.change(nights.ledger.find("tue"), expect={}, rolled_back=False, exit_code=0)
+    assert nights.submit("tue").exit_code == 3
+
+
 def lose_an_answer(nights, monkeypatch, *, applied, meanwhile=lambda: None):
     kind = type(nights.ledger.catalog)
     commit = kind.commit

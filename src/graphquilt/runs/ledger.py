@@ -543,6 +543,13 @@ class Ledger:
         hint = f"; `graphquilt promote {run_id}` makes it current" if state == "held" else ""
         raise UsageError(f"run {run_id} is {state}: only a published run can be rolled back to{hint}")
 
+    def note_old_rollback(self, run_id: str) -> None:
+        """Version 0.3 rejected the input of a run that it rolled back, but did not mark the run."""
+        while (stored := self.find(run_id)).record.is_accepted:
+            if not self.is_rejected(stored.record) or run_id in self.succession():
+                return
+            self.change(stored, expect={}, rolled_back=True, exit_code=RefusedError.exit_code)
+
     def _settle_rollback(self, target: Stored) -> None:
         """Every try expects the same revision of the record, so at most one of them takes effect."""
         run_id = target.record.id

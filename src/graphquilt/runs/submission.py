@@ -273,6 +273,7 @@ class Submitter:
             raise UsageError(
                 f"{name_of(request.source)} has changed since run {record.id} began: use a new run ID"
             )
+        self._ledger.note_old_rollback(request.run_id)
         while (stored := self._ledger.find(request.run_id)).record.is_resumable:
             stored = stored._replace(record=self._with_whole_snapshot(stored.record, request.source))
             stored = stored._replace(record=_with_low_memory(stored.record, settings))
