@@ -47,7 +47,7 @@ def moved(before, after):
 def test_if_nothing_changes_every_node_keeps_its_vector_and_its_partition(nights, first):
     tonight = nights.embed(edge_table(SOURCES, TARGETS), first)
     assert tonight.spec.is_incremental
-    assert sum(tonight.facts("bid_for_stale", "arcs")) < 0.3 * sum(first.facts("pack", "arcs"))
+    assert sum(tonight.facts("bid_for_stale", "arcs")) < 0.2 * sum(first.facts("pack", "arcs"))
     assert tonight.facts("write_manifest", "digest") == first.facts("write_manifest", "digest")
 
 
@@ -212,7 +212,7 @@ def test_a_node_that_loses_one_relation_shows_no_more_of_it_than_a_twin_that_nev
 
 NEWCOMERS = np.arange(NODES, NODES + 200)
 LAUNCHED = np.arange(NODES + 200, NODES + 210)
-REGULARS = (np.arange(400) // 40 * 300 + np.arange(400) % 40, LAUNCHED.repeat(40))
+REGULARS = (np.arange(800) // 80 * 300 + np.arange(800) % 80, LAUNCHED.repeat(80))
 ARRIVALS = {
     "followers of new products": [(NEWCOMERS, LAUNCHED.repeat(20)), REGULARS],
     "followers of followers": [(NEWCOMERS, np.append(LAUNCHED, NEWCOMERS[:-10])), REGULARS],

@@ -30,7 +30,10 @@ from graphquilt.published.format import (
 from graphquilt.settings import Frozen
 
 NEW = -1
-_CONTROLS_PER_PARTITION = 256
+_MOST_CONTROLS = 256
+_FEWEST_CONTROLS = 96
+"""For each partition. With fewer, too few of them could be held out."""
+_NODES_PER_CONTROL = 6
 
 
 class History(Columns):
@@ -171,7 +174,9 @@ def compare_with_last_run(
 
 def _controls(task: Task, unchanged: I64) -> I64:
     """The shard's share of an even sample of the unchanged nodes."""
-    count = quota_of_shard(task, _CONTROLS_PER_PARTITION, available=len(unchanged))
+    shape = layout(task.spec)
+    wanted = len(unchanged) * shape.shards // shape.partitions // _NODES_PER_CONTROL
+    count = quota_of_shard(task, min(max(wanted, _FEWEST_CONTROLS), _MOST_CONTROLS), available=len(unchanged))
     return unchanged[np.arange(count) * len(unchanged) // max(count, 1)]
 
 
