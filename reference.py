@@ -259,11 +259,20 @@ def stitch(graph: Graph, members: list[ndarray], vectors: ndarray) -> tuple[ndar
             speeds = np.isin(np.arange(len(seen)), own)
             crowding[own] = train(graph, seen, speeds, rates.tolist(), temperature)[own]
             vectors[own] = seen[own]
+            # Each round is tested against the one before. The real one tries again before it refuses.
+            before = exchanged[own], unit(attention(graph)[own] @ exchanged)
+            if min(distance(seen[own], each) for each in before) > MAX_ALIGNMENT_ERROR:
+                raise RefusedError(f"a partition does not align after round {turn + 1} of the stitch")
 
     # A node with few edges is placed better by its neighbours than by training.
     reliability = graph.degrees**RELIABILITY_EXPONENT / (graph.degrees + DEGREE_OF_HALF_RELIABILITY)
     neighbours = shares(graph.arcs * reliability) @ vectors
     return unit(vectors + SMOOTHING / graph.degrees[:, None] * neighbours), crowding, temperature
+
+
+def distance(vectors: ndarray, before: ndarray) -> float:
+    """How far the vectors are from their own rows of `before`, where the other rows would score 1."""
+    return float((1 - dots(vectors, before).mean()) / max(1 - (vectors @ before.T).mean(), 0.25))
 
 
 def attention(graph: Graph) -> ndarray:

@@ -124,22 +124,22 @@ MUTATIONS = {
         tests="pipeline/test_gate.py",
     ),
     "the gate looks at anchors alone": Mutation(
-        before="max(error, _ranking_error(subgraph, model))",
+        before="worst(error, within, to_frame, _LEAST_ERROR)",
         after="error",
         tests="pipeline/test_gate.py",
     ),
     "the gate ignores the held-out anchors": Mutation(
-        before="max(error, _ranking_error(subgraph, model))",
-        after="_ranking_error(subgraph, model)",
+        before="worst(error, within, to_frame, _LEAST_ERROR)",
+        after="worst(within, to_frame)",
         tests="pipeline/test_gate.py",
     ),
     "a re-cut passes if one half does": Mutation(
-        before="max(part.error for part in parts)",
+        before="gate.worst(*(part.error for part in parts))",
         after="min(part.error for part in parts)",
         tests="pipeline/test_gate.py",
     ),
     "the last check never refuses": Mutation(
-        before="if errors.max(initial=0) <= threshold:",
+        before="if max(errors.values(), default=0) <= threshold:",
         after="if True:",
         tests="pipeline/test_inspection.py",
     ),
@@ -154,8 +154,8 @@ MUTATIONS = {
         tests="pipeline/test_publish.py",
     ),
     "a retry draws other negatives": Mutation(
-        before='"stitch", turn,',
-        after='"stitch", np.random.randint(1 << 30),',
+        before="attempt.seed, turn,",
+        after="attempt.seed, np.random.randint(1 << 30),",
         tests="pipeline/test_publish.py",
     ),
     "a continued night forgets where nodes were": Mutation(

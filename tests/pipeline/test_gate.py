@@ -13,9 +13,11 @@ from graphquilt.method import gate
 from graphquilt.method.subgraph import Anchors
 from graphquilt.pipeline.train import attempts
 from graphquilt.settings import InputSettings, RunSettings
+from graphquilt.tools.synth import writing
+from graphquilt.tools.synth.recipe import Recipe
 from support.damages import DAMAGES, MISHAPS, SPOILS, after_training, first_error, mean_cosine
-from support.inprocess import run
-from support.shapes import SHAPES, communities, dense_noise, edge_table, star, write_graph
+from support.inprocess import prepare, run
+from support.shapes import SHAPES, communities, dense_noise, edge_table, node_table, star, write_graph
 from tests.pipeline.embedding import by_id, embed, nearest
 
 THRESHOLD = RunSettings().max_alignment_error
@@ -181,3 +183,64 @@ def test_a_recut_on_a_continued_night_saves_both_halves_where_training_would_hav
 def test_a_large_star_is_not_refused_though_nothing_tells_its_leaves_apart(tmp_path):
     done = embed(tmp_path, edge_table(*star(150_000)), partitions=2, until="train", effort=0.3)
     assert all(error < THRESHOLD for [error] in done.facts("train", "errors"))
+
+
+def around_hubs(hubs):
+    """Small communities, whose members also have edges to a few hubs that belong nowhere."""
+    members = np.arange(4000).repeat(16)
+    to_hubs = np.stack([members, 4000 + np.random.default_rng(0).integers(hubs, size=len(members))])
+    return np.hstack([communities(4000, size=50), to_hubs])
+
+
+@pytest.mark.parametrize("shape", ["hubs", "few_stars", "biclique"])
+def test_a_turned_partition_fails_though_its_few_anchors_are_all_hubs(tmp_path, shape):
+    edges = around_hubs(16) if shape == "hubs" else SHAPES[shape](4000)
+    packed = embed(tmp_path, edge_table(*edges), partitions=4, nodes_per_landmark=250, until="train")
+    assert packed.refusal is None
+    with DAMAGES["rotated but for anchors"]():
+        assert all(packed.perform("train", partition).refusal for partition in range(4))
+
+
+def test_hubs_that_the_frame_itself_cannot_place_do_not_get_a_night_refused(tmp_path):
+    first = embed(tmp_path, edge_table(*around_hubs(56)), partitions=4, nodes_per_landmark=70)
+    second = run(first.spec.model_copy(update={"previous": first.manifest}), first.blobs, until="train")
+    assert second.refusal is None
+
+
+def test_a_recut_does_not_pass_because_its_halves_are_too_small_to_probe(tmp_path):
+    packed = embed(tmp_path, edge_table(*SHAPES["pairs"](40)), partitions=1, until="pack")
+    assert not packed.perform("train", 0).refusal
+    with DAMAGES["noise"]():
+        assert packed.perform("train", 0).refusal
+
+
+def three_nights(folder, graphs, **settings):
+    previous = None
+    for graph, continuation in zip(graphs, ["full", "full", "incremental"], strict=True):
+        done = run(*prepare(graph, folder / "blobs", previous, continuation, **settings))
+        assert done.refusal is None
+        previous = done.manifest
+
+
+@pytest.mark.parametrize("shape", ["star", "biclique"])
+@pytest.mark.parametrize(("nodes", "unsold", "seed"), [(1000, 3000, 1), (2000, 4000, 0)])
+def test_nodes_without_edges_do_not_get_a_star_refused(tmp_path, shape, nodes, unsold, seed):
+    graph = write_graph(tmp_path, edge_table(*SHAPES[shape](nodes)), node_table(10**7 + np.arange(unsold)))
+    first = run(*prepare(graph, tmp_path / "blobs", partitions=4, seed=seed))
+    second = run(*prepare(graph, tmp_path / "blobs", first.manifest, "incremental", partitions=4, seed=seed))
+    assert second.refusal is None
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_a_catalogue_of_unsold_products_does_not_get_a_market_refused(tmp_path, seed):
+    graph = tmp_path / "market"
+    writing.write_graph(graph, Recipe(edges=50_000, seed=1), 1)
+    write_graph(graph, node_table(10**7 + np.arange(40_000), "product"))
+    three_nights(tmp_path, [graph] * 3, partitions=16, seed=seed)
+
+
+def test_a_tiny_market_whose_vectors_are_all_alike_is_not_refused(tmp_path):
+    graphs = [tmp_path / f"night-{night}" for night in range(3)]
+    for night, graph in enumerate(graphs):
+        writing.write_graph(graph, Recipe(edges=2000, night=night), 1)
+    three_nights(tmp_path, graphs)

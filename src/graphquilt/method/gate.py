@@ -2,7 +2,8 @@
 
 The error is the worse of two tests, each scaled so that chance scores 1. One asks whether held-out anchors
 land where the frame has them, and the other whether ordinary nodes are near their neighbours. Both are
-needed: a held-out anchor is placed by other anchors, and so says little of the ordinary nodes.
+needed: a held-out anchor is placed by other anchors, and so says little of the ordinary nodes. Where
+neither can be made, the error is None. In every case `witnesses` then follows the vectors through the stitch.
 
 The vectors are judged again exactly as they are published, by a sample of arcs that are called *probes*. A
 probe's tail should be nearer to its head than a *fellow* is, which is the tail of another probe from the same
@@ -16,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from graphquilt.kernels import fixed_point, quantization
-from graphquilt.kernels.columns import F32, F64, I32, I64, U8, Mask
+from graphquilt.kernels.columns import F32, I32, I64, U8, Mask
 from graphquilt.kernels.grouping import group
 from graphquilt.kernels.linalg import row_dots, unit
 from graphquilt.method import handles, procrustes, tuning
@@ -24,19 +25,34 @@ from graphquilt.method.arcs import MOST_ARCS, Arcs, count_arcs_in
 from graphquilt.method.landmarks import linked
 from graphquilt.method.model import Model
 from graphquilt.method.subgraph import Subgraph
+from graphquilt.settings import USUAL_ALIGNMENT_LIMIT
 
 Integer = TypeVar("Integer", np.int32, np.int64)
 
 _ONE_CANDIDATE_IN = 6
 
+_LEAST_ERROR = 1e-4
+"""No sample can show that there is no error at all."""
 _PROBES = 16_384
+_OWN_PROBES = 2048
 FEWEST_PROBES = 32
+_FEWEST_NODES = 5
 _MOST_ARCS_OF_A_PROBED_NODE = 128
 
 
 class Alignment(NamedTuple):
     rotation: F32
-    error: float
+    error: float | None
+
+
+def worst(*errors: float | None) -> float | None:
+    """Of the tests that could be made."""
+    return max((error for error in errors if error is not None), default=None)
+
+
+def limit_after_training(max_alignment_error: float) -> float:
+    """For the later tests. A threshold that was lowered to suit the first gate says nothing about those."""
+    return max(max_alignment_error, USUAL_ALIGNMENT_LIMIT)
 
 
 def candidates_to_hold_out(anchors: NDArray[Integer]) -> NDArray[Integer]:
@@ -45,9 +61,9 @@ def candidates_to_hold_out(anchors: NDArray[Integer]) -> NDArray[Integer]:
     return spaced[: 4 * tuning.MOST_HELD_OUT]
 
 
-def is_common(nodes: I64, graph_nodes: int) -> Mask:
+def is_common(nodes: I64, nodes_with_edges: int) -> Mask:
     """Which nodes are tied to nearly everyone, as a star's centre is. Such a tie cannot place an anchor."""
-    return handles.degrees(nodes) >= graph_nodes / 4
+    return handles.degrees(nodes) >= nodes_with_edges / 4
 
 
 def choose_held_out(candidates: I64, informative_ties: I64) -> I64:
@@ -70,13 +86,16 @@ def align(subgraph: Subgraph, model: Model) -> Alignment:
     fitted = procrustes.fit(model.vectors(rows), anchors.informed_frame, np.sqrt(1 + arcs_in[rows]))
     if _has_broken_vectors(model) or _has_untrained_nodes(subgraph, model):
         return Alignment(fitted.rotation, 1.0)
-    landed = _place_held_out(subgraph, model)
-    placed = landed.any(axis=1)
+    landed = _held_out_ties(subgraph).sums(model.table)
+    placed = landed.any(axis=1) & _can_held_out_judge(subgraph)
     targets = anchors.frame[anchors.held_out]
     error = procrustes.alignment_error(
         fitted, landed[placed], targets[placed], anchors.frame[anchors.is_global]
     )
-    return Alignment(fitted.rotation, max(error, _ranking_error(subgraph, model)))
+    within, to_frame = _ranking_errors(subgraph, model)
+    if error is None and to_frame is None and (within or 0) <= USUAL_ALIGNMENT_LIMIT:
+        return Alignment(fitted.rotation, None)  # It is sound within, which says nothing of its alignment.
+    return Alignment(fitted.rotation, worst(error, within, to_frame, _LEAST_ERROR))
 
 
 def _has_broken_vectors(model: Model) -> bool:
@@ -92,8 +111,23 @@ def _has_untrained_nodes(subgraph: Subgraph, model: Model) -> bool:
     return not (model.trained[:nodes] | may_stand_still).all()
 
 
-def _place_held_out(subgraph: Subgraph, model: Model) -> F32:
-    """Put each held-out anchor at the mean of the trained vectors that it is tied to, as the frame did.
+def _can_held_out_judge(subgraph: Subgraph) -> bool:
+    """With very few landmarks, all are hubs and linked to all. Even the frame itself may then fail them."""
+    anchors = subgraph.anchors
+    if (
+        not len(anchors.links)
+        or np.median(handles.degrees(subgraph.handles[anchors.held_out_rows])) < MOST_ARCS
+    ):
+        return True
+    perfect = Model.on(fixed_point.empty_table(subgraph.size), 0)
+    perfect.set(anchors.rows, anchors.frame)
+    landed = _held_out_ties(subgraph).sums(perfect.table)
+    error = procrustes.distance(landed, anchors.frame[anchors.held_out], anchors.frame[anchors.is_global])
+    return error <= tuning.WORST_ERROR_OF_THE_FRAME
+
+
+def _held_out_ties(subgraph: Subgraph) -> Arcs:
+    """Each held-out anchor is put at the mean of the trained vectors that it is tied to, as the frame did.
 
     So it lands on its frame vector only if the rotation brings those back onto theirs. The ties are its
     links, or in an incremental run its arcs.
@@ -104,14 +138,14 @@ def _place_held_out(subgraph: Subgraph, model: Model) -> F32:
         links = linked(subgraph.anchors.links, rows, subgraph.handles[: subgraph.size])
         ties = links._replace(weights=np.sqrt(links.weights))
     damping = handles.damping(subgraph.handles) * ~subgraph.mask(rows)
-    return ties.of_nodes(rows).normalised(damping).sums(model.table)
+    return ties.of_nodes(rows).normalised(damping)
 
 
-def _ranking_error(subgraph: Subgraph, model: Model) -> float:
+def _ranking_errors(subgraph: Subgraph, model: Model) -> tuple[float | None, float | None]:
     """How often a node is not clearly nearer to a neighbour than to a random landmark, where chance scores 1.
 
     Nodes that have turned away from the frame together are still near each other. So the arcs to anchors, and
-    those that leave the partition, are also scored on their own, and the worst score counts.
+    those that leave the partition, are also scored on their own, which gives the second error.
     """
     anchors = subgraph.anchors
     tails, heads = _probes_of_subgraph(subgraph, model)
@@ -121,13 +155,57 @@ def _ranking_error(subgraph: Subgraph, model: Model) -> float:
     # A partition's nodes lie close together. Without a margin, a wrong rotation would often favour the
     # neighbours of nearly all of them, by luck.
     required = _margins(subgraph.handles[tails], tuning.MARGIN_AFTER_TRAINING)
-    misses = row_dots(nodes, neighbours) <= row_dots(nodes, negatives) + required
+    misses = row_dots(nodes, neighbours) <= (row_dots(nodes, negatives) + required).clip(
+        max=tuning.NEAR_ENOUGH
+    )
     by_chance = (1 + required.astype(np.float64) / tuning.MARGIN_AFTER_TRAINING) / 2
-    to_anchors = subgraph.mask(anchors.rows)[heads]
-    leaving = heads >= subgraph.arcs.nodes
-    groups = [np.ones(len(heads), np.bool_), to_anchors, leaving]
-    errors = [misses[each].sum() / by_chance[each].sum() for each in groups if each.sum() >= FEWEST_PROBES]
-    return float(max(errors, default=0))
+
+    def error_of(group: Mask) -> float | None:
+        return float(misses[group].sum() / by_chance[group].sum()) if group.sum() >= FEWEST_PROBES else None
+
+    within = error_of(np.ones(len(heads), np.bool_))
+    to_frame = worst(error_of(subgraph.mask(anchors.rows)[heads]), error_of(heads >= subgraph.arcs.nodes))
+    if within is None:
+        within = _error_within(subgraph, model)
+    if to_frame is None:
+        to_frame = _error_by_guides(subgraph, model)
+    return within, to_frame
+
+
+def _error_by_guides(subgraph: Subgraph, model: Model) -> float | None:
+    """The share of ordinary nodes that are far from their neighbours in the frame.
+
+    This is for a subgraph with so few anchors that they are all hubs, to which no single arc is a fair probe.
+    """
+    nodes = subgraph.arcs.nodes
+    is_guide = subgraph.mask(subgraph.anchors.rows)
+    is_guide[nodes:] = True
+    return _share_astray(subgraph, model, tails=~is_guide[:nodes], heads=is_guide)
+
+
+def _share_astray(subgraph: Subgraph, model: Model, tails: Mask, heads: Mask) -> float | None:
+    """The share of these nodes that are not clearly near the mean of those of their neighbours."""
+    ties = subgraph.arcs.where((heads & fixed_point.has_vector(model.table))[subgraph.arcs.heads])
+    rows = np.flatnonzero(tails & (ties.counts() > 0)).astype(np.int32)
+    if len(rows) < _FEWEST_NODES:
+        return None
+    rows = rows[:: len(rows) // _PROBES + 1]
+    means = unit(ties.of_nodes(rows).normalised(handles.damping(subgraph.handles)).sums(model.table))
+    return float(np.mean(row_dots(model.vectors(rows), means) < tuning.MARGIN_AFTER_TRAINING))
+
+
+def _error_within(subgraph: Subgraph, model: Model) -> float | None:
+    """For a subgraph that is too small, or too dense, to have probes.
+
+    A re-cut fixes its anchors, which then need not be near their neighbours, but must be where they were put.
+    """
+    nodes = subgraph.arcs.nodes
+    error = _share_astray(subgraph, model, model.trained[:nodes], np.ones(len(subgraph.handles), np.bool_))
+    rows = subgraph.anchors.informed_rows
+    has_arcs = subgraph.mask(np.flatnonzero(subgraph.arcs.counts()).astype(np.int32))
+    fixed = has_arcs[rows] & ~model.trained[rows]
+    cosines = row_dots(model.vectors(rows[fixed]), unit(subgraph.anchors.informed_frame[fixed]))
+    return worst(error, float(np.mean(cosines < tuning.NEAR_ENOUGH)) if fixed.any() else None)
 
 
 def _probes_of_subgraph(subgraph: Subgraph, model: Model) -> tuple[I32, I32]:
@@ -174,8 +252,8 @@ def _margins(tails: I64, full_margin: float) -> F32:
 
 def count_misses(
     tails: I64, owners: I32, leaves: Mask, tail_codes: U8, head_codes: U8, partitions: int
-) -> tuple[I64, I64]:
-    """How many probes there were, and how many missed, for each partition's inner and then leaving arcs.
+) -> tuple[I64, I64, I64]:
+    """The numbers of probes, of misses and of distinct tails, for each partition's inner and leaving arcs.
 
     For each probe, this takes the handle and the partition of its tail, whether its head is in another
     partition, and the codes of the tail and of the head.
@@ -186,22 +264,42 @@ def count_misses(
     of_heads = unit(quantization.decode(head_codes), in_place=True)
     cosines = row_dots(of_tails, of_heads)
     fellows_cosines = row_dots(of_tails[fellows], of_heads)
-    room = ((1 - fellows_cosines) / tuning.ROOM_FOR_FULL_MARGIN).clip(max=1)
-    to_beat = fellows_cosines + room * _margins(tails, tuning.MARGIN_WHEN_PUBLISHED)
+    to_beat = fellows_cosines + _margins(tails, tuning.MARGIN_WHEN_PUBLISHED)
     misses = cosines <= to_beat.clip(max=tuning.NEAR_ENOUGH)
     fair = tails != tails[fellows]
-    probes = np.bincount(groups[fair], minlength=2 * partitions)
-    return probes, np.bincount(groups[fair & misses], minlength=2 * partitions)
+    _, firsts = np.unique(2 * handles.numbers(tails[fair]) + leaves[fair], return_index=True)
+    return (
+        np.bincount(groups[fair], minlength=2 * partitions),
+        np.bincount(groups[fair & misses], minlength=2 * partitions),
+        np.bincount(groups[fair][firsts], minlength=2 * partitions),
+    )
 
 
-def published_errors(probes: I64, misses: I64) -> F64:
+def published_errors(probes: I64, misses: I64, tails: I64) -> list[float | None]:
     """Each partition's error, from the sums of `count_misses`. Chance scores about 1, or more.
 
-    There is no second attempt, so a partition gets the benefit of one standard error.
+    A partition gets the benefit of one standard error. The probes of one tail tend to miss together.
     """
-    tested = probes.clip(min=1)
-    by_group = (2 * misses / tested - 1 / np.sqrt(tested)) * (probes >= FEWEST_PROBES)
-    return np.asarray(by_group.reshape(-1, 2).max(axis=1))
+    errors = (2 * misses / probes.clip(min=1) - 1 / np.sqrt(tails.clip(min=1))).clip(min=0)
+    by_group = [
+        error if count >= FEWEST_PROBES else None
+        for error, count in zip(errors.tolist(), probes, strict=True)
+    ]
+    return [worst(*pair) for pair in zip(by_group[::2], by_group[1::2], strict=True)]
+
+
+def probed_error(model: Model, nodes: I64, arcs: Arcs, codes: U8) -> float | None:
+    """The same test, made by a partition itself while there is still time for another attempt.
+
+    `codes` are its finished vectors, and the model has those of its neighbours.
+    """
+    tails, heads = probes(arcs, nodes, nodes_to_probe(arcs, arcs.nodes), _OWN_PROBES, arcs.nodes)
+    leaves = heads >= arcs.nodes
+    head_codes = fixed_point.as_codes(model.table[heads])
+    head_codes[~leaves] = codes[heads[~leaves]]
+    owners = np.zeros(len(tails), np.int32)
+    [error] = published_errors(*count_misses(nodes[tails], owners, leaves, codes[tails], head_codes, 1))
+    return error
 
 
 def _fellows(groups: I32, count: int) -> I32:

@@ -34,20 +34,27 @@ def fit(anchors: F32, frame: F32, weights: F32) -> Fit:
     return Fit(cross_products(left, right), _effective_rank(singular_values))
 
 
-def alignment_error(fitted: Fit, held_out: F32, frame: F32, everywhere: F32) -> float:
+def alignment_error(fitted: Fit, held_out: F32, frame: F32, everywhere: F32) -> float | None:
     """How far the held-out anchors land from their `frame` vectors, where shuffled anchors would score 1.
 
     `everywhere` is a sample of the whole frame. A fit that leaves most of its directions open scores 1,
     however well the held-out anchors land: they may all lie in the few directions that the fit does fix.
+    Otherwise, with no anchors held out, there is no error to give.
     """
     everywhere = unit(everywhere)
     _, singular_values, _ = svd(cross_products(everywhere, everywhere))
     if fitted.rank < tuning.LEAST_COVERAGE * _effective_rank(singular_values):
         return 1.0
     if not len(held_out):  # The graph is tiny, or hardly any two landmarks meet.
-        return 0.0
-    landed = unit(multiply(held_out, fitted.rotation))
+        return None
+    return distance(multiply(held_out, fitted.rotation), frame, everywhere)
+
+
+def distance(landed: F32, frame: F32, everywhere: F32) -> float:
+    """How far these vectors are from their `frame` vectors, where those from `everywhere` would score 1."""
+    landed = unit(landed)
+    everywhere = unit(everywhere)
     matched = row_dots(landed, unit(frame)).mean(dtype=np.float64)
     shuffled = (landed.mean(axis=0, dtype=np.float64) * everywhere.mean(axis=0, dtype=np.float64)).sum()
-    error = float(max(1 - matched, 0) / max(1 - shuffled, 1e-6))
+    error = float(max(1 - matched, 0) / max(1 - shuffled, tuning.LEAST_ROOM_OF_ANCHORS))
     return error if np.isfinite(error) else 1.0

@@ -176,20 +176,24 @@ FEWEST_HELD_OUT = 8
 """With fewer anchors held out, as in a graph of a few dozen nodes, sound partitions would fail by chance."""
 ENOUGH_TIES = 4
 """A held-out anchor with so many informative links or arcs is as good as any."""
+WORST_ERROR_OF_THE_FRAME = 0.5
+"""Held-out hubs are no test if they would score worse than this even in a perfect partition."""
 LEAST_COVERAGE = 0.25
 """The share of the frame's directions that the anchors must pin down."""
 MARGIN_AFTER_TRAINING = 0.25
 """Two standard deviations of the difference between two random cosines, so chance nearly always misses it."""
 MARGIN_WHEN_PUBLISHED = 0.05
 """Without a margin, a damaged partition with few probes would too often pass by luck."""
-ROOM_FOR_FULL_MARGIN = 1 / 3
-"""That margin shrinks once a fellow's cosine is this near to 1, as all are in a tiny, dense graph."""
 DEGREE_OF_FULL_MARGIN = 12
 """A node with more arcs cannot be so near to each, and so is given a smaller margin."""
 CROWD_OF_A_PARTITION = 1 / 8
 """An arc is no fair probe if either end is tied to this share of a partition."""
-NEAR_ENOUGH = 0.9
-"""A tail with this cosine to its head has not missed. In a tight group its fellow may be just as near."""
+NEAR_ENOUGH = 0.5
+"""A tail with this cosine to its head has not missed. In a tight group any other node may be just as near."""
+LEAST_ROOM_OF_ANCHORS = 0.05
+"""In a star the whole frame is one vector. Chance is then taken to miss by this much, and not by nothing."""
+LEAST_ROOM_OF_WITNESSES = 0.25
+"""Likewise for a partition that is one tight group, and that may move as a whole in a round of the stitch."""
 
 # Time, and the fit of the bias.
 

@@ -101,6 +101,11 @@ class Graph(Adjacency):
 class ShardSize(Facts):
     nodes: int
     landmarks: int
+    without_edges: int = 0
+
+
+def count_nodes_with_edges(sizes: Sequence[ShardSize]) -> int:
+    return sum(size.nodes - size.without_edges for size in sizes)
 
 
 def landmark_counts(sizes: Sequence[ShardSize]) -> I64:

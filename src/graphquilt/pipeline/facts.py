@@ -63,8 +63,8 @@ class PartitionFacts(Facts):
     held_out_anchors: int
     work: int
     """The arcs that it trains, times the epochs of an attempt at the usual effort."""
-    errors: tuple[float, ...]
-    """The alignment error of each attempt: trained, retrained, re-cut."""
+    errors: tuple[float | None, ...]
+    """The alignment error of each attempt: trained, retrained, re-cut. It is None if none can be measured."""
 
 
 class DistinctEdges(Frozen):

@@ -36,7 +36,7 @@ class PartitionStatus(Frozen):
     anchors: int = 0
     work: int = 0
     alignment_error: float | None = None
-    errors: tuple[float, ...] = ()
+    errors: tuple[float | None, ...] = ()
     attempts: int = 0
     saved: bool = False
     seconds: float = 0

@@ -10,7 +10,7 @@ import numpy as np
 
 from graphquilt.dataflow import Kept, Lookup, Outputs, Refused, Shuffle, Task, step
 from graphquilt.kernels import fixed_point, quantization
-from graphquilt.kernels.columns import I8, I32, I64, Mask
+from graphquilt.kernels.columns import I8, I32, I64, U8, Mask
 from graphquilt.kernels.grouping import bounds_of, renumber
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
@@ -30,6 +30,7 @@ from graphquilt.pipeline.common import (
     ShardSize,
     Signed,
     Vectors,
+    count_nodes_with_edges,
     look_up,
 )
 from graphquilt.pipeline.cut.assignment import Members
@@ -41,7 +42,7 @@ from graphquilt.pipeline.incremental.stale_cut import Load, Touched
 from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.publish.shards import Published, publish_shard
 from graphquilt.pipeline.returning import Returning
-from graphquilt.pipeline.train.attempts import Attempt, train_until_passed
+from graphquilt.pipeline.train.attempts import Aligned, Attempt, train_until_passed
 from graphquilt.published.format import NodeRows
 
 
@@ -73,18 +74,18 @@ def train(
             subgraph, table.copy(), touched, seed, anchors_fixed=attempt.recut
         )
 
+    def finish(part: Aligned) -> U8:
+        return stitching.smoothed(part.model, whole.handles, part.subgraph.arcs, part.rotation)
+
     nodes = loads.rows.nodes.sum()
     edges = loads.rows.arcs.sum() // 2
-    outcome = train_until_passed(task, night, whole, start, tuning.INCREMENTAL, nodes=nodes, edges=edges)
+    outcome = train_until_passed(
+        task, night, whole, start, finish, tuning.INCREMENTAL, nodes=nodes, edges=edges
+    )
     if isinstance(outcome, Refused):
         return outcome
-    codes = np.empty((len(whole.owned), quantization.WIDTH_8), np.uint8)
-    log_z = np.empty(len(whole.owned), np.float32)
-    for part in outcome.parts:
-        owned = part.subgraph.owned
-        codes[owned] = stitching.smoothed(part.model, whole.handles, part.subgraph.arcs, part.rotation)[owned]
-        log_z[owned] = part.model.log_z[owned]
-    return Refreshed(vectors=Shuffle(Embedding(codes, base_bias(log_z)), sent.bounds), facts=outcome.facts)
+    finished = Embedding(outcome.codes, base_bias(outcome.log_z))
+    return Refreshed(vectors=Shuffle(finished, sent.bounds), facts=outcome.facts)
 
 
 def _subgraph(
@@ -132,7 +133,7 @@ def _anchors(
     controls = np.flatnonzero(~touched).astype(np.int32)
     candidates = gate.candidates_to_hold_out(controls)
     theirs = arcs.of_nodes(candidates)
-    is_common = gate.is_common(nodes.take(theirs.heads), sum(size.nodes for size in sizes))
+    is_common = gate.is_common(nodes.take(theirs.heads), count_nodes_with_edges(sizes))
     informative = theirs.where(has_vector.take(theirs.heads) & ~is_common).counts()
     held_out = candidates[gate.choose_held_out(nodes[candidates], informative)]
 

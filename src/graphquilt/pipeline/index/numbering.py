@@ -115,7 +115,7 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
         for_turning=sample_of_all(task, history, has_edges),
         replies=Shuffle(replies, sent.bounds),
         counts=_count(keys.types, by_relation, labels, changes, survey),
-        size=ShardSize(nodes=len(keys), landmarks=int(chosen.sum())),
+        size=ShardSize(nodes=len(keys), landmarks=int(chosen.sum()), without_edges=int((degrees == 0).sum())),
     )
 
 

@@ -19,6 +19,7 @@ from graphquilt.pipeline.common import (
     Rows,
     ShardSize,
     Vectors,
+    count_nodes_with_edges,
     is_landmark,
     look_up,
     look_up_landmarks,
@@ -139,7 +140,7 @@ def _hold_out(anchors: I64, links: Lookup[Links], sizes: Sequence[ShardSize]) ->
     candidates = gate.candidates_to_hold_out(anchors[first_mentions])
     their_links = look_up(links, candidates).links
     is_link = their_links != 0
-    is_common = gate.is_common(others_of(their_links), sum(size.nodes for size in sizes))
+    is_common = gate.is_common(others_of(their_links), count_nodes_with_edges(sizes))
     # If an anchor has no neighbours but common ones, it occurs with other landmarks only by chance.
     has_other_neighbours = (is_link & is_common).sum(axis=1) < handles.degrees(candidates)
     informative = (is_link & ~is_common).sum(axis=1) * has_other_neighbours

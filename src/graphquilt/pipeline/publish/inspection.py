@@ -1,6 +1,7 @@
 """Judging every partition once more, by a sample of its arcs and the vectors that are about to be published.
 
-The gate in `train` cannot see what the stitch does afterwards, or the vectors that an incremental run keeps.
+Each partition has judged its own vectors, and has tried again if they failed. But it cannot see what befalls
+them on their way to the shards, or the vectors that an incremental run keeps.
 """
 
 from collections.abc import Sequence
@@ -8,12 +9,11 @@ from collections.abc import Sequence
 import numpy as np
 
 from graphquilt.dataflow import Lookup, Task, step
-from graphquilt.kernels.columns import F64
 from graphquilt.method import gate, handles
 from graphquilt.pipeline.common import Addresses, Vectors, locate, look_up
 from graphquilt.pipeline.cut.assignment import Probes
 from graphquilt.pipeline.layout import layout
-from graphquilt.settings import USUAL_ALIGNMENT_LIMIT, Frozen
+from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
 
 
@@ -22,19 +22,22 @@ class ProbeCounts(Frozen):
 
     probes: tuple[int, ...] = ()
     misses: tuple[int, ...] = ()
+    tails: tuple[int, ...] = ()
 
-    def errors(self) -> F64:
-        return gate.published_errors(np.array(self.probes), np.array(self.misses))
+    def errors(self) -> dict[int, float]:
+        """Of the partitions that have enough probes to tell."""
+        errors = gate.published_errors(np.array(self.probes), np.array(self.misses), np.array(self.tails))
+        return {partition: round(error, 4) for partition, error in enumerate(errors) if error is not None}
 
     def reason_to_refuse(self, task: Task) -> str | None:
-        # A threshold that was lowered to suit the errors of training says nothing about these.
-        threshold = max(task.spec.settings.max_alignment_error, USUAL_ALIGNMENT_LIMIT)
+        threshold = gate.limit_after_training(task.spec.settings.max_alignment_error)
         errors = self.errors()
-        if errors.max(initial=0) <= threshold:
+        if max(errors.values(), default=0) <= threshold:
             return None
+        partition = max(errors, key=errors.__getitem__)
         reason = (
-            f"partition {errors.argmax()} does not align as it would be published: its error is "
-            f"{errors.max():.2f}, and the threshold is {threshold}"
+            f"partition {partition} does not align as it would be published: its error is "
+            f"{errors[partition]:.2f}, and the threshold is {threshold}"
         )
         if task.spec.is_incremental:
             reason += ". If last night's vectors are to blame, a full night mends them"
@@ -51,7 +54,7 @@ def inspect(task: Task, probes: Probes, places: Lookup[Addresses], vectors: Sequ
     found = look_up(places, ends)
     shards, _ = locate(handles.numbers(ends), len(vectors))
     codes = Lookup(task.blobs, vectors, Vectors).gather(shards, found.rows).codes
-    tested, missed = gate.count_misses(
+    tested, missed, tails = gate.count_misses(
         tails=probes.tails,
         owners=found.partitions[:count],
         leaves=found.partitions[:count] != found.partitions[count:],
@@ -59,4 +62,4 @@ def inspect(task: Task, probes: Probes, places: Lookup[Addresses], vectors: Sequ
         head_codes=codes[count:],
         partitions=layout(task.spec).partitions,
     )
-    return ProbeCounts(probes=tested.tolist(), misses=missed.tolist())
+    return ProbeCounts(probes=tested.tolist(), misses=missed.tolist(), tails=tails.tolist())

@@ -217,7 +217,7 @@ def write_manifest(
         latest=labels.period.latest,
         statistics={
             "cut": statistics.model_dump(mode="json"),
-            "worst_published_error": round(float(inspected.errors().max(initial=0)), 4),
+            "worst_published_error": max(inspected.errors().values(), default=None),
         },
     )
     content = [*labels.types.items(), manifest.relations, ranking.model_dump(), manifest.digests]

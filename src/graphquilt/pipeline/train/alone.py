@@ -8,6 +8,7 @@ import numpy as np
 
 from graphquilt.dataflow import Kept, Lookup, Outputs, Refused, Shuffle, Task, step
 from graphquilt.kernels import quantization
+from graphquilt.kernels.columns import U8
 from graphquilt.kernels.linalg import multiply
 from graphquilt.method import starts, tuning
 from graphquilt.method.model import in_blocks
@@ -17,7 +18,7 @@ from graphquilt.pipeline.common import CoarseVectors, Graph, Vectors
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.pack.subgraphs import NodeSample, PartitionSize
-from graphquilt.pipeline.train.attempts import Attempt, train_until_passed
+from graphquilt.pipeline.train.attempts import Aligned, Attempt, train_until_passed
 from graphquilt.settings import DIMENSION
 
 
@@ -53,13 +54,15 @@ def train(
     def start(subgraph: Subgraph, seed: int, attempt: Attempt) -> Trainee:
         return starts.from_frame(subgraph, codes, seed, anchors_fixed=attempt.recut)
 
+    def finish(part: Aligned) -> U8:
+        coarse = np.empty((owned, DIMENSION // 2), np.uint8)
+        for rows in in_blocks(part.subgraph.owned):
+            coarse[rows] = quantization.coarsen(multiply(part.model.vectors(rows), part.rotation))
+        return coarse
+
     outcome = train_until_passed(
-        task, night, whole.alone(), start, tuning.ALONE, nodes=owned, edges=size.arcs // 2
+        task, night, whole.alone(), start, finish, tuning.ALONE, nodes=owned, edges=size.arcs // 2
     )
     if isinstance(outcome, Refused):
         return outcome
-    coarse = np.empty((owned, DIMENSION // 2), np.uint8)
-    for part in outcome.parts:
-        for rows in in_blocks(part.subgraph.owned):
-            coarse[rows] = quantization.coarsen(multiply(part.model.vectors(rows), part.rotation))
-    return Trained(vectors=Lookup.write(task, CoarseVectors(coarse)), facts=outcome.facts)
+    return Trained(vectors=Lookup.write(task, CoarseVectors(outcome.codes)), facts=outcome.facts)

@@ -4,13 +4,14 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from graphquilt.dataflow import Refused, Task
-from graphquilt.kernels.columns import F32
+from graphquilt.kernels.columns import F32, U8
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import gate, training
 from graphquilt.method.model import Model
 from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Subgraph
 from graphquilt.method.tuning import Phase
+from graphquilt.method.witnesses import Witnesses
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.history import Night
 
@@ -38,23 +39,41 @@ class Aligned(NamedTuple):
     subgraph: Subgraph
     model: Model
     rotation: F32
-    error: float
+
+
+Finish = Callable[[Aligned], U8]
+"""Gives the codes to save, with a row for each of the partition's nodes. Only the subgraph's own are used."""
+
+
+class Finished(NamedTuple):
+    aligned: Aligned
+    codes: U8
+    error: float | None
 
 
 class Passed(NamedTuple):
-    parts: list[Aligned]
+    codes: U8
+    log_z: F32
     facts: PartitionFacts
 
 
 def train_until_passed(
-    task: Task, night: Night, whole: Subgraph, start: Start, phase: Phase, nodes: int, edges: int
+    task: Task,
+    night: Night,
+    whole: Subgraph,
+    start: Start,
+    finish: Finish,
+    phase: Phase,
+    nodes: int,
+    edges: int,
 ) -> Passed | Refused:
     """`nodes` and `edges` say how many the partition owns, and are only reported."""
     settings = task.spec.settings
-    errors: list[float] = []
+    errors: list[float | None] = []
     for attempt in ATTEMPTS:
-        parts = _make_attempt(task, night, attempt, whole, start, phase)
-        errors.append(round(max(part.error for part in parts), 4))
+        parts = _make_attempt(task, night, attempt, whole, start, finish, phase)
+        error = gate.worst(*(part.error for part in parts))
+        errors.append(None if error is None else round(error, 4))
         facts = PartitionFacts(
             nodes=nodes,
             edges=edges,
@@ -63,8 +82,8 @@ def train_until_passed(
             work=len(whole.arcs.heads) * phase.epochs,
             errors=tuple(errors),
         )
-        if errors[-1] <= settings.max_alignment_error:
-            return Passed(parts, facts)
+        if (errors[-1] or 0) <= settings.max_alignment_error:
+            return _joined(parts, facts)
         del parts  # The next attempt needs their memory.
     tried = ", ".join(f"{error} after {each.name}" for each, error in zip(ATTEMPTS, errors, strict=True))
     reason = (
@@ -75,8 +94,8 @@ def train_until_passed(
 
 
 def _make_attempt(
-    task: Task, night: Night, attempt: Attempt, whole: Subgraph, start: Start, phase: Phase
-) -> list[Aligned]:
+    task: Task, night: Night, attempt: Attempt, whole: Subgraph, start: Start, finish: Finish, phase: Phase
+) -> list[Finished]:
     settings = task.spec.settings
     # The seed changes from night to night, or every night would draw the same negatives.
     seed = derive(settings.seed, attempt.name, task.index, night.number)
@@ -87,5 +106,22 @@ def _make_attempt(
         model, objective, speeds = start(subgraph, seed, attempt)
         training.train(model, objective, phase, speeds, seed, task.threads)
         rotation, error = gate.align(subgraph, model)
-        parts.append(Aligned(subgraph, model, rotation, error))
+        aligned = Aligned(subgraph, model, rotation)
+        witnesses = Witnesses.of(model, subgraph.handles, subgraph.arcs, among=subgraph.owned)
+        codes = finish(aligned)
+        # What is saved must be what the gate has judged.
+        spoiled = witnesses.turned(rotation).error(codes)
+        if spoiled > gate.limit_after_training(settings.max_alignment_error):
+            error = gate.worst(error, spoiled)
+        parts.append(Finished(aligned, codes, error))
     return parts
+
+
+def _joined(parts: list[Finished], facts: PartitionFacts) -> Passed:
+    first, *others = parts
+    log_z = first.aligned.model.log_z[: len(first.codes)]
+    for part in others:
+        owned = part.aligned.subgraph.owned
+        first.codes[owned] = part.codes[owned]
+        log_z[owned] = part.aligned.model.log_z[owned]
+    return Passed(first.codes, log_z, facts)

@@ -1,21 +1,48 @@
 """The stitch stage: train the aligned partitions further, now on the arcs between them too.
 
-In each round a partition gathers its neighbours' vectors once, and trains while those stand still.
+In each round a partition gathers its neighbours' vectors once, and trains while those stand still. It then
+judges what it hands on, and tries again if that fails.
 """
+
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
-from graphquilt.dataflow import Lookup, Outputs, Shuffle, Task, step
+from graphquilt.dataflow import Facts, Lookup, Outputs, Refused, Shuffle, Task, step
 from graphquilt.kernels import fixed_point
+from graphquilt.kernels.columns import U8
 from graphquilt.kernels.randomness import derive
-from graphquilt.method import stitching, temperature, training, tuning
+from graphquilt.method import gate, stitching, temperature, training, tuning
 from graphquilt.method.bias import base_bias
 from graphquilt.method.model import Model, Objective
+from graphquilt.method.witnesses import Witnesses
 from graphquilt.pipeline.common import CoarseVectors, Embedding, Graph
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.pack.neighbours import Neighbours
 from graphquilt.pipeline.pack.subgraphs import NodeSample
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
+
+
+class Attempt(NamedTuple):
+    name: str
+    seed: str
+    effort: int = 1
+    speed: float = 1
+    """Smaller steps calm a group of nodes that chase one another round."""
+    recut: bool = False
+    """Whether the partition is trained as two halves, each while the other stands still."""
+    share_of_threshold: float = 1
+
+
+ATTEMPTS = (
+    # The first is repeated to the bit on a mere suspicion. So a fault that has passed leaves no trace.
+    Attempt("training", seed="stitch", share_of_threshold=0.5),
+    Attempt("repeating that", seed="stitch"),
+    Attempt("retraining", seed="restitch", effort=4, speed=1 / 4),
+    Attempt("re-cutting", seed="recut", effort=4, speed=1 / 32, recut=True),
+)
 
 
 class Stitched(Outputs):
@@ -34,14 +61,16 @@ def stitch(
     handed: Shuffle[CoarseVectors] | None,
     proposals: Proposals | None,
     night: Night,
-) -> Stitched:
+) -> Stitched | Refused:
     """Do an early round, and hand the vectors on to the next."""
-    model = _gather_model(task, graph, neighbours, vectors, handed)
+    gather = partial(_gather_model, task, graph, neighbours, vectors, handed)
     objective = _objective(night, graph, sample, proposals)
-    _train(task, turn, model, objective)
-    own = model.table[: graph.arcs.nodes]
+    outcome = _train_until_passed(task, turn, graph, gather, objective)
+    if isinstance(outcome, Refused):
+        return outcome
+    model, codes = outcome
     return Stitched(
-        vectors=Lookup.write(task, CoarseVectors(fixed_point.as_coarse(own))),
+        vectors=Lookup.write(task, CoarseVectors(codes)),
         proposals=Proposals.of(temperature.proposed(model, objective)),
     )
 
@@ -56,11 +85,15 @@ def last_stitch(
     handed: Shuffle[CoarseVectors] | None,
     proposals: Proposals | None,
     night: Night,
-) -> Lookup[Embedding]:
+) -> Lookup[Embedding] | Refused:
     """Do the last round, and smooth the vectors for publishing."""
-    model = _gather_model(task, graph, neighbours, vectors, handed)
-    _train(task, tuning.STITCHES, model, _objective(night, graph, sample, proposals))
-    codes = stitching.smoothed(model, graph.handles, graph.arcs)
+    gather = partial(_gather_model, task, graph, neighbours, vectors, handed)
+    outcome = _train_until_passed(
+        task, tuning.STITCHES, graph, gather, _objective(night, graph, sample, proposals)
+    )
+    if isinstance(outcome, Refused):
+        return outcome
+    model, codes = outcome
     return Lookup.write(task, Embedding(codes, base_bias(model.log_z)))
 
 
@@ -84,10 +117,41 @@ def _objective(night: Night, graph: Graph, sample: NodeSample, proposals: Propos
     return Objective.of(graph.handles, graph.arcs, sample.population(graph), temperature=agreed)
 
 
-def _train(task: Task, turn: int, model: Model, objective: Objective) -> None:
+def _train_until_passed(
+    task: Task, turn: int, graph: Graph, gather: Callable[[], Model], objective: Objective
+) -> tuple[Model, U8] | Refused:
+    """The trained model, and the codes to hand on. Those are what is judged."""
+    threshold = gate.limit_after_training(task.spec.settings.max_alignment_error)
+    arcs = graph.arcs
+    tried = []
+    for attempt in ATTEMPTS:
+        model = gather()
+        witnesses = Witnesses.of(model, graph.handles, arcs, among=np.arange(arcs.nodes, dtype=np.int32))
+        _train(task, turn, attempt, model, objective)
+        if turn < tuning.STITCHES:
+            codes = fixed_point.as_coarse(model.table[: arcs.nodes])
+            error = witnesses.error(codes)
+        else:
+            codes = stitching.smoothed(model, graph.handles, arcs)
+            error = max(witnesses.error(codes), gate.probed_error(model, graph.handles, arcs, codes) or 0)
+        if error <= attempt.share_of_threshold * threshold:
+            return model, codes
+        tried.append(f"{error:.2f} after {attempt.name}")
+        del model  # The next attempt needs its memory.
+    reason = (
+        f"partition {task.index} does not align after round {turn} of the stitch: its error was "
+        f"{', '.join(tried)}, and the threshold is {threshold}"
+    )
+    return Refused(Facts(), reason)
+
+
+def _train(task: Task, turn: int, attempt: Attempt, model: Model, objective: Objective) -> None:
     moving = stitching.moving_rows(objective)
-    if turn == 1:
+    if turn == 1 and not attempt.recut:
         stitching.blend(model, objective, moving)
     phase = tuning.EARLY_STITCH if turn < tuning.STITCHES else tuning.LAST_STITCH
-    seed = derive(task.spec.settings.seed, "stitch", turn, task.index)
-    training.train(model, objective, phase, moving.astype(np.float32), seed, task.threads)
+    phase = phase._replace(epochs=phase.epochs * attempt.effort)
+    seed = derive(task.spec.settings.seed, attempt.seed, turn, task.index)
+    for part in stitching.halves(model, objective, seed) if attempt.recut else [True]:
+        speeds = np.float32(attempt.speed) * (moving & part)
+        training.train(model, objective, phase, speeds, seed, task.threads)

@@ -1,0 +1,14 @@
+# A partition that failed after the stitch was not tried again
+
+**How it showed.** One partition was spoiled once, as it left the last round. The run was refused for good, though the same input was published under another ID.
+
+**Cause.** The result was first judged in `write_manifest`, which can only refuse.
+
+**Fix.** Each round judges itself, by [its witnesses](bug-m7-published-untested.md) and in the last round by probes too. It is first repeated with the same seed, so a passing fault changes no bit.
+That happens from half of the threshold on, to catch partial damage. Then it is retrained for four times as long in smaller steps, then re-cut, and then refused, if [a second machine agrees](bug-d3-one-worker-refused-the-night.md).
+
+**Test.** `test_a_fault_that_passes_leaves_no_trace`, and `test_a_partition_that_is_wrecked_at_the_end_is_retrained_then_recut_then_refused`.
+
+**Cost.** A round is trained twice if it scores over .425. Gowalla and yelp scored at most .27. Blogcatalog in partitions of 20 nodes reached .56.
+
+**Limits.** `inspect` still refuses without another attempt, for damage that comes after the last round, or that an incremental run inherits. `status` counts only the attempts of `train`.

@@ -1,0 +1,62 @@
+"""The test that needs no probes: whether a partition's vectors carry on from some that have passed the gate.
+
+A *witness* is a sampled node, with its vector and the mean of its neighbours' from before a round of
+training. Afterwards it should be nearer to one of those than the other witnesses are. Noise, a shuffle, a
+rotation and a collapse all score about 1, whatever the graph's shape and however small the partition is.
+"""
+
+from typing import NamedTuple, Self
+
+import numpy as np
+
+from graphquilt.kernels import fixed_point, quantization
+from graphquilt.kernels.columns import F32, I32, I64, U8, Mask
+from graphquilt.kernels.linalg import multiply, row_dots, unit
+from graphquilt.method import handles, tuning
+from graphquilt.method.arcs import Arcs
+from graphquilt.method.model import Model
+
+_MOST_WITNESSES = 1024
+
+
+class Witnesses(NamedTuple):
+    rows: I32
+    has_arcs: Mask
+    own: F32
+    around: F32
+
+    @classmethod
+    def of(cls, model: Model, nodes: I64, arcs: Arcs, among: I32) -> Self:
+        """Nodes without arcs never move and would hide what befell the others, so they are sampled apart."""
+        has_arcs = arcs.counts() > 0
+        groups = among[has_arcs[among]], among[~has_arcs[among]]
+        rows = np.concatenate([group[:: len(group) // _MOST_WITNESSES + 1] for group in groups])
+        around = arcs.of_nodes(rows).normalised(handles.damping(nodes)).sums(model.table)
+        return cls(rows, has_arcs[rows], model.vectors(rows), unit(around))
+
+    def turned(self, rotation: F32) -> Self:
+        return self._replace(own=multiply(self.own, rotation), around=multiply(self.around, rotation))
+
+    def error(self, codes: U8) -> float:
+        """`codes` has a row for each of the partition's nodes, in eight bits a number or in four."""
+        theirs = codes[self.rows]
+        if codes.shape[1] == quantization.WIDTH_8:
+            now = unit(quantization.decode(theirs))
+        else:
+            now = unit(fixed_point.as_floats(fixed_point.from_coarse(theirs)))
+        errors = [
+            min(_distance(now[group], self.own[group]), _distance(now[group], self.around[group]))
+            for group in (self.has_arcs, ~self.has_arcs)
+            if group.any()
+        ]
+        return max(errors, default=0)
+
+
+def _distance(vectors: F32, before: F32) -> float:
+    """How far the vectors are from their own rows of `before`, where those of the others would score 1."""
+    count = len(vectors)
+    matched = row_dots(vectors, before).sum(dtype=np.float64)
+    every = (vectors.sum(axis=0, dtype=np.float64) * before.sum(axis=0, dtype=np.float64)).sum()
+    shuffled = (every - matched) / max(count * (count - 1), 1)
+    error = float((1 - matched / count) / max(1 - shuffled, tuning.LEAST_ROOM_OF_WITNESSES))
+    return error if np.isfinite(error) else np.inf

@@ -1,0 +1,103 @@
+"""Promise 5 in the stitch: every round is tested, whatever the graph, and one that fails is tried again."""
+
+from unittest import mock
+
+import numpy as np
+import pytest
+
+from graphquilt.kernels import quantization
+from graphquilt.method import stitching, training
+from graphquilt.pipeline.train import stitch
+from support.damages import SPOILS
+from support.inprocess import run
+from support.shapes import clique, communities, edge_table, node_table, star
+from tests.pipeline.embedding import embed
+
+WRECKS = SPOILS | {"collapsed": lambda vectors: np.tile(vectors[:1], (len(vectors), 1))}
+GRAPHS = {
+    "every node has many arcs": (communities(1600, size=200, degree=400), 2),
+    "small partitions": (communities(1200, size=20), 16),
+    "few edges leave": (communities(2000, degree=10, mixing=0.005), 2),
+}
+
+
+@pytest.fixture(scope="module", params=GRAPHS)
+def sound(request, tmp_path_factory):
+    edges, partitions = GRAPHS[request.param]
+    tables = edge_table(*edges), node_table(np.arange(edges.max() + 1))
+    return embed(tmp_path_factory.mktemp("sound"), *tables, partitions=partitions)
+
+
+def while_smoothing(spoil, times=np.inf):
+    smoothed = stitching.smoothed
+
+    def spoiled(*given):
+        codes = smoothed(*given)
+        if patch.call_count > times:
+            return codes
+        return quantization.encode(np.ascontiguousarray(spoil(quantization.decode(codes))))
+
+    patch = mock.Mock(side_effect=spoiled)
+    return mock.patch.object(stitching, "smoothed", patch)
+
+
+def while_training(spoil):
+    train = training.train
+
+    def spoiled(model, objective, *rest):
+        train(model, objective, *rest)
+        rows = np.arange(objective.arcs.nodes, dtype=np.int32)
+        model.set(rows, np.ascontiguousarray(spoil(model.vectors(rows))))
+
+    return mock.patch.object(training, "train", spoiled)
+
+
+@pytest.mark.parametrize("wreck", WRECKS)
+def test_a_partition_that_is_wrecked_at_the_end_is_retrained_then_recut_then_refused(sound, wreck):
+    with while_smoothing(WRECKS[wreck]):
+        last = sound.perform("last_stitch", 1)
+    assert last.refusal.startswith("partition 1 does not align after round 4 of the stitch")
+    assert "after retraining" in last.refusal
+    assert "after re-cutting" in last.refusal
+    assert not last.blobs
+
+
+@pytest.mark.parametrize("wreck", WRECKS)
+@pytest.mark.parametrize("step", ["stitch-1", "stitch-3"])
+def test_an_earlier_round_is_tested_too(sound, wreck, step):
+    with while_training(WRECKS[wreck]):
+        assert sound.perform(step, 1).refusal
+
+
+def two_thirds_noise(vectors):
+    return np.where(np.arange(len(vectors))[:, None] % 3, SPOILS["noise"](vectors), vectors)
+
+
+@pytest.mark.parametrize("spoil", [SPOILS["noise"], two_thirds_noise])
+def test_a_fault_that_passes_leaves_no_trace(sound, spoil):
+    with while_smoothing(spoil, times=1):
+        assert sound.perform("last_stitch", 1) == sound.results["last_stitch"][1]
+
+
+@pytest.mark.parametrize("attempt", stitch.ATTEMPTS[2:], ids=lambda attempt: attempt.name)
+def test_the_later_attempts_give_vectors_that_can_be_published(sound, attempt):
+    with mock.patch.object(stitch, "ATTEMPTS", [attempt]):
+        other = sound.again("last_stitch")
+    assert np.mean(np.sum(other.published().vectors * sound.published().vectors, axis=1)) > 0.9
+
+
+@pytest.mark.parametrize("wreck", WRECKS)
+def test_an_incremental_run_tests_the_vectors_that_it_saves(sound, wreck):
+    spec = sound.spec.model_copy(update={"previous": sound.manifest, "continuation": "incremental"})
+    tonight = run(spec, sound.blobs, until="train")
+    assert tonight.refusal is None
+    with while_smoothing(WRECKS[wreck]):
+        assert len(tonight.perform("train", 1).facts["errors"]) == 3
+        assert tonight.perform("train", 1).refusal
+
+
+@pytest.mark.parametrize("edges", [star(2000), clique(200)], ids=["star", "clique"])
+def test_what_was_not_measured_is_not_reported_as_no_error(tmp_path, edges):
+    done = embed(tmp_path, edge_table(*edges), partitions=4)
+    assert all(errors[-1] is None or errors[-1] > 0 for errors in done.facts("train", "errors"))
+    assert done.published().manifest.statistics["worst_published_error"] is None
