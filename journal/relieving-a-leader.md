@@ -14,7 +14,7 @@ The lease showed only that one thread could reach etcd. A leader that was cut of
 10 s, or the workers that it has reached are all still loading or unfit. While the driver itself waits for storage, only a task that has not failed counts.
 So slow tasks, slow workers and failing tasks change no leader, and nor does a lack of copies that the workers see too. An idle leader's pulse beats as it reads the queue. None is written while its scheduler admits no caller.
 
-**A standby relieves it** after 45 s with no pulse, counting only the time in which it could look. A leader that has led for that long, and has known for 20 s that it lacks workers or storage, asks
+**A standby relieves it** after 45 s with no pulse, counting only the time in which it could look. A leader that has led for that long, and has known for 20 s that it lacks workers, storage or the catalog while no task runs, asks
 to be relieved at once. A standby also relieves an idle leader that has reached fewer stores
 than it has for that long. A leader of 0.3.0 has no pulse, says so by its claim, and is left alone.
 

@@ -243,9 +243,11 @@ def test_a_run_is_held_up_if_its_calls_reach_nobody_or_its_driver_waits_while_no
     bench.engine.fill_slots()
     bench.settle()
     bench.loop.waiting_for = "waiting for a store"
-    assert not bench.schedule.is_held_up
+    bench.wait(1)
+    assert not (bench.schedule.is_held_up or bench.schedule._fleet.pulse.is_stuck)
     bench.fail(bench.latest("x"), "unavailable")
     assert bench.schedule.is_held_up
+    assert bench.schedule._fleet.pulse.is_stuck
 
 
 def test_a_run_is_not_held_up_by_a_lack_of_copies_that_the_workers_see_too():

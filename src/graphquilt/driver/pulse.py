@@ -15,7 +15,7 @@ class Pulse:
         self.beat_at: float | None = None
         """When its work last moved, or waited for nothing that could be the fault of this machine."""
         self.is_stuck = False
-        """Whether it has since found that it can reach no worker, or must wait while no task runs."""
+        """Whether it knows what it is waiting for, and no task runs meanwhile."""
         self.has_advanced = False
         """Whether it has committed a receipt, ended a run, or found nothing to do."""
         self.error = ""
@@ -35,7 +35,6 @@ class Pulse:
         self.turned_at = time.monotonic()
 
     def beat(self) -> None:
-        self.is_stuck = False
         self.beat_at = time.monotonic()
 
     def advance(self) -> None:

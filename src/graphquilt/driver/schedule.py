@@ -175,8 +175,6 @@ class Schedule:
             self._fleet.pulse.advance()
         elif not self.is_held_up:
             self._fleet.pulse.beat()
-        else:
-            self._fleet.pulse.is_stuck = bool(self.waiting_for)
 
     def progress(self) -> Progress:
         """This may be called from any thread."""
@@ -201,6 +199,7 @@ class Schedule:
         for_tasks = None if self.backlog.is_empty() else self.dispatcher.obstacle()
         obstacle = self._loop.waiting_for or self._short_of_copies or for_tasks
         self.waiting_for = obstacle or self.dispatcher.long_task()
+        self._fleet.pulse.is_stuck = bool(obstacle) and not self.dispatcher.is_working
         # A retry that merely looks well must not restart the clock, or slow failures could go on for ever.
         if not (obstacle or self.dispatcher.is_troubled):
             self._well_at = now
