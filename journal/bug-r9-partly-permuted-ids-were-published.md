@@ -4,8 +4,9 @@
 
 **Cause.** Only a type's mean drift was tested, and it was .42.
 
-**Fix.** Of the sampled nodes with five edges or more on both nights, we count those whose cosine is under 0.5. A night is held above a quarter of
+**Fix.** Of the sampled nodes that had five edges or more last night, we count those whose cosine is under 0.5. A night is held above a quarter of
 `max_drift`, which is 12.5%.
+We first asked for five edges on both nights. That missed 45% on a month of Amazon Beauty, where a permuted id usually gets few edges.
 
 **Test.** `tests/pipeline/test_wrecked_nights.py`, the wreck "three tenths of the targets permuted".
 

@@ -19,7 +19,7 @@ CONCERNS = {
     "every target is 0": "nodes of type 'product' with edges of relation 'bought' fell",
     "a tenth of the targets are 0": "a few nodes have gained",
     "targets permuted": "drifted|started afresh",
-    "three tenths of the targets permuted": "type 'product' that have several edges, .* drifted far",
+    "three tenths of the targets permuted": "type 'product' that had several edges, .* drifted far",
     "every target has another id": "type 'product' that had edges of relation 'bought', only 0%",
     "half of the targets have another id": "type 'product' that had edges of relation 'bought', only",
     "nine tenths repeat the rest": "repeat each other",

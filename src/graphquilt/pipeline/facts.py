@@ -95,7 +95,7 @@ class Survivors(Frozen):
 
 
 class Moved(Frozen):
-    """A sample of one type's nodes that have several edges on both nights."""
+    """A sample of one type's nodes that had several edges last night, and still have some."""
 
     sampled: int
     far: int

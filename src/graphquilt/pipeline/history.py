@@ -52,7 +52,7 @@ class History(Columns):
     shrunken: Mask
     """Whether it has lost most of its edges."""
     settled: Mask
-    """Whether it has several edges, and had several last night."""
+    """Whether it had several edges last night."""
     stale: Mask
     """Whether it is trained tonight, as every node is unless the run is incremental.
 
@@ -166,7 +166,7 @@ def compare_with_last_run(
         touched=touched,
         displaced=changed & ~signatures.have_kept_their_place(agreeing, before.degrees, degrees),
         shrunken=2 * degrees < before.degrees,
-        settled=np.minimum(degrees, before.degrees) >= SEVERAL_EDGES,
+        settled=before.degrees >= SEVERAL_EDGES,
         stale=stale,
     )
     return history, counts

@@ -215,7 +215,7 @@ def _moved_far(kind: str, moved: Moved, limits: CheckSettings) -> Iterator[str]:
     allowed = _MOVED_PER_DRIFT * limits.max_drift
     if moved.far > max(allowed * moved.sampled, limits.ignored_loss):
         yield (
-            f"of the nodes of type {_quoted(kind)} that have several edges, {moved.far / moved.sampled:.0%} "
+            f"of the nodes of type {_quoted(kind)} that had several edges, {moved.far / moved.sampled:.0%} "
             f"have drifted far from where they were ({100 * allowed:g}% is allowed)"
         )
 
