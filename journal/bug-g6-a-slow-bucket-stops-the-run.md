@@ -4,8 +4,8 @@
 
 **Cause.** Each request first timed out at 2 s. A renewal queued behind every other call, and did not fit in the lease of 15 s. Only a leader counted time, and the loop had no bound.
 
-**Fix.** The first timeout follows the last three answers. A renewal goes before the process's other calls. A lease lasts as long as 24 reads, if that is more than 15 s. A command fails its own run when its deadline has passed and nobody leads, and gives up after an hour of lost turns with no finished task.
+**Fix.** The first timeout follows the last three answers. A renewal goes before the process's other calls. A lease lasts as long as 24 reads, if that is more than 15 s. A command counts the time in which it has no turn towards its own deadline, and gives up after an hour of lost turns with no finished task.
 
 **Test.** `test_the_first_timeout_follows_a_store_that_has_become_slow`, `test_a_renewal_goes_before_the_requests_that_are_waiting`, `test_in_a_slow_home_the_leader_takes_a_longer_lease`, `test_a_deadline_passes_though_nobody_can_lead` and `test_a_command_that_keeps_losing_its_turn_gives_up`.
 
-**Cost.** Where a read takes over 0.6 s, a dead driver is replaced later, by up to ten minutes. A campaign makes one more read.
+**Cost.** Where a read takes over 0.6 s, a dead driver is replaced later, by up to ten minutes. A campaign makes one more read. At 2.5 s a request the driver no longer loses its turn, but each step takes many requests in a row: a command with a deadline of 60 s still took about six minutes to end.

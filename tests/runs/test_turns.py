@@ -155,6 +155,16 @@ def test_a_deadline_passes_though_nobody_can_lead(cli, toy, monkeypatch):
         embed(cli.graph, cli.home.path, deadline="2s", progress=False)
 
 
+def test_the_time_that_it_takes_to_get_a_turn_counts_towards_the_deadline(cli, ledger, toy, monkeypatch):
+    campaign = election.campaign
+    monkeypatch.setattr(election, "campaign", lambda *args, **more: time.sleep(2) or campaign(*args, **more))
+    monkeypatch.setattr(caller.Caller, "_lead", lambda *_: sys.exit())
+    with pytest.raises(SystemExit):
+        embed(cli.graph, cli.home.path, run_id="a", deadline="1h", progress=False)
+    run = ledger.run("a")
+    assert ledger.seconds_used(run) >= run.snapshot_cost.seconds + 2
+
+
 def test_a_command_that_keeps_losing_its_turn_gives_up(cli, toy, monkeypatch):
     turns = itertools.count()
 

@@ -30,7 +30,7 @@ from graphquilt.home.guest import Invitation, guest_blobs, invite
 from graphquilt.runs import retention
 from graphquilt.runs.exporting.exporter import end_due, in_this_process
 from graphquilt.runs.exporting.records import Exports
-from graphquilt.runs.ledger import LEADER, Ledger
+from graphquilt.runs.ledger import LEADER, Ledger, Stored, clock_key, run_key
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
@@ -150,18 +150,25 @@ class Caller:
 
     def _next_run(self, run: RunRecord) -> RunRecord | None:
         """If our run has ended, only exports are left, which need no order."""
-        self._keep_time(run)
-        return self.turns.next_run(run) if self._ledger.run(run.id).state == "running" else run
-
-    def _keep_time(self, run: RunRecord) -> None:
-        """A leader counts the time towards each deadline. We count our own, for when nobody can lead."""
         stored = self._ledger.find(run.id)
-        if not (deadline := stored.record.terms.deadline) or stored.record.state != "running":
-            return
+        if stored.record.state != "running":
+            return run
+        if deadline := stored.record.terms.deadline:
+            self._keep_time(stored, deadline)
+        return self.turns.next_run(run)
+
+    def _keep_time(self, stored: Stored, deadline: float) -> None:
+        """A driver counts the time towards each deadline. We count our own, for while there is none."""
+        run = stored.record
         if self._clock[0] != stored.revision:
             self._clock = (stored.revision, time.monotonic() - self._ledger.seconds_used(run))
-        if time.monotonic() - self._clock[1] >= deadline:
-            self._ledger.stop(stored, "failed", deadline_reason(deadline), expect={LEADER: ABSENT})
+        used = time.monotonic() - self._clock[1]
+        expect = {LEADER: self._fleet.term.fence if self._fleet else ABSENT}
+        if used >= deadline:
+            self._ledger.stop(stored, "failed", deadline_reason(deadline), expect=expect)
+        elif self._fleet and used > self._ledger.seconds_used(run):
+            expect[run_key(run.id)] = stored.revision
+            self._ledger.catalog.commit(expect=expect, put={clock_key(run): b"%f" % used})
 
     def _give_up_if_stalled(self, run: RunRecord) -> None:
         done = len(patiently(partial(self._ledger.receipts, run), GIVE_UP_SECONDS))

@@ -80,8 +80,9 @@ class Turns:
     def next_run(self, own: RunRecord) -> RunRecord | None:
         """The run that we may drive now, or None if we must wait for another command."""
         commands = self._commands()
-        held = self._ledger.holds.spaces()
-        for run_id, run in self._older_than(own, commands):
+        older = self._older_than(own, commands)
+        held = self._ledger.holds.spaces() if older else set()
+        for run_id, run in older:
             lives = {command.lives() for command in commands[run_id].values()}
             if run and run.space in held and lives != {False}:
                 self._waited_for.add(run_id)
