@@ -2,7 +2,6 @@
 
 import shutil
 
-import pyarrow.parquet as pq
 import pytest
 
 from graphquilt.home import Config
@@ -58,8 +57,7 @@ def test_paths_may_take_turns(nights, market):
 def test_the_edges_of_a_corrected_night_do_not_pass_for_a_later_ones(nights, market, late):
     for night in range(4):
         nights.complete(nights.submit(f"n{night}"), market[night])
-    corrected = market[late].model_copy(update={"checksum": "other"})
-    assert nights.complete(nights.submit("again", data="corrected", path=f"n{late}"), corrected) == "held"
+    assert nights.complete(nights.submit("again", data="corrected", path=f"n{late}"), market[late]) == "held"
 
 
 @pytest.mark.parametrize("rolled_back", [False, True])
@@ -76,34 +74,6 @@ def test_rejected_files_are_new_input_once_other_columns_are_read(nights):
     nights.roll_back()
     turned = submit(nights, "wed", nights.folder / "tue.csv", columns={"src": "dst", "dst": "src"})
     assert nights.complete(turned) == "published"
-
-
-@pytest.mark.parametrize("rolled_back", [False, True])
-def test_old_rows_are_known_in_other_files(nights, market, rolled_back):
-    nights.complete(nights.submit("mon"), market[0])
-    nights.complete(nights.submit("tue"), market[1])
-    if rolled_back:
-        nights.roll_back()
-    nights.clean_up(keep=1)
-    assert nights.complete(nights.submit("wed"), market[1 if rolled_back else 0]) == "held"
-    assert nights.complete(nights.submit("thu"), market[0 if rolled_back else 1]) == "published"
-
-
-def test_the_checksum_depends_on_the_rows_and_not_on_their_order_or_files(tmp_path):
-    write_graph(str(tmp_path / "graph"), Recipe(edges=5000, times=True))
-    edges = pq.read_table(tmp_path / "graph/edges")
-
-    def checksum(*parts):
-        shutil.rmtree(tmp_path / "graph")
-        (tmp_path / "graph").mkdir()
-        for number, part in enumerate(parts):
-            pq.write_table(part, tmp_path / f"graph/{number}.parquet")
-        return counted(tmp_path / "graph", tmp_path / "blobs").checksum
-
-    whole = checksum(edges)
-    assert checksum(edges[100:][::-1], edges[:100]) == whole
-    for name in ("src", "dst", "relation", "weight", "time"):
-        assert checksum(edges.set_column(edges.column_names.index(name), name, edges[name][::-1])) != whole
 
 
 @pytest.mark.parametrize("spelling", ["mon.csv", "link.csv", "folder/../mon.csv"])

@@ -120,8 +120,6 @@ class Census(Facts):
     """About how many edges are dated so long after the others that they count as undated."""
     end: int | None = None
     """The time of the latest edge whose date is believed, in seconds since the epoch, if any has a time."""
-    checksum: str | None = None
-    """A hash of the rows that were read. It does not depend on their order, or on the files that had them."""
     survivors: dict[str, dict[str, Survivors]] = Field(default_factory=dict)
     """For each of the largest relations, and by type."""
     other_kind_of_id: list[str] = Field(default_factory=list)

@@ -8,7 +8,6 @@ order                          how many snapshots were ever begun
 rollback                       what `order` was at the last rollback
 past/ID                        a PastRun, from when the ID is first submitted
 rejected/MARK                  present if a rollback rejected this input, until a run of it is current again
-seen/CHECKSUM                  the `data_order` of the first complete run whose census had this checksum
 queue/ID                       present while the run's state is "running"
 leader                         the elected driver, whose every commit expects this key's revision
 pulse                          rewritten while a cluster's leader makes progress; see `cluster.relief`
@@ -50,7 +49,7 @@ from graphquilt.errors import (
     UsageError,
     brief,
 )
-from graphquilt.pipeline.facts import Census, RunFacts
+from graphquilt.pipeline.facts import RunFacts
 from graphquilt.runs import receipt_batches
 from graphquilt.runs.patience import patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
@@ -138,12 +137,8 @@ def _night_key(run_id: str) -> str:
     return f"nights/{run_id}"
 
 
-def _rejected_keys(run: RunRecord, census: Census | None = None) -> list[str]:
-    return [f"rejected/{mark}" for mark in sorted(run.marks(census))]
-
-
-def _seen_key(census: Census | None) -> str | None:
-    return f"seen/{census.checksum}" if census and census.checksum else None
+def _rejected_keys(run: RunRecord) -> list[str]:
+    return [f"rejected/{mark}" for mark in sorted(run.marks())]
 
 
 def _ending_with(succession: list[str], run_id: str) -> list[str]:
@@ -251,15 +246,9 @@ class Ledger:
         """How many runs had been begun at the last rollback."""
         return int(value_of(self.catalog, ROLLBACK, b"0"))
 
-    def is_rejected(self, run: RunRecord, census: Census | None = None) -> bool:
+    def is_rejected(self, run: RunRecord) -> bool:
         """Whether a rollback rejected a run that had the same input as this one."""
-        return any(self.catalog.get(key) for key in _rejected_keys(run, census))
-
-    def data_order(self, run: RunRecord, census: Census | None) -> int:
-        """The order of the first run that had these rows, even if it had them in other files."""
-        key = _seen_key(census)
-        entry = self.catalog.get(key) if key else None
-        return min(run.data_order, int(entry.value)) if entry else run.data_order
+        return any(self.catalog.get(key) for key in _rejected_keys(run))
 
     def take_order(self, run_id: str, source: str) -> int:
         """Take the next number from the counter that puts runs in order.
@@ -371,8 +360,6 @@ class Ledger:
                 put[_night_key(record.id)] = record.facts.model_dump_json().encode()
             remembered = set(map(_night_key, succession[-NIGHTS_REMEMBERED:]))
             delete += self.catalog.scan(_night_key("")).keys() - remembered
-        if record.facts and (seen := _seen_key(record.facts.census)):
-            put[seen] = b"%d" % self.data_order(record, record.facts.census)
         if record.state == "running":
             put[queue_key(record.id)] = b"1"
         else:

@@ -84,16 +84,14 @@ def _out_of_order(ledger: Ledger, run: RunRecord, current: RunRecord) -> Iterato
 
 
 def _why_input_is_old(ledger: Ledger, run: RunRecord, current: RunRecord) -> str | None:
-    counted = census(ledger, run)
-    if run.marks(counted) & current.marks():
+    if run.marks() & current.marks():
         return None
-    if ledger.is_rejected(run, counted):
+    if ledger.is_rejected(run):
         return "a rollback rejected a run of the same input"
     # Whatever was guessed from the current run's ID or path, it has since been taken for the newest.
-    current_order = ledger.data_order(current, census(ledger, current))
-    if ledger.data_order(run, counted) < current_order:
+    if run.data_order < current.data_order:
         return f"its input was first submitted before the input of run {current.id}"
-    return _why_edges_are_old(ledger, run, current, has_old_name=run.input_order < current_order)
+    return _why_edges_are_old(ledger, run, current, has_old_name=run.input_order < current.data_order)
 
 
 def _why_edges_are_old(

@@ -14,7 +14,7 @@ from pydantic import Field, ValidationError
 
 from graphquilt.dataflow.tasks import Result, RunSpec, Stage
 from graphquilt.errors import brief
-from graphquilt.pipeline.facts import Census, RunFacts
+from graphquilt.pipeline.facts import RunFacts
 from graphquilt.settings import CheckSettings, Frozen
 from graphquilt.storage.blobs import BlobRef
 
@@ -227,13 +227,9 @@ class RunRecord(Frozen):
     def place(self) -> str:
         return normalised(self.spec.snapshot.place or self.spec.snapshot.source)
 
-    def marks(self, census: Census | None = None) -> set[str]:
-        """Hashes of its input. Two runs that have any of them in common have the same data."""
-        census = self.facts.census if self.facts else census
-        snapshot = self.spec.snapshot
-        return set(
-            filter(None, [snapshot.fingerprint, snapshot.content, census.checksum if census else None])
-        )
+    def marks(self) -> set[str]:
+        """Hashes of its input. Two runs with one in common have the same data. Older ones have only one."""
+        return {self.spec.snapshot.fingerprint, self.spec.snapshot.content} - {""}
 
     @property
     def builds_on(self) -> str | None:

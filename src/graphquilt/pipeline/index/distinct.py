@@ -12,7 +12,7 @@ from typing import TypeAlias
 import numpy as np
 
 from graphquilt.dataflow.tasks import RunSpec
-from graphquilt.kernels.columns import F64, I32, I64
+from graphquilt.kernels.columns import I32, I64
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.pipeline.facts import DistinctEdges
 
@@ -35,20 +35,6 @@ def sample_fingerprints(spec: RunSpec, ends: I64, relations: I32, names: list[st
     fingerprints = fingerprints[rows]
     relations = relations[rows]
     return {name: np.unique(fingerprints[relations == code]).tolist() for code, name in enumerate(names)}
-
-
-def sum_rows(keys: I64, relations: I32, names: list[str], weights: F64, times: I64) -> int:
-    """Add up a hash of each row, so that neither the order of the rows nor their files matter.
-
-    `keys` has the hash of every source, then of every target, and then of every listed node.
-    `times` is empty if the graph has none.
-    """
-    edges = len(weights)
-    rows = np.array([derive(name) for name in names], np.int64)[relations]
-    for column in (keys[:edges], keys[edges : 2 * edges], weights.view(np.int64), times):
-        if len(column):
-            rows = hashes(0, rows ^ column)
-    return (int(rows.sum()) + int(keys[2 * edges :].sum())) % 2**64
 
 
 def count_distinct(spec: RunSpec, splits: Iterable[Fingerprints]) -> DistinctEdges:

@@ -22,7 +22,7 @@ from graphquilt.method.signatures import Signatures, checksums, sign
 from graphquilt.method.weights import Moments, lifted, moments
 from graphquilt.pipeline.facts import DistinctEdges
 from graphquilt.pipeline.history import Night
-from graphquilt.pipeline.index.distinct import Fingerprints, count_distinct, sample_fingerprints, sum_rows
+from graphquilt.pipeline.index.distinct import Fingerprints, count_distinct, sample_fingerprints
 from graphquilt.pipeline.index.holdout import EdgeSample, Period, Unseen, sample_edges
 from graphquilt.pipeline.index.stray_times import Marks
 from graphquilt.pipeline.layout import layout
@@ -56,7 +56,6 @@ class SplitLabels(Frozen):
     types: list[TypeUse]
     relations: dict[str, Moments]
     fingerprints: Fingerprints
-    sum_of_rows: int = 0
     tables: list[Tally]
     dated_relations: list[str]
     marks: Marks
@@ -122,10 +121,6 @@ def parse(task: Task) -> Parsed:
     _check_count("relations", len(relation_names), MOST_RELATIONS)
     relations = _concatenated([_positions(relation_names, each["relation"]) for each in edges], np.int32)
     given = _concatenated([_numbers(each, "weight", default=1) for each in edges], np.float64)
-    times = np.empty(0, np.int64)
-    if task.spec.snapshot.has_times:
-        times = _concatenated([_numbers(each, "time", default=UNDATED) for each in edges], np.int64)
-    sum_of_rows = sum_rows(hashes, relations, relation_names, given, times)
     pairs = key_of_end[: 2 * len(given)].reshape(2, -1)
     hashes = hashes[: 2 * len(given)].reshape(2, -1)
 
@@ -141,10 +136,10 @@ def parse(task: Task) -> Parsed:
     del given
     sample = sample_edges(task.spec, hashes)
 
-    sampled_times = np.empty(0, np.int64)
+    times = sampled_times = np.empty(0, np.int64)
     first_times = np.zeros(len(keys), np.int64)
     if task.spec.snapshot.has_times:
-        times = times[useful]
+        times = _concatenated([_numbers(each, "time", default=UNDATED) for each in edges], np.int64)[useful]
         sampled_times = times[sample.edge_rows]
         first_times = _first_times(pairs, times, sample, len(keys))
 
@@ -182,7 +177,6 @@ def parse(task: Task) -> Parsed:
             types=types,
             relations=dict(zip(relation_names, sums, strict=True)),
             fingerprints=sample_fingerprints(task.spec, hashes, relations, relation_names),
-            sum_of_rows=sum_of_rows,
             tables=by_table(rows.tally for rows in split),
             dated_relations=_relation_names(each for each in edges if "time" in each),
             marks=Marks.of(times),
@@ -222,7 +216,6 @@ class Labels(Frozen):
     """For each type, whether its ids are strings."""
     relations: dict[str, Moments]
     distinct: DistinctEdges
-    checksum: str | None = None
     tables: list[Tally]
     dated_relations: list[str]
     """Those that have edges with times."""
@@ -267,7 +260,6 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
         types={use.name: use.textual for use in types},
         relations=dict(sorted(edges.items())),
         distinct=count_distinct(task.spec, [split.fingerprints for split in splits]),
-        checksum=f"{sum(split.sum_of_rows for split in splits) % 2**64:016x}",
         tables=tables,
         dated_relations=sorted({name for split in splits for name in split.dated_relations}),
         period=Period.of(
