@@ -145,6 +145,7 @@ class Story:
     def do_queue(self):
         """Nights are submitted in order, behind one whose command is paused for a while."""
         paths = [self.write(f"day{night}", self.edges(night)) for night in range(5)]
+        (self.home / "graphquilt.toml").write_text("keep_runs = 5\n")  # The paused night is looked at last.
         self.run(paths[0], "new", run="q0")
         first = subprocess.Popen([GQ, "run", paths[1], "--run-id", "q1", "--partitions", "4", "--workers", "1", "--home", self.home],
                                  stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, start_new_session=True)
