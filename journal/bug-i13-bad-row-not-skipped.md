@@ -9,3 +9,5 @@
 **Test.** `test_any_bad_row_can_be_skipped`.
 
 **Cost.** Integer ids in text always pass a regular expression.
+
+**Found later.** A time or a weight that is not UTF-8, such as a month's name in Latin-1, still ended the night. It is now a bad row, in the same test. An *id* that is not UTF-8 is still refused, since the whole file then has the wrong encoding.

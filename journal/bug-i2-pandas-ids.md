@@ -9,3 +9,5 @@
 **Test.** `test_large_ids_among_pandas_objects_keep_their_digits`, `test_pandas_objects_that_no_int64_holds_exactly_are_refused`, `test_a_pandas_index_with_a_columns_name_is_refused`.
 
 **Cost.** None.
+
+**Found later.** A table of edges whose index is named `id` or `type` was refused too, though only a table of nodes has those columns: `test_the_index_of_a_table_of_edges_may_be_named_like_a_column_of_nodes`.

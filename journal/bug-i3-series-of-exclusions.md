@@ -9,3 +9,5 @@
 **Test.** `test_a_series_of_exclusions_goes_by_its_index_whatever_that_is_called`, `test_a_series_of_exclusions_that_might_go_by_position_is_refused`.
 
 **Cost.** A grouped Series that happens to have the sources' length, and lacks one of them, now needs `.to_dict()`.
+
+**Found later.** Row numbers were still taken for sources if they happened to include them all: `orders.customer.map(bought)`, where few customers have many orders, and a sorted frame whose ids count from 0. A Series of the sources' length now goes by its index only if that is exactly the sources, in some order. A nameless index of row numbers is refused at any length, as it used to be. `test_row_numbers_that_happen_to_be_ids_are_not_taken_for_the_sources` shows it.

@@ -152,6 +152,7 @@ def test_a_header_that_appears_again_in_another_form_is_refused(graph, pairs_of,
         b"3,4,2026-02-30",
         b"3,4,2026-03-01T10:00+99:00",
         b"caf\xe9",
+        b"3,4,1 f\xe9vrier",
         b'"caf\xe9,a",4',
         b"0x10,4,2026-03-01",
         b"99999999999999999999,4,2026-03-01",
@@ -237,3 +238,45 @@ def test_a_file_that_is_replaced_by_one_of_the_same_size_and_time_is_noticed(gra
     other.replace(path)
     with pytest.raises(BadInputError, match="changed while"):
         file.read(0, 4)
+
+
+@pytest.mark.parametrize("ignored", ["time", "weight"])
+def test_an_ignored_column_is_not_taken_for_the_nameless_one_that_pandas_writes(graph, pairs_of, ignored):
+    file = write(graph / "a.csv", ",src,dst\nfirst,007,1\nsecond,7,1\n")
+    assert pairs_of(file, columns={ignored: ""}, max_bad_rows=1) == [("007", "1"), ("7", "1")]
+
+
+def test_a_folder_outside_the_window_does_not_turn_the_ids_into_strings(graph, pairs_of):
+    write(graph / "time=2020-01-01/a.csv", "src,dst\nN/A,1\n")
+    write(graph / "time=2027-01-01/a.csv", "src,dst\n2,1\n")
+    assert pairs_of(graph, since="2026-01-01") == [(2, 1)]
+
+
+@pytest.mark.parametrize("name", ["id", "type"])
+def test_the_index_of_a_table_of_edges_may_be_named_like_a_column_of_nodes(rows_of, name):
+    assert rows_of(edges().to_pandas().rename_axis(name)) == rows_of(edges())
+
+
+def test_delta_partition_columns_that_were_renamed_are_read_as_they_are_now(graph, rows_of):
+    write_deltalake(graph, edges(1, sku=["a"], dst=["b"]), partition_by=["sku", "dst"])
+    map_columns(graph, {"sku": "dst", "dst": "old"})
+    assert rows_of(Table(graph, src_type="s", dst_type="p", relation="r")) == [("s", 0, "p", "a", "r")]
+
+
+def map_columns(table, renamed):
+    log = map(json.loads, (table / f"_delta_log/{0:020}.json").read_text().splitlines())
+    [meta] = [action["metaData"] for action in log if "metaData" in action]
+    schema = json.loads(meta["schemaString"])
+    for number, field in enumerate(schema["fields"], 1):
+        field["metadata"] = {
+            "delta.columnMapping.id": number,
+            "delta.columnMapping.physicalName": field["name"],
+        }
+        field["name"] = renamed.get(field["name"], field["name"])
+    meta["configuration"] = {"delta.columnMapping.mode": "name", "delta.columnMapping.maxColumnId": "9"}
+    meta["partitionColumns"] = [renamed.get(name, name) for name in meta["partitionColumns"]]
+    actions = [
+        {"protocol": {"minReaderVersion": 2, "minWriterVersion": 5}},
+        {"metaData": meta | {"schemaString": json.dumps(schema)}},
+    ]
+    write(table / f"_delta_log/{1:020}.json", "\n".join(map(json.dumps, actions)))

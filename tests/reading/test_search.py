@@ -222,6 +222,19 @@ def test_a_series_of_exclusions_that_might_go_by_position_is_refused(run, index)
         run.recommend("product", [1, 0], among="product", exclude=pd.Series([[5], [6]], index))
 
 
+@pytest.mark.parametrize(
+    ("sources", "index"),
+    [
+        ([2, 2, 1], pd.Index([1, 2, 3], name="order_id")),  # A row for each order, so sources repeat.
+        ([0, 1, 2], pd.Index([2, 0, 1])),  # The numbers of a frame's rows, after it was sorted.
+        ([1, 2], None),  # Rows' numbers, and one list too many.
+    ],
+)
+def test_row_numbers_that_happen_to_be_ids_are_not_taken_for_the_sources(run, sources, index):
+    with pytest.raises(UsageError, match=r"to_dict\(\).*tolist\(\)"):
+        run.recommend("product", sources, among="product", exclude=pd.Series([[5], [6], [7]], index))
+
+
 def test_the_command_excludes_only_edges_of_the_right_types_however_an_id_is_padded(run, tmp_path):
     rows = ["product,007,product,05", "product,7,seller,6", "term,7,product,8", "product,7.0,product,9.0"]
     (tmp_path / "edges.csv").write_text("\n".join(["src_type,src,dst_type,dst", *rows]))

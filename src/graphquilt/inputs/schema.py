@@ -54,7 +54,7 @@ Binding: TypeAlias = dict[InputColumn, Field]
 def fields_of(file: SourceFile, metadata: Metadata) -> dict[str, Field]:
     """The file's own columns, and those whose values are in its folders' names or in its table's log."""
     fields = {}
-    for name, value in (file.constants or _partition_keys(file.name)).items():
+    for name, value in (file.constants or partition_keys(file.name)).items():
         text = None if value is None else str(value)
         # A log knows whether "12" is a string. A folder's name does not, and is read like a field of CSV.
         is_string = isinstance(value, str) and (file.constants or not _CANONICAL_INTEGER.fullmatch(value))
@@ -72,7 +72,7 @@ def fields_of(file: SourceFile, metadata: Metadata) -> dict[str, Field]:
     return fields
 
 
-def _partition_keys(name: str) -> dict[str, str | None]:
+def partition_keys(name: str) -> dict[str, str | None]:
     """The columns that a file's folders give in Hive's style, as in edges/relation=bought/part-0.parquet."""
     keys = {}
     for folder in name.split("/")[:-1]:

@@ -19,7 +19,7 @@ import pyarrow.parquet as pq
 
 from graphquilt.errors import BadInputError, UsageError
 from graphquilt.inputs.files import ColumnNames, FileKind, SourceFile, open_file
-from graphquilt.inputs.schema import as_bad_input
+from graphquilt.inputs.schema import ENDS, LABELS, as_bad_input
 from graphquilt.paths import refuse_secrets
 from graphquilt.settings import InputColumn, InputSettings
 from graphquilt.storage.bucket import in_parallel
@@ -148,8 +148,9 @@ def memory_file(given: Any, name: str, holds: FileKind, settings: InputSettings)
     names = list(table.columns if is_pandas else table.column_names)
     if len(set(names)) < len(names):
         raise UsageError(f"{name}: a column's name is repeated in {', '.join(map(str, names))}")
+    used = [*ENDS[holds], *LABELS[holds], *(("weight", "time") if holds == "edges" else ())]
     for level in given.index.names if is_pandas else ():
-        if level in wanted and level not in names:
+        if level not in names and any(level == settings.columns.get(column, column) for column in used):
             raise UsageError(
                 f"{name}: '{level}' is its index, which is not read. Make it a column with .reset_index(), "
                 "or drop it with .reset_index(drop=True)"

@@ -26,9 +26,9 @@ from graphquilt.inputs.files import (
     format_suffix,
     is_text,
 )
-from graphquilt.inputs.schema import ENDS, LABELS, as_bad_input, how_to_name
+from graphquilt.inputs.schema import ENDS, LABELS, as_bad_input, how_to_name, partition_keys
 from graphquilt.inputs.splits import Excerpt
-from graphquilt.settings import InputSettings
+from graphquilt.settings import IGNORED, InputSettings
 
 BLOCK_BYTES = 1 << 21
 LONGEST_LINE = 1 << 20
@@ -244,14 +244,20 @@ def _rows_that_are_used(
     file: SourceFile, table: pa.Table, ids: set[str], settings: InputSettings
 ) -> pa.Table:
     """A row that is bad, or outside the window, must not decide whether the ids are integers."""
+    given = {
+        name: pa.chunked_array([values.repeated(constant, len(table))])
+        for name, constant in partition_keys(file.name).items()
+    }
+    given |= {name: table[name] for name in table.column_names}
+    given.pop(IGNORED, None)  # pandas gives its index this name.
     used = np.ones(len(table), bool)
     labels = {settings.columns.get(label, label) for label in LABELS[file.holds]}
-    for name in (ids | labels) & set(table.column_names):
-        used &= table[name].is_valid().to_numpy()
+    for name in (ids | labels) & given.keys():
+        used &= given[name].is_valid().to_numpy()
     for column in ("weight", "time") if file.holds == "edges" else ():
-        if (name := settings.columns.get(column, column)) in table.column_names:
+        if (name := settings.columns.get(column, column)) in given:
             with as_bad_input(file.name, name):
-                numbers = values.usable(column, table[name], integer_ids=False, unit=settings.time_unit)
+                numbers = values.usable(column, given[name], integer_ids=False, unit=settings.time_unit)
             used &= numbers.is_valid().to_numpy()
             if column == "time":
                 used &= ~values.outside_window(numbers, settings)

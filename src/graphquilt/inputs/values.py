@@ -38,6 +38,8 @@ def usable(
     if is_encoded:
         encoded = _single_chunk(given)
         return usable(column, pa.chunked_array([encoded.dictionary]), integer_ids, unit).take(encoded.indices)
+    if pa.types.is_large_binary(given.type) and column in ("weight", "time"):
+        given = _cast_or_null(given, pa.large_string())  # A field of text that is not UTF-8 is no number.
     if not pa.types.is_primitive(given.type) and not pa.types.is_decimal(given.type):
         given = given.cast(pa.large_string())
         given.validate(full=True)  # Arrow does not check that the strings in a Parquet file are UTF-8.
@@ -63,7 +65,7 @@ def complaint(column: InputColumn, given: pa.ChunkedArray, bad_rows: NDArray[np.
     found = given[bad_rows[0]].as_py()
     if found is None:
         return f"{min(given.null_count, len(bad_rows))} of {rows} values are null"
-    shown = repr(found.decode() if isinstance(found, bytes) else found)
+    shown = repr(found.decode(errors="replace") if isinstance(found, bytes) else found)
     return f"found {shown[:60]}; {_RULES.get(column, 'an id must be an integer of 64 bits')}"
 
 

@@ -1,5 +1,6 @@
 """Checking the ids that callers pass. Text is not coerced: 17 never matches "17"."""
 
+from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import islice
 from typing import Any, TypeAlias
@@ -69,8 +70,12 @@ def lists_for(kind: NodeType, sources: Sequence[Id], lists: Any) -> list[Ids]:
 def _by_index(kind: NodeType, sources: Sequence[Id], series: Any) -> dict[Id, list[Any]]:
     """A pandas Series goes by its index, unless it might as well be meant to go by position."""
     index = series.index.tolist()
-    may_be_in_order = len(index) == len(sources) and index != list(sources) and series.index.name != kind.name
-    if may_be_in_order and (_counts_rows(series.index) or not set(sources) <= set(index)):
+    if len(index) == len(sources):
+        # Unless the index is just the sources in another order, any that it has may be there by chance.
+        is_doubtful = Counter(index) != Counter(sources) or _counts_rows(series.index)
+    else:
+        is_doubtful = bool(index) and series.index.name is None and _counts_rows(series.index)
+    if is_doubtful and index != list(sources) and series.index.name != kind.name:
         raise UsageError(
             "exclude is a Series whose index may or may not be the sources. Pass .to_dict() if it is, "
             "or .tolist() if the lists are in the order of the sources"
@@ -84,8 +89,9 @@ def _by_index(kind: NodeType, sources: Sequence[Id], series: Any) -> dict[Id, li
 
 
 def _counts_rows(index: Any) -> bool:
-    """Whether this is the index that pandas gives by default."""
-    return (index.name is None or hasattr(index, "step")) and index.tolist() == list(range(len(index)))
+    """Whether this is the index that pandas gives by default, or what sorting the rows makes of it."""
+    may_be_default = index.name is None or hasattr(index, "step")
+    return may_be_default and set(index.tolist()) == set(range(len(index)))
 
 
 def unknown(run_id: str, kind: NodeType, ids: list[Any]) -> UnknownNodeError:
