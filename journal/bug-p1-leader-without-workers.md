@@ -9,3 +9,8 @@
 **Test.** `test_a_standby_finishes_the_run_of_a_leader_that_is[cut off from the workers]`.
 
 **Cost.** If the workers really are all down, the leader changes needlessly. That page has the costs.
+
+**Two faults of the fix, found later.** A beat whose commit had failed was written when the catalog came back, and counted as new. So where the leader's machine also led etcd and lost large packets, the two waits
+came one after the other, and a standby led only after 85 s. A beat now carries its age (`test_a_beat_that_reaches_the_catalog_late_gives_the_leader_no_more_time`).
+And a sound leader had no pulse while its run's tasks were queued behind an export's or a repair's, so an export of over 45 s was begun again by each standby.
+A chore's running task now counts (`test_a_run_is_not_held_up_while_an_export_fills_the_workers`).

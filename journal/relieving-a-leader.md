@@ -10,7 +10,7 @@ The lease showed only that one thread could reach etcd. A leader that was cut of
 | Replace a leader that has finished no task for a minute | A sound task may take an hour |
 | The leader writes a pulse while nothing that could be its own fault holds it up, and the standbys judge | Chosen |
 
-**The pulse beats** each time that a round of commits has passed through the driver's loop, if a task is running, a worker has answered in the last
+**The pulse beats** each time that a round of commits has passed through the driver's loop, if a task is running (an export's or a repair's too), a worker has answered in the last
 10 s, or the workers that it has reached are all still loading or unfit. While the driver itself waits for storage, only a task that has not failed counts.
 So slow tasks, slow workers and failing tasks change no leader, and nor does a lack of copies that the workers see too. An idle leader's pulse beats as it reads the queue. None is written while its scheduler admits no caller.
 
@@ -36,6 +36,6 @@ All on a machine with three to four times as many busy processes as cores, and w
 
 - Needless changes of leader in such an outage. Each restarts the workers' processes.
 - If an outage leaves a sick coordinator leading, the run waits up to five minutes more, or longer after a long outage.
-- A driver's own job that takes over 45 s while no task runs, such as a large repair just before publication, is taken for a stall. Each standby then tries it once, and the last gets five minutes.
+- A driver's own job that takes over 45 s while no task runs, such as what the workers have left of a repair just before publication, is taken for a stall. Each standby then tries it once, and the last gets five minutes.
 - A commit every 3 s, five reads a second more from each standby, and a connection to each scheduler every 2 s.
 - Three new keys in the catalog, and a field in the leader's claim. Older versions ignore them.

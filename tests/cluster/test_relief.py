@@ -3,6 +3,7 @@
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
 from unittest.mock import Mock
@@ -12,11 +13,13 @@ import pytest
 from graphquilt.cluster import coordinator, dask_setup, relief
 from graphquilt.cluster.health import cluster_status
 from graphquilt.cluster.relief import RELIEVE_SECONDS, Announcer, Reliefs, Standby
-from graphquilt.driver import driver, election, loop
+from graphquilt.dataflow.tasks import Result
+from graphquilt.driver import chores, driver, election, loop
 from graphquilt.driver.blame import Health
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.pulse import Pulse
-from graphquilt.engines import STARTING, UNREACHED, Machine
+from graphquilt.driver.requests import ExportRequest, TaskSuccess
+from graphquilt.engines import STARTING, UNREACHED, Machine, Report
 from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Config, Home
 from graphquilt.runs import submission
@@ -28,6 +31,7 @@ from graphquilt.storage.catalog import value_of
 from tests.cluster.test_coordinator import process_of
 from tests.cluster.test_leader import queue
 from tests.driver.bench import Bench, step
+from tests.driver.fakes import COST
 from tests.local_cluster import eventually
 from tests.runs.calm_run import DIGEST, run_until_saved
 
@@ -154,6 +158,17 @@ def test_a_leader_that_knows_that_it_is_stuck_goes_sooner_but_no_more_often(ledg
         assert coordinators.leaders == ["a", "b", "a"]
 
 
+def test_a_beat_that_reaches_the_catalog_late_gives_the_leader_no_more_time(coordinators, monkeypatch):
+    monkeypatch.setattr("graphquilt.driver.pulse.time", Mock(monotonic=lambda: coordinators.now))
+    coordinators.wait(4)
+    coordinators.pulse.beat()
+    with monkeypatch.context() as patch:
+        patch.setattr(coordinators.announcer, "announce", Mock())  # No commit passes.
+        coordinators.wait(int(RELIEVE_SECONDS) - 5)
+    coordinators.wait(10)
+    assert coordinators.leaders == ["a", "b"]
+
+
 def test_a_standby_that_was_itself_paused_relieves_nobody(coordinators):
     coordinators.now += 3600
     coordinators.wait(4)
@@ -248,6 +263,30 @@ def test_a_run_is_held_up_if_its_calls_reach_nobody_or_its_driver_waits_while_no
     bench.fail(bench.latest("x"), "unavailable")
     assert bench.schedule.is_held_up
     assert bench.schedule._fleet.pulse.is_stuck
+
+
+def test_a_run_is_not_held_up_while_an_export_fills_the_workers():
+    """A new leader would only begin the export again."""
+    bench = Bench(step("x", 1), workers=[])
+    fleet = bench.schedule._fleet
+    bench.engine.join("a", 1)
+    sent = []
+    engine = Mock(machines=bench.engine.machines)
+    engine.submit = lambda calls, listener: sent.extend((call, listener) for call in calls)
+    fleet.engine = engine
+    with ThreadPoolExecutor(1) as pool:
+        exporting = pool.submit(chores._perform, fleet, "export", [ExportRequest(export="")])
+        eventually(lambda: sent)
+        [(call, listener)] = sent
+        try:
+            listener(Report(call.id, "started", "a"))
+            bench.wait(60)
+            eventually(lambda: not bench.schedule.is_held_up, 20)
+        finally:
+            success = TaskSuccess(result=Result(), cost=COST)
+            listener(Report(call.id, "answered", "a", success.model_dump_json()))
+        exporting.result()
+    assert bench.schedule.is_held_up
 
 
 def test_a_run_is_not_held_up_by_a_lack_of_copies_that_the_workers_see_too():

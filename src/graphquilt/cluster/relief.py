@@ -40,6 +40,8 @@ _ERROR_CHARACTERS: Final = 300
 
 class _Beat(Frozen):
     fence: int = ABSENT
+    age: float = 0
+    """How old the beat was when it was written. The catalog may have taken no commits for a while."""
     error: str = ""
     """The leader's driver has stopped for this, and a standby need not wait."""
     is_stuck: bool = False
@@ -96,8 +98,10 @@ class Standby:
         seen = (leader.fence, entry.revision if entry else ABSENT)
         # An idle leader that reaches fewer stores than we do would leave their blobs unrepaired.
         is_well = not beat.is_stuck and beat.unreachable <= unreachable
-        if seen[0] != self._seen[0] or (seen != self._seen and is_well):
+        if seen[0] != self._seen[0]:
             self._seconds = 0
+        elif seen != self._seen and is_well:
+            self._seconds = min(self._seconds, beat.age)
         self._seen = seen
         if self._seconds < RELIEVE_SECONDS and not (beat.error or beat.is_stuck):
             return False
@@ -149,7 +153,8 @@ class Announcer:
             is_leader = self._ledger.is_leader(fence)
         else:
             error = brief(pulse.error)[:_ERROR_CHARACTERS]
-            beat = _Beat(fence=fence, error=error, is_stuck=is_stuck, unreachable=unreachable)
+            age = pulse.quiet_seconds
+            beat = _Beat(fence=fence, age=age, error=error, is_stuck=is_stuck, unreachable=unreachable)
             has_advanced = pulse.has_advanced
             is_leader = bool(
                 self._ledger.catalog.commit(
@@ -160,7 +165,7 @@ class Announcer:
             )
             self._announced = news
             if has_moved:
-                self._moved_at = now
+                self._moved_at = now - age
             if is_leader and has_advanced:
                 self._name_the_relieved()
         if not is_leader:

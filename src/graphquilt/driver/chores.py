@@ -4,7 +4,7 @@ import math
 import random
 import time
 from collections.abc import Callable, Sequence
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from typing import TYPE_CHECKING, Final
 
 from graphquilt.dataflow.tasks import Result
@@ -84,7 +84,8 @@ def _perform(
 
     unstarted = list(enumerate(requests))
     # A machine that cannot see an export's place is not sick, so these strikes are kept apart.
-    with closing(Dispatcher(fleet, loop, Health(), on_outcome)) as dispatcher:
+    with closing(Dispatcher(fleet, loop, Health(), on_outcome)) as dispatcher, ExitStack() as stack:
+        stack.callback(fleet.running_chores.discard, dispatcher)
         while len(results) < len(requests):
             fleet.check_term()
             dispatcher.advance()
@@ -93,6 +94,10 @@ def _perform(
                 dispatcher.start(Assignment(TaskId(chore, number), request, len(requests)), is_urgent=True)
             dispatcher.submit()
             loop.turn()
+            if dispatcher.is_working:
+                fleet.running_chores.add(dispatcher)
+            else:
+                fleet.running_chores.discard(dispatcher)
             if dispatcher.machines.fit and not dispatcher.is_troubled:
                 last_well = loop.now()
             if loop.now() > min(began + seconds, last_well + PATIENCE_SECONDS):

@@ -27,6 +27,8 @@ class Fleet:
     pulse: Pulse = field(default_factory=Pulse)
     directions: str = ""
     """What a task needs in order to find the workers' stores, as of the last `note_stores`."""
+    running_chores: set[object] = field(default_factory=set)
+    """A token for each export or repair that has a task running. These go before a run's tasks."""
     _lock: threading.Lock = field(default_factory=threading.Lock)
 
     @cached_property

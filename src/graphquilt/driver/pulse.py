@@ -31,6 +31,10 @@ class Pulse:
         """How long to wait for a standby to take over, before an unexpected error fails a run."""
         return 0 if self._has_second_opinion else self._relief_seconds
 
+    @property
+    def quiet_seconds(self) -> float:
+        return time.monotonic() - (self.beat_at or self._began)
+
     def turn(self) -> None:
         self.turned_at = time.monotonic()
 
@@ -45,5 +49,4 @@ class Pulse:
 
     def has_lost(self, seconds: float) -> bool:
         """Whether we and the leaders whom we relieved have together been held up for so long."""
-        ours = time.monotonic() - (self.beat_at or self._began)
-        return bool(self._lost_seconds) and self._lost_seconds + ours >= seconds
+        return bool(self._lost_seconds) and self._lost_seconds + self.quiet_seconds >= seconds

@@ -192,7 +192,7 @@ class Schedule:
             return not self.dispatcher.is_working
         if self._short_of_copies:  # The workers have seen that too, if there are any.
             return not self.dispatcher.machines.fit
-        return not self.dispatcher.is_up_to_the_machines
+        return not (self.dispatcher.is_up_to_the_machines or self._fleet.running_chores)
 
     def _note_waiting(self) -> None:
         now = self._loop.now()
