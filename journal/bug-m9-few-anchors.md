@@ -7,7 +7,7 @@
 **Fix.** Where that group is too small, the gate counts the ordinary nodes whose cosine with the mean of their anchors is under .25. On blogcatalog, yelp and the awkward shapes
 that was at most .53 of them when sound, and at least .98 when turned.
 The same setting had sound blogcatalog refused on its second night. Its held-out hubs are linked to every landmark, and scored .9 even with all the anchors fixed at the frame.
-Held-out hubs now count only if a perfect partition would score .5 or better by them.
+On a continued night, held-out hubs now count only if a perfect partition would score .5 or better by them.
 
 **Test.** `test_a_turned_partition_fails_though_its_few_anchors_are_all_hubs`, and `test_hubs_that_the_frame_itself_cannot_place_do_not_get_a_night_refused`.
 

@@ -123,6 +123,16 @@ def test_a_refusal_that_no_other_machine_can_confirm_leaves_the_run_to_be_resume
     assert not bench.receipts
 
 
+def test_a_second_opinion_is_waited_for_through_an_outage():
+    bench = bench_of("ab")
+    bench.finish(bench.latest("x"), **REFUSAL)
+    while bench.now < 3 * blame.SECOND_MACHINE_SECONDS:
+        for start in bench.running():
+            bench.fail(start, "unavailable")
+        bench.wait(0.5)
+    assert is_soundly_published(play(bench, seconds=30, a=REFUSAL))
+
+
 def remaking(names, **first):
     """Machine a has made x, whose blob is then lost."""
     bench = bench_of(names)

@@ -239,6 +239,16 @@ def test_a_node_whose_neighbours_are_all_new_is_placed_among_them(nights, large,
     assert cosines(by_id(tonight)[0], *ARRIVALS[arrival][0]).min() > 0.6
 
 
+def test_a_new_neighbour_in_another_partition_counts_beside_an_old_one(nights, large):
+    more, last = large
+    to_new = NEWCOMERS, LAUNCHED.repeat(20)
+    to_old = NEWCOMERS, 10_000 + 40 * np.arange(200)
+    listed = node_table(np.arange(LAUNCHED[-1] + 1))
+    tonight = nights.embed(with_edges(to_new, to_old, REGULARS), last, [more, listed], partitions=8)
+    assert tonight.spec.is_incremental
+    assert np.median(cosines(by_id(tonight)[0], *to_new)) > 0.4
+
+
 def test_too_many_nodes_adrift_make_the_night_a_full_one(nights, first, monkeypatch):
     monkeypatch.setattr(stale_cut, "_MOST_ARCS_ADRIFT", 100)
     tonight = nights.embed(with_edges(*ARRIVALS["followers of new products"]), first)

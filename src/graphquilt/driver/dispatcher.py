@@ -331,8 +331,10 @@ class Dispatcher:
         machines = self.machines
         heard = opinions.machines
         trouble = self._troubles.get(task, Trouble(since=now))
-        has_waited = now - trouble.since >= blame.SECOND_MACHINE_SECONDS
-        asked = {*heard, *(trouble.machines if has_waited else trouble.errors)}
+        fallback = opinions.last_resort(self._health.machines)
+        # A machine that cannot reach storage is waited for, unless the task can be settled without it.
+        can_go_on = fallback and now - trouble.since >= blame.SECOND_MACHINE_SECONDS
+        asked = {*heard, *(trouble.machines if can_go_on else trouble.errors)}
         unasked = [name for name in machines.fit if name not in asked]
         again = [name for name in machines.fit if 0 < heard[name] < MOST_FROM_ONE_MACHINE]
         if unasked and len(heard) < blame.MACHINES_TO_TRY:
@@ -342,8 +344,8 @@ class Dispatcher:
             self._send(assignment, min(again, key=heard.__getitem__), is_urgent=True)
         elif not machines.confirm(asked, now, since=opinions.since):
             return  # Another machine may yet turn up.
-        elif opinion := opinions.last_resort(self._health.machines):
-            self._believe(assignment, opinion)
+        elif fallback:
+            self._believe(assignment, fallback)
         else:
             raise UndecidedError(task, opinions.describe())
 

@@ -112,12 +112,11 @@ def _has_untrained_nodes(subgraph: Subgraph, model: Model) -> bool:
 
 
 def _can_held_out_judge(subgraph: Subgraph) -> bool:
-    """With very few landmarks, all are hubs and linked to all. Even the frame itself may then fail them."""
+    """With very few landmarks, all are hubs and linked to all. A trained frame may itself fail them."""
     anchors = subgraph.anchors
-    if (
-        not len(anchors.links)
-        or np.median(handles.degrees(subgraph.handles[anchors.held_out_rows])) < MOST_ARCS
-    ):
+    if not (subgraph.has_trained_frame and len(anchors.links)):
+        return True
+    if np.median(handles.degrees(subgraph.handles[anchors.held_out_rows])) < MOST_ARCS:
         return True
     perfect = Model.on(fixed_point.empty_table(subgraph.size), 0)
     perfect.set(anchors.rows, anchors.frame)

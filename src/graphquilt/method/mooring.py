@@ -2,18 +2,27 @@
 
 A partition sees other partitions' nodes as they were last night. That is no help if they are new, or if most
 of their edges are. A node that has only such neighbours is *adrift*, unless they were trained along with it.
-It is *moored* once all the partitions are trained, which puts it at the mean of its neighbours.
+It is *moored* once all the partitions are trained, which puts it at the mean of its neighbours. A node
+that has other neighbours too is only drawn nearer to those that its partition could not see.
 """
 
 import numpy as np
 
-from graphquilt.kernels.columns import F32, I32, I64, Mask
+from graphquilt.kernels import quantization
+from graphquilt.kernels.columns import F32, I8, I32, I64, U8, Mask
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.linalg import unit
 from graphquilt.kernels.randomness import random_vectors
 from graphquilt.method import handles, tuning
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.model import Model, in_blocks
+
+
+def drawn_near(codes: U8, unseen: Arcs, table: I8) -> U8:
+    """`unseen` has some of each node's arcs, weighed by their shares of all of them."""
+    seen = (1 - np.bincount(unseen.tails(), unseen.weights, len(codes))).clip(min=tuning.OWN_WEIGHT_IN_BLEND)
+    own = unit(quantization.decode(codes)) * seen.astype(np.float32)[:, None]
+    return quantization.encode(unit(own + unseen.sums(table)))
 
 
 def moor(model: Model, base_bias: F32, nodes: I64, arcs: Arcs, owners: I32, seed: int) -> I32:

@@ -59,6 +59,8 @@ class Subgraph:
     anchors: Anchors
     population: Population
     temperature: float
+    has_trained_frame: bool = False
+    """Whether the frame is last night's vectors, and was not diffused along the landmarks' links."""
 
     def objective(self, arcs: Arcs, usable: Mask | None = None) -> Objective:
         return Objective.of(self.handles, arcs, self.population, self.temperature, usable)

@@ -2,5 +2,5 @@
 
 stale_cut  keeps last night's partitions, and places the changed nodes
 refresh    trains those nodes, and publishes them beside last night's others
-adrift     places those whose neighbours are all new too
+adrift     places those whose neighbours are new too
 """

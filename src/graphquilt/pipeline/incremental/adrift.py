@@ -1,11 +1,11 @@
-"""The one exchange of an incremental run, for the few nodes that are adrift: see `method.mooring`."""
+"""What follows an incremental run's training, for the arcs that it could not see: see `method.mooring`."""
 
 import numpy as np
 
 from graphquilt.dataflow import Lookup, Outputs, Shuffle, Task, step
 from graphquilt.errors import BrokenPromiseError
 from graphquilt.kernels import fixed_point, quantization
-from graphquilt.kernels.columns import I32
+from graphquilt.kernels.columns import I8, I32, I64, U8
 from graphquilt.kernels.grouping import bounds_of, group, renumber
 from graphquilt.kernels.linalg import unit
 from graphquilt.kernels.randomness import derive
@@ -15,27 +15,70 @@ from graphquilt.method.model import Model, in_blocks
 from graphquilt.pipeline.common import Addresses, Embedding, Owners, locate, look_up
 from graphquilt.pipeline.cut.assignment import Members, in_order_of_owner
 from graphquilt.pipeline.history import NEW, History
+from graphquilt.pipeline.layout import layout
+
+
+class Whereabouts(Addresses):
+    adrift: I32
+    """Whether the node may be adrift. If so, its vector says nothing yet."""
 
 
 class Returned(Outputs):
     vectors: Lookup[Embedding]
     """Of the shard's stale nodes."""
-    addresses: Lookup[Addresses]
+    addresses: Lookup[Whereabouts]
     """Each node's partition, and its row in `vectors`. That is NEW unless the node is stale."""
 
 
 @step("stitch", per="shard")
-def take_back(task: Task, owners: Owners, history: History, refreshed: Shuffle[Embedding]) -> Returned:
+def take_back(
+    task: Task, owners: Owners, history: History, adrift: Members, refreshed: Shuffle[Embedding]
+) -> Returned:
     """Receive the vectors of the shard's stale nodes from the partitions that trained them."""
     stale, bounds = in_order_of_owner(task, owners.partitions, history)
     if not np.array_equal(bounds, refreshed.bounds):
         raise BrokenPromiseError(f"shard {task.index} did not get back one vector for each node that it sent")
     rows = np.full(len(history.stale), NEW, np.int32)
     rows[stale] = np.arange(len(stale))
+    is_adrift = np.zeros_like(rows)
+    is_adrift[_ranks(task, adrift.handles)] = 1
     return Returned(
         vectors=Lookup.write(task, refreshed.rows),
-        addresses=Lookup.write(task, Addresses(owners.partitions, rows)),
+        addresses=Lookup.write(task, Whereabouts(owners.partitions, rows, is_adrift)),
     )
+
+
+@step("stitch", per="shard")
+def draw_near(
+    task: Task, unseen: Members, vectors: Lookup[Embedding], addresses: Lookup[Whereabouts]
+) -> Lookup[Embedding]:
+    """Move each node to its displaced neighbours in other partitions, as those would have pulled it."""
+    own = vectors.part(task.index).read()
+    tails = addresses.part(task.index).read().take(_ranks(task, unseen.handles))
+    nodes, heads = renumber(unseen.handles[:0], unseen.head_handles)
+    found = look_up(addresses, nodes)
+    shards, _ = locate(handles.numbers(nodes), len(vectors.parts))
+    table = _table_of(vectors.gather(shards, found.rows).codes)
+    arcs = Arcs(bounds_of(unseen.lengths), heads, unseen.weights)
+    is_elsewhere = found.partitions[heads] != tails.partitions[arcs.tails()]
+    arcs = arcs.where(is_elsewhere & (found.adrift[heads] == 0))
+    codes = own.codes.copy()
+    for some in in_blocks(np.flatnonzero(arcs.counts()).astype(np.int32)):
+        rows = tails.rows[some]
+        codes[rows] = mooring.drawn_near(codes[rows], arcs.of_nodes(some), table)
+    return Lookup.write(task, Embedding(codes, own.base_bias))
+
+
+def _ranks(task: Task, nodes: I64) -> I32:
+    _, ranks = locate(handles.numbers(nodes), layout(task.spec).shards)
+    return ranks
+
+
+def _table_of(codes: U8) -> I8:
+    table = fixed_point.empty_table(len(codes))
+    for rows in in_blocks(np.arange(len(codes), dtype=np.int32)):
+        fixed_point.set_rows(table, rows, unit(quantization.decode(codes[rows])))
+    return table
 
 
 class Moored(Embedding):
@@ -44,16 +87,14 @@ class Moored(Embedding):
 
 @step("stitch", per="run")
 def moor(
-    task: Task, adrift: Members, vectors: Lookup[Embedding], addresses: Lookup[Addresses]
+    task: Task, adrift: Members, vectors: Lookup[Embedding], addresses: Lookup[Whereabouts]
 ) -> Shuffle[Moored]:
     """Put the nodes that are adrift among their neighbours, and send each to its shard."""
     nodes, heads = renumber(adrift.handles, adrift.head_handles)
     shards, ranks = locate(handles.numbers(nodes), len(vectors.parts))
     found = look_up(addresses, nodes)
     trained = vectors.gather(shards, found.rows)
-    table = fixed_point.empty_table(len(nodes))
-    for rows in in_blocks(np.arange(len(nodes), dtype=np.int32)):
-        fixed_point.set_rows(table, rows, unit(quantization.decode(trained.codes[rows])))
+    table = _table_of(trained.codes)
     base_bias = trained.base_bias.copy()
     moved = mooring.moor(
         Model.on(table, len(adrift.handles)),

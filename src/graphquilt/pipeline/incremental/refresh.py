@@ -23,7 +23,6 @@ from graphquilt.method.negatives import Population
 from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Anchors, Subgraph
 from graphquilt.pipeline.common import (
-    Addresses,
     CoarseVectors,
     Embedding,
     Nodes,
@@ -37,7 +36,7 @@ from graphquilt.pipeline.cut.assignment import Members
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.graph_sample import GraphSample
 from graphquilt.pipeline.history import History, Night
-from graphquilt.pipeline.incremental.adrift import Moored
+from graphquilt.pipeline.incremental.adrift import Moored, Whereabouts
 from graphquilt.pipeline.incremental.stale_cut import Load, Touched
 from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.publish.shards import Published, publish_shard
@@ -158,7 +157,7 @@ def publish(
     returning: Returning,
     last_night: Vectors,
     labels: Labels,
-    addresses: Lookup[Addresses],
+    addresses: Lookup[Whereabouts],
     refreshed: Lookup[Embedding],
     moored: Shuffle[Moored],
 ) -> Published:

@@ -100,6 +100,8 @@ class StaleBids(Outputs):
     sample: Bids
     adrift: Members
     """The displaced nodes that have only displaced neighbours."""
+    unseen: Members
+    """The other touched nodes' arcs to displaced nodes, each weighed by its share of its tail's pull."""
     size: StaleArcs
 
 
@@ -128,6 +130,10 @@ def bid_for_stale(
     is_guided = arcs.where(~displaced.take(arcs.heads)).counts() > 0
     unguided = np.flatnonzero(history.displaced & (arcs.counts() > 0) & ~is_guided)
     adrift = Members.of(nodes, arcs, unguided.astype(np.int32))
+    to_displaced = arcs.normalised(handles.damping(nodes)).where(displaced.take(arcs.heads))
+    has_unseen = history.touched & (to_displaced.counts() > 0)
+    has_unseen[unguided] = False
+    unseen = Members.of(nodes, to_displaced, np.flatnonzero(has_unseen).astype(np.int32))
 
     labels = np.concatenate([history.partitions, outside.partitions])
     is_new = labels == NEW
@@ -151,6 +157,7 @@ def bid_for_stale(
         draws=Lookup.write(task, Draws(_highest_nearby(among, draws))),
         sample=sample_bids(task, bids, _arc_counts(degrees)),
         adrift=adrift,
+        unseen=unseen,
         size=StaleArcs(
             arcs=len(arcs.heads),
             cut_arcs=cut_arcs,

@@ -49,6 +49,7 @@ def train(
         anchors=anchors,
         population=sample.population(graph),
         temperature=night.first_temperature,
+        has_trained_frame=task.spec.continues,
     )
 
     def start(subgraph: Subgraph, seed: int, attempt: Attempt) -> Trainee:
