@@ -7,10 +7,10 @@ was listed without edges last night, or whose edges were mostly replaced: it has
 
 **Fix.** Such nodes are *displaced*, and one with only displaced neighbours may be *adrift*. After training, one task puts each at the mean of its placed neighbours,
 breadth first, so chains of any length are reached. A group that one partition trained whole keeps its vectors, and an island grows from its best-connected node.
+A node that has old neighbours too is drawn towards the displaced ones in other partitions, by their share of its pull. On gowalla, new users with one old
+and one new item had a cosine of .05 with the new one, and now have .68, against .78 on a full night.
 Asking for a full night whenever one node is adrift would have been simpler, but a large graph always has one.
 
-**Test.** `test_a_node_whose_neighbours_are_all_new_is_placed_among_them`, and `test_too_many_nodes_adrift_make_the_night_a_full_one`.
+**Test.** `test_a_node_whose_neighbours_are_all_new_is_placed_among_them`, `test_a_new_neighbour_in_another_partition_counts_beside_an_old_one` and `test_too_many_nodes_adrift_make_the_night_a_full_one`.
 
-**Cost.** Two small steps in an incremental run. If the nodes that may be adrift have over 2 M arcs, the run is a full night.
-
-**Limits.** A node with some old neighbours is placed by those, and by the new ones in its own partition. Its other new neighbours count from the next full night.
+**Cost.** Three small steps in an incremental run. If the nodes that may be adrift have over 2 M arcs, the run is a full night.

@@ -9,6 +9,6 @@ That happens from half of the threshold on, to catch partial damage. Then it is 
 
 **Test.** `test_a_fault_that_passes_leaves_no_trace`, and `test_a_partition_that_is_wrecked_at_the_end_is_retrained_then_recut_then_refused`.
 
-**Cost.** A round is trained twice if it scores over .425. Gowalla and yelp scored at most .27. Blogcatalog in partitions of 20 nodes reached .56.
+**Cost.** A round is trained twice if it scores over .425. Gowalla and yelp scored at most .27. Blogcatalog in partitions of 20 nodes reached .59.
 
 **Limits.** `inspect` still refuses without another attempt, for damage that comes after the last round, or that an incremental run inherits. `status` counts only the attempts of `train`.

@@ -4,8 +4,10 @@
 
 **Cause.** So few landmarks are all hubs, and an arc to a hub is no fair probe. So the group of arcs to anchors was empty, and was skipped.
 
-**Fix.** Where that group is too small, the gate counts the ordinary nodes whose cosine with the mean of their anchors is under .25. On blogcatalog, yelp and the awkward shapes
-that was at most .53 of them when sound, and at least .98 when turned.
+**Fix.** Where that group is too small, the gate adds up each ordinary node's cosine with the mean of its anchors, and again for the anchors of other partitions alone. After a random rotation
+that sum is 0, with a standard error that follows from the cross-covariance, and 2.5 of those are asked for. Sound partitions of blogcatalog and yelp had at least 5.9, and turned ones at most 2.3.
+But a dozen hubs that belong nowhere may repel a sound partition, so it also passes if its nodes face their own starts by as much.
+Counting the nodes with a cosine under .25 was tried first, and failed sound graphs whose hubs belong nowhere.
 The same setting had sound blogcatalog refused on its second night. Its held-out hubs are linked to every landmark, and scored .9 even with all the anchors fixed at the frame.
 On a continued night, held-out hubs now count only if a perfect partition would score .5 or better by them.
 
@@ -13,4 +15,4 @@ On a continued night, held-out hubs now count only if a perfect partition would 
 
 **Cost.** None was measured.
 
-**Limits.** If under five of its ordinary nodes touch an anchor, a partition that has turned away from them is not noticed.
+**Limits.** If under five of its ordinary nodes touch an anchor, a partition that has turned away from them is not noticed. By arithmetic, about one turned attempt in 80 passes by luck.

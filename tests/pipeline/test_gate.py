@@ -201,6 +201,18 @@ def test_a_turned_partition_fails_though_its_few_anchors_are_all_hubs(tmp_path, 
         assert all(packed.perform("train", partition).refusal for partition in range(4))
 
 
+@pytest.mark.parametrize("seed", [0, 1, 2])
+def test_hubs_that_belong_nowhere_fail_no_sound_partition_and_still_show_a_turned_one(tmp_path, seed):
+    """A node has one edge in ten to a hub, and is hardly nearer to it than to any other."""
+    members = np.arange(6000).repeat(3)
+    to_hubs = np.stack([members, 6000 + np.random.default_rng(0).integers(12, size=len(members))])
+    edges = np.hstack([communities(6000, size=200, degree=30, mixing=0.02), to_hubs])
+    done = embed(tmp_path, edge_table(*edges), partitions=4, nodes_per_landmark=500, seed=seed, until="train")
+    assert all(len(errors) == 1 for errors in done.facts("train", "errors"))
+    with MISHAPS["own nodes rotated"]():
+        assert all(first_error(done, partition) > THRESHOLD for partition in range(4))
+
+
 def test_hubs_that_the_frame_itself_cannot_place_do_not_get_a_night_refused(tmp_path):
     first = embed(tmp_path, edge_table(*around_hubs(56)), partitions=4, nodes_per_landmark=70)
     second = run(first.spec.model_copy(update={"previous": first.manifest}), first.blobs, until="train")

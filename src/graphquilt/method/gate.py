@@ -19,13 +19,14 @@ from numpy.typing import NDArray
 from graphquilt.kernels import fixed_point, quantization
 from graphquilt.kernels.columns import F32, I32, I64, U8, Mask
 from graphquilt.kernels.grouping import group
-from graphquilt.kernels.linalg import row_dots, unit
+from graphquilt.kernels.linalg import cross_products, row_dots, unit
 from graphquilt.method import handles, procrustes, tuning
 from graphquilt.method.arcs import MOST_ARCS, Arcs, count_arcs_in
 from graphquilt.method.landmarks import linked
 from graphquilt.method.model import Model
 from graphquilt.method.subgraph import Subgraph
-from graphquilt.settings import USUAL_ALIGNMENT_LIMIT
+from graphquilt.method.witnesses import Witnesses
+from graphquilt.settings import DIMENSION, USUAL_ALIGNMENT_LIMIT
 
 Integer = TypeVar("Integer", np.int32, np.int64)
 
@@ -78,8 +79,11 @@ def choose_held_out(candidates: I64, informative_ties: I64) -> I64:
     return best_first[:count]
 
 
-def align(subgraph: Subgraph, model: Model) -> Alignment:
-    """Fit the rotation to the anchors that are not held out, and test it."""
+def align(subgraph: Subgraph, model: Model, started: Witnesses) -> Alignment:
+    """Fit the rotation to the anchors that are not held out, and test it.
+
+    `started` has some of the nodes as they were before training.
+    """
     anchors = subgraph.anchors
     rows = anchors.informed_rows
     arcs_in = count_arcs_in(subgraph.arcs.heads, len(subgraph.handles)).astype(np.float32)
@@ -92,7 +96,7 @@ def align(subgraph: Subgraph, model: Model) -> Alignment:
     error = procrustes.alignment_error(
         fitted, landed[placed], targets[placed], anchors.frame[anchors.is_global]
     )
-    within, to_frame = _ranking_errors(subgraph, model)
+    within, to_frame = _ranking_errors(subgraph, model, started)
     if error is None and to_frame is None and (within or 0) <= USUAL_ALIGNMENT_LIMIT:
         return Alignment(fitted.rotation, None)  # It is sound within, which says nothing of its alignment.
     return Alignment(fitted.rotation, worst(error, within, to_frame, _LEAST_ERROR))
@@ -140,7 +144,9 @@ def _held_out_ties(subgraph: Subgraph) -> Arcs:
     return ties.of_nodes(rows).normalised(damping)
 
 
-def _ranking_errors(subgraph: Subgraph, model: Model) -> tuple[float | None, float | None]:
+def _ranking_errors(
+    subgraph: Subgraph, model: Model, started: Witnesses
+) -> tuple[float | None, float | None]:
     """How often a node is not clearly nearer to a neighbour than to a random landmark, where chance scores 1.
 
     Nodes that have turned away from the frame together are still near each other. So the arcs to anchors, and
@@ -162,35 +168,53 @@ def _ranking_errors(subgraph: Subgraph, model: Model) -> tuple[float | None, flo
     def error_of(group: Mask) -> float | None:
         return float(misses[group].sum() / by_chance[group].sum()) if group.sum() >= FEWEST_PROBES else None
 
+    is_anchor = subgraph.mask(anchors.rows)
+    is_outside = np.arange(len(is_anchor)) >= subgraph.arcs.nodes
     within = error_of(np.ones(len(heads), np.bool_))
-    to_frame = worst(error_of(subgraph.mask(anchors.rows)[heads]), error_of(heads >= subgraph.arcs.nodes))
     if within is None:
         within = _error_within(subgraph, model)
-    if to_frame is None:
-        to_frame = _error_by_guides(subgraph, model)
-    return within, to_frame
+    to_anchors = error_of(is_anchor[heads])
+    leaving = error_of(is_outside[heads])
+    if to_anchors is None and leaving is None:
+        to_anchors = _turning_error(subgraph, model, started, is_anchor | is_outside, fewest=_FEWEST_NODES)
+    if leaving is None:
+        leaving = _turning_error(subgraph, model, started, is_outside, fewest=FEWEST_PROBES)
+    return within, worst(to_anchors, leaving)
 
 
-def _error_by_guides(subgraph: Subgraph, model: Model) -> float | None:
-    """The share of ordinary nodes that are far from their neighbours in the frame.
+def _turning_error(
+    subgraph: Subgraph, model: Model, started: Witnesses, guides: Mask, fewest: int
+) -> float | None:
+    """Whether the ordinary nodes face their neighbours among the guides more than a turned partition would.
 
-    This is for a subgraph with so few anchors that they are all hubs, to which no single arc is a fair probe.
+    This is for guides that are all hubs, to which no single arc is a fair probe. Hubs that belong nowhere may
+    even repel a sound partition, so it is enough if the nodes still face the way in which they started.
     """
-    nodes = subgraph.arcs.nodes
-    is_guide = subgraph.mask(subgraph.anchors.rows)
-    is_guide[nodes:] = True
-    return _share_astray(subgraph, model, tails=~is_guide[:nodes], heads=is_guide)
+    is_ordinary = ~subgraph.mask(subgraph.anchors.rows)[: subgraph.arcs.nodes]
+    vectors, means = _beside_neighbours(subgraph, model, tails=is_ordinary, heads=guides)
+    if len(vectors) < fewest:
+        return None
+    some = is_ordinary[started.rows] & started.has_arcs
+    return min(
+        _facing_error(vectors, means), _facing_error(model.vectors(started.rows[some]), started.own[some])
+    )
 
 
-def _share_astray(subgraph: Subgraph, model: Model, tails: Mask, heads: Mask) -> float | None:
-    """The share of these nodes that are not clearly near the mean of those of their neighbours."""
+def _facing_error(vectors: F32, others: F32) -> float:
+    """After a random rotation the sum of the rows' cosines is zero, give or take a known standard error."""
+    products = cross_products(vectors, others).astype(np.float64)
+    needed = tuning.STANDARD_ERRORS_OF_A_TURN * np.sqrt(np.square(products).sum() / DIMENSION)
+    found = products.trace()
+    return min(float(USUAL_ALIGNMENT_LIMIT * needed / found), 1.0) if found > 0 else 1.0
+
+
+def _beside_neighbours(subgraph: Subgraph, model: Model, tails: Mask, heads: Mask) -> tuple[F32, F32]:
+    """The vectors of the tails that have arcs to any of the heads, and the mean direction of those heads."""
     ties = subgraph.arcs.where((heads & fixed_point.has_vector(model.table))[subgraph.arcs.heads])
     rows = np.flatnonzero(tails & (ties.counts() > 0)).astype(np.int32)
-    if len(rows) < _FEWEST_NODES:
-        return None
-    rows = rows[:: len(rows) // _PROBES + 1]
-    means = unit(ties.of_nodes(rows).normalised(handles.damping(subgraph.handles)).sums(model.table))
-    return float(np.mean(row_dots(model.vectors(rows), means) < tuning.MARGIN_AFTER_TRAINING))
+    rows = np.ascontiguousarray(rows[:: len(rows) // _PROBES + 1])
+    sums = ties.of_nodes(rows).normalised(handles.damping(subgraph.handles)).sums(model.table)
+    return model.vectors(rows), unit(sums)
 
 
 def _error_within(subgraph: Subgraph, model: Model) -> float | None:
@@ -199,7 +223,10 @@ def _error_within(subgraph: Subgraph, model: Model) -> float | None:
     A re-cut fixes its anchors, which then need not be near their neighbours, but must be where they were put.
     """
     nodes = subgraph.arcs.nodes
-    error = _share_astray(subgraph, model, model.trained[:nodes], np.ones(len(subgraph.handles), np.bool_))
+    everyone = np.ones(len(subgraph.handles), np.bool_)
+    vectors, means = _beside_neighbours(subgraph, model, tails=model.trained[:nodes], heads=everyone)
+    astray = row_dots(vectors, means) < tuning.MARGIN_AFTER_TRAINING
+    error = float(astray.mean()) if len(astray) >= _FEWEST_NODES else None
     rows = subgraph.anchors.informed_rows
     has_arcs = subgraph.mask(np.flatnonzero(subgraph.arcs.counts()).astype(np.int32))
     fixed = has_arcs[rows] & ~model.trained[rows]

@@ -178,6 +178,8 @@ ENOUGH_TIES = 4
 """A held-out anchor with so many informative links or arcs is as good as any."""
 WORST_ERROR_OF_THE_FRAME = 0.5
 """Held-out hubs are no test if they would score worse than this even in a perfect partition."""
+STANDARD_ERRORS_OF_A_TURN = 2.5
+"""Nodes must face their hubs by so many. A turned partition does once in 160 times."""
 LEAST_COVERAGE = 0.25
 """The share of the frame's directions that the anchors must pin down."""
 MARGIN_AFTER_TRAINING = 0.25

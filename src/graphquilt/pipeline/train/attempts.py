@@ -104,8 +104,9 @@ def _make_attempt(
     parts = []
     for subgraph in subgraphs:
         model, objective, speeds = start(subgraph, seed, attempt)
+        started = Witnesses.of(model, subgraph.handles, subgraph.arcs, among=subgraph.owned)
         training.train(model, objective, phase, speeds, seed, task.threads)
-        rotation, error = gate.align(subgraph, model)
+        rotation, error = gate.align(subgraph, model, started)
         aligned = Aligned(subgraph, model, rotation)
         witnesses = Witnesses.of(model, subgraph.handles, subgraph.arcs, among=subgraph.owned)
         codes = finish(aligned)
