@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import socket
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
@@ -199,3 +200,31 @@ def test_a_large_read_asks_each_silent_store_only_once(authority: Authority, mon
         with suppress(UnavailableError):
             blobs.read_sections([(ref, 0) for ref in refs])
     assert sorted(asked) == sorted(urls)
+
+
+@pytest.mark.parametrize("fate", ["goes away", "is emptied", "is deleted"])
+def test_a_volume_that_goes_away_under_its_store_has_lost_nothing(stores: Stores, fate: str) -> None:
+    blobs = stores.client(timing=PATIENT)
+    (ref,) = put_some(blobs, count=1)
+    holders = stores.holders(ref)
+    for node in holders:
+        if fate == "goes away":
+            node.folder.rename(node.folder.with_suffix(".away"))
+        else:
+            shutil.rmtree(node.folder / ref.space if fate == "is emptied" else node.folder)
+    blobs.sweep("other")  # Any write stamps the bare mount point.
+    assert blobs.examine([ref]) == [(0, 0)]
+    assert blobs.surely_lost([ref], overdue=True) == ([] if fate == "goes away" else [ref])
+
+    for node in holders:
+        node.restart()  # That is how a disk is replaced.
+    assert stores.client(timing=PATIENT).surely_lost([ref], overdue=False) == [ref]
+
+
+def test_a_disk_that_is_swapped_under_its_store_is_filled_again(stores: Stores) -> None:
+    (ref,) = put_some(stores.client(timing=PATIENT), count=1)
+    swapped, _ = holders = stores.holders(ref)
+    next(node for node in stores.nodes if node not in holders).kill()
+    swapped.folder.rename(swapped.folder.with_suffix(".away"))
+    assert stores.client(timing=PATIENT).repair([ref], deep=False) == []
+    assert stores.holders(ref) == holders

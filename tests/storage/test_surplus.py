@@ -1,14 +1,16 @@
 """A third copy goes, and no other ever does."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from graphquilt.runs.copies import in_need_of_repair
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.connections import StoreConnections
-from support.services import NODE, Stores, flip_byte
-from tests.storage.test_failing_disks import PATIENT
+from support.services import NODE, Stores, eventually, flip_byte
+from tests.storage.test_failing_disks import PATIENT, afflict
 
 
 def put_thrice(stores: Stores, content: bytes) -> BlobRef:
@@ -67,3 +69,28 @@ def test_a_third_copy_that_is_known_to_be_corrupt_is_mended_without_a_scrub(stor
     blobs.examine([ref])
     assert blobs.repair(in_need_of_repair(blobs, [ref]), deep=False) == []
     assert blobs.examine([ref]) == [(3, 0)]
+
+
+def test_a_removal_that_hangs_on_the_disk_takes_no_copy_that_has_since_been_counted(
+    stores: Stores, tmp_path: Path
+) -> None:
+    """Only one thread of the store hangs, so it goes on answering audits. Its clock jumps with the hang."""
+    blobs, ref = stores.client(timing=PATIENT), put_thrice(stores, b"a")
+    first, _, last = (stores.nodes[int(name[-1])] for name in blobs._ring.order(ref))
+    hangs, ends = tmp_path / "hangs", tmp_path / "ends"
+    hang = (
+        f"os.makedirs({str(hangs)!r}, exist_ok=True); "
+        f"[time.sleep(0.05) for _ in iter(lambda: os.path.exists({str(ends)!r}), True)]; "
+        "time.clock_gettime = lambda _: float('inf')"
+    )
+    afflict(last, ["unlink", "replace", "rename"], hang)
+    with ThreadPoolExecutor(1) as thread:
+        trimming = thread.submit(blobs.trim, [ref], lambda: True)
+        try:
+            eventually(lambda: hangs.exists() or trimming.done())
+            first.file(ref).unlink()
+            assert stores.client(timing=PATIENT).secure([ref]) == []
+        finally:
+            ends.touch()
+    assert hangs.exists()
+    assert len(stores.holders(ref)) == 2

@@ -12,7 +12,7 @@ import struct
 import tempfile
 import time
 import uuid
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from enum import Enum
 from pathlib import Path
@@ -71,6 +71,8 @@ class Condition(Enum):
     """What a disk says of one copy, as the bytes of an audit's answer. Older clients read only the first."""
 
     MISSING = b"\0"
+    AWAY = b"\0\1"
+    """It is missing, but may be on the volume that has gone from under the store, and may return."""
     SOUND = b"\1"
     CORRUPT = b"\2"
     UNREADABLE = b"\2\1"
@@ -82,6 +84,10 @@ class Condition(Enum):
     def copies(self) -> Copies:
         is_corrupt = self in (Condition.CORRUPT, Condition.UNREADABLE)
         return Copies(sound=int(self is Condition.SOUND), corrupt=int(is_corrupt))
+
+    @property
+    def is_absent(self) -> bool:
+        return self in (Condition.MISSING, Condition.AWAY)
 
     def is_hopeless(self, *, overdue: bool) -> bool:
         """Whether a deep inspection that found this shows that the disk will never give a sound copy."""
@@ -118,6 +124,11 @@ class Disk:
         self._incoming = self.root / ".incoming"
         self._failed = FailedCopies()
         self._open_table = _cached_table if cache_tables else _map_table
+        self._first_root: int | None = None
+
+    def hold_volume(self) -> None:
+        """Keep the folder open for good, to tell a copy that was deleted from one whose volume went away."""
+        self._first_root = os.open(self.root, os.O_RDONLY)
 
     def put(self, blob: Sealed, catalog: str) -> None:
         self.stamp.claim(catalog)
@@ -226,13 +237,22 @@ class Disk:
                 self._sync_folders(path)  # That may be what failed.
                 self._failed.discard(file)
         except _ABSENT:
-            return Condition.MISSING
+            return Condition.AWAY if self._may_be_on_first_volume(space, digest) else Condition.MISSING
         except OSError as error:
             if file and error.errno not in OVERLOADED:
                 self._failed.add(file)
             is_this_file = error.errno in _DAMAGED and self.stamp.is_readable()
             return Condition.UNREADABLE if is_this_file else Condition.UNKNOWN
         return Condition.SOUND
+
+    def _may_be_on_first_volume(self, space: str, digest: str) -> bool:
+        if self._first_root is None or is_scratch(space):
+            return False
+        try:
+            os.stat(f"{space}/{digest}", dir_fd=self._first_root)
+        except OSError as error:
+            return not isinstance(error, _ABSENT)
+        return True
 
     def digests(self, space: str, written_before: float) -> list[str]:
         found = []
@@ -245,6 +265,21 @@ class Disk:
     def delete(self, space: str, digest: str) -> None:
         with suppress(OSError):
             Path(self._path(space, digest)).unlink()
+
+    def delete_while(self, is_allowed: Callable[[], bool], space: str, digest: str) -> None:
+        """A disk may hang for any time, in which audits count the copy. So one that goes late is put back."""
+        path = Path(self._path(space, digest))
+        aside = self._incoming / uuid.uuid4().hex
+        with suppress(OSError):
+            make_folder(self._incoming)
+            if not is_allowed():
+                return
+            path.replace(aside)
+            if is_allowed():
+                aside.unlink()
+            else:
+                aside.replace(path)
+                self._sync_folders(path)
 
     def sweep(self, space: str, keep: Collection[str]) -> None:
         check_space(space)

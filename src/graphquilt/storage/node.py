@@ -20,6 +20,7 @@ import zlib
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import Annotated, NoReturn, TypeVar
@@ -136,6 +137,8 @@ def serve(
     store = _Store(name, Path(data_dir), fill, own_catalog)
     with suppress(OSError):  # A disk too full for a stamp can still be read.
         store.disk.stamp.claim()
+    with suppress(OSError):
+        store.disk.hold_volume()
     store.disk.drop_drafts(older_than=0)
     REGISTRY.register(store)  # So that the node's supervisor serves the metrics too.
     store.process = _fork_together(min(cores or _MAX_PROCESSES, _MAX_PROCESSES, usable_cores()))
@@ -340,8 +343,7 @@ class _Session:
                 yield memoryview(self._store.warrants.issue().encode())
             case "/trim":
                 for space, digest, warrant in _WARRANTED.validate_json(listing):
-                    if self._store.warrants.is_fresh(warrant):
-                        self._disk.delete(space, digest)
+                    self._disk.delete_while(partial(self._store.warrants.is_fresh, warrant), space, digest)
                     yield NOTHING
             case "/sweep":
                 space, *keep = _NAMES.validate_json(listing) or [""]
@@ -386,7 +388,7 @@ class _Session:
             if found.copies.corrupt:
                 log.warning("the copy of %s/%s is %s", space, digest, found.name.lower())
                 self._store.count("rotten_copies")
-            if deep and not is_scratch(space) and found not in (Condition.SOUND, Condition.MISSING):
+            if deep and not is_scratch(space) and not (found is Condition.SOUND or found.is_absent):
                 self._store.doubts.doubt_the_others()
             yield memoryview(found.value)
 

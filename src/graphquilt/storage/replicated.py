@@ -245,7 +245,7 @@ class ReplicatedBlobs(Blobs):
         ref, sound, others = findings
         if not (sound or findings.corrupt):
             return False
-        failing = {node for node, found in others.items() if found is not Condition.MISSING}
+        failing = {node for node, found in others.items() if not found.is_absent}
         unfit = self._stores.silent() | sound | failing
         spares = [node for node in self._writable(ref) if node not in unfit]
         is_short = len(sound) < self.copies
