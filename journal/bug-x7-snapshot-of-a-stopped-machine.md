@@ -18,7 +18,7 @@ Commits did not wait for a heartbeat. A rejoin deleted the old slot.
 `test_nothing_lasting_is_committed_that_too_few_witnesses_would_know_of`, `test_witnesses_that_vouch_for_a_disk_include_one_of_any_that_confirm_a_commit`.
 
 **Cost.** Such a commit takes two more round trips, each with two small synced writes. It needs the members' supervisors and, while a member's machine is down,
-two of the three witnessing stores. A member needs room for two copies. Its slot has two new files, which version 0.3 ignores and does not need.
+two of the three witnessing stores. A member needs room for two copies. Its slot has new files, which version 0.3 ignores and does not need.
 Clients of 0.3 do not wait for the witnesses.
 
 ## What has no fix
@@ -31,8 +31,10 @@ Take three machines with no other witness, all stopped at once, of which A and C
 A and C have the same bytes in both cases, and hear the same silence. So any rule either loses the run in the second, or waits in the first. We wait, until
 B returns or someone gives `cluster resume`. A store on a fourth machine tells the two apart.
 
-One narrow case goes the other way. C is cut off, but still runs. A's snapshot is taken, and within that second B loses touch with A and C regains it.
-A and C publish. Then A is rolled back, and restarts with B while C is silent. The two cannot tell this from a restart while C is down, which is
-[x8](bug-x8-waiting-for-an-operator.md). To refuse it, we would have to refuse every such restart, or else stop A and C, which are a sound quorum.
+Nor could one chosen pair, say A and B, be allowed to go on. Their disks after a common stop are the same as if B alone had died, just as A's snapshot was taken.
+In that case A and C, a sound quorum that has met a single fault, have gone on and published. So a scene that restarts two of three machines after a common stop
+must give `cluster resume`, as `test_a_snapshot_of_a_stopped_machine_loses_nothing_when_the_late_member_boots` does.
+
+The same choice comes up when C is cut off, B is then lost, and C returns. We wait there too: see [x7b](bug-x7b-the-only-listener-is-lost.md).
 
 A snapshot that includes the machine's memory is still not seen.

@@ -16,6 +16,7 @@ from graphquilt.cluster.membership.etcd import Admin
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Port
 from graphquilt.home.setup import create_cluster
+from graphquilt.runs.patience import patiently
 from graphquilt.storage import etcd
 from support.services import flip_in_place
 from tests.cluster.test_membership import (
@@ -192,6 +193,56 @@ def test_a_snapshot_of_a_stopped_machine_does_not_vote_and_no_last_copy_is_delet
     three.restart(B)
     kept = [path for folder in three.report(B).catalog_set_aside for path in Path(folder).rglob("*.wal")]
     assert any(b"known to A and B alone" in path.read_bytes() for path in kept)
+
+
+@pytest.mark.parametrize("ending", ["it returns", "the operator resumes"])
+def test_a_member_whose_only_listener_is_lost_confirms_nothing_with_one_that_returns(
+    three: LocalCluster, ending: str
+) -> None:
+    """A and B could restart from a snapshot of A that is taken now, and neither would know better."""
+    three.pause(C)
+    await_listeners(three, A, B)
+    three.kill(B)
+    three.resume(C)
+    write(three, "a quorum", through=A)
+    with closing(three.home.catalog()) as catalog, pytest.raises(UnavailableError):
+        catalog.commit(expect={}, put={"runs/one": b"{}"})
+    await_reason(three, A, f"{B}, since")
+
+    if ending == "it returns":
+        three.start(B)
+    else:
+        starting.resume(three.home)
+    three.wait_until_ready(A, C)
+    with closing(three.home.catalog()) as catalog:
+        assert catalog.get("runs/one") is None
+        assert patiently(lambda: catalog.commit(expect={}, put={"runs/one": b"{}"}), 120)
+
+
+def test_a_snapshot_of_a_stopped_machine_loses_nothing_when_the_late_member_boots(
+    three: LocalCluster, tmp_path: Path
+) -> None:
+    """Nobody steps in after the disk has gone back."""
+    three.kill(*MEMBERS)
+    shutil.copytree(slot_of(three, A), tmp_path / "snapshot")
+    three.start(A, B)
+    eventually(lambda: three.report(A) and three.report(B))
+    starting.resume(three.home)
+    with closing(three.home.catalog()) as catalog:
+        assert patiently(lambda: catalog.commit(expect={}, put={"runs/two": b"{}"}), 120)
+    await_listeners(three, A, B)
+    three.kill(A, B)
+    roll_back(slot_of(three, A), tmp_path / "snapshot")
+    three.start(A, C)
+    eventually(lambda: three.report(A) and three.report(C))
+    with pytest.raises(UnavailableError):
+        keys(three, A, patience=25)
+
+    three.start(B)
+    three.wait_until_ready(*MEMBERS)
+    for name in MEMBERS:
+        with connect(three, name) as catalog:
+            assert catalog.get("runs/two")
 
 
 def test_a_snapshot_from_just_before_a_commit_is_known_to_be_old(members: LocalCluster) -> None:

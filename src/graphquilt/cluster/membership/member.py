@@ -241,10 +241,17 @@ class Member:
         with suppress(OSError):  # In a read-only home the token stays, but the witnesses stop its use.
             self._home.founding_token.unlink()
             sync_folder(self._home.path)
-        self._heartbeats = Heartbeats(self._home.require_cluster(), self._node, self.disk, slot, self._http)
-        with self._heartbeats.beating():
+        heartbeats = self._heartbeats = Heartbeats(
+            self._home.require_cluster(),
+            self._node,
+            self.disk,
+            slot,
+            self._http,
+            goes_on=lambda: self.starter.permission == "resume",
+        )
+        with heartbeats.beating():
             self._await_quorum(etcd)
-            self._serve(etcd, slot)
+            self._serve(etcd, slot, heartbeats)
 
     def _await_quorum(self, etcd: Process) -> None:
         self.state.waiting_for = QUORUM
@@ -255,14 +262,14 @@ class Member:
                 self._me.confirm()
                 return
 
-    def _serve(self, etcd: Process, slot: str) -> None:
+    def _serve(self, etcd: Process, slot: str, heartbeats: Heartbeats) -> None:
         log.info("the catalog member has a quorum")
         quota = self._home.config.catalog_quota_mib << 20
         checkup = Checkup(self._home, self._node, self.disk, self._http)
         has_room = True
         for second, _ in enumerate(self._while_sound(etcd, pause=1)):
             if second % _ALARM_SECONDS == 0 or self.state.waiting_for:
-                trouble = checkup.look()
+                trouble = checkup.look() or _for_listeners(heartbeats.awaited)
                 self.voters = checkup.voters
                 with suppress(UnavailableError):
                     has_room = self._me.make_room(quota)
@@ -328,6 +335,12 @@ class Member:
         command = etcd_command(self._home, self._node, self.disk.folder, slot=slot, peers=peers, found=found)
         # etcd also takes settings, and a proxy, from the environment. Ours must be the only ones.
         return processes.child(command, env={})
+
+
+def _for_listeners(awaited: list[str]) -> str | None:
+    if not (names := ", ".join(awaited)):
+        return None
+    return f"{names}, since no other was listening; `graphquilt cluster resume` goes on without {names}"
 
 
 def _passed_over_key(name: str) -> str:

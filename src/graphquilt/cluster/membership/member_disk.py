@@ -113,6 +113,13 @@ class MemberDisk:
     def record_listeners(self, slot: str, names: Collection[str]) -> None:
         write_checked(self.folder / slot / "listeners", " ".join(sorted(names)))
 
+    def former_listeners(self, slot: str) -> set[str]:
+        """Those before the last change, until they have heard a count from after it."""
+        return set((read_checked(self.folder / slot / "former-listeners") or "").split())
+
+    def record_former_listeners(self, slot: str, names: Collection[str]) -> None:
+        write_checked(self.folder / slot / "former-listeners", " ".join(sorted(names)))
+
     def came_as_a_whole(self, slot: str) -> bool:
         """Whether etcd may have copied the leader's database, and not built its own from the log."""
         return any((self.folder / slot).glob("member/snap/*.snap"))

@@ -11,7 +11,7 @@ count once more, before and after, and waits until their witnesses have heard it
 
 import logging
 import threading
-from collections.abc import Iterator, Set
+from collections.abc import Callable, Iterator, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -48,7 +48,7 @@ class Panel(NamedTuple):
     """The witnesses of one member, by name, and how many of them it takes.
 
     Any witnesses that `can_vouch` for a disk include one of any that `are_enough` to have heard a later
-    count. journal/bug-x7-snapshot-of-a-stopped-machine.md has the argument, and its one gap.
+    count. journal/bug-x7-snapshot-of-a-stopped-machine.md has the argument.
     """
 
     members: tuple[str, ...]
@@ -76,6 +76,13 @@ class Panel(NamedTuple):
             return len(heard) >= quorum - 1
         is_in_every_quorum = len(heard & set(self.members)) >= quorum
         return is_in_every_quorum or len(heard) + majority_of(len(self.names)) > len(self.names)
+
+    def would_expose(self, heard: Set[str], listeners: Set[str]) -> bool:
+        """Whether a disk that names those `listeners` cannot be vouched for without one of these.
+
+        With stores among the witnesses, that follows whenever they `are_enough`.
+        """
+        return bool(self.stores) or not self.can_vouch(set(self.names) - heard, listeners)
 
     def listeners(self, disk: MemberDisk, slot: str) -> set[str]:
         """A disk that names none may say that most were listening. We then assume that all were."""
@@ -108,11 +115,23 @@ class Witness:
 
 
 class Heartbeats:
-    """Writes each count to the member's own disk, and then tells it to the witnesses."""
+    """Writes each count to the member's own disk, and then tells it to the witnesses.
+
+    When the listeners change, a snapshot may still name the *former* ones. So nothing is confirmed until
+    those have heard a later count, or an operator `goes_on` without them.
+    """
 
     def __init__(
-        self, cluster: ClusterDescription, member: Node, disk: MemberDisk, slot: str, http: httpx.Client
+        self,
+        cluster: ClusterDescription,
+        member: Node,
+        disk: MemberDisk,
+        slot: str,
+        http: httpx.Client,
+        *,
+        goes_on: Callable[[], bool],
     ) -> None:
+        self._goes_on = goes_on
         self._name = member.name
         self._panel = Panel.of(cluster, member)
         self._witnesses = [cluster.node(name) for name in self._panel.names]
@@ -123,8 +142,18 @@ class Heartbeats:
         self._stop = threading.Event()
         self._count = disk.count(slot).heartbeats
         self._heard: dict[str, int] = {}
-        self._missed = dict.fromkeys(self._panel.listeners(disk, slot), 0)
+        self._listeners = self._panel.listeners(disk, slot)
+        self._former = disk.former_listeners(slot)
+        self._former_until = self._count
+        """No disk with a later count than this names the former listeners."""
+        self._missed = dict.fromkeys(self._listeners, 0)
         """How many heartbeats have passed since each witness last answered."""
+
+    @property
+    def awaited(self) -> list[str]:
+        """The former listeners that have gone, if nothing can be confirmed without them."""
+        former, listening = self._former, self._listening()
+        return [] if self._panel.would_expose(listening, former) else sorted(former - listening)
 
     @contextmanager
     def beating(self) -> Iterator[None]:
@@ -149,12 +178,21 @@ class Heartbeats:
             self._disk.record_confirmation(self._slot, count)
             self._announce(count)
 
-            def reached() -> set[str]:
-                return {name for name, heard in self._heard.items() if heard >= count}
+            def is_confirmed() -> bool:
+                reached = self._reached(count)
+                exposes = all(self._panel.would_expose(reached, each) for each in named)
+                return exposes and self._panel.are_enough(reached)
 
-            if not self._changed.wait_for(lambda: self._panel.are_enough(reached()), _CONFIRM_SECONDS):
-                silent = ", ".join(name for name in self._panel.names if name not in reached())
+            named = (self._listeners, self._former)
+            if not self._changed.wait_for(is_confirmed, _CONFIRM_SECONDS):
+                silent = ", ".join(name for name in self._panel.names if name not in self._reached(count))
                 raise UnavailableError(f"{self._name} has no answer from its witnesses {silent}")
+
+    def _reached(self, count: int) -> set[str]:
+        return {name for name, heard in self._heard.items() if heard >= count}
+
+    def _listening(self) -> set[str]:
+        return {name for name, missed in self._missed.copy().items() if missed <= _SLACK}
 
     def _keep_beating(self) -> None:
         while not self._stop.is_set():
@@ -166,15 +204,25 @@ class Heartbeats:
             self._stop.wait(_HEARTBEAT_SECONDS)
 
     def _beat(self) -> None:
-        listening = {name for name, missed in self._missed.items() if missed <= _SLACK}
+        listening = self._listening()
         self._missed = {name: missed + 1 for name, missed in self._missed.items()}
+        know_better = self._reached(self._former_until + 1)
+        if self._former and (self._panel.would_expose(know_better, self._former) or self._goes_on()):
+            self._set_former(set())
         # If nobody listens, nothing is confirmed, and those that listened last still know the most.
-        if listening and listening != self._disk.listeners(self._slot):
+        if listening and listening != self._disk.listeners(self._slot) and not self._former:
+            self._set_former(self._listeners)
             self._disk.record_listeners(self._slot, listening)
+            self._listeners = listening
         count = self._next_count()
         witnessed = len(listening) >= majority_of(len(self._witnesses))
         self._disk.record(self._slot, Count(count, witnessed))
         self._announce(count)
+
+    def _set_former(self, names: set[str]) -> None:
+        self._disk.record_former_listeners(self._slot, names)
+        self._former = names
+        self._former_until = self._count
 
     def _next_count(self) -> int:
         """A witness may remember a higher count, from a disk that this member had before."""
