@@ -160,7 +160,8 @@ def test_a_leader_that_knows_that_it_is_stuck_goes_sooner_but_no_more_often(ledg
 
 def test_a_beat_that_reaches_the_catalog_late_gives_the_leader_no_more_time(coordinators, monkeypatch):
     monkeypatch.setattr("graphquilt.driver.pulse.time", Mock(monotonic=lambda: coordinators.now))
-    coordinators.wait(4)
+    coordinators.wait(4, Pulse.beat)
+    coordinators.wait(2)
     coordinators.pulse.beat()
     with monkeypatch.context() as patch:
         patch.setattr(coordinators.announcer, "announce", Mock())  # No commit passes.
