@@ -8,10 +8,14 @@
 It is noted in the run's progress, so a driver that resumes the run needs two machines for that task.
 `driver/opinions.py` settles it: two machines must agree. With only two, each is asked up to three times, and if both insist the run fails with no receipt for that task.
 A machine that was wrong gets a strike and is named, and its later results need a second opinion for as long as that leader lasts.
-A recomputed blob can contradict a receipt too. If the receipt loses, or nobody can decide, the run starts again, since its partitions may have been made from wrong data.
+A recomputed blob can contradict a receipt too. If the receipt loses and the saved partitions were made from it, the run starts again: they may be wrong, and must not be published.
+
+**Faults of the first fix.** In 400 simulated runs where every receipt was right and one worker recomputed wrongly, 15 discarded their saved partitions, and 6 published with the dispute unsettled.
+The run started again whenever nobody could decide, and whatever the step; and a new leader forgot the dispute if the lost blob had come back.
+Now an undecided dispute fails the run, which keeps its partitions, and the next driver runs the task again. A wrong receipt that the saved partitions were not made from is taken back, with those of the steps that read it.
 
 **Test.** `tests/driver/test_opinions.py`. It replaces `test_a_duplicate_with_another_result_fails_the_run`, which asserted the failure.
 
-**Cost.** A raced task ends up to 5 s later. A doubted machine's tasks are run twice. The record of progress has one more field.
+**Cost.** A raced task ends up to 5 s later. A doubted machine's tasks are run twice. The record of progress has one more field. Two workers that keep disagreeing need an operator.
 
 **Limits.** A wrong result that passes the gate, and that no other machine computes within those 5 s, goes unnoticed. That is outside the faults that we promise to survive.

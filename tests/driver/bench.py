@@ -21,7 +21,7 @@ def ref(step, number=0):
 
 
 class Bench:
-    def __init__(self, *plan, workers=(("a", 1), ("b", 1)), health=None, receipts=(), roster=()):
+    def __init__(self, *plan, workers=(("a", 1), ("b", 1)), health=None, receipts=(), roster=(), disputed=()):
         self.lost = set()
         """The blobs that an audit will not find."""
         self.health = health or Health(len(workers))
@@ -33,7 +33,7 @@ class Bench:
         fleet = toy_fleet(self.engine, self.blobs, self.health)
         self.schedule = Schedule(toy_run(self.blobs, 1), plan, fleet, self.loop)
         self.schedule._overdue_seconds = PATIENCE
-        self.schedule.resume(receipts)
+        self.schedule.resume(receipts, disputed)
         for worker in workers:
             self.engine.join(*worker)
         self.settle()

@@ -6,8 +6,11 @@ from graphquilt.dataflow.tasks import Output, Replan
 from graphquilt.driver import blame, dispatcher
 from graphquilt.driver.blame import Health
 from graphquilt.driver.schedule import Discredited
+from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.runs.records import Progress
 from tests.driver.bench import Bench, ref, step
+from tests.runs.calm_run import DIGEST
+from tests.runs.commands import Commands
 
 CHAIN = step("x", 1), step("y", 1, reads_all=(Output("x", "out"),))
 WRONG = {"facts": {"wrong": True}}
@@ -154,3 +157,48 @@ def test_a_wrong_recomputation_is_outvoted(names):
 @pytest.mark.parametrize("names", ["a", "abc"])
 def test_a_run_starts_again_if_a_recomputation_shows_that_a_receipt_was_wrong(names):
     assert isinstance(play(remaking(names, **WRONG)).end, Discredited)
+
+
+def test_a_recomputation_that_nobody_can_settle_fails_the_run_and_discredits_nothing():
+    bench = remaking("ab")
+    bench.engine.leave("a")
+    play(bench, seconds=100, b=WRONG)
+    assert bench.end.state == "failed"
+    assert bench.schedule.progress().disputed == (bench.receipts[0].task,)
+
+
+@pytest.mark.parametrize("receipt_is_wrong", [False, True])
+def test_a_new_driver_settles_a_dispute_over_a_receipt_though_its_blob_is_back(receipt_is_wrong):
+    first = bench_of("abc")
+    first.finish(first.latest("x"), **WRONG if receipt_is_wrong else {})
+    [receipt] = first.receipts
+    bench = play(bench_of("abc", receipts=[receipt], disputed=[receipt.task]))
+    assert isinstance(bench.end, Discredited) == receipt_is_wrong
+    assert bool(bench.schedule.progress().disputed) == receipt_is_wrong
+
+
+def test_a_machine_does_not_overturn_its_own_receipt_while_the_others_are_away():
+    bench = remaking("ab")
+    bench.engine.leave("b")
+    assert play(bench, seconds=100, a=WRONG).end.state == "failed"
+
+
+def test_a_machine_that_went_down_long_ago_is_asked_for_its_opinion():
+    bench = bench_of("ab")
+    bench.restart("a")
+    bench.engine.leave("a")
+    bench.wait(2 * blame.SECOND_MACHINE_SECONDS)
+    bench.engine.join("a", 1)
+    bench.finish(bench.latest("x"), **REFUSAL)
+    assert is_soundly_published(play(bench, b=REFUSAL))
+
+
+@pytest.mark.parametrize("wrong_step", ["train", "stitch"])
+def test_a_wrong_receipt_costs_no_saved_partition_that_was_not_made_from_it(tmp_path, wrong_step):
+    cli = Commands(tmp_path)
+    faulty = {"WRONG_STEP": wrong_step, "WRONG_NOTE": tmp_path / "note"}
+    cli.run("a", "--workers=1", **faulty, **{PIPELINE_VARIABLE: "tests.runs.wrong_once"})
+    assert cli.status()["digest"] == DIGEST
+    again = [str(task) for task, count in cli.starts("a").items() if task.step == "train" and count > 1]
+    assert again == (["train/0"] if wrong_step == "train" else [])
+    assert "is sound" in cli.call("verify")

@@ -144,6 +144,21 @@ class Backlog:
             state.due |= to_remake
             state.candidates |= to_remake
 
+    def reopen(self, task: TaskId) -> None:
+        """Make a task that has a result due again, with the tasks of any inputs that were freed."""
+        state = self.steps[task.step]
+        state.due.add(task.number)
+        state.candidates.add(task.number)
+        self.lose(())
+
+    def made_from(self, step: str) -> list[str]:
+        """The steps that read this one, directly or not, in the order of the plan."""
+        names = [step]
+        for name, state in self.steps.items():
+            if any(source in names for source in (*state.reads_all, *state.reads_own)):
+                names.append(name)
+        return names[1:]
+
     def regain(self, found: Collection[BlobRef]) -> tuple[list[TaskId], list[BlobRef]]:
         """Undo `lose`. Returns the tasks that are no longer due, and the blobs that nothing now needs."""
         found = self.given_up.intersection(found)

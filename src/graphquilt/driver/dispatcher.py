@@ -107,12 +107,6 @@ class _Attempt:
         return self.cancel_at < math.inf
 
 
-class UndecidedError(GraphquiltError):
-    def __init__(self, task: TaskId, why: str) -> None:
-        super().__init__(f"task {task}: {why}. Repeat the command to resume, with more workers if you can")
-        self.task = task
-
-
 class Dispatcher:
     """If a task cannot be done, the error is raised by `advance`, or by a turn of the loop."""
 
@@ -347,7 +341,8 @@ class Dispatcher:
         elif fallback:
             self._believe(assignment, fallback)
         else:
-            raise UndecidedError(task, opinions.describe())
+            advice = "Repeat the command to resume, with more workers if you can"
+            raise GraphquiltError(f"task {task}: {opinions.describe()}. {advice}")
 
     def _on_failure(self, attempt: _Attempt, failure: TaskFailure, now: float, *, has_run: bool) -> None:
         task = attempt.assignment.task

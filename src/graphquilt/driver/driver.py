@@ -14,7 +14,7 @@ from graphquilt.driver.election import DeposedError
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Loop
 from graphquilt.driver.recorder import Deadlines, End, EndedError, Recorder
-from graphquilt.driver.schedule import Discredited, Schedule
+from graphquilt.driver.schedule import Discredited, Retraction, Schedule
 from graphquilt.errors import GraphquiltError, UnavailableError, describe
 from graphquilt.runs import promotion
 from graphquilt.runs.fitting import check_fit
@@ -100,7 +100,11 @@ class Driver:
         if self._run.code_version != version:
             self._patiently(self._require_version)
             self._restart(self._run.spec, f"with code version {version} in place of {self._run.code_version}")
-        while isinstance(ending := self._follow_plan(), Replan):
+        while not isinstance(ending := self._follow_plan(), End):
+            if isinstance(ending, Retraction):
+                log.warning("a result was contradicted, and is made again", extra={"task": str(ending.task)})
+                self._patiently(partial(self._recorder().retract, *ending))
+                continue
             why = f"because {ending.reason}"
             has_saved = self._patiently(partial(self._fleet.ledger.keeps_its_version, self._run))
             if has_saved and not isinstance(ending, Discredited):
@@ -143,7 +147,7 @@ class Driver:
         self._schedule = None
         self._patiently(partial(self._fleet.blobs.delete, abandoned))
 
-    def _follow_plan(self) -> End | Replan:
+    def _follow_plan(self) -> End | Replan | Retraction:
         """Run one schedule, resuming from the receipts in the catalog."""
         loop = Loop()
         schedule = self._schedule = self._patiently(partial(self._resume, loop))
@@ -172,8 +176,7 @@ class Driver:
         latest = max(self._fleet.ledger.latest_in_history(run), run.snapshot_cost.ended, *ends)
         schedule = Schedule(run, load_pipeline().plan(run.spec), self._fleet, loop)
         schedule.timeline_offset = latest - loop.now()
-        schedule.resume(receipts)
-        schedule.dispatcher.disputed.update(self._fleet.ledger.progress(run).disputed)
+        schedule.resume(receipts, self._fleet.ledger.progress(run).disputed)
         schedule.dispatcher.history.append(HistoryEntry(loop.now(), "coordinator", self._fleet.term.name))
         return schedule
 

@@ -67,7 +67,7 @@ class Opinions:
             # A refusal is for good, so like a dispute it waits for another of the installation's machines.
             is_grave = self.is_disputed or latest.success.result.refusal is not None
             return None if is_grave and machines_known > 1 else latest
-        if len(self.machines) == 1:
+        if machines_known == len(self.machines) == 1:
             usual = max(self.given, key=lambda each: len(self.holders(each.success.result)))
             return usual if 2 * len(self.holders(usual.success.result)) > len(self.given) else None
         # Wrong arithmetic fails a check far more easily than it passes one.

@@ -28,7 +28,7 @@ from graphquilt.runs.ledger import (
     run_key,
     timeline_key,
 )
-from graphquilt.runs.records import HistoryEntry, Progress, Receipt, RunRecord, State
+from graphquilt.runs.records import HistoryEntry, Progress, Receipt, RunRecord, State, TaskId
 from graphquilt.runs.submission import continuing
 from graphquilt.storage.catalog import ABSENT, Entry
 
@@ -113,6 +113,13 @@ class Recorder:
             self._progress.commit(self._ledger, self._fence, put)
         if receipts:
             crash_point("after-receipts")
+
+    def retract(self, task: TaskId, later_steps: Sequence[str]) -> None:
+        """Take back a task's receipt and all those of the steps that read it, the last step first."""
+        catalog = self._ledger.catalog
+        for put, delete in receipt_batches.retractions(catalog, self._run, task, later_steps):
+            if catalog.commit(expect={LEADER: self._fence}, put=put, delete=delete) is None:
+                raise DeposedError
 
     def restart(self, spec: RunSpec, code_version: str, why: str) -> RunRecord:
         """Abandon the run's work and keep its snapshot, in one commit."""

@@ -16,7 +16,7 @@ from graphquilt.dataflow.tasks import Replan, Step
 from graphquilt.driver import chores
 from graphquilt.driver.backlog import Backlog, StepState
 from graphquilt.driver.blame import LONGEST_RETRY_SECONDS
-from graphquilt.driver.dispatcher import Assignment, Dispatcher, UndecidedError
+from graphquilt.driver.dispatcher import Assignment, Dispatcher
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Loop
 from graphquilt.driver.opinions import Opinion
@@ -78,6 +78,13 @@ class Discredited(Replan):
     """A result with a receipt has turned out to be wrong, and so may be all that was made from it."""
 
 
+class Retraction(NamedTuple):
+    """Likewise, but some saved partitions were not made from it. So only these receipts are to go."""
+
+    task: TaskId
+    later_steps: list[str]
+
+
 @dataclass
 class _Absence:
     """Every missing blob has its own clock, or a trickle of unrelated misses would look like one outage."""
@@ -97,7 +104,7 @@ class Schedule:
         self._loop = loop
         self.backlog = Backlog(run, plan)
         self.dispatcher = Dispatcher(fleet, loop, fleet.health, self._on_outcome)
-        self.end: End | Replan | None = None
+        self.end: End | Replan | Retraction | None = None
         self.waiting_for: str | None = None
         """What is holding the run up, in words for `status`."""
         self.receipts: list[Receipt] = []
@@ -125,23 +132,23 @@ class Schedule:
         self._is_checking_copies = False
         self._short_of_copies: str | None = None
 
-    def resume(self, receipts: Iterable[Receipt]) -> None:
+    def resume(self, receipts: Iterable[Receipt], disputed: Collection[TaskId] = ()) -> None:
         """Take in what earlier drivers recorded. Scratch that they failed to free is left to retention."""
         position = {name: at for at, name in enumerate(self.backlog.steps)}
         for receipt in sorted(receipts, key=lambda receipt: position[receipt.task.step]):
             self._accept(receipt)
             self._count(receipt)
             self._fleet.pulse.beat()  # A large run has so many that this takes a while.
+        self.dispatcher.disputed.update(disputed)
+        for task in disputed:
+            # Its lost blobs may be back, which settles nothing. Those of a saved partition are surely lost.
+            if task in self._recorded and not self.backlog.steps[task.step].step.saved:
+                self.backlog.reopen(task)
 
     def advance(self) -> None:
         if self.end:
             return
-        try:
-            self.dispatcher.advance()
-        except UndecidedError as error:
-            if error.task not in self._recorded:
-                raise
-            self._discredit(error.task)  # If the run were resumed, nobody would know of the doubt.
+        self.dispatcher.advance()
         if self.end:
             return
         for state in self.backlog.steps.values():
@@ -324,7 +331,14 @@ class Schedule:
 
     def _discredit(self, task: TaskId) -> None:
         reason = f"the result that task {task} gave on {self._recorded[task].worker} was contradicted"
-        self.end = Discredited(self.run.spec, reason)
+        self.dispatcher.disputed.add(task)  # Another driver may take over before the receipt has gone.
+        later = self.backlog.made_from(task.step)
+        if any(
+            each.step.saved and each.results for name, each in self.backlog.steps.items() if name not in later
+        ):
+            self.end = Retraction(task, later)
+        else:
+            self.end = Discredited(self.run.spec, reason)
 
     def _accept(self, receipt: Receipt) -> list[BlobRef]:
         """Returns the blobs that nothing needs any more."""

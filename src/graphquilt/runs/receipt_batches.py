@@ -5,15 +5,15 @@ the driver does, and a new leader would have to read 250 MB before it could star
 """
 
 import zlib
-from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections import ChainMap, defaultdict
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Final
 
 from pydantic import TypeAdapter
 from xxhash import xxh3_128_hexdigest
 
 from graphquilt.dataflow.tasks import PARTITION_STEP
-from graphquilt.runs.records import Receipt, RunRecord
+from graphquilt.runs.records import Receipt, RunRecord, TaskId
 from graphquilt.storage.catalog import Catalog
 
 BYTES_PER_COMMIT: Final = 1 << 20
@@ -56,6 +56,19 @@ def read(catalog: Catalog, *prefixes: str) -> list[Receipt]:
     entries = (entry for prefix in prefixes for entry in catalog.scan(prefix).values())
     by_task = {receipt.task: receipt for entry in entries for receipt in _unpack(entry.value)}
     return [by_task[task] for task in sorted(by_task)]
+
+
+def retractions(
+    catalog: Catalog, run: RunRecord, task: TaskId, later_steps: Sequence[str]
+) -> Iterator[tuple[dict[str, bytes], list[str]]]:
+    """What each commit puts and deletes, to remove the receipts of these steps and then that of the task."""
+    for step in (*reversed(later_steps), task.step):
+        for prefix in (lasting_prefix(run), scratch_prefix(run)):
+            for key, entry in catalog.scan(f"{prefix}{step}/").items():
+                receipts = _unpack(entry.value)
+                others = [each for each in receipts if each.task.step == task.step and each.task != task]
+                if len(others) < len(receipts):
+                    yield dict(ChainMap(*commits(run, others))), [key]
 
 
 def delete(catalog: Catalog, run: RunRecord) -> None:
