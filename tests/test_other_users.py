@@ -80,5 +80,5 @@ def test_a_lack_of_descriptors_is_no_changed_disk(tmp_path):
     disk.seal("a")
     with mock.patch.object(Path, "read_text", side_effect=OSError(errno.EMFILE, "Too many open files")):
         assert not disk.has_changed()
-    disk.break_seal()
+    (tmp_path / "witness").unlink()
     assert disk.has_changed()
