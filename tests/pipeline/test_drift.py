@@ -12,6 +12,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
+from graphquilt.kernels.keys import Keys
 from graphquilt.tools.synth.recipe import Recipe
 from graphquilt.tools.synth.writing import write_graph
 from support.inprocess import prepare, run
@@ -107,3 +108,21 @@ def test_the_benchmarks_recall_is_the_referees(folder, month):
     asked = questions(graph, published, 1_000_000, np.zeros(len(keys), np.bool_))
     ours = np.hstack([kind.recalls(kind.found(published.vectors, added, 1), kind.sampled) for kind in asked])
     assert (len(ours), ours.mean()) == (expected["sources"], pytest.approx(expected["recall@20"], abs=5e-4))
+
+
+def test_rings_stay_where_last_weeks_classifier_learnt_them(tmp_path):
+    """One rotation of the whole space cannot do this, since each ring wanders in its own way."""
+    first = last = embed(tmp_path, 0)
+    for night in range(1, 8):
+        last = embed(tmp_path, night, last)
+    rings = pq.read_table(tmp_path / "graph-0/truth/rings.parquet")
+    members = rings.filter(pc.equal(rings["type"], "shopper"))["id"].combine_chunks()
+
+    def vectors_of_members(published):
+        types = np.full(len(members), published.manifest.type_names.index("shopper"), np.int32)
+        rows = published.keys.find(Keys.of(types, members))
+        assert (rows >= 0).all()
+        return published.vectors[rows]
+
+    cosines = (vectors_of_members(first.published()) * vectors_of_members(last.published())).sum(axis=1)
+    assert cosines.mean() > 0.9

@@ -117,6 +117,12 @@ DEGREE_OF_HALF_RELIABILITY = 20
 and one with very many an unspecific one."""
 NODES_TO_TURN_BACK_BY = 65_536
 """At most so many fit the last rotation of a continued night. Its error is then a thousandth of the drift."""
+LEAST_COSINE_OF_A_QUIET_NODE = 0.8
+"""With last night. A node that has moved farther had a reason, such as a spoiled vector, and is let go."""
+SHARE_TAKEN_BACK = 1.0
+"""Of the movement that the quiet nodes around a node have in common: see `steadying`."""
+MEMORY_OF_A_QUIET_NODE = 1.0
+"""The weight of its vector of last night, against 1 for tonight's. It averages out the noise of training."""
 
 # The frame.
 

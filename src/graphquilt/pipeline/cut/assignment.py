@@ -3,7 +3,7 @@
 import numpy as np
 
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
-from graphquilt.kernels.columns import I32, I64, Columns, Ragged, Weights
+from graphquilt.kernels.columns import I32, I64, Columns, Mask, Ragged, Weights
 from graphquilt.kernels.grouping import group, take
 from graphquilt.method import gate, partitioning
 from graphquilt.method.arcs import Arcs
@@ -52,8 +52,14 @@ class Members(Columns):
         )
 
 
+class Touched(Columns):
+    touched: Mask
+    """For each member, as in `History`. In an incremental run, the others are the controls."""
+
+
 class Assigned(Outputs):
     members: Shuffle[Members]
+    touched: Shuffle[Touched]
     owners: Owners
     probes: Probes
 
@@ -64,8 +70,10 @@ def assign(
 ) -> Assigned:
     """Send each of the shard's nodes, with its arcs, to its best bid at the final prices."""
     owners = partitioning.choose(bids.bids, prices.by_partition)
+    order, bounds = in_order_of_owner(task, owners, history)
     return Assigned(
         members=send_members(task, nodes.handles, adjacency.arcs, history, owners),
+        touched=Shuffle(Touched(history.touched[order]), bounds),
         owners=Owners(owners),
         probes=Probes.of(task, nodes.handles, adjacency.arcs),
     )

@@ -32,12 +32,12 @@ from graphquilt.pipeline.common import (
     count_nodes_with_edges,
     look_up,
 )
-from graphquilt.pipeline.cut.assignment import Members
+from graphquilt.pipeline.cut.assignment import Members, Touched
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.graph_sample import GraphSample
 from graphquilt.pipeline.history import History, Night
 from graphquilt.pipeline.incremental.adrift import Moored, Whereabouts
-from graphquilt.pipeline.incremental.stale_cut import Load, Touched
+from graphquilt.pipeline.incremental.stale_cut import Load
 from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.publish.shards import Published, publish_shard
 from graphquilt.pipeline.returning import Returning

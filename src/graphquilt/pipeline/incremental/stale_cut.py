@@ -27,7 +27,7 @@ from graphquilt.pipeline.common import (
     Vectors,
     look_up,
 )
-from graphquilt.pipeline.cut.assignment import Members, Probes, in_order_of_owner, send_members
+from graphquilt.pipeline.cut.assignment import Members, Probes, Touched, in_order_of_owner, send_members
 from graphquilt.pipeline.cut.votes import is_hub, sample_bids
 from graphquilt.pipeline.graph_sample import offer
 from graphquilt.pipeline.history import NEW, History, last_codes
@@ -203,11 +203,6 @@ class Load(Columns):
 
     nodes: I64
     arcs: I64
-
-
-class Touched(Columns):
-    touched: Mask
-    """For each member, as in `History`. The others are the controls."""
 
 
 class StaleAssigned(Outputs):

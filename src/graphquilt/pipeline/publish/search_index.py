@@ -18,7 +18,6 @@ from graphquilt.pipeline.common import Embedding
 from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.shards import Listing
-from graphquilt.pipeline.publish.turning import Turn
 from graphquilt.published.cells import CellNodes, Directory, write_cells
 from graphquilt.storage.blobs import BlobRef
 
@@ -49,7 +48,6 @@ def divide(
     task: Task,
     sent: Shuffle[CellNodes],
     finished: Lookup[Embedding] | None,
-    turn: Turn | None,
     ranking: Ranking,
     labels: Labels,
 ) -> Divided:
@@ -57,8 +55,6 @@ def divide(
     nodes = sent.rows
     if finished:
         nodes = replace(nodes, codes=finished.read().codes)
-        if turn:
-            turn.apply(nodes.codes, has_edges=nodes.relation_counts > 0)
         quantization.normalise(nodes.codes)
     relations = labels.relations_with_edges
     cells, directory = write_cells(task.blobs, task.space, task.index, nodes, ranking, relations)

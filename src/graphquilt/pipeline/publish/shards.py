@@ -22,7 +22,6 @@ from graphquilt.pipeline.history import History, Night
 from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.inspection import ProbeCounts
-from graphquilt.pipeline.publish.turning import Turn
 from graphquilt.pipeline.returning import Returning, are_returning
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
 from graphquilt.published.cells import Directory, write_directory
@@ -96,13 +95,10 @@ def publish(
     labels: Labels,
     addresses: Lookup[Addresses],
     finished: Lookup[Embedding],
-    turn: Turn | None,
 ) -> Published:
     """Gather the vectors of the shard's nodes, check them, and write them in the published format."""
     at = addresses.read()
     gathered = finished.gather(at.partitions, at.rows)
-    if turn:
-        turn.apply(gathered.codes, has_edges=degrees.relation_counts > 0)
     nodes = NodeRows(keys, at.partitions, gathered.codes, gathered.base_bias, degrees)
     return publish_shard(task, nodes, signed, history, returning, labels)
 

@@ -1,0 +1,53 @@
+"""Taking back the part of a night's movement that means nothing.
+
+The loss depends only on cosines, and in 128 dimensions a group of nodes can go far without changing any that
+matter. So each group wanders, in its own way, and a tight one such as a ring wanders fastest. No rotation of
+the whole space undoes that. But nodes whose edges are exactly last night's show where their surroundings have
+wandered to, and moving everything there back by as much changes little within the group.
+"""
+
+import numpy as np
+
+from graphquilt.kernels import fixed_point, quantization
+from graphquilt.kernels.columns import F32, I8, I32, I64, U8, Mask
+from graphquilt.kernels.linalg import row_dots, unit
+from graphquilt.method import handles, tuning
+from graphquilt.method.arcs import Arcs
+from graphquilt.method.model import in_blocks
+
+
+def steady(codes: U8, last_night: U8, touched: Mask, nodes: I64, arcs: Arcs) -> None:
+    """Change the `codes` of one partition's own nodes in place. `last_night` is zero for a changed node."""
+    moves = fixed_point.empty_table(arcs.nodes)
+    has_stayed = np.empty(arcs.nodes, np.bool_)
+    for rows in in_blocks(np.arange(arcs.nodes, dtype=np.int32)):
+        tonight = _vectors(codes, rows)
+        before = _vectors(last_night, rows)
+        has_stayed[rows] = row_dots(tonight, before) > tuning.LEAST_COSINE_OF_A_QUIET_NODE
+        fixed_point.set_rows(moves, rows, tonight - before)
+    is_quiet = has_stayed & ~touched
+
+    # Both one hop and two, since a node's neighbours may all be of another type, and move otherwise.
+    inner = arcs.where(arcs.heads < arcs.nodes)
+    near, has_near = _means(inner, nodes, moves, among=is_quiet)
+    far, has_far = _means(inner, nodes, near, among=has_near)
+    shares = np.float32(tuning.SHARE_TAKEN_BACK) / np.maximum(has_near.astype(np.float32) + has_far, 1)
+    # A node that has changed stays as it was trained, or an account that is taken over would be pulled back.
+    for rows in in_blocks(np.flatnonzero(has_stayed).astype(np.int32)):
+        wandered = fixed_point.as_floats(near[rows]) + fixed_point.as_floats(far[rows])
+        vectors = unit(_vectors(codes, rows) - shares[rows, None] * wandered)
+        memory = np.float32(tuning.MEMORY_OF_A_QUIET_NODE) * is_quiet[rows, None]
+        codes[rows] = quantization.encode(unit(vectors + memory * _vectors(last_night, rows)))
+
+
+def _vectors(codes: U8, rows: I32) -> F32:
+    return unit(quantization.decode(codes[rows]), in_place=True)
+
+
+def _means(arcs: Arcs, nodes: I64, table: I8, among: Mask) -> tuple[I8, Mask]:
+    """Each node's mean over its neighbours that are `among` these, and whether it has any."""
+    arcs = arcs.where(among.take(arcs.heads)).normalised(handles.damping(nodes))
+    means = fixed_point.empty_table(arcs.nodes)
+    for rows in in_blocks(np.arange(arcs.nodes, dtype=np.int32)):
+        fixed_point.set_rows(means, rows, arcs.of_nodes(rows).sums(table))
+    return means, arcs.counts() > 0
