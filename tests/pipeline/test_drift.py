@@ -86,13 +86,11 @@ def test_a_ring_that_arrives_whole_is_found_on_its_first_night(tmp_path, continu
             table = table.set_column(table.column_names.index(name), name, renamed)
         copy.parent.mkdir(parents=True, exist_ok=True)
         pq.write_table(table, copy)
-    found = []
-    for seed in range(4):  # One seed's recall is anywhere from 0.67 to 0.89.
+    for seed in range(4):
         last = embed(tmp_path, 0, partitions=12, seed=seed)
         tonight = embed(tmp_path, 1, last, partitions=12, continuation=continuation, seed=seed)
         assert tonight.spec.continuation == continuation
-        found.append(ring_recall(tmp_path / "graph-1", tonight.published(), "shopper"))
-    assert np.mean(found) >= 0.7
+        assert ring_recall(tmp_path / "graph-1", tonight.published(), "shopper") >= 0.9
 
 
 def test_the_benchmarks_recall_is_the_referees(folder, month):

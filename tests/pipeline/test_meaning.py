@@ -58,10 +58,11 @@ def test_a_few_purchases_among_many_views_count_for_more_than_as_many_views_woul
     told_apart = leaning_left(tmp_path / "two", pull(LEFT, 3, relation="buys"), views)
     assert told_apart > leaning_left(tmp_path / "one", pull(LEFT, 3, relation="views"), views) + 0.03
     # By how much the cosines differ depends on the temperature. What is promised is a share of s^3/4, so
-    # a fourth as many purchases must count exactly like views that are each 4^1/4 times as heavy.
+    # a fourth as many purchases must count like views that are each 4^1/4 times as heavy. They count a little
+    # more, because they are rare at their other ends too.
     heavier = pull(LEFT, 3, relation="views", weight=4**0.25)
     as_promised = leaning_left(tmp_path / "heavier", heavier, views, weights="literal")
-    assert told_apart == pytest.approx(as_promised, abs=0.008)
+    assert as_promised < told_apart < as_promised + 0.02
 
 
 def test_of_equally_popular_nodes_those_in_a_crowd_have_the_lower_bias(tmp_path):

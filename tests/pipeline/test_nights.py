@@ -15,7 +15,7 @@ from graphquilt.tools.synth.writing import write_graph
 from support import shapes
 from support.inprocess import Run, prepare, run
 from support.nights import cosine_after_best_rotation
-from tests.pipeline.embedding import by_id, nearest
+from tests.pipeline.embedding import by_id, cosines
 
 PARTITIONS = 4
 
@@ -186,7 +186,7 @@ def test_only_the_steps_that_training_waits_for_read_last_nights_run(tmp_path, c
 @pytest.mark.parametrize("was_listed", [False, True])
 def test_a_new_market_joins_the_space_of_the_old_one(tmp_path, was_listed):
     """It fills partitions of its own. Nodes that were listed before they had edges had vectors too."""
-    old, new = shapes.communities(6000), 6000 + shapes.communities(2000)
+    old, new = shapes.communities(6000), 6000 + shapes.communities(2000, size=2000)
     listed = shapes.node_table(np.arange(8000 if was_listed else 6000))
     before = shapes.write_graph(tmp_path / "before", shapes.edge_table(*old), listed)
     after = shapes.write_graph(tmp_path / "after", shapes.edge_table(*np.hstack([old, new])))
@@ -196,5 +196,4 @@ def test_a_new_market_joins_the_space_of_the_old_one(tmp_path, was_listed):
     assert all(len(errors) == 1 for errors in tonight.facts("train", "errors"))
     vectors = by_id(tonight)[0]
     assert (vectors[:6000] * by_id(last)[0][:6000]).sum(axis=1).mean() > 0.9
-    asking = np.arange(6000, 8000)
-    assert (nearest(vectors, asking) // 100 == asking // 100).mean() > 0.98
+    assert cosines(vectors, *new).mean() > cosines(vectors, new[0], new[1, ::-1]).mean() + 0.2

@@ -117,7 +117,7 @@ DEGREE_OF_HALF_RELIABILITY = 20
 and one with very many an unspecific one."""
 NODES_TO_TURN_BACK_BY = 65_536
 """At most so many fit the last rotation of a continued night. Its error is then a thousandth of the drift."""
-LEAST_COSINE_OF_A_QUIET_NODE = 0.8
+LEAST_COSINE_OF_A_QUIET_NODE = 0.9
 """With last night. A node that has moved farther had a reason, such as a spoiled vector, and is let go."""
 SHARE_TAKEN_BACK = 1.0
 """Of the movement that the quiet nodes around a node have in common: see `steadying`."""
@@ -166,6 +166,8 @@ LANDMARK_VOTES = 4
 """The bisection cuts through many communities, and so many votes among the landmarks join them again."""
 VOTES = 4
 """Rounds of votes among all the nodes. A fifth would save the stitch only about 2% of its rows."""
+SPREADS_OF_DRAWS = 2
+"""In an incremental run. With the two hops of other steps, a draw then reaches all of a new ring."""
 OWN_VOTE = 0.08
 """A node's vote for its own partition, as a share of its neighbours' votes. Without it, neighbours would
 often swap partitions in every round."""

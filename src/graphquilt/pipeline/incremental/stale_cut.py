@@ -198,6 +198,30 @@ def _highest_nearby(arcs: Arcs, values: I32) -> I32:
     return highest
 
 
+def _draws_of_groups(nodes: I64, arcs: Arcs, is_new: Mask, draws: Lookup[Draws]) -> tuple[I32, I32]:
+    """The new nodes that have many new neighbours, such as a new fraud ring, and the highest draw near each.
+
+    A new node has no vector for other partitions to gather, so an edge between two of them is trained only if
+    one partition owns both. After a few rounds of copying the highest draw, a dense group agrees on it.
+    """
+    among = _among(arcs, nodes, is_new)
+    grouped = np.flatnonzero(among.counts() > _SHARE_OF_A_GROUP * arcs.counts()).astype(np.int32)
+    theirs = among.of_nodes(grouped)
+    asked, heads = renumber(nodes.take(grouped), nodes.take(theirs.heads))
+    return grouped, _highest_nearby(theirs._replace(heads=heads), look_up(draws, asked).highest)
+
+
+@step("cut", per="shard")
+def spread_draws(
+    task: Task, nodes: Nodes, adjacency: Adjacency, offers: Offers, draws: Lookup[Draws]
+) -> Lookup[Draws]:
+    """Pass the highest draw on by one hop within each group of new nodes."""
+    spread = draws.part(task.index).read().highest.copy()
+    grouped, highest = _draws_of_groups(nodes.handles, adjacency.arcs, offers.is_new, draws)
+    spread[grouped] = highest
+    return Lookup.write(task, Draws(spread))
+
+
 class Load(Columns):
     """What a partition owns of one shard, whether it is stale or not."""
 
@@ -227,14 +251,8 @@ def assign_stale(
     """Send each of the shard's stale nodes, with its arcs, to its best bid."""
     partitions = layout(task.spec).partitions
     owners = partitioning.choose(offers.bids, prices.by_partition)
-    _keep_new_groups_together(
-        owners,
-        nodes=nodes.handles,
-        arcs=adjacency.arcs,
-        is_new=offers.is_new,
-        draws=draws,
-        partitions=partitions,
-    )
+    grouped, highest = _draws_of_groups(nodes.handles, adjacency.arcs, offers.is_new, draws)
+    owners[grouped] = highest % partitions
     load = Load(
         nodes=np.bincount(owners, minlength=partitions),
         arcs=np.bincount(owners, _arc_counts(degrees), partitions).astype(np.int64),
@@ -247,19 +265,3 @@ def assign_stale(
         owners=Owners(owners),
         probes=Probes.of(task, nodes.handles, adjacency.arcs),
     )
-
-
-def _keep_new_groups_together(
-    owners: I32, nodes: I64, arcs: Arcs, is_new: Mask, draws: Lookup[Draws], partitions: int
-) -> None:
-    """Move the new nodes that have many new neighbours, such as a new fraud ring, to one partition.
-
-    A new node has no vector for other partitions to gather, so an edge between two of them is trained only if
-    one partition owns both. After two rounds of copying the highest draw, a dense group mostly agrees on it.
-    """
-    among = _among(arcs, nodes, is_new)
-    grouped = np.flatnonzero(among.counts() > _SHARE_OF_A_GROUP * arcs.counts()).astype(np.int32)
-    theirs = among.of_nodes(grouped)
-    asked, heads = renumber(nodes.take(grouped), nodes.take(theirs.heads))
-    highest = _highest_nearby(theirs._replace(heads=heads), look_up(draws, asked).highest)
-    owners[grouped] = highest % partitions
