@@ -11,3 +11,6 @@ others elect one of themselves. etcd's own handover would wait for a member that
 **Test.** `test_a_leader_through_which_no_commit_passes_says_so_and_stands_down`.
 
 **Cost.** One small commit in 5 s. If every commit takes over 5 s for 20 s, the leader restarts needlessly.
+
+**Commands were slow meanwhile.** Each sweep opens a new client of the catalog, which began with the silent member, so `cancel` took 12 s and not 2. A home's clients now share which members
+answered last (`test_a_homes_next_client_does_not_begin_with_a_member_that_is_down`).

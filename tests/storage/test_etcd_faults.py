@@ -2,11 +2,13 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
+from unittest.mock import Mock
 
 import httpx
 import pytest
 
 from graphquilt.errors import OutcomeUnknownError, UnavailableError
+from graphquilt.home import Home
 from graphquilt.storage.catalog import ABSENT
 from graphquilt.storage.etcd import EtcdCatalog
 from support.services import Authority, Etcd, eventually, flip_in_place
@@ -128,3 +130,19 @@ def test_a_renewal_does_not_rest_on_a_member_that_has_stalled(
     for lease in (living, ended):
         with closing(EtcdCatalog(etcd.urls[:endpoints], authority.client(), patience=60)) as fresh:
             assert fresh.renew(lease) == (lease == living)
+
+
+def test_a_homes_next_client_does_not_begin_with_a_member_that_is_down(
+    etcd: Etcd, catalog: EtcdCatalog, authority: Authority, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Each sweep opens one, so `cancel` would wait for a silent member once for each of the run's spaces."""
+    home = Home(tmp_path / "home")
+    home.credentials = Mock(is_node=True)
+    monkeypatch.setattr(home, "etcd_behind", lambda _: (etcd.urls, authority.client()))
+    monkeypatch.setattr(home, "require_cluster", lambda: Mock(key_prefix="", having=lambda _: []))
+    etcd.members[0].kill()
+    catalog.get("ready")
+    with closing(home.catalog_through([])) as first:
+        first.get("key")
+    with closing(home.catalog_through([])) as second:
+        assert second._members._order[-1] == etcd.urls[0]

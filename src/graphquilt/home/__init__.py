@@ -73,6 +73,8 @@ class Home:
             raise UsageError(f"{self.path} is a file, and a home is a folder")
         self.location = self._bucket.url if self._bucket else str(self.path)
         """How another process, or another machine, names this home."""
+        self._answering: list[str] = []
+        """The catalog's members that answered last."""
         self.description_file = self.path / "cluster.toml"
         self.founding_token = self.path / "may-found-catalog"
         self.credentials = Credentials(self.path / "credentials")
@@ -188,7 +190,14 @@ class Home:
         compares = bool(cluster.etcd) and not self.credentials.is_node
         members = cluster.having("catalog") if self.credentials.is_node else []
         supervisors = [f"{node.url(Port.SUPERVISOR)}{CONFIRM_PATH}/{node.name}" for node in members]
-        return EtcdCatalog(urls, tls, prefix=cluster.key_prefix, compares=compares, supervisors=supervisors)
+        return EtcdCatalog(
+            urls,
+            tls,
+            prefix=cluster.key_prefix,
+            compares=compares,
+            answering=self._answering,
+            supervisors=supervisors,
+        )
 
     def etcd_behind(self, gateways: Sequence[Node]) -> tuple[Sequence[str], ssl.SSLContext]:
         """The URLs of the etcd members that these nodes forward to, and a node's way to connect to them."""

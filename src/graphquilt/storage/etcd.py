@@ -22,7 +22,7 @@ _PAGE: Final = 5000
 
 
 class EtcdCatalog:
-    """Implements `Catalog`. Every key is stored under `prefix`. See `Members` for `patience` and `compares`.
+    """Implements `Catalog`. Every key is stored under `prefix`. See `Members` for the other options.
 
     `supervisors` has a URL for each member that graphquilt runs: see `cluster.membership.witnesses`.
     """
@@ -35,9 +35,10 @@ class EtcdCatalog:
         prefix: str = "",
         patience: float = 10,
         compares: bool = False,
+        answering: list[str] | None = None,
         supervisors: Sequence[str] = (),
     ) -> None:
-        self._members = Members(endpoints, tls, patience=patience, compares=compares)
+        self._members = Members(endpoints, tls, patience=patience, compares=compares, answering=answering)
         self._supervisors = Members(supervisors, tls, patience=patience) if supervisors else None
         self._prefix = prefix
 

@@ -57,12 +57,21 @@ class Members:
 
     A quorum of three members or more has two in it, so asking two costs no availability. If there are fewer
     `endpoints`, or if each of them `compares` members for us, one answer is believed.
+    Clients that share the list `answering` tell each other which members to begin with.
     """
 
     def __init__(
-        self, endpoints: Sequence[str], tls: ssl.SSLContext, *, patience: float, compares: bool = False
+        self,
+        endpoints: Sequence[str],
+        tls: ssl.SSLContext,
+        *,
+        patience: float,
+        compares: bool = False,
+        answering: list[str] | None = None,
     ) -> None:
         self._order = [endpoint.rstrip("/") for endpoint in endpoints]
+        self._answering = [] if answering is None else answering
+        self._prefer(self._answering.copy())
         self._needed = 1 if compares or len(endpoints) < 3 else 2
         self._patience = patience
         self._http = httpx.Client(verify=tls, trust_env=False, headers=NEEDS_LEADER)
@@ -221,6 +230,7 @@ class Members:
 
     def _prefer(self, members: Sequence[str]) -> None:
         self._order = sorted(self._order, key=lambda member: member not in members)
+        self._answering[:] = members
 
     def _waiting(self, failure: Exception | None) -> str:
         return f"waiting for a majority of the catalog's {len(self._order)} member(s): {failure}"
