@@ -9,3 +9,6 @@
 **Test.** `test_making_lost_scratch_again_is_progress_however_long_it_takes`.
 
 **Cost.** A run that goes in such a circle fails three rounds later.
+
+**A twin.** Once the retry of a failed task had run for an hour, the shortest wait for the catalog failed the run, as if that wait had lasted the hour. The driver's own waits now have their own clock
+(`test_a_short_wait_of_the_drivers_own_does_not_fail_a_run_whose_retry_is_long`).

@@ -214,6 +214,18 @@ def test_the_coordinators_own_waits_have_the_same_bound():
     assert "waiting for a store" in bench.end.reason
 
 
+@pytest.mark.parametrize("fault", ["crash", "unavailable"])
+def test_a_short_wait_of_the_drivers_own_does_not_fail_a_run_whose_retry_is_long(fault):
+    bench = Bench(step("x", 1))
+    bench.fail(bench.latest("x"), fault)
+    bench.wait(GIVE_UP_SECONDS + 10)
+    bench.loop.waiting_for = "waiting for the catalog"
+    bench.wait(10)
+    assert not bench.end
+    bench.wait(GIVE_UP_SECONDS)
+    assert "waiting for the catalog" in bench.end.reason
+
+
 def test_a_task_that_is_merely_long_is_left_to_finish():
     bench = Bench(step("x", 1), workers=[(name, 1) for name in "abcd"])
     bench.wait(2 * GIVE_UP_SECONDS)

@@ -120,6 +120,7 @@ class Schedule:
         self._step_indexes: dict[str, BlobRef | None] = {}
         """The step index of each large step that has finished, or None while it is being written."""
         self._well_at = loop.now()
+        self._unhindered_at = loop.now()
         self._recorded: dict[TaskId, Receipt] = {}
         self._remakes: Counter[TaskId] = Counter()
 
@@ -207,10 +208,14 @@ class Schedule:
         obstacle = self._loop.waiting_for or self._short_of_copies or for_tasks
         self.waiting_for = obstacle or self.dispatcher.long_task()
         self._fleet.pulse.is_stuck = bool(obstacle) and not self.dispatcher.is_working
+        if not obstacle:
+            self._unhindered_at = now
         # A retry that merely looks well must not restart the clock, or slow failures could go on for ever.
         if not (obstacle or self.dispatcher.is_troubled):
             self._well_at = now
-        elif obstacle and now - self._well_at >= GIVE_UP_SECONDS and not self.dispatcher.is_working:
+        # But the time that a long retry has taken does not count towards a wait of the driver's own.
+        since = self._well_at if for_tasks else max(self._well_at, self._unhindered_at)
+        if obstacle and now - since >= GIVE_UP_SECONDS and not self.dispatcher.is_working:
             minutes = f"{GIVE_UP_SECONDS / 60:.0f} minutes"
             raise GraphquiltError(f"gave up after {minutes} {obstacle}. Repeat the command to resume")
 
