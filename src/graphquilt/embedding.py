@@ -74,6 +74,7 @@ def carried_out(
             stack.enter_context(logs.diverted_to(home.log_file))
         caller = None
         if not home.cluster:  # This comes first, so that the pipeline loads there and here at the same time.
+            once_reached(partial(_refuse_to_strand, ledger, request.run_id), request.deadline)
             caller = Caller(
                 home, ledger, blobs, say, run_id=request.run_id, scheduler=scheduler, workers=workers
             )
@@ -108,6 +109,17 @@ def carried_out(
                 say(line)
         current = submitter.current()
         yield Outcome(record, current, wait_for_export=lambda: exports.wait(exported) if exported else None)
+
+
+def _refuse_to_strand(ledger: Ledger, run_id: str) -> None:
+    """Our first write would shut the earlier version out of a folder, and only it can finish its run."""
+    if not getattr(ledger.catalog, "is_unmoved", False) or not (stored := ledger.stored(run_id)):
+        return
+    if (run := stored.record).is_resumable and ledger.keeps_its_version(run):
+        raise GraphquiltError(
+            f"run {run_id} has saved partitions of code version {run.code_version}. Finish it with that "
+            "version before this one writes to the home, or give it up with `graphquilt cancel`"
+        )
 
 
 def once_reached(job: Callable[[], T], deadline: float | None = None) -> T:

@@ -70,7 +70,7 @@ class _Connections:
     """One process's clients of a home. The catalog is opened on first use, since reads do not need it."""
 
     def __init__(self, location: str | os.PathLike[str]) -> None:
-        self.home = Home(location)
+        self.home = Home(location, is_reader=True)
         self._stack = ExitStack()
 
     @cached_property

@@ -5,11 +5,13 @@ before it published the run `killed`, so its last commits are in SQLite's write-
 of 14 commits, with a checkpoint every four.
 """
 
+import errno
 import os
+import shutil
 import sqlite3
 import tarfile
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -19,12 +21,13 @@ from typer.testing import CliRunner
 
 import graphquilt
 from graphquilt.cli import app
-from graphquilt.errors import UnavailableError
+from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.runs.ledger import Ledger
-from graphquilt.storage import sqlite
+from graphquilt.storage import folder_files, sqlite
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import Entry
+from graphquilt.storage.folder_catalog import FolderCatalog
 from graphquilt.storage.folder_files import FolderFiles
 
 
@@ -74,7 +77,7 @@ def test_a_move_that_is_interrupted_is_finished_by_the_next_process(home, monkey
     with monkeypatch.context() as patch:
         patch.setattr(FolderFiles, step, Mock(side_effect=KeyboardInterrupt))
         with pytest.raises(KeyboardInterrupt):
-            Home(home).catalog()
+            Home(home).catalog().grant(5)
     catalog = Home(home).catalog()
     assert Ledger(catalog).current().id == "old"
     assert catalog.grant(5)
@@ -89,6 +92,86 @@ def test_a_night_that_the_old_version_is_driving_is_left_to_end(home, old_client
     assert catalog.get("last")
     old_client.execute("DELETE FROM leases")
     assert catalog.grant(5) and catalog.get("last")
+
+
+def old_version_can_write(home):
+    with closing(sqlite3.connect(home / "catalog.sqlite")) as db, suppress(sqlite3.DatabaseError):
+        return bool(db.execute("DELETE FROM leases WHERE ends < 0"))
+    return False
+
+
+def test_a_run_that_only_the_old_version_can_finish_is_not_stranded_by_a_look_or_a_retry(home):
+    assert CliRunner().invoke(app, ["status", "--home", str(home)]).exit_code == 0
+    with graphquilt.open(home) as run:
+        assert run.vectors("shopper", ["s0"]).shape == (1, 128)
+    assert old_version_can_write(home)
+    with pytest.raises(GraphquiltError, match=r"saved partitions.*before this one writes.*cancel"):
+        graphquilt.embed(home / "later.csv", home, run_id="killed", progress=False)
+    assert old_version_can_write(home)
+    assert CliRunner().invoke(app, ["cancel", "killed", "--home", str(home)]).exit_code == 0
+    assert not old_version_can_write(home)
+
+
+def test_a_reader_moves_the_catalog_only_once_the_old_version_has_taken_its_snapshot(home, old_client):
+    old_client.execute("DELETE FROM entries WHERE key GLOB '*/killed'")
+    old_client.execute("UPDATE leases SET ends = 1e9 + 100 WHERE seconds > 100")
+    graphquilt.open(home).close()
+    assert old_version_can_write(home)
+    old_client.execute("UPDATE leases SET ends = 0")
+    with graphquilt.open(home):
+        assert not old_version_can_write(home)
+        assert Ledger(Home(home).catalog()).holds.spaces()
+
+
+def test_all_who_move_a_catalog_begin_the_same_log(home, old_client):
+    old_client.execute("INSERT INTO leases VALUES (1000, 120, 1e9 + 1)")
+    first = sqlite.read(home / "catalog.sqlite", 0)
+    old_client.execute("UPDATE leases SET ends = 0")  # It ran out before the second looked.
+    assert sqlite.read(home / "catalog.sqlite", 0).revision == first.revision
+
+
+def test_the_old_file_goes_only_once_the_log_would_outlast_a_power_cut(home, monkeypatch):
+    def die_before_syncing_the_checkpoint(folder):
+        if any(folder.glob("*.checkpoint")):
+            raise KeyboardInterrupt
+
+    monkeypatch.setattr(folder_files, "sync_folder", die_before_syncing_the_checkpoint)
+    with pytest.raises(KeyboardInterrupt):
+        Home(home).catalog().grant(5)
+    synced = []
+    monkeypatch.setattr(folder_files, "sync_folder", synced.append)
+    Home(home).catalog()
+    assert synced.index(home / "catalog") < synced.index(home)
+
+
+@pytest.mark.parametrize("mode", [0o600, 0o644, 0o660])
+def test_the_log_is_for_the_users_of_the_old_file(home, mode):
+    home.chmod(0o1777)
+    (old := home / "catalog.sqlite").chmod(mode)
+    if os.geteuid() == 0:
+        os.chown(old, 1234, 5678)
+    was = old.stat()
+    Home(home).catalog().grant(5)
+    for file in (home / "catalog").glob("0*"):
+        now = file.stat()
+        assert (now.st_mode, now.st_uid, now.st_gid) == (was.st_mode, was.st_uid, was.st_gid)
+
+
+@pytest.mark.parametrize("error", [OSError(errno.ENOSPC, "full"), UsageError("it has no links")])
+def test_an_old_catalog_that_cannot_be_moved_is_still_read(home, monkeypatch, error):
+    monkeypatch.setattr(folder_files, "_name_unless_taken", Mock(side_effect=error))
+    with pytest.raises(GraphquiltError, match=r"full|no links"):
+        Home(home).catalog().grant(5)
+    with graphquilt.open(home) as run:
+        assert run.id == "old"
+    assert old_version_can_write(home)
+
+
+def test_on_a_full_disk_the_old_versions_ballast_is_given_up(home, monkeypatch):
+    (ballast := home / "catalog.sqlite-ballast").touch()
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: Mock(free=0))
+    FolderCatalog(home)
+    assert not ballast.exists()
 
 
 def test_a_reader_that_may_not_write_reads_the_old_catalog_where_it_is(home, monkeypatch):

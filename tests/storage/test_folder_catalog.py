@@ -8,12 +8,15 @@ import subprocess
 import sys
 import time
 from contextlib import closing
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
 
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home
+from graphquilt.storage import bucket_catalog, folder_files
+from graphquilt.storage.commit_log import Commit, path_of
 from support.services import eventually
 
 STOPS_IN_EVERY_CALL = """
@@ -67,6 +70,28 @@ def test_a_step_of_the_wall_clock_ends_no_lease(leased, tmp_path, monkeypatch, s
     catalog = Home(tmp_path).catalog()
     assert catalog.get("key")
     assert catalog.renew(lease)
+
+
+def boot_another(monkeypatch, *, seconds_ago):
+    """A kernel with our host name, which is this machine after a reboot, or else its namesake."""
+    monkeypatch.setattr("graphquilt.storage.folder_catalog._boot", lambda: "another")
+    monkeypatch.setattr(time, "clock_gettime", lambda _: seconds_ago)
+
+
+def test_a_lease_does_not_outlive_a_reboot(leased, tmp_path, monkeypatch):
+    _, lease = leased
+    age_the_log(tmp_path, 3)
+    boot_another(monkeypatch, seconds_ago=2)
+    catalog = Home(tmp_path).catalog()
+    assert catalog.get("key") is None
+    assert not catalog.renew(lease)
+
+
+def test_another_machine_with_our_host_name_ends_no_lease(leased, tmp_path, monkeypatch):
+    _, lease = leased
+    age_the_log(tmp_path, 120)
+    boot_another(monkeypatch, seconds_ago=500)
+    assert Home(tmp_path).catalog().renew(lease)
 
 
 def test_a_lease_that_ran_out_during_a_reboot_is_not_waited_for(leased, tmp_path, monkeypatch):
@@ -171,3 +196,57 @@ def test_a_home_that_was_copied_away_and_back_is_still_the_same(leased, tmp_path
     (tmp_path / "catalog").rename(tmp_path / "copy")
     shutil.copytree(tmp_path / "copy", tmp_path / "catalog")
     assert catalog.renew(lease)
+
+
+def test_a_reader_paused_within_a_listing_does_not_believe_a_commit_made_again(tmp_path, monkeypatch):
+    monkeypatch.setattr(bucket_catalog, "COMMITS_PER_CHECKPOINT", 4)
+    writer = Home(tmp_path).catalog()
+    writer.commit(expect={}, put={"key": b"1"})
+    reader = Home(tmp_path).catalog()
+    late = Commit(put={"key": b"never committed"}, parent=writer._state.nonce, log=writer._state.log)
+    contested = tmp_path / path_of(writer.commit(expect={}, put={"key": b"2"}))
+    stat = Path.stat
+
+    def pause(path, **options):
+        if path == contested:
+            monkeypatch.setattr(Path, "stat", stat)
+            for _ in range(12):
+                writer.commit(expect={}, put={"key": b"3"})
+                writer.close()
+            assert not contested.exists()
+            contested.write_bytes(late.encode())  # A writer that was paused too finds the name free.
+        return stat(path, **options)
+
+    names = folder_files._names
+    monkeypatch.setattr(folder_files, "_names", lambda *given: dict.fromkeys(sorted(names(*given))).keys())
+    monkeypatch.setattr(Path, "stat", pause)
+    assert reader.get("key").value == b"3"
+
+
+def test_a_write_to_a_full_disk_leaves_the_next_command_some_ballast_to_give_up(
+    leased, tmp_path, monkeypatch
+):
+    def size():
+        return sum(file.stat().st_size for file in (tmp_path / "catalog").iterdir())
+
+    catalog, lease = leased
+    monkeypatch.setattr(folder_files, "_write", Mock(side_effect=OSError(errno.ENOSPC, "full")))
+    for _ in range(3):  # Whatever fills the disk takes all that is freed.
+        with pytest.raises(UnavailableError):
+            catalog.renew(lease)
+    before = size()
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: Mock(free=0))
+    Home(tmp_path).catalog()
+    assert before - size() >= 1 << 19
+
+
+@pytest.mark.parametrize(("home_mode", "umask"), [(0o1777, 0o022), (0o755, 0o077), (0o777, 0)])
+def test_the_catalog_is_as_private_as_the_umask_says(tmp_path, home_mode, umask):
+    tmp_path.chmod(home_mode)
+    usual = os.umask(umask)
+    try:
+        revision = Home(tmp_path).catalog().grant(5)
+    finally:
+        os.umask(usual)
+    assert (tmp_path / "catalog").stat().st_mode & 0o777 == 0o777 & ~umask
+    assert (tmp_path / path_of(revision)).stat().st_mode & 0o777 == 0o666 & ~umask

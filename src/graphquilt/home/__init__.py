@@ -53,8 +53,9 @@ def _require_private(folder: Path) -> None:
 
 
 class Home:
-    def __init__(self, location: str | os.PathLike[str]) -> None:
+    def __init__(self, location: str | os.PathLike[str], *, is_reader: bool = False) -> None:
         refuse_secrets(os.fspath(location))
+        self._is_reader = is_reader
         self._bucket: Bucket | None = None
         if isinstance(location, str) and is_object_url(location):
             from graphquilt.storage import bucket
@@ -175,7 +176,9 @@ class Home:
         from graphquilt.storage.bucket_catalog import BucketCatalog
         from graphquilt.storage.folder_catalog import FolderCatalog
 
-        return BucketCatalog(self._bucket) if self._bucket else FolderCatalog(self.path)
+        if self._bucket:
+            return BucketCatalog(self._bucket)
+        return FolderCatalog(self.path, is_reader=self._is_reader)
 
     def catalog_through(self, gateways: Sequence[Node]) -> Catalog:
         from graphquilt.storage.etcd import CONFIRM_PATH, EtcdCatalog

@@ -232,15 +232,17 @@ class BucketCatalog:
         seconds, renewed = self._state.leases[lease]
         if self._listed_at - self._seen_renewed[lease] > seconds:
             return True
-        if max(self._state.written, self._store_time) - renewed <= seconds + _CLOCK_SLACK_SECONDS:
-            return False
+        age = max(self._state.written, self._store_time) - renewed
+        has_run_out = age > seconds + _CLOCK_SLACK_SECONDS
         if (now := self._uptime()) is None:
-            return True
-        # A folder's clock may have been stepped, or be each writer's own. So ours must bear it out.
+            return has_run_out
         uptimes = self._state.uptimes.get(lease, ())
         if uptimes and uptimes[0].host == now.host and uptimes[0].boot != now.boot:
-            return True  # This machine has been restarted since.
-        return any(then.boot == now.boot and abs(now.seconds - then.seconds) > seconds for then in uptimes)
+            # This machine has been restarted, unless another has its name. That one would go on renewing.
+            return has_run_out or age > time.clock_gettime(time.CLOCK_BOOTTIME)
+        # A folder's clock may have been stepped, or be each writer's own. So ours must bear it out.
+        ours = (then for then in uptimes if then.boot == now.boot)
+        return has_run_out and any(abs(now.seconds - then.seconds) > seconds for then in ours)
 
     def _append(self, commit: Commit) -> int | None:
         """Try to make this the next commit, and return its revision unless another writer was first."""

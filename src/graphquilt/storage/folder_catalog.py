@@ -3,6 +3,9 @@
 Up to version 0.3 it was `catalog.sqlite`. The first process that may write freezes that file, makes it the
 log's first checkpoint, and leaves a note in its place, which keeps earlier versions from beginning a second
 catalog. Each step may be interrupted or raced. Until the move, the old file is only read.
+
+Only the earlier version can finish a run that it began. So while there is one, nobody moves the catalog
+merely to read it.
 """
 
 import math
@@ -39,15 +42,22 @@ _IDLE_SECONDS: Final = 1.0
 
 
 class FolderCatalog(BucketCatalog):
-    def __init__(self, home: Path) -> None:
+    def __init__(self, home: Path, *, is_reader: bool = False) -> None:
         self._folder = FolderFiles(home)
         super().__init__(self._folder)
         self._old_file = home / OLD_FILE
         self._why_unmoved: UnavailableError | AccessDeniedError | None = None
         """Set while our state is that of the old file."""
+        self._is_reader = is_reader
+        self._must_write = False
         self._has_probed = True
         self.marks = Marks(home / _MARKS)
         self._folder.tidy()
+
+    @property
+    def is_unmoved(self) -> bool:
+        """Whether an earlier version could still use the home when we last read it."""
+        return self._why_unmoved is not None
 
     def prepare(self) -> None:
         """Make the folders of a new catalog."""
@@ -82,6 +92,10 @@ class FolderCatalog(BucketCatalog):
 
     def _each(self, fetch: Callable[[int], Commit], revisions: range) -> list[Commit]:
         return list(map(fetch, revisions))
+
+    def _transact(self, decide: Callable[[], Commit | None], *, due_in: float | None = None) -> int | None:
+        self._must_write = not self._is_reader  # A reader can do without its hold.
+        return super()._transact(decide, due_in=due_in)
 
     def _refresh(self, asked: float) -> None:
         super()._refresh(math.inf if self._why_unmoved else asked)
@@ -130,10 +144,11 @@ class FolderCatalog(BucketCatalog):
             if not self._has_log():
                 try:
                     self._write_first_checkpoint()
-                except (NotWrittenError, AccessDeniedError) as error:
+                except (UnavailableError, UsageError) as error:
                     old = sqlite.read(self._old_file, now=time.time())
                     if not self._has_log():
-                        self._why_unmoved = error
+                        kind = AccessDeniedError if isinstance(error, UsageError) else NotWrittenError
+                        self._why_unmoved = kind(str(error))
                         return old
         except UnavailableError:
             if not self._has_log():  # Otherwise another process has taken the file from under us.
@@ -151,11 +166,14 @@ class FolderCatalog(BucketCatalog):
             os.access(path, os.W_OK, effective_ids=True) for path in (self._old_file, self._files.url)
         ):
             raise AccessDeniedError(f"{self._old_file}: access is denied")
-        self._folder.make_folder(FOLDER)
+        unfinished = NotWrittenError(f"waiting for an earlier version's run in {self._files.url} to end")
+        if not self._must_write and sqlite.has_unfinished_run(self._old_file):
+            raise unfinished
+        self._folder.make_folder(FOLDER, like=self._old_file)
         self._folder.create(_MARKS, b"")
         now = self._folder.now()
         if not sqlite.freeze(self._old_file):
-            raise NotWrittenError(f"waiting for an earlier version's run in {self._files.url} to end")
+            raise unfinished
         state = sqlite.read(self._old_file, now)
         if not self._has_log():
             self._files.create(path_of(state.revision, CHECKPOINT), state.encode())

@@ -6,7 +6,6 @@ import os
 import random
 import secrets
 import shutil
-import stat
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -14,12 +13,14 @@ from typing import TYPE_CHECKING, Final
 
 from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
 from graphquilt.storage.bucket import Listed
-from graphquilt.storage.commit_log import FOLDER, NotWrittenError
+from graphquilt.storage.commit_log import CHECKPOINT, FOLDER, NotWrittenError
 from graphquilt.storage.durable import sync_folder
 
 if TYPE_CHECKING:
     from obstore import GetOptions
 
+OLD_BALLAST: Final = "catalog.sqlite-ballast"
+"""That of version 0.3."""
 _DRAFT: Final = ".draft-"
 _DRAFT_SECONDS: Final = 86_400
 _BALLAST_BYTES: Final = 1 << 20
@@ -36,7 +37,8 @@ class FolderFiles:
     def __init__(self, root: Path) -> None:
         self.url = str(root)
         self._root = root
-        self._ballast = root / FOLDER / "ballast"
+        self._ballasts = (root / FOLDER / "ballast", root / FOLDER / "last-ballast")
+        """Whatever fills the disk may take what a write frees. So the last is left for the next command."""
 
     def get(self, name: str, size: int = 0, options: "GetOptions | None" = None) -> memoryview | None:
         with self._errors(), suppress(FileNotFoundError), (self._root / name).open("rb") as file:
@@ -61,14 +63,15 @@ class FolderFiles:
         path = self._root / folder
         with self._errors():
             while True:
-                # A listing may miss both a file that is being deleted and the newer one that allows that.
-                earlier = _names(path, after)
-                names = _names(path, after)
                 with suppress(FileNotFoundError):
-                    if earlier <= names:
-                        listing = {name: _listed((path / name).stat()) for name in names}
+                    listing = {name: _listed((path / name).stat()) for name in _names(path, after)}
+                    # Meanwhile a checkpoint may have let these files be deleted, and even be made again.
+                    later = _names(path, after)
+                    is_pruned = any(name.endswith(CHECKPOINT) for name in later - listing.keys())
+                    if listing.keys() <= later and not is_pruned:
                         break
-            if len(listing) > 1:  # Its writer may not have synced it yet, and we must not act on it before.
+            # A writer may not have synced its file yet. Only the one that follows `after` is known already.
+            if len(listing) > bool(after):
                 with suppress(OSError):
                     sync_folder(path)
         return listing
@@ -83,30 +86,38 @@ class FolderFiles:
         with self._draft(self._root / FOLDER, b"") as draft, self._errors():
             return draft.stat().st_mtime
 
-    def make_folder(self, name: str) -> None:
-        """Make a folder for the same users as the home's, even if root or another user comes first."""
+    def make_folder(self, name: str, *, like: Path | None = None) -> None:
+        """Make a folder for the users of the file that it is `like`, or else by our umask."""
         folder = self._root / name
         with self._errors(), suppress(FileExistsError):
+            model = (like or self._root).stat()
             folder.mkdir()
-            home = self._root.stat()
-            with suppress(OSError):
-                os.chown(folder, home.st_uid if os.geteuid() == 0 else -1, home.st_gid)
-            with suppress(OSError):
-                folder.chmod(stat.S_IMODE(home.st_mode) & ~stat.S_ISVTX)
+            made = os.open(folder, os.O_DIRECTORY | os.O_NOFOLLOW)  # The home's owner could swap it.
+            try:
+                with suppress(OSError):
+                    os.fchown(made, model.st_uid if os.geteuid() == 0 else -1, model.st_gid)
+                with suppress(OSError):
+                    if like:
+                        may_enter = (model.st_mode & 0o444) >> 2
+                        os.fchmod(made, model.st_mode & 0o666 | may_enter)
+            finally:
+                os.close(made)
             sync_folder(self._root)
 
     def tidy(self) -> None:
-        """Remove the drafts of dead writers, and keep a file whose space we give up when the disk is full."""
+        """Remove the drafts of dead writers, and keep files whose space we give up when the disk is full."""
         with suppress(OSError, UnavailableError, AccessDeniedError):
-            for draft in self._ballast.parent.glob(f"{_DRAFT}*"):
+            for draft in (self._root / FOLDER).glob(f"{_DRAFT}*"):
                 if self.now() - draft.stat().st_mtime > _DRAFT_SECONDS:
                     draft.unlink()
             free = shutil.disk_usage(self._root).free
             if free < _BALLAST_BYTES:
-                self._ballast.unlink()
-            elif free > 4 * _BALLAST_BYTES and not self._ballast.exists():
-                # A disk that compresses would not store zeros.
-                self._ballast.write_bytes(random.Random().randbytes(_BALLAST_BYTES))
+                for ballast in (*self._ballasts, self._root / OLD_BALLAST):
+                    ballast.unlink(missing_ok=True)
+            for ballast in self._ballasts:
+                if free > 4 * _BALLAST_BYTES and not os.path.lexists(ballast):
+                    # A disk that compresses would not store zeros.
+                    ballast.write_bytes(random.Random().randbytes(_BALLAST_BYTES // 2))
 
     @contextmanager
     def _draft(self, folder: Path, data: bytes) -> Iterator[Path]:
@@ -118,7 +129,7 @@ class FolderFiles:
                 except OSError as error:
                     if error.errno not in _FULL:
                         raise
-                    self._ballast.unlink(missing_ok=True)
+                    self._ballasts[0].unlink(missing_ok=True)
                     _write(draft, data)
             yield draft
         finally:

@@ -58,9 +58,21 @@ def read(file: Path, now: float) -> State:
             if lease in state.leases:
                 state.lease_of[key] = lease
         # A new lease takes its ID from the revision, and fences must go on growing.
-        revisions = [revision for (revision,) in db.execute("SELECT revision FROM clock")]
-        state.revision = max([1, *revisions, *state.leases])
+        # This must not depend on the time, or two who move the catalog could begin two logs.
+        numbers = db.execute(f"SELECT revision FROM clock UNION SELECT id FROM {leases}")
+        state.revision = max([1, *(number for (number,) in numbers)])
     return state
+
+
+def has_unfinished_run(file: Path) -> bool:
+    """Whether an earlier version could still resume a run, or is taking the snapshot of one."""
+    if is_frozen(file):
+        return False
+    entries = read(file, now=0).entries
+    records = b"".join(entry.value for key, entry in entries.items() if key.startswith("runs/"))
+    held = (key.split("/")[1].encode() for key in entries if key.startswith("holds/"))
+    is_resumable = b'"state":"running"' in records or b'"state":"failed"' in records
+    return is_resumable or any(space not in records for space in held)
 
 
 def is_frozen(file: Path) -> bool:
