@@ -1,7 +1,9 @@
 """What an object needs in order to outlive a fork of the user's process, as in a server that preloads."""
 
 import ctypes
+import functools
 import os
+import threading
 import weakref
 from collections.abc import Callable
 from typing import Any, TypeVar
@@ -22,6 +24,13 @@ def _renew_all() -> None:
 
 
 os.register_at_fork(after_in_child=_renew_all)
+
+
+def cached_property(compute: Callable[[Any], T]) -> functools.cached_property[T]:
+    """In Python 3.11 all instances share one lock, which another thread may hold as the process forks."""
+    descriptor = functools.cached_property(compute)
+    after_fork(descriptor, lambda inherited: vars(inherited).update(lock=threading.RLock()))
+    return descriptor
 
 
 def never_finalise(inherited: object) -> None:

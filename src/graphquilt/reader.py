@@ -10,7 +10,6 @@ import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
-from functools import cached_property
 from itertools import compress
 from typing import Any, BinaryIO, NamedTuple, Self, overload
 
@@ -25,7 +24,7 @@ from graphquilt.errors import (
     UnknownRunError,
     UsageError,
 )
-from graphquilt.forks import Heirs, after_fork, never_finalise
+from graphquilt.forks import Heirs, after_fork, cached_property, never_finalise
 from graphquilt.home import Home
 from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.keys import Keys

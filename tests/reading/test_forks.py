@@ -118,6 +118,30 @@ def test_an_inherited_reader_keeps_its_run_after_the_parent_has_closed_its_own(h
     )
 
 
+def test_a_child_reads_though_another_thread_was_opening_a_run_as_it_was_forked(home):
+    play(
+        home,
+        """
+        import signal, threading
+        opening, forked = Signal(), Signal()
+        existing_catalog = Home.existing_catalog
+
+        def slowly(self):
+            Home.existing_catalog = existing_catalog
+            opening.send()
+            forked.wait()
+            return existing_catalog(self)
+
+        Home.existing_catalog = slowly
+        threading.Thread(target=lambda: graphquilt.open(home).close()).start()
+        opening.wait()
+        child = fork(lambda: (signal.alarm(60), graphquilt.open(home).close()))
+        forked.send()
+        join(child)
+        """,
+    )
+
+
 def test_a_child_of_a_process_that_has_read_a_bucket_reads_holds_and_exports(s3_url):
     publish(s3_url, random_nodes(shopper=range(10)))
     play(

@@ -101,7 +101,8 @@ def old_version_can_write(home):
 
 
 def test_a_run_that_only_the_old_version_can_finish_is_not_stranded_by_a_look_or_a_retry(home):
-    assert CliRunner().invoke(app, ["status", "--home", str(home)]).exit_code == 0
+    for look in ("status", "verify"):
+        assert CliRunner().invoke(app, [look, "--home", str(home)]).exit_code == 0
     with graphquilt.open(home) as run:
         assert run.vectors("shopper", ["s0"]).shape == (1, 128)
     assert old_version_can_write(home)

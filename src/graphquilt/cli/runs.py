@@ -228,7 +228,9 @@ def verify(home: HomeOption, run_id: RunOption = None) -> None:
     from graphquilt.progress import say
     from graphquilt.runs import copies
     from graphquilt.runs.status import chosen_run
+    from graphquilt.storage.commit_log import NotWrittenError
 
+    home = Home(home.location, is_reader=True)
     verdicts: dict[str, copies.Verdict] = {}
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs, ExitStack() as stack:
         has_only_graphs = not (run_id or ledger.runs()) and StoredGraphs(ledger.catalog, blobs).urls()
@@ -236,7 +238,7 @@ def verify(home: HomeOption, run_id: RunOption = None) -> None:
         absent = copies.absent_stores(blobs, say)
         verified = []
         if record:
-            with suppress(AccessDeniedError):
+            with suppress(AccessDeniedError, NotWrittenError):
                 stack.callback(ledger.hold(record.id).release)
             verdict = copies.verify(ledger, blobs, record, absent)
             verdicts[f"run {record.id}" + ("" if verdict.problems else f" ({record.state})")] = verdict

@@ -18,11 +18,11 @@ import os
 import ssl
 from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
-from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Final
 
 from graphquilt.errors import UsageError
+from graphquilt.forks import cached_property
 from graphquilt.home.config import Config
 from graphquilt.home.credentials import Credentials
 from graphquilt.home.description import ClusterDescription, Node, Port, Role

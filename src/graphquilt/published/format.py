@@ -6,13 +6,14 @@ So a lookup reads one bucket of keys and one row of vectors, and nobody needs a 
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from functools import cached_property, lru_cache
+from functools import lru_cache
 from typing import Annotated, Any, NamedTuple, Self
 
 import numpy as np
 from pydantic import Field, JsonValue, model_validator
 
 from graphquilt.dataflow.transport import Shuffle, pack_sections, unpack_sections
+from graphquilt.forks import cached_property
 from graphquilt.kernels import bitpack
 from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, RaggedBy
 from graphquilt.kernels.grouping import bounds_of, group, inverse, ranges

@@ -1,12 +1,12 @@
 """Choosing and reading the cells of the search index. Its format is in `published.cells`."""
 
 from collections.abc import Iterable
-from functools import cached_property
 from typing import Final
 
 import numpy as np
 
 from graphquilt.dataflow.transport import unpack_sections
+from graphquilt.forks import cached_property
 from graphquilt.kernels.columns import F32, I64
 from graphquilt.kernels.grouping import bounds_of
 from graphquilt.published.cells import CellNodes, Directory
