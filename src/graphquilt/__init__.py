@@ -10,6 +10,7 @@
 import os
 from typing import TYPE_CHECKING
 
+from graphquilt import forks as forks  # It must see a fork that comes before our first use.
 from graphquilt.errors import (
     BadInputError,
     GraphquiltError,

@@ -3,9 +3,12 @@
 import ctypes
 import functools
 import os
+import sys
 import threading
 import weakref
 from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -23,7 +26,22 @@ def _renew_all() -> None:
         renew(owner)
 
 
-os.register_at_fork(after_in_child=_renew_all)
+@functools.cache
+def first_user_of_obstore() -> int:
+    """The process that first asked. The library starts its threads only once, so it works in no other."""
+    return os.getpid()
+
+
+def _note_any_use_of_obstore() -> None:
+    """The user's own code may have started those threads."""
+    for thread in Path("/proc/self/task").glob("*") if "obstore" in sys.modules else ():
+        with suppress(OSError):
+            if (thread / "comm").read_bytes().startswith(b"tokio"):
+                first_user_of_obstore()
+                return
+
+
+os.register_at_fork(before=_note_any_use_of_obstore, after_in_child=_renew_all)
 
 
 def cached_property(compute: Callable[[Any], T]) -> functools.cached_property[T]:

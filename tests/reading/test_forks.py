@@ -167,3 +167,16 @@ def test_a_child_of_a_process_that_has_read_a_bucket_reads_holds_and_exports(s3_
         assert run.vectors("shopper", [3]).tolist() == expected
         """,
     )
+
+
+def test_a_child_reads_a_bucket_after_only_the_users_own_code_has_used_the_library(s3_url, tmp_path):
+    publish(s3_url, random_nodes(shopper=range(10)))
+    play(
+        s3_url,
+        f"""
+        import signal
+        from obstore.store import LocalStore
+        LocalStore("{tmp_path}").put("theirs", b"1")
+        join(fork(lambda: (signal.alarm(60), graphquilt.open(home).close())))
+        """,
+    )

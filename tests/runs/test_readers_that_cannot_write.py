@@ -10,8 +10,9 @@ from unittest.mock import Mock
 
 import pytest
 
+import graphquilt
 from graphquilt import reader
-from graphquilt.errors import AccessDeniedError
+from graphquilt.errors import AccessDeniedError, BlobLostError
 from graphquilt.home import Home
 from graphquilt.runs import ledger
 from graphquilt.runs.retention import clean_up
@@ -68,3 +69,17 @@ def test_a_replaced_run_goes_when_its_time_is_up(nights, monkeypatch, hours_late
     monkeypatch.setattr(ledger, "_now", lambda: then)
     assert kept() == ["b"]
     assert not nights.ledger.catalog.scan("replaced/")
+
+
+@pytest.mark.xfail(raises=BlobLostError, strict=True, reason="a known issue in README.md")
+def test_its_run_stays_in_a_bucket_until_it_is_closed(s3_url, monkeypatch):
+    publish(s3_url, random_nodes(shopper=range(10)), run_id="a")
+    Home(s3_url).catalog_identity()
+    monkeypatch.setattr(Holds, "take", Mock(side_effect=AccessDeniedError("no")))
+    with graphquilt.open(s3_url) as run, reader.connected(Home(s3_url)) as (runs, blobs):
+        publish(s3_url, random_nodes(shopper=range(11)), run_id="b")
+        a_day_later = ledger._now() + 25 * 3600
+        monkeypatch.setattr(ledger, "_now", lambda: a_day_later)
+        fence = runs.catalog.commit(expect={}, put={ledger.LEADER: b"us"})
+        clean_up(runs, blobs, fence, keep_runs=1, keep_hours=24)
+        run.vectors("shopper", [3])

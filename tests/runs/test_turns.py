@@ -144,6 +144,19 @@ def test_a_silent_command_on_another_machine_is_waited_for_a_while_and_then_pass
     assert not nights.ledger.catalog.scan("callers/")
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
+def test_a_night_that_stays_paused_on_another_machine_is_not_overtaken(nights, monkeypatch):
+    from graphquilt.driver import turns
+
+    with monkeypatch.context() as there:
+        there.setattr(turns, "pid_namespace", lambda: "another machine")
+        turns.Turns(nights.ledger, "old", engine="").announce()
+    nights.submit("old")
+    own = nights.submit("new")
+    monkeypatch.setattr(turns, "GRACE_SECONDS", 0)
+    assert turns.Turns(nights.ledger, "new", engine="").next_run(own) != own
+
+
 def test_a_deadline_passes_though_nobody_can_lead(cli, toy, monkeypatch):
     polls = itertools.count()
 

@@ -124,6 +124,12 @@ def test_a_reader_moves_the_catalog_only_once_the_old_version_has_taken_its_snap
         assert Ledger(Home(home).catalog()).holds.spaces()
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
+def test_the_old_version_can_finish_its_run_after_another_command_has_written(home):
+    Home(home).catalog().commit(expect={}, put={"callers/later/1": b""})
+    assert old_version_can_write(home)
+
+
 def test_all_who_move_a_catalog_begin_the_same_log(home, old_client):
     old_client.execute("INSERT INTO leases VALUES (1000, 120, 1e9 + 1)")
     first = sqlite.read(home / "catalog.sqlite", 0)

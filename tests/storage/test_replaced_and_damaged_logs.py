@@ -10,6 +10,7 @@ from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Home
 from graphquilt.storage import bucket_catalog
 from graphquilt.storage.bucket import Bucket
+from graphquilt.storage.catalog import CatalogDamagedError
 from graphquilt.storage.ownership import catalog_identity
 
 SHORT_LOG = 4
@@ -142,3 +143,26 @@ def test_what_others_keep_under_catalog_is_neither_read_nor_deleted(place):
     assert place.client().get("key")
     assert all(place.files.get(name) for name in theirs)
     assert place.files.get("catalog/000000000001") is None, "the log is still compacted"
+
+
+@pytest.mark.xfail(raises=CatalogDamagedError, strict=True, reason="a known issue in README.md")
+def test_a_commit_that_is_on_its_way_does_no_harm_to_a_restored_catalog(place, monkeypatch):
+    old = place.client()
+    saved = place.objects()
+    write(old, b"later", 1)
+    create = old._files.create
+    monkeypatch.setattr(old._files, "create", lambda *given: place.restore(saved) or create(*given))
+    with pytest.raises(UnavailableError):
+        write(old, b"later", 1)
+    assert place.client().get("key") is None
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
+def test_a_deletion_that_is_on_its_way_does_no_harm_to_the_next_home(place, monkeypatch):
+    old, on_their_way = place.client(), []
+    monkeypatch.setattr(old._files, "delete", on_their_way.extend)
+    write(old, b"old", 2 * SHORT_LOG)
+    place.restore({})
+    write(place.client(), b"new", 1)
+    place.files.delete(on_their_way)
+    assert place.client().get("key")

@@ -6,6 +6,7 @@ from datetime import timedelta
 from typing import TYPE_CHECKING, Final, cast
 
 from graphquilt.errors import UsageError
+from graphquilt.forks import first_user_of_obstore
 
 if TYPE_CHECKING:
     from obstore.store import ObjectStore
@@ -55,12 +56,7 @@ def environment() -> dict[str, str]:
 
 def is_relayed() -> bool:
     """Whether this process was forked from one that had opened a store, so that the library is dead here."""
-    return _first_user() != os.getpid()
-
-
-@functools.cache
-def _first_user() -> int:
-    return os.getpid()
+    return first_user_of_obstore() != os.getpid()
 
 
 @functools.cache
