@@ -13,3 +13,7 @@ And a commit may land beyond the end of a *restored* log, where it cannot be tol
 **Test.** `tests/storage/test_replaced_and_damaged_logs.py`, in a bucket and in a folder.
 
 **Cost.** No further request. Commits have two more fields, which 0.3 ignores.
+
+**Open.** `test_a_deletion_that_is_on_its_way_does_no_harm_to_the_next_home` and `test_a_commit_that_is_on_its_way_does_no_harm_to_a_restored_catalog` are expected to fail.
+If the deletion takes the whole of a young log, the home looks as if it had no catalog. No look before a request helps, since the pause may follow it.
+Logs that never share a name would end the first case for an emptied home, but not for a restored one, and 0.3 could not read them.

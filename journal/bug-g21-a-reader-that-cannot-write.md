@@ -11,3 +11,5 @@ A bucket has nothing like that: a client that can only get and list cannot be se
 **Test.** `tests/runs/test_readers_that_cannot_write.py`.
 
 **Cost.** A bucket keeps a day's refreshes, and an erased person stays that much longer. One setting, and one key for each replaced run.
+
+**Open.** `test_its_run_stays_in_a_bucket_until_it_is_closed` is expected to fail.

@@ -12,3 +12,5 @@ A command that is silent on another machine for two and a half minutes is passed
 **Test.** `test_a_paused_night_is_not_overtaken` and `test_a_night_that_stays_paused_is_driven_by_the_next`.
 
 **Cost.** Two commits a command, and a key under `callers/`. A command that was killed on another machine delays the next by up to two and a half minutes. One that was killed on this machine delays by 30 s only those that were already waiting.
+
+**Open.** `test_a_night_that_stays_paused_on_another_machine_is_not_overtaken` is expected to fail. Such a command cannot be told from a dead one, for which no night may wait for ever.

@@ -9,3 +9,6 @@
 **Test.** `test_a_child_that_outlives_its_parents_reader_shares_the_catalog_with_everyone`.
 
 **Cost.** None that can be measured.
+
+**A child that was forked beside a busy thread hung,** in 3 forks of 4, if that thread was opening a run. Python 3.11's `cached_property` has one lock for all instances, and the child inherited it held.
+The readers' properties now get new locks in a child, and 294 such forks then all ended. `test_a_child_reads_though_another_thread_was_opening_a_run_as_it_was_forked` shows it.
