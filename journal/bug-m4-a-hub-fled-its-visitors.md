@@ -22,4 +22,4 @@ farther along a node's vector than its pull does, by over 0.1, is restrained by 
 **Test.** `test_a_hub_does_not_flee_from_its_visitors`, in `tests/pipeline/test_hubs.py`.
 
 **Cost.** The vectors change. With one seed, before and after: Gowalla's recall .1897 and .1907, a market's .279 and .281, Yelp's community .474 and .470,
-BlogCatalog's .305 and .306. Each move takes two more dot products.
+BlogCatalog's .305 and .306. With another seed Yelp's went from .476 to .469, so that loss is probably real. Each move takes two more dot products.
