@@ -7,8 +7,9 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from unittest.mock import Mock
 
 import numpy as np
@@ -21,8 +22,11 @@ from graphquilt.home import Home, guest
 from graphquilt.home.config import ScratchSettings
 from graphquilt.home.guest import WorkerStore, guest_blobs, invite
 from graphquilt.runs.ledger import LEADER, Ledger
+from graphquilt.storage import replicated
+from graphquilt.storage.connections import Timing
 from graphquilt.storage.disk import Disk
 from graphquilt.storage.formats import CACHED
+from graphquilt.storage.links import Links
 from support.services import eventually, flip_byte
 
 STEP = "run-1-step"
@@ -351,6 +355,38 @@ def test_scratch_goes_on_with_one_copy_when_one_of_two_stores_can_take_none(flee
     task = fleet.task_on("a")
     fleet.stores.pop("b").close(remove=False)
     assert reads_back(task, put_some(task, SCRATCH))
+
+
+def test_scratch_does_not_wait_for_the_second_of_two_stores_if_that_is_silent(fleet, monkeypatch):
+    monkeypatch.setattr(replicated, "Timing", lambda: Timing(0.1, 3600, 3600))
+    fleet.join("a")
+    with socket.create_server(("127.0.0.1", 0)) as dead_end:
+        urls = {"a": fleet.stores["a"].url, "b": f"https://127.0.0.1:{dead_end.getsockname()[1]}"}
+        fleet.driver.note_stores(urls)
+        task = fleet.task_on("a")
+        writer = threading.Thread(target=task.put_sections, args=[SCRATCH, [b"x"]], daemon=True)
+        writer.start()
+        writer.join(60)
+        assert not writer.is_alive()
+
+
+def test_the_driver_reaches_stores_through_another_if_its_own_links_are_dead(fleet, monkeypatch):
+    fleet.join("a", "b", "c")
+    fleet.driver.roster_of(SCRATCH)
+    refs = put_some(fleet.task_on("a"), SCRATCH)
+    begin = Links.begin
+
+    def begin_unless_dead(links, node, request, relay):
+        if (relay or node).name == "c":
+            return begin(links, node, request, relay)
+        return begin(links, node._replace(url="https://127.0.0.1:1"), request, None)
+
+    def can_read():
+        with suppress(BlobLostError):
+            return reads_back(fleet.driver, refs)
+
+    monkeypatch.setattr(Links, "begin", begin_unless_dead)
+    eventually(can_read)
 
 
 def test_a_store_that_stays_paused_is_replaced(fleet, monkeypatch):

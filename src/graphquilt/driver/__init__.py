@@ -5,6 +5,7 @@ A night goes through these modules in turn:
 
 election     one process becomes the leader: the `caller`, which submitted the run, or a cluster's coordinator
 fleet        what it then works with: the engine, the blobs and the catalog
+dead_link    leaves one of two workers out of that engine, if they cannot reach each other
 driver       follows the run's plan to its end, starting again when a step asks for another plan
 schedule     starts the tasks that are ready, makes receipts of their results, and remakes lost blobs
 backlog      the state behind that: the tasks that are left, and the blobs that they need

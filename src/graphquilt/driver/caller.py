@@ -14,6 +14,7 @@ from graphquilt.cores import usable_cores
 from graphquilt.driver import chores, election
 from graphquilt.driver.blame import Health
 from graphquilt.driver.chores import REPAIR_SECONDS, Repairer
+from graphquilt.driver.dead_link import WithoutDeadLink
 from graphquilt.driver.driver import Driver
 from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.fleet import Fleet
@@ -213,7 +214,7 @@ class Caller:
                 fence={LEADER: term.fence},
             )
             self._turn.callback(blobs.close)
-            engine = _connect(self._scheduler, invitation, term)
+            engine = WithoutDeadLink(_connect(self._scheduler, invitation, term))
         self._turn.callback(engine.close)
         return Fleet(engine, self._ledger, blobs, Permits(self._home), term, Health())
 

@@ -97,11 +97,13 @@ class TaskFailure(Frozen):
     message: Annotated[str, BeforeValidator(brief)]
     digests: tuple[str, ...] = ()
     """The blobs that could not be read."""
+    unreached: tuple[str, ...] = ()
+    """The stores that gave no answer about them."""
 
     @classmethod
     def of(cls, error: Exception) -> "TaskFailure":
         if isinstance(error, BlobLostError):
-            return cls(kind="lost", message=str(error), digests=error.digests)
+            return cls(kind="lost", message=str(error), digests=error.digests, unreached=error.unreached)
         kinds = (kind for kind in ERRORS if isinstance(error, ERRORS[kind]))
         return cls(kind=next(kinds, "crash"), message=describe(error))
 

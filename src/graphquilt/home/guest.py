@@ -173,7 +173,7 @@ def guest_blobs(
 ) -> Blobs:
     """`here` is the disk of this task's worker, or None on the driver, whose commits expect its `fence`."""
     home = Home(invitation.home)
-    stores = ReplicatedBlobs({}, invitation.keys(), lambda: invitation.catalog, here=here)
+    stores = ReplicatedBlobs({}, invitation.keys(), lambda: invitation.catalog, here=here, uses_relays=True)
     return GuestBlobs(
         home=home.precious_blobs(catalog_identity),
         stores=stores,

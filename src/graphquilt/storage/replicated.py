@@ -40,17 +40,23 @@ class ReplicatedBlobs(Blobs):
         *,
         workers: Mapping[str, str] | None = None,
         here: Disk | None = None,
+        uses_relays: bool = False,
     ) -> None:
-        """`catalog_identity` is called only for writes. `here` is this machine's disk, if it is a worker."""
+        """`catalog_identity` is called only for writes. `here` is this machine's disk, if it is a worker.
+
+        A worker always uses relays where its own link to a store is dead.
+        """
         workers = workers or {}
         self._catalog_identity = functools.cache(catalog_identity)
         self._stores = StoreConnections({}, keys, timing or Timing())
         self._here = here
+        self._uses_relays = uses_relays or here is not None
         self.use({**workers, **stores}, Ring(stores, workers))
 
     def use(self, urls: Mapping[str, str], ring: Ring) -> None:
         """From now on, these are the stores."""
-        self._stores.use(urls, relays=urls.keys() - {self._here.name} if self._here else ())
+        others = urls.keys() - {self._here.name} if self._here else urls.keys()
+        self._stores.use(urls, relays=others if self._uses_relays else ())
         self._ring = ring
 
     @property
@@ -65,7 +71,10 @@ class ReplicatedBlobs(Blobs):
         check_space(blob.ref.space)
         # With no third machine to turn to, scratch does not wait for the second, since it can be made again.
         least = 1 if is_scratch(blob.ref.space) and len(self._ring.everyone) <= COPIES else self.copies
-        self._store(blob, self._writable(blob.ref), self.copies, least=least)
+        nodes = self._writable(blob.ref)
+        if least < self.copies and len(silent := self._stores.silent() & set(self._ring.everyone)) == 1:
+            nodes = (node for node in nodes if node not in silent)
+        self._store(blob, nodes, self.copies, least=least)
         crash_point("put-before-return")
         return blob.ref
 
@@ -191,7 +200,7 @@ class ReplicatedBlobs(Blobs):
     def _store(self, blob: Sealed, nodes: Iterator[str], copies: int, *, least: int = 0) -> None:
         """Write to the first `copies` nodes, and to one more for each node that fails or is late.
 
-        It is an error if there are fewer copies in the end, or with `least`, fewer than that.
+        It is an error if there are fewer in the end. With `least`, so many will do once the rest are late.
         """
         request = self._put_request(blob)
         late = self._stores.timing.late
@@ -216,6 +225,8 @@ class ReplicatedBlobs(Blobs):
                 elif call not in replaced and (spare := next(nodes, None)):
                     replaced.add(call)
                     calls.append(group.start(spare, request))
+                if 0 < least <= confirmed and all(c.succeeded or c.error or c.late for c in calls):
+                    break
         if confirmed < (least or copies):
             self._catalog_identity.cache_clear()  # The stores may have been given to a new catalog.
             reasons = "".join(f"; {call.node}: {call.error}" for call in calls[:5] if call.error)
