@@ -3,23 +3,27 @@
 import json
 import socket
 import ssl
+import struct
 import time
 from base64 import b64encode
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
+from unittest import mock
 
 import httpx
 import psutil
 import pytest
 
 from graphquilt.cluster import gateway
+from graphquilt.cluster.supervisor import _Endpoint, _Handler
 from graphquilt.errors import AccessDeniedError, GraphquiltError
 from graphquilt.home import Credentials, Home, Port
 from graphquilt.home.authority import create_credentials
 from graphquilt.home.setup import create_reader
-from graphquilt.storage import wire
+from graphquilt.storage import handshakes, wire
 from graphquilt.storage.handshakes import HANDSHAKE_SECONDS
 from support.services import eventually
 from tests.local_cluster import LocalCluster
@@ -239,6 +243,57 @@ def test_idle_strangers_use_up_no_ports_descriptors(cluster: LocalCluster, name:
             stack.enter_context(socket.create_connection(address))
         assert is_admitted(address, cluster.home.credentials.client_context())
         assert time.monotonic() - began < HANDSHAKE_SECONDS, "it had to wait for the strangers to time out"
+
+
+def test_readers_have_only_a_share_of_a_ports_descriptors(cluster: LocalCluster, reader: Home) -> None:
+    server = handshakes.guarded(cluster.home.credentials.server_context())
+    with ExitStack() as stack, mock.patch("resource.getrlimit", return_value=(12, 12)):
+        thread = stack.enter_context(ThreadPoolExecutor(1))
+        callers = []
+        for home in [cluster.home, *[reader] * 5]:
+            tls = home.credentials.client_context()
+            tls.check_hostname = False
+            near, far = socket.socketpair()
+            served = thread.submit(server.wrap_socket, far, server_side=True)
+            callers.append(stack.enter_context(tls.wrap_socket(near)))
+            stack.enter_context(served.result())
+        assert list(map(is_open, callers)) == [True, False, True, True, True, True]
+
+
+def is_open(connection: ssl.SSLSocket) -> bool:
+    connection.setblocking(False)
+    try:
+        return bool(connection.recv(1))
+    except ssl.SSLWantReadError:
+        return True
+
+
+def test_a_crowd_of_idle_callers_is_dropped_from_etcds_port(cluster: LocalCluster) -> None:
+    wire.allow_many_sockets()
+    address = ("127.0.0.1", cluster.description.node("catalog-0").port_of(Port.CATALOG))
+    eventually(lambda: address in listeners(cluster))
+    [etcd] = [each for each in psutil.Process(cluster.pgid("catalog-0")).children() if each.name() == "etcd"]
+    limits = etcd.rlimit(psutil.RLIMIT_NOFILE)
+    with ExitStack() as stack:
+        stack.callback(etcd.rlimit, psutil.RLIMIT_NOFILE, limits)
+        etcd.rlimit(psutil.RLIMIT_NOFILE, (600, limits[1]))
+        idle = [stack.enter_context(socket.create_connection(address, 60)) for _ in range(350)]
+        idle[0].sendall(b"\x16")  # The start of a handshake does not earn it a place.
+        assert idle[0].recv(1) == b""
+    assert etcd.is_running()
+
+
+def test_a_caller_who_leaves_abruptly_does_not_slow_the_supervisor(cluster: LocalCluster) -> None:
+    """A pause for each would let a hundred of them a second keep everyone out."""
+    with _Endpoint(("127.0.0.1", 0), _Handler) as endpoint:
+        tls = cluster.home.credentials.server_context()
+        endpoint.socket = tls.wrap_socket(endpoint.socket, server_side=True, do_handshake_on_connect=False)
+        with socket.create_connection(endpoint.socket.getsockname()) as caller:
+            caller.sendall(b"x")
+            caller.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        with mock.patch("graphquilt.cluster.supervisor.time") as clock, suppress(OSError):
+            endpoint.get_request()[0].close()
+    clock.sleep.assert_not_called()
 
 
 def test_another_catalog_cannot_take_a_replaced_store(idle_cluster: LocalCluster) -> None:

@@ -3,6 +3,7 @@
 There is no orderly shutdown. Every role must survive a power cut anyway, so it is simply killed.
 """
 
+import errno
 import logging
 import os
 import socket
@@ -206,8 +207,10 @@ class _Endpoint(ThreadingTCPServer):
     def get_request(self) -> tuple[socket.socket, Any]:
         try:
             return super().get_request()
-        except OSError:
-            time.sleep(0.01)  # If descriptors have run out, asking again at once would only spin.
+        except OSError as error:
+            # Asking again at once would only spin. A caller can cause other errors, and must not slow us.
+            if error.errno in (errno.EMFILE, errno.ENFILE):
+                time.sleep(0.01)
             raise
 
     def handle_error(self, request: object, client_address: object) -> None:

@@ -4,7 +4,7 @@ import logging
 import subprocess
 import time
 from collections.abc import Iterator, Mapping
-from contextlib import AbstractContextManager, suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from prometheus_client import Metric
@@ -14,13 +14,14 @@ from graphquilt.cluster import processes, reports
 from graphquilt.cluster.membership import copies, lost_voters
 from graphquilt.cluster.membership.checkup import QUORUM, Checkup
 from graphquilt.cluster.membership.etcd import Admin, Identity, etcd_command, find_etcd
+from graphquilt.cluster.membership.idle_callers import dropping_idle_callers
 from graphquilt.cluster.membership.member_disk import SLOTS, Count, MemberDisk
 from graphquilt.cluster.membership.starting import OTHERS, Start, Starter
 from graphquilt.cluster.membership.witnesses import Heartbeats
 from graphquilt.cluster.reports import RoleState
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UnavailableError
-from graphquilt.home import Home, Node
+from graphquilt.home import Home, Node, Port
 from graphquilt.storage.durable import sync_folder
 from graphquilt.storage.etcd import FORMING
 
@@ -329,12 +330,15 @@ class Member:
     def _is_mine(self, identity: Identity) -> bool:
         return identity.node == self._node.name or identity.peer_url in _peer_urls(self._node)
 
-    def _etcd(
-        self, slot: str, peers: Mapping[str, str], *, found: bool = False
-    ) -> AbstractContextManager[Process]:
+    @contextmanager
+    def _etcd(self, slot: str, peers: Mapping[str, str], *, found: bool = False) -> Iterator[Process]:
         command = etcd_command(self._home, self._node, self.disk.folder, slot=slot, peers=peers, found=found)
         # etcd also takes settings, and a proxy, from the environment. Ours must be the only ones.
-        return processes.child(command, env={})
+        with (
+            processes.child(command, env={}) as etcd,
+            dropping_idle_callers(etcd.pid, self._node.port_of(Port.CATALOG)),
+        ):
+            yield etcd
 
 
 def _for_listeners(awaited: list[str]) -> str | None:
