@@ -9,3 +9,5 @@
 **Test.** `test_an_iceberg_tables_properties_run_nothing`, `test_an_iceberg_log_may_name_no_file_outside_its_table`, `test_a_delta_log_may_name_no_file_outside_its_table`, `test_another_users_iceberg_configuration_is_not_obeyed`. Only the SQL catalog was tried.
 
 **Cost.** A table that relied on its own `s3.*` properties needs them in the environment or the catalog's configuration. One with files elsewhere needs `GRAPHQUILT_TABLE_FOLDERS`.
+
+**Found later.** A data set that its user had unpacked could bring a `.pyiceberg.yaml`, and a graph.toml that named its catalog, and so have a class called. Such a file in the current folder may now name no class: `test_an_iceberg_configuration_that_came_with_the_data_runs_nothing`. The library reads the file just before we look at it, so another user who can write the current folder, and removes it at that moment, is not noticed.

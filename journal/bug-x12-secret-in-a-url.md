@@ -9,3 +9,5 @@
 **Test.** `test_a_url_with_a_secret_is_refused_before_anything_names_it`.
 
 **Cost.** A source's URL may not contain `?`. What an older version recorded is not removed: change that key.
+
+**Found later.** A URL that does not begin with its scheme, such as `jdbc:postgresql://user:SECRET@host`, was taken for a path. The same test now has it.

@@ -9,3 +9,5 @@
 **Test.** `test_only_its_owner_can_read_a_stores_disk`, `test_other_users_can_neither_read_a_nodes_data_nor_prepare_what_dask_imports`.
 
 **Cost.** A backup must run as the node's user, or as root.
+
+**Found later.** On an old disk that had become read-only, the failed `chmod` kept the supervisor from starting any role: `test_a_disk_that_cannot_be_closed_to_others_is_still_served`.

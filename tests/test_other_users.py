@@ -2,6 +2,7 @@
 
 import errno
 import logging
+import os
 import re
 import subprocess
 import sys
@@ -16,6 +17,7 @@ from graphquilt.errors import UsageError
 from graphquilt.home import Home
 from graphquilt.inputs.sources import find_files
 from graphquilt.inputs.tables import name_of
+from graphquilt.paths import close_to_others
 from graphquilt.published.export.options import place_named
 
 ROOT = Path(__file__).parents[1]
@@ -28,6 +30,25 @@ def test_a_run_imports_nothing_from_the_current_folder(tmp_path):
     command = [sys.executable, "-P", "-m", "graphquilt", "run", ROOT / "examples/orders.csv", *columns]
     subprocess.run([*command, "--home", "home", "--deadline", "5m"], cwd=tmp_path, check=True)
     assert not (tmp_path / "imported").exists()
+
+
+def test_numbas_settings_in_the_current_folder_are_not_obeyed(tmp_path):
+    """Numba unpickles what it finds in the cache that they name."""
+    (tmp_path / ".numba_config.yaml").write_text(f"cache_dir: {tmp_path}/planted")
+    program = """
+import graphquilt.pipeline.plan
+from graphquilt.kernels import compiling
+print(compiling._kernels[0].compiled.stats.cache_path)
+"""
+    environment = {name: value for name, value in os.environ.items() if name != "NUMBA_CACHE_DIR"}
+    subprocess.run([sys.executable, "-P", "-c", program], cwd=tmp_path, env=environment, check=True)
+    assert not (tmp_path / "planted").exists()
+
+
+def test_a_disk_that_cannot_be_closed_to_others_is_still_served(tmp_path):
+    tmp_path.chmod(0o755)
+    with mock.patch.object(Path, "chmod", side_effect=OSError(errno.EROFS, "Read-only file system")):
+        close_to_others(tmp_path)
 
 
 def test_every_child_is_started_without_the_current_folder_on_its_path():
@@ -44,6 +65,8 @@ def test_every_child_is_started_without_the_current_folder_on_its_path():
         "s3://KEY:SECRET/WITH/SLASHES@bucket/graph",
         "https://SECRET@bucket.example/graph",
         "az://container/graph?sig=SECRET",
+        "jdbc:postgresql://user:SECRET@host/orders",
+        " s3://KEY:SECRET@bucket/graph",
         Path("s3://KEY:SECRET@bucket/graph"),
     ],
 )

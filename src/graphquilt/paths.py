@@ -33,7 +33,7 @@ def local_path(given: str | os.PathLike[str], expected: str) -> Path:
 
 def refuse_secrets(location: str) -> None:
     """A URL goes into the catalog, the logs and messages, so this message must not quote it either."""
-    if not (url := _URL.match(location)):
+    if not (url := _URL.match(location) or re.search(r"([A-Za-z][A-Za-z0-9+.-]+)://", location)):
         return
     rest = location[url.end() :].lstrip("/")
     authority = rest.partition("/")[0]
@@ -70,4 +70,5 @@ def close_to_others(folder: Path) -> None:
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     found = folder.stat()
     if found.st_uid == os.geteuid() and found.st_mode & 0o077 and not found.st_mode & stat.S_ISVTX:
-        folder.chmod(0o700)
+        with suppress(OSError):  # A disk that cannot be written can still be read.
+            folder.chmod(0o700)

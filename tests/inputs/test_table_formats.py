@@ -3,6 +3,7 @@
 import json
 import os
 import struct
+import subprocess
 import sys
 import uuid
 import zlib
@@ -210,3 +211,15 @@ def test_another_users_iceberg_configuration_is_not_obeyed(rows_of, tmp_path, mo
     monkeypatch.chdir(tmp_path)
     with pytest.raises(BadInputError, match="belongs to another user"):
         rows_of("iceberg://shop/sales.orders")
+
+
+def test_an_iceberg_configuration_that_came_with_the_data_runs_nothing(tmp_path):
+    """It is the user's own file if they unpacked it, and the graph.toml beside it can name its catalog."""
+    write(tmp_path / "data/graph.toml", '[[table]]\nsource = "iceberg://shop/sales.orders"')
+    lines = ["uri: http://127.0.0.1:9", "auth:", "  type: custom", "  impl: this.Zen"]
+    write(tmp_path / "data/.pyiceberg.yaml", "\n    ".join(["catalog:\n  shop:", *lines]))
+    command = [sys.executable, "-P", "-m", "graphquilt", "plan", "graph.toml", "--home", tmp_path / "home"]
+    environment = os.environ | {"HOME": str(tmp_path), "PYICEBERG_HOME": ""}
+    ended = subprocess.run(command, cwd=tmp_path / "data", env=environment, capture_output=True, text=True)
+    assert "Zen of Python" not in ended.stdout
+    assert "names a class" in ended.stderr

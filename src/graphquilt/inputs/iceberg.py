@@ -15,6 +15,7 @@ from pyiceberg.io import FileIO, load_file_io
 from pyiceberg.serializers import FromInputFile
 from pyiceberg.table import StaticTable, Table
 from pyiceberg.typedef import EMPTY_DICT, Properties
+from pyiceberg.utils.config import Config
 
 _CATALOG_SCHEME = "iceberg://"
 _METADATA_SUFFIX = ".metadata.json"
@@ -71,10 +72,7 @@ def _hinted(folder: str, io: FileIO) -> str:
 
 
 def _from_catalog(catalog_name: str, name: str) -> Table:
-    # The library looks for its configuration in the current folder too, and that may name classes as well.
-    configuration = Path(".pyiceberg.yaml")
-    if configuration.exists() and configuration.lstat().st_uid not in (0, os.geteuid()):
-        raise ValueError(f"{configuration.absolute()} belongs to another user; run from another folder")
+    _refuse_planted_configuration()
     catalog = pyiceberg.catalog.load_catalog(catalog_name)
     # There is no public way to do this. If the library renames the method, we fail here, and so safely.
     load_io = catalog._load_file_io
@@ -88,3 +86,16 @@ def _from_catalog(catalog_name: str, name: str) -> Table:
     granted = {key: value for key, value in table.config.items() if not key.endswith("-impl")}
     table.io = load_io(granted, table.metadata_location)
     return table
+
+
+def _refuse_planted_configuration() -> None:
+    """The library looks for its configuration in the current folder too, where it may have come with data."""
+    file = Path(".pyiceberg.yaml").absolute()
+    if not file.exists():
+        return
+    if file.lstat().st_uid not in (0, os.geteuid()):
+        raise ValueError(f"{file} belongs to another user; run from another folder")
+    chosen = filter(None, [os.environ.get("PYICEBERG_HOME"), "~"])
+    is_overruled = any(Path(folder, file.name).expanduser().is_file() for folder in chosen)
+    if not is_overruled and "impl'" in repr(Config().config):
+        raise ValueError(f"{file} names a class to run. If you trust it, set PYICEBERG_HOME to its folder")

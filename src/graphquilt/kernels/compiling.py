@@ -30,6 +30,10 @@ Function = TypeVar("Function", bound=Callable[..., object])
 
 log = logging.getLogger(__name__)
 
+# Numba obeys a file in the current folder, which may name a cache for it to unpickle.
+numba.config._config_fname = os.devnull
+numba.config.reload_config()
+
 _MOST_HELPERS: Final = 8
 """The slowest kernel takes a tenth of the whole, so more processes would gain little."""
 _HELPER: Final = (
