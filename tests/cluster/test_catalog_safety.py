@@ -18,6 +18,7 @@ from graphquilt.home import Home, Port
 from graphquilt.home.setup import create_cluster
 from graphquilt.runs.patience import patiently
 from graphquilt.storage import etcd
+from graphquilt.storage.durable import read_checked
 from support.services import flip_in_place
 from tests.cluster.test_membership import (
     MEMBERS,
@@ -265,6 +266,29 @@ def test_nothing_lasting_is_committed_that_too_few_witnesses_would_know_of(membe
         with pytest.raises(UnavailableError):
             catalog.commit(expect={}, put={"runs/one": b"{}"})
         assert catalog.get("runs/one") is None
+
+
+def test_a_client_that_reaches_only_the_catalogs_port_has_its_commits_witnessed_too(
+    members: LocalCluster,
+) -> None:
+    members.kill(C)
+    write(members, "a quorum", through=A)
+    disk = disk_of(members, A)
+    confirmed = slot_of(members, A) / "confirmed"
+    urls = [members.description.node(name).url(Port.CATALOG) for name in MEMBERS]
+    tls = members.home.credentials.client_context()
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        nowhere = [f"https://127.0.0.1:{closed.getsockname()[1]}/{name}" for name in MEMBERS]
+        with closing(etcd.EtcdCatalog(urls, tls, patience=5, supervisors=nowhere)) as catalog:
+            snapshot = disk.count(disk.slot()).heartbeats
+            assert patiently(lambda: catalog.commit(expect={}, put={"runs/one": b"{}"}), 60)
+            assert int(read_checked(confirmed)) > snapshot
+
+            members.kill(*members.names("store"))
+            with pytest.raises(UnavailableError):
+                catalog.commit(expect={}, put={"runs/two": b"{}"})
+            assert catalog.get("runs/two") is None
 
 
 def test_two_machines_of_three_outlive_restarts_without_an_operator(three: LocalCluster) -> None:

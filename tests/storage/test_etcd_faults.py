@@ -146,3 +146,22 @@ def test_a_homes_next_client_does_not_begin_with_a_member_that_is_down(
         first.get("key")
     with closing(home.catalog_through([])) as second:
         assert second._members._order[-1] == etcd.urls[0]
+
+
+def test_a_read_that_one_member_has_answered_waits_longer_for_a_second(
+    etcd: Etcd, catalog: EtcdCatalog, authority: Authority, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A leader that loses large packets starves a follower, and is deaf to clients, until it stands down."""
+    send, answered = httpx.Client.post, []
+
+    def post(client: httpx.Client, url: str, **options) -> httpx.Response:
+        if url.startswith(etcd.urls[0]):
+            answered.append(options["json"]["key"])
+        elif answered.count("a2V5") < 3:
+            raise httpx.ReadTimeout("no answer")
+        return send(client, url, **options | {"timeout": 60})
+
+    catalog.commit(expect={}, put={"key": b"x"})
+    monkeypatch.setattr(httpx.Client, "post", post)
+    with closing(EtcdCatalog(etcd.urls, authority.client(), patience=0)) as fresh:
+        assert fresh.get("key").value == b"x"

@@ -15,9 +15,15 @@ FORMING: Final = "forming"
 """This key is there until every member of a new catalog votes. Meanwhile nothing can be committed."""
 CONFIRM_PATH: Final = "/confirm"
 """Where a member's supervisor is asked to have its disk witnessed."""
+ASKING: Final = "asking-witnesses"
+"""A client that cannot reach the supervisors writes this key instead."""
+WITNESSED: Final = "witnessed/"
+"""Under this, each member then writes that key's revision, once its disk has been witnessed."""
 _LASTING: Final = ("runs/", "receipts/", "graphs/", "identity")
 """The keys whose loss would undo something that a user was told. Any other is made again."""
 _FORMING_SECONDS: Final = 60
+_READ_TRIES: Final = 4
+"""If one member has answered, there is a quorum. A second follows once a sick leader has stood down."""
 _PAGE: Final = 5000
 
 
@@ -40,6 +46,9 @@ class EtcdCatalog:
     ) -> None:
         self._members = Members(endpoints, tls, patience=patience, compares=compares, answering=answering)
         self._supervisors = Members(supervisors, tls, patience=patience) if supervisors else None
+        self._majority = len(supervisors) // 2 + 1
+        self._asks_by_key = False
+        self._patience = patience
         self._prefix = prefix
 
     def get(self, key: str) -> Entry | None:
@@ -103,11 +112,11 @@ class EtcdCatalog:
             self._supervisors.close()
 
     def _read(self, request: Json) -> Json:
-        try:
-            return self._members.read(request)
-        except UnconfirmedError:
-            if not self._wait_if_forming():
-                raise
+        for _ in range(_READ_TRIES - 1):
+            try:
+                return self._members.read(request)
+            except UnconfirmedError:
+                self._wait_if_forming()
         return self._members.read(request)
 
     def _transact_for_good(self, request: Json, key: str) -> int | None:
@@ -128,8 +137,25 @@ class EtcdCatalog:
         return revision
 
     def _have_witnessed(self) -> None:
-        if self._supervisors:
-            self._supervisors.tell_most()
+        if not self._supervisors:
+            return
+        try:
+            self._supervisors.tell_most(patience=0 if self._asks_by_key else self._patience)
+            self._asks_by_key = False
+        except UnavailableError:
+            if not self._ask_by_key():
+                raise
+            self._asks_by_key = True
+
+    def _ask_by_key(self) -> bool:
+        """The slower way, for a machine whose firewall lets it reach only the catalog's own port."""
+        asked_at = int(self._members.call("kv/put", {"key": self._key(ASKING)})["header"]["revision"])
+        deadline = time.monotonic() + self._patience
+        while sum(int(entry.value) >= asked_at for entry in self.scan(WITNESSED).values()) < self._majority:
+            if time.monotonic() > deadline:
+                return False
+            time.sleep(0.1)
+        return True
 
     def _transact(self, request: Json) -> int | None:
         reply = self._members.call("kv/txn", request, repeatable=False)

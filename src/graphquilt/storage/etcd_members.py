@@ -55,7 +55,7 @@ class UnconfirmedError(UnavailableError):
 class Members:
     """Asks first those that have answered lately. A call gives up after about `patience` seconds.
 
-    A quorum of three members or more has two in it, so asking two costs no availability. If there are fewer
+    A quorum of three members or more has two in it, so asking two rarely costs a wait. If there are fewer
     `endpoints`, or if each of them `compares` members for us, one answer is believed.
     Clients that share the list `answering` tell each other which members to begin with.
     """
@@ -99,7 +99,9 @@ class Members:
     def read(self, request: Json) -> Json:
         """A range of keys that two members give alike. Its header names a revision at which it held."""
         seen: dict[str, Json] = {}
-        with closing(self._answers(partial(self._read_from, request), self._needed)) as answers:
+        with closing(
+            self._answers(partial(self._read_from, request), self._needed, self._patience)
+        ) as answers:
             while True:
                 member, reply = next(answers)
                 seen[member] = reply
@@ -129,7 +131,7 @@ class Members:
             return int(reply["result"].get("TTL", 0)) > 0
 
         said: dict[bool, list[str]] = {True: [], False: []}
-        with closing(self._answers(renew_at, self._needed)) as answers:
+        with closing(self._answers(renew_at, self._needed, self._patience)) as answers:
             while True:
                 member, is_alive = next(answers)
                 said[is_alive].append(member)
@@ -137,7 +139,7 @@ class Members:
                     self._prefer(said[is_alive])
                     return is_alive
 
-    def tell_most(self) -> None:
+    def tell_most(self, *, patience: float) -> None:
         """Post to the endpoints themselves, until a majority of them has answered."""
 
         def tell(member: str, timeout: float) -> None:
@@ -145,7 +147,7 @@ class Members:
                 self._post(member, {}, timeout)
 
         majority = len(self._order) // 2 + 1
-        with closing(self._answers(tell, majority)) as answers:
+        with closing(self._answers(tell, majority, patience)) as answers:
             self._prefer([member for member, _ in itertools.islice(answers, majority)])
 
     def close(self) -> None:
@@ -167,11 +169,13 @@ class Members:
             reply["header"]["revision"] = request["revision"]
         return reply
 
-    def _answers(self, ask: Callable[[str, float], T], at_once: int) -> Generator[tuple[str, T], None, None]:
+    def _answers(
+        self, ask: Callable[[str, float], T], at_once: int, patience: float
+    ) -> Generator[tuple[str, T], None, None]:
         """Each member's answer as it comes, until the caller has enough. Raises if it never has."""
         results: SimpleQueue[tuple[str, T | Exception]] = SimpleQueue()
         has_enough = threading.Event()
-        deadline = time.monotonic() + self._patience
+        deadline = time.monotonic() + patience
         unasked = list(self._order)
 
         def keep_asking(member: str) -> T:

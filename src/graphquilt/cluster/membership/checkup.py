@@ -41,10 +41,12 @@ class Checkup:
 
     def look(self) -> str | None:
         """What the member waits for. Raises `UnavailableError` if its etcd must be stopped."""
+        began = time.monotonic()
         is_stuck = self._is_formed and self._leads_in_vain()
         now = time.monotonic()
-        self._stuck_since = (self._stuck_since or now) if is_stuck else None
-        if self._stuck_since and now - self._stuck_since > STAND_DOWN_SECONDS:
+        since = self._stuck_since
+        self._stuck_since = (since or began) if is_stuck else None
+        if is_stuck and since and now - since > STAND_DOWN_SECONDS:
             # etcd hands over only to a member that has its whole log, so we make the others elect one.
             raise UnavailableError("it leads, but no commit passes through it")
         with suppress(UnavailableError):

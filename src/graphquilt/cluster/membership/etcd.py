@@ -163,8 +163,13 @@ class Admin:
     def has(self, key: str) -> bool:
         return "kvs" in self._call("kv/range", key=_text(key))
 
-    def put(self, key: str) -> None:
-        self._call("kv/put", _COMMIT_SECONDS, key=_text(key))
+    def revision_of(self, key: str) -> int:
+        """When the key was last written, or 0."""
+        found = self._call("kv/range", key=_text(key)).get("kvs")
+        return int(found[0]["mod_revision"]) if found else 0
+
+    def put(self, key: str, value: str = "") -> None:
+        self._call("kv/put", _COMMIT_SECONDS, key=_text(key), value=_text(value))
 
     def delete(self, key: str) -> None:
         self._call("kv/deleterange", _COMMIT_SECONDS, key=_text(key))

@@ -175,13 +175,16 @@ class Member:
         old = [identity for identity in leader.identities() if self._is_mine(identity)]
         taken = {identity.peer_url for identity in old}
         free = [slot for slot, port in SLOTS.items() if self._node.url(port) not in taken]
+        if not free:
+            raise UnavailableError("its last request to join was granted late")
         slot = min(free, key=lambda slot: slot == self.disk.slot())
         if leader.has(_passed_over_key(self._node.name)):
             self.disk.set_aside(slot)
         self.disk.wipe(slot)
         identities = leader.add_learner(self._node.url(SLOTS[slot]))
         crash_point("member-added")
-        (new,) = (identity for identity in identities if identity.is_learner)
+        if not (new := next((each for each in identities if each.is_learner and self._is_mine(each)), None)):
+            raise UnavailableError("another member has taken the learner's place")
         peers = {identity.id: identity.peer_url for identity in identities if identity != new}
         with self._etcd(slot, peers) as etcd:
             self._catch_up(etcd, leader)
@@ -250,7 +253,7 @@ class Member:
             self._http,
             goes_on=lambda: self.starter.permission == "resume",
         )
-        with heartbeats.beating():
+        with heartbeats.beating(self._me):
             self._await_quorum(etcd)
             self._serve(etcd, slot, heartbeats)
 
@@ -324,7 +327,9 @@ class Member:
             answers = reports.ask(self._home, owners).values()
             if any(report.waiting.get("catalog") == _CATCHING_UP for report in answers):
                 return False
-            leader.remove(learner)
+            # Its owner may have stopped catching up because it has just been promoted.
+            if any(each.id == learner.id and each.is_learner for each in leader.identities()):
+                leader.remove(learner)
         return True
 
     def _is_mine(self, identity: Identity) -> bool:

@@ -19,11 +19,13 @@ from typing import Final, NamedTuple, Self
 
 import httpx
 
+from graphquilt.cluster.membership.etcd import Admin
 from graphquilt.cluster.membership.member_disk import Count, MemberDisk
 from graphquilt.errors import UnavailableError
 from graphquilt.home import ClusterDescription, Node, Port
 from graphquilt.settings import Frozen
 from graphquilt.storage.durable import make_folder, overwrite_checked, read_checked
+from graphquilt.storage.etcd import ASKING, WITNESSED
 
 log = logging.getLogger(__name__)
 
@@ -32,6 +34,7 @@ _HEARTBEAT_SECONDS: Final = 1.0
 _SLACK: Final = 3
 """A witness that is at most this many heartbeats behind still counts as listening."""
 _CONFIRM_SECONDS: Final = 5.0
+_ASKED_SECONDS: Final = 0.5
 _STORE_WITNESSES: Final = 3
 
 
@@ -156,10 +159,10 @@ class Heartbeats:
         return [] if self._panel.would_expose(listening, former) else sorted(former - listening)
 
     @contextmanager
-    def beating(self) -> Iterator[None]:
-        with ThreadPoolExecutor(1 + len(self._witnesses)) as pool:
+    def beating(self, etcd: Admin) -> Iterator[None]:
+        with ThreadPoolExecutor(2 + len(self._witnesses)) as pool:
             jobs = [pool.submit(self._keep_telling, node, self._count) for node in self._witnesses]
-            jobs.append(pool.submit(self._keep_beating))
+            jobs += [pool.submit(self._keep_beating), pool.submit(self._keep_answering, etcd)]
             try:
                 yield
             finally:
@@ -187,6 +190,16 @@ class Heartbeats:
             if not self._changed.wait_for(is_confirmed, _CONFIRM_SECONDS):
                 silent = ", ".join(name for name in self._panel.names if name not in self._reached(count))
                 raise UnavailableError(f"{self._name} has no answer from its witnesses {silent}")
+
+    def _keep_answering(self, etcd: Admin) -> None:
+        """A client that cannot reach the supervisors asks by writing a key. Reading that takes a quorum."""
+        asked_at = 0
+        while not self._stop.wait(_ASKED_SECONDS):
+            with suppress(UnavailableError, OSError):
+                if (revision := etcd.revision_of(ASKING)) > asked_at:
+                    asked_at = revision
+                    self.confirm()
+                    etcd.put(WITNESSED + self._name, str(revision))
 
     def _reached(self, count: int) -> set[str]:
         return {name for name, heard in self._heard.items() if heard >= count}
