@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Found later.** A table of edges whose index is named `id` or `type` was refused too, though only a table of nodes has those columns: `test_the_index_of_a_table_of_edges_may_be_named_like_a_column_of_nodes`.
+A column of objects that began with a date also lost the hours of any times in it, and is now refused: `test_times_among_pandas_dates_do_not_lose_their_hours`.

@@ -2,7 +2,7 @@
 
 import json
 import os
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime
 
 import pandas as pd
 import pyarrow as pa
@@ -280,3 +280,11 @@ def map_columns(table, renamed):
         {"metaData": meta | {"schemaString": json.dumps(schema)}},
     ]
     write(table / f"_delta_log/{1:020}.json", "\n".join(map(json.dumps, actions)))
+
+
+def test_times_among_pandas_dates_do_not_lose_their_hours(rows_of):
+    frame = edges(3).to_pandas().assign(time=[date(2026, 10, 2), pd.NaT, date(2026, 10, 2)])
+    assert [row[-1] for row in rows_of(frame, max_bad_rows=1)] == [MIDNIGHT] * 2
+    frame.loc[1, "time"] = datetime(2026, 10, 2, 12, tzinfo=UTC)
+    with pytest.raises(BadInputError, match="column 'time': it mixes dates and times"):
+        rows_of(frame)

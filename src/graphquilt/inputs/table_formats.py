@@ -9,6 +9,7 @@ import posixpath
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import replace
+from datetime import datetime
 from pathlib import Path, PurePosixPath
 from typing import Any, get_args
 from urllib.parse import unquote
@@ -175,6 +176,9 @@ def _from_pandas(series: Any) -> pa.Array:
         raise ValueError(
             f'{error}. If it mixes numbers and text, or is beyond int64, convert it with .astype("string")'
         ) from error
+    has_date_objects = pa.types.is_date(values.type) and series.dtype == object
+    if has_date_objects and any(isinstance(one, datetime) for one in series.dropna()):
+        raise ValueError("it mixes dates and times, which would lose their hours. Use pandas.to_datetime")
     if pa.types.is_string(values.type):
         return values.cast(pa.large_string())
     if pa.types.is_floating(values.type):
