@@ -26,6 +26,7 @@ While an earlier version drives a run on this machine, or if the process may not
 | `catalog/` took the home's mode. So a private catalog became readable, and in a folder like `/tmp` anyone could forge commits | It follows the umask, or the old file's mode and owner |
 | On a full disk an old home could be neither listed nor cancelled, and on a file system without links it could not be read | The old ballast is given up, and a catalog that cannot be moved is read where it is |
 | One renewal on a full disk freed all the ballast. Once that was filled too, no command could write | A write frees only half, and the next command to start frees the rest |
+| If `catalog.sqlite` was put back from a backup, 0.3 went on with it, and the next upgrade served the stale log without a word | A home with two catalogs is refused until one is moved away |
 | Leases outlived a reboot by their whole length | One ends at once if it was last renewed under this host name, before this boot. A namesake that goes on renewing keeps its own |
 
 The move could also [strand a run](bug-g8b-the-move-strands-a-run.md). A mover was killed, and then paused, after each of its 100 calls to the system, beside a writer of 0.3 and a second mover. No confirmed commit was lost.

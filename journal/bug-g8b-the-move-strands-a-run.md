@@ -5,7 +5,7 @@ A reader likewise shut out a night that was taking its snapshot, or was driven f
 
 **Cause.** The move, which has no way back, was made by whoever first opened the home.
 
-**Fix.** While the old catalog has a run that can be resumed, or a snapshot under way, only a command that must write moves it. Readers and `verify` do without their holds.
+**Fix.** While the old catalog has a run that can be resumed, or a snapshot under way, only a command that must write moves it. Readers keep their runs by marks, and `verify` does without its hold.
 Repeating such a run with the new version exits 1 before it writes, and says how to finish it.
 
 **Test.** `test_a_run_that_only_the_old_version_can_finish_is_not_stranded_by_a_look_or_a_retry` and `test_a_reader_moves_the_catalog_only_once_the_old_version_has_taken_its_snapshot`.

@@ -142,6 +142,25 @@ def test_a_run_id_stays_with_its_input_and_settings(cli):
     assert "run ID" in cli.run("../b", expect=2)
 
 
+def test_processes_that_begin_a_home_together_agree_on_its_current_run(cli):
+    processes = [cli.start_run(run_id, "--fresh") for run_id in "aab"]
+    for process in processes:
+        assert "Traceback" not in process.communicate()[1]
+    # A run that is slow to be queued may be passed. If the one with the older snapshot is, it must be held.
+    current = cli.current()
+    with closing(cli.home.catalog()) as catalog:
+        assert current == max("ab", key=lambda run_id: Ledger(catalog).find(run_id)[0].order)
+    for run_id, process in zip("aab", processes, strict=True):
+        status = cli.status(run_id)
+        if status["state"] == "held":
+            assert process.returncode == 3 and run_id != current
+            assert f"run {current} has a newer snapshot" in status["reason"]
+        else:
+            assert (process.returncode, status["state"]) == (0, "published")
+    assert {cli.status(run_id)["digest"] for run_id in "ab"} == {DIGEST}
+    assert set(cli.starts("a").values()) == {1}
+
+
 def test_processes_that_share_a_home_take_turns(cli):
     cli.home.path.mkdir()
     (cli.home.path / "graphquilt.toml").write_text("keep_runs = 5")

@@ -130,6 +130,26 @@ def test_the_old_version_can_finish_its_run_after_another_command_has_written(ho
     assert old_version_can_write(home)
 
 
+def test_a_reader_that_left_the_catalog_where_it_was_keeps_its_run_after_the_move(home):
+    with graphquilt.open(home):
+        catalog = Home(home).catalog()
+        catalog.grant(5)
+        ledger = Ledger(catalog)
+        assert ledger.holds.is_marked(ledger.current().space)
+
+
+def test_a_home_that_went_back_to_the_old_version_is_not_read_from_its_stale_log(home):
+    backup = {file: file.read_bytes() for file in home.glob("catalog.sqlite*")}
+    Home(home).catalog().grant(5)
+    for file, content in backup.items():
+        file.write_bytes(content)
+    assert old_version_can_write(home)
+    with pytest.raises(UsageError, match="two catalogs"):
+        graphquilt.open(home)
+    shutil.rmtree(home / "catalog")
+    assert Home(home).catalog().grant(5)
+
+
 def test_all_who_move_a_catalog_begin_the_same_log(home, old_client):
     old_client.execute("INSERT INTO leases VALUES (1000, 120, 1e9 + 1)")
     first = sqlite.read(home / "catalog.sqlite", 0)

@@ -94,7 +94,7 @@ class FolderCatalog(BucketCatalog):
         return list(map(fetch, revisions))
 
     def _transact(self, decide: Callable[[], Commit | None], *, due_in: float | None = None) -> int | None:
-        self._must_write = not self._is_reader  # A reader can do without its hold.
+        self._must_write = not self._is_reader  # A reader can keep its run by a mark.
         return super()._transact(decide, due_in=due_in)
 
     def _refresh(self, asked: float) -> None:
@@ -154,9 +154,14 @@ class FolderCatalog(BucketCatalog):
             if not self._has_log():  # Otherwise another process has taken the file from under us.
                 raise
         with suppress(UnavailableError, AccessDeniedError):
-            if sqlite.is_frozen(self._old_file):  # Otherwise someone has put it there since, and may want it.
+            if sqlite.is_frozen(self._old_file):
                 self._folder.replace(OLD_FILE, _NOTE)
                 self._folder.delete([f"{OLD_FILE}-{part}" for part in ("wal", "shm", "open", "ballast")])
+            elif self._is_old():  # Someone has put it back, and an earlier version may have gone on with it.
+                raise UsageError(
+                    f"{self._files.url} has two catalogs, {OLD_FILE} of an earlier version and {FOLDER}/: "
+                    "move away the one that is out of date"
+                )
         return None
 
     def _write_first_checkpoint(self) -> None:
@@ -166,14 +171,12 @@ class FolderCatalog(BucketCatalog):
             os.access(path, os.W_OK, effective_ids=True) for path in (self._old_file, self._files.url)
         ):
             raise AccessDeniedError(f"{self._old_file}: access is denied")
-        unfinished = NotWrittenError(f"waiting for an earlier version's run in {self._files.url} to end")
-        if not self._must_write and sqlite.has_unfinished_run(self._old_file):
-            raise unfinished
         self._folder.make_folder(FOLDER, like=self._old_file)
         self._folder.create(_MARKS, b"")
         now = self._folder.now()
-        if not sqlite.freeze(self._old_file):
-            raise unfinished
+        can_wait = not self._must_write and sqlite.has_unfinished_run(self._old_file)
+        if can_wait or not sqlite.freeze(self._old_file):
+            raise NotWrittenError(f"waiting for an earlier version's run in {self._files.url} to end")
         state = sqlite.read(self._old_file, now)
         if not self._has_log():
             self._files.create(path_of(state.revision, CHECKPOINT), state.encode())
