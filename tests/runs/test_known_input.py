@@ -2,11 +2,12 @@
 
 import shutil
 
+import numpy as np
 import pytest
 
 from graphquilt.home import Config
 from graphquilt.inputs.tables import canonical
-from graphquilt.pipeline.facts import Census
+from graphquilt.pipeline.facts import Census, DistinctEdges
 from graphquilt.runs.submission import Submission, Submitter
 from graphquilt.settings import InputSettings
 from graphquilt.tools.synth import Recipe, write_graph
@@ -114,3 +115,77 @@ def test_later_dates_show_that_an_old_path_has_a_new_night(nights):
         tonight = nights.submit(f"n{day}", data=f"d{day}", path=path)
         assert nights.complete(tonight, ending(FULL, day)) == "published"
     assert nights.complete(nights.submit("corrected"), ending(FULL, 1.99)) == "published"
+
+
+def having(edges, day=None):
+    """A census with the same counts as `FULL`, and the sketch that these edges would have."""
+    hashes = np.random.default_rng(0).integers(0, 1 << 40, (256, 10_000))[:, list(edges)]
+    sketch = hashes.min(axis=1).astype(np.uint8).tobytes().hex()
+    distinct = DistinctEdges(by_relation={"bought": 1000}, sampled_share=1, sketch=sketch)
+    census = FULL.model_copy(update={"distinct": distinct})
+    return census if day is None else ending(census, day)
+
+
+def week_until(day):
+    return range(100 * (day - 7), 100 * day)
+
+
+@pytest.mark.parametrize("timed", [True, False])
+def test_a_night_from_within_a_long_gap_does_not_replace_the_one_after_it(nights, timed):
+    def night(day):
+        return having(week_until(day), day if timed else None)
+
+    nights.complete(nights.submit("before"), night(10))
+    assert nights.complete(nights.submit("missed"), HALF) == "held"
+    nights.complete(nights.submit("after"), night(20))
+    assert nights.complete(nights.submit("again", data="whole", path="missed"), night(19)) == "held"
+
+
+def test_a_night_is_not_taken_for_a_later_one_because_the_first_was_a_small_trial(nights):
+    nights.complete(nights.submit("trial"), having(week_until(10)[::10]))
+    assert nights.complete(nights.submit("mon"), HALF) == "held"
+    nights.complete(nights.submit("tue"), having(week_until(12)))
+    assert nights.complete(nights.submit("again", data="whole", path="mon"), having(week_until(11))) == "held"
+
+
+@pytest.mark.parametrize(
+    "days", [[(10, 10), (11, 400), (11, 11)], [(10, 10), (11, 400), (12, 401), (13, 402), (14, 14)]], ids=str
+)
+def test_nights_with_wrong_dates_hold_neither_their_correction_nor_a_later_night(nights, days):
+    for number, (day, dated) in enumerate(days):
+        assert nights.complete(nights.submit(f"n{number}"), having(week_until(day), dated)) == "published"
+
+
+def test_the_same_edges_with_older_dates_are_a_backfill(nights):
+    for day, state in [(10, "published"), (16, "published"), (11, "held")]:
+        assert nights.complete(nights.submit(f"n{day}"), having(week_until(10), day)) == state
+
+
+def test_a_night_that_is_completed_in_place_is_known_though_every_night_is_typed_alike(nights, monkeypatch):
+    def night(run_id, day, census):
+        (folder := nights.folder / day).mkdir(exist_ok=True)
+        (folder / "edges.csv").write_text(f"src,dst\na,{run_id}\n")
+        monkeypatch.chdir(folder)
+        return nights.complete(submit(nights, run_id, "edges.csv"), census)
+
+    states = [night("sun", "sun", FULL), night("mon", "mon", HALF), night("tue", "tue", FULL)]
+    assert [*states, night("again", "mon", FULL)] == ["published", "held", "published", "held"]
+    assert night("wed", "wed", FULL) == "published"
+
+
+def test_a_link_may_point_to_two_folders_in_turn(nights):
+    for night in range(5):
+        (file := nights.folder / f"{night % 2}.csv").write_text(f"src,dst\na,n{night}\n")
+        (latest := nights.folder / "latest.csv").unlink(missing_ok=True)
+        latest.symlink_to(file)
+        assert nights.complete(submit(nights, f"n{night}", latest)) == "published"
+
+
+def test_a_rollback_rejects_the_input_of_a_run_that_retention_has_removed(nights):
+    nights.publish("mon")
+    reader = nights.ledger.hold("mon")
+    nights.publish("tue", "wed")
+    assert nights.clean_up(keep=1) == ["mon", "wed"]
+    assert nights.roll_back() == "mon"
+    reader.release()
+    assert nights.complete(nights.submit("again", data="tue")) == "held"

@@ -21,6 +21,8 @@ _FEWEST_SCORED_EDGES: Final = 100
 """With fewer, the standard error is itself too uncertain to go by."""
 _CLEARLY_MORE_SHARED: Final = 0.05
 """Sound nights share more edges with last night than with any other, so only noise could cross this."""
+_UNLIKE_FOR_EACH_CHANCE: Final = 16
+"""The bytes of unrelated sketches agree once in 256 times. This leaves room for bad luck."""
 _SAME_END_SECONDS: Final = 3600
 """A night that is corrected may lose its last few edges."""
 _LONG_WEEKEND: Final = 3
@@ -256,17 +258,35 @@ def _usual_survival(relation: str, kind: str, nights: Sequence[Figures]) -> floa
 def moves_on(tonight: Figures, last_night: Figures, night_before: Figures) -> bool:
     """Whether tonight's edges show that it comes after both of those nights, and not before the last.
 
-    A later night keeps what last night changed, and changes more. An earlier one lacks those changes.
+    A later night keeps what last night changed, and changes what both had. An earlier one undoes the changes.
+    Where all three differ, nothing shows their order.
     """
     sketches = [_sketch(night) for night in (tonight, last_night, night_before)]
     if not all(sketches):
         return False
-    kept = undone = new = 0
+    kept = undone = new = unlike = 0
     for now, last, before in zip(*sketches, strict=True):
         kept += now == last != before
         undone += now == before != last
-        new += now not in (last, before)
-    return min(kept, new) > 2 * undone
+        new += now != last == before
+        unlike += len({now, last, before}) == 3
+    return min(kept, new) > 2 * undone + unlike // _UNLIKE_FOR_EACH_CHANCE
+
+
+def ends_wrong_dates(tonight: Figures, nights: Sequence[Figures]) -> bool:
+    """Whether the last of these nights end after tonight only because their dates leapt ahead.
+
+    A night from within a gap also ends between two others. But its edges neither are last night's nor move on
+    from them, and if they seem to, it is because it ends near the far side of the gap.
+    """
+    sound = max((at for at, night in enumerate(nights) if not lag(tonight, night)), default=len(nights))
+    if sound + 1 >= len(nights):
+        return False
+    ahead = lag(tonight, nights[sound + 1])
+    if ahead is None or ahead <= (lag(nights[sound], tonight) or timedelta()):
+        return False
+    is_correction = _has_same_edges(tonight, nights[-1]) and not _has_same_edges(tonight, nights[sound])
+    return is_correction or moves_on(tonight, nights[-1], nights[-2])
 
 
 def lag(night: Figures, other: Figures) -> timedelta | None:
@@ -279,6 +299,12 @@ def lag(night: Figures, other: Figures) -> timedelta | None:
 
 def _sketch(night: Figures) -> bytes:
     return bytes.fromhex(night.census.distinct.sketch) if night.census and night.census.distinct else b""
+
+
+def _has_same_edges(one: Figures, other: Figures) -> bool:
+    if not (one.census and other.census):
+        return False
+    return _shared_edges(one, other) == 1 and one.census.edges == other.census.edges
 
 
 def _shared_edges(one: Figures, other: Figures) -> float:

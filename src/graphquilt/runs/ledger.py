@@ -137,8 +137,8 @@ def _night_key(run_id: str) -> str:
     return f"nights/{run_id}"
 
 
-def _rejected_keys(run: RunRecord) -> list[str]:
-    return [f"rejected/{mark}" for mark in sorted(run.marks())]
+def _rejected_keys(marks: set[str]) -> list[str]:
+    return [f"rejected/{mark}" for mark in sorted(marks)]
 
 
 def _ending_with(succession: list[str], run_id: str) -> list[str]:
@@ -248,7 +248,7 @@ class Ledger:
 
     def is_rejected(self, run: RunRecord) -> bool:
         """Whether a rollback rejected a run that had the same input as this one."""
-        return any(self.catalog.get(key) for key in _rejected_keys(run))
+        return any(self.catalog.get(key) for key in _rejected_keys(run.marks()))
 
     def take_order(self, run_id: str, source: str) -> int:
         """Take the next number from the counter that puts runs in order.
@@ -355,7 +355,7 @@ class Ledger:
             put |= {CURRENT: record.id.encode(), SUCCESSION: " ".join(succession).encode()}
             if (current := self.current()) and current.id != record.id:
                 put[_replaced_key(current)] = b"%f" % _now()
-            delete += _rejected_keys(record)
+            delete += _rejected_keys(record.marks())
             if record.facts:
                 put[_night_key(record.id)] = record.facts.model_dump_json().encode()
             remembered = set(map(_night_key, succession[-NIGHTS_REMEMBERED:]))
@@ -555,21 +555,28 @@ class Ledger:
         """One commit also sees that neither the runs which it leaves nor their inputs come back."""
         begun, revision = self._begun()
         expect = {ORDER: revision, CURRENT: self.pointer().revision}
-        runs = {stored.record.id: stored for stored in self.all_stored() if not stored.record.retired}
+        runs = {stored.record.id: stored for stored in self.all_stored()}
         succession = self.succession()
+        erased = {each: past for each, past in self.past().items() if each in succession and each not in runs}
         run = target.record
         if run.id in succession:
             kept = succession[: succession.index(run.id)]
         else:
-            kept = [each for each in succession if each in runs and runs[each].record.order < run.order]
+            orders = {each: past.data_order or past.input_order for each, past in erased.items()}
+            orders |= {each: stored.record.order for each, stored in runs.items()}
+            kept = [each for each in succession if orders.get(each, run.order) < run.order]
         kept.append(run.id)
         put = {ROLLBACK: b"%d" % begun, SUCCESSION: " ".join(kept[-SUCCESSION_LENGTH:]).encode()}
-        for left, revision in (runs[each] for each in succession if each in runs and each not in kept):
-            rejected = left.changed(rolled_back=True, exit_code=RefusedError.exit_code)
-            expect[run_key(left.id)] = revision
-            put[run_key(left.id)] = rejected.model_dump_json().encode()
-            if left.marks().isdisjoint(run.marks()):
-                put |= dict.fromkeys(_rejected_keys(left), b"1")
+        left = [each for each in succession if each not in kept]
+        # One commit has room for only so many keys.
+        inputs = [erased[each].marks() for each in left if each in erased][-NIGHTS_REMEMBERED:]
+        for record, revision in (runs[each] for each in left if each in runs):
+            rejected = record.changed(rolled_back=True, exit_code=RefusedError.exit_code)
+            expect[run_key(record.id)] = revision
+            put[run_key(record.id)] = rejected.model_dump_json().encode()
+            inputs.append(record.marks())
+        for marks in filter(run.marks().isdisjoint, inputs):
+            put |= dict.fromkeys(_rejected_keys(marks), b"1")
         return self.change(
             target, expect=expect, make_current=True, also_put=put, rolled_back=False, exit_code=0
         )

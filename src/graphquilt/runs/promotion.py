@@ -1,5 +1,6 @@
 """Decides whether a run that completes becomes current by itself, or is held until someone promotes it."""
 
+import os
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from typing import Final
@@ -20,9 +21,7 @@ def concerns(ledger: Ledger, run: RunRecord, current: RunRecord | None) -> tuple
     found = list(_out_of_order(ledger, run, current))
     if not run.terms.fresh:
         tonight, last_night = comparison(ledger, run, current)
-        nights = ledger.nights()
-        earlier_nights = [checks.Figures.of(nights[run_id]) for run_id in nights if run_id != current.id]
-        found += checks.concerns(tonight, last_night, run.terms.checks, earlier_nights)
+        found += checks.concerns(tonight, last_night, run.terms.checks, _earlier_nights(ledger, current))
     if len(found) > _CONCERNS_KEPT:
         found[_CONCERNS_KEPT:] = [f"and {len(found) - _CONCERNS_KEPT:,} more"]
     return tuple(found)
@@ -64,6 +63,10 @@ def _figures(ledger: Ledger, run: RunRecord) -> checks.Figures:
     return checks.Figures(rows, census(ledger, run))
 
 
+def _earlier_nights(ledger: Ledger, current: RunRecord) -> list[checks.Figures]:
+    return [checks.Figures.of(facts) for run_id, facts in ledger.nights().items() if run_id != current.id]
+
+
 def _why_unrelated(run: RunRecord, other: RunRecord) -> str | None:
     if not run.shares_lineage_with(other):
         return "it does not follow on from that run, so their vectors are unrelated"
@@ -102,15 +105,14 @@ def _why_edges_are_old(
         return None
     tonight = checks.Figures.of(run.facts)
     last_night = checks.Figures.of(current.facts)
-    earlier = [facts for run_id, facts in ledger.nights().items() if run_id != current.id]
-    night_before = checks.Figures.of(earlier[-1]) if earlier else None
-    moves_on = night_before is not None and checks.moves_on(tonight, last_night, night_before)
+    earlier = _earlier_nights(ledger, current)
     if lag := checks.lag(tonight, last_night):
         # It may be the current run whose dates are wrong, and that must not hold the nights after it.
-        if not (night_before and moves_on and not checks.lag(tonight, night_before)):
+        if not checks.ends_wrong_dates(tonight, [*earlier, last_night]):
             return f"its newest edge is older than that of run {current.id}, by {lag}"
-    elif has_old_name and not (moves_on or checks.lag(last_night, tonight)):
-        return f"its ID or its path was first submitted before the input of run {current.id}"
+    elif has_old_name and not checks.lag(last_night, tonight):
+        if not (earlier and checks.moves_on(tonight, last_night, earlier[-1])):
+            return f"its ID or its path was first submitted before the input of run {current.id}"
     return None
 
 
@@ -121,14 +123,14 @@ def first_submitted(ledger: Ledger, new: RunRecord) -> RecordChanges:
     """
     earlier = [*ledger.past().items(), *((run.id, PastRun.of(run)) for run, _ in ledger.all_stored())]
     marks = new.marks()
-    same_data = [past for _, past in earlier if marks & {past.fingerprint, past.content}]
+    same_data = [past for _, past in earlier if marks & past.marks()]
     same = same_data + [past for past_id, past in earlier if past_id == new.id]
     spellings = _spellings(new)
     same_source = [past for _, past in earlier if past.source in spellings]
     current = ledger.current()
     # A path such as /data/latest gets new data every night, so it says nothing about the data's age.
     is_reused = len({past.content or past.fingerprint for past in same_source if past.published}) > 1
-    if not is_reused and not (current and spellings & _spellings(current)):
+    if not is_reused and not (current and _has_same_path(new, current)):
         same += same_source
 
     def earliest(orders: Iterable[int]) -> int | None:
@@ -138,6 +140,13 @@ def first_submitted(ledger: Ledger, new: RunRecord) -> RecordChanges:
         "first_submitted": earliest(past.input_order for past in same),
         "data_first_submitted": earliest(past.data_order or past.input_order for past in same_data),
     }
+
+
+def _has_same_path(new: RunRecord, current: RunRecord) -> bool:
+    """A relative path that is typed alike may be another, unless it is a link that has been moved."""
+    if current.spec.snapshot.place and normalised(os.path.abspath(new.spec.snapshot.source)) == new.place:
+        return new.place == current.place
+    return bool(_spellings(new) & _spellings(current))
 
 
 def _spellings(run: RunRecord) -> set[str]:

@@ -138,6 +138,9 @@ class PastRun(Frozen):
             published=run.state == "published",
         )
 
+    def marks(self) -> set[str]:
+        return {self.fingerprint, self.content} - {""}
+
 
 class RunOutline(Frozen):
     """As much of a record that this version cannot read as retention needs in order to do it no harm."""
