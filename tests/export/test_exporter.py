@@ -3,10 +3,13 @@
 import shutil
 import threading
 from contextlib import closing, contextmanager
+from functools import partial
+from unittest.mock import Mock
 
 import pytest
 
 import graphquilt
+from graphquilt.driver import chores
 from graphquilt.errors import RefusedError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.published.export import places, tasks
@@ -18,6 +21,7 @@ from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.exporter import end_due, in_this_process
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import LEADER, Ledger
+from tests.driver.test_chores import Workers
 from tests.export.looking import contents, exported_run
 from tests.published_runs import publish, random_nodes
 
@@ -277,3 +281,54 @@ def test_a_runs_export_that_was_deleted_is_not_reported_as_written_until_it_is(f
         shutil.rmtree(tmp_path / "place")
         fleet.client.wait(fleet.client.request_with(fleet.ledger.current(), None))
     assert exported_run(tmp_path / "place") == "run"
+
+
+def test_repeating_a_rolled_back_run_does_not_deny_the_export_that_it_left(fleet, place):
+    fleet.publish("mon")
+    export = fleet.request("tue", place)
+    fleet.end_due()
+    fleet.ledger.roll_back("mon")
+    again = fleet.client.request_with(fleet.ledger.run("tue"), export.options)
+    assert fleet.client.wait(again).state == "complete"
+
+
+def roll_back_during_the_mark(fleet, place):
+    def before(task):
+        if isinstance(task.action, tasks.Mark):
+            fleet.ledger.roll_back("mon")
+        return task
+
+    fleet.publish("mon")
+    export = fleet.request("tue", place)
+    fleet.before = before
+    fleet.end_due()
+    return export
+
+
+def test_a_run_that_is_rolled_back_as_its_export_ends_is_not_reported_as_delivered(fleet, place):
+    export = roll_back_during_the_mark(fleet, place)
+    with pytest.raises(RefusedError, match="rolled back"):
+        client.require_complete(fleet.client.wait(export), "not exported")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a task that has begun cannot be called back")
+def test_a_rollback_stops_a_mark_that_is_already_being_written(fleet, tmp_path):
+    roll_back_during_the_mark(fleet, tmp_path / "place")
+    assert "_SUCCESS" not in contents(tmp_path / "place")
+
+
+def test_the_fleet_stops_trying_to_mark_an_export_once_its_run_is_rolled_back(fleet, tmp_path, monkeypatch):
+    def down_during_a_rollback(blobs, task, perform=tasks.perform):
+        if isinstance(task.action, tasks.Mark):
+            fleet.ledger.roll_back("mon")
+            raise UnavailableError("the place is down")
+        return perform(fleet.blobs, task)
+
+    fleet.publish("mon")
+    export = fleet.request("tue", tmp_path / "place")
+    monkeypatch.setattr(tasks, "perform", down_during_a_rollback)
+    monkeypatch.setattr(chores, "PATIENCE_SECONDS", 30)
+    engine = Workers(tmp_path, "a")
+    workers = Mock(engine=engine, ledger=fleet.ledger, code_version="toy", catalog="", directions="")
+    end_due(fleet.ledger, fleet.blobs, partial(chores.export_while_due, workers), fleet.elect())
+    assert fleet.exports.latest(export).state == "waiting"

@@ -145,7 +145,9 @@ def runs_finish_unaided(history: History) -> Findings:
     for event in history.all("run"):
         run, code = event.sent["run"], event.got.get("exit")
         expected = _exit_codes(history, run)
-        if operator_rules.may_be_rolled_back(history, run, event.end):
+        if operator_rules.is_surely_rolled_back(history, run, event):
+            expected = [3]
+        elif operator_rules.may_be_rolled_back(history, run, event):
             expected = [*expected, 3]
         excused = (code is None and event.sent["doomed"]) or (code == 1 and history.in_outage(event))
         if code not in expected and not excused:

@@ -63,11 +63,38 @@ def may_be_out_of_order(history: History, run: str) -> bool:
     )
 
 
-def may_be_rolled_back(history: History, run: str, by: float) -> bool:
-    """Whether a rollback to another run may have followed its publication, by that moment."""
-    began = history.first_clients[run].start
-    rollbacks = (switch for switch in history.switches if switch.event.op == "rollback" and switch.run != run)
-    return run in history.published and any(switch.end > began and switch.start < by for switch in rollbacks)
+def may_be_rolled_back(history: History, run: str, client: Event) -> bool:
+    """Whether a rollback may have left the run after its publication, and that may have lasted for this client."""
+    if run not in history.published:
+        return False
+    unpublished = [history.first_clients[run], *history.statuses(run, "running", "held")]
+    returns = [switch for switch in history.switches_to(run) if switch.confirmed and switch.end < client.start]
+    since = max(event.start for event in [*unpublished, *(switch.event for switch in returns)])
+    return any(
+        switch.end > since and switch.start < client.end and not _comes_after(history, switch.run, run)
+        for switch in history.switches
+        if switch.event.op == "rollback" and switch.run != run
+    )
+
+
+def is_surely_rolled_back(history: History, run: str, client: Event) -> bool:
+    """Whether a rollback left the run before this client began, and nobody can have returned to it."""
+    return any(
+        switch.confirmed
+        and history.published.get(run, math.inf) < switch.start
+        and switch.end < client.start
+        and _comes_after(history, run, switch.run)
+        and not any(other.end > switch.start for other in history.switches_to(run, client.end))
+        for switch in history.switches
+        if switch.event.op == "rollback"
+    )
+
+
+def _comes_after(history: History, later: str | None, earlier: str | None) -> bool:
+    """Whether the one was begun only once the other had been published."""
+    if later not in history.first_clients or earlier not in history.published:
+        return False
+    return history.published[earlier] < history.first_clients[later].start
 
 
 def switches_stick(history: History) -> Findings:

@@ -153,3 +153,19 @@ def test_the_nodes_that_are_lost_are_judged_by_how_many_usually_are(shares, is_h
 def test_a_tiny_type_is_held_only_if_none_of_its_nodes_is_left():
     assert not concerns(surviving(0.3, nodes=8), night(), CheckSettings())
     assert concerns(surviving(0, nodes=8), night(), CheckSettings())
+
+
+def test_running_the_same_edges_twice_says_nothing_of_how_many_nodes_usually_go():
+    def having(sketch, share):
+        distinct = DistinctEdges(by_relation=EDGES, sampled_share=1, sketch=sketch)
+        return Figures(1000, surviving(share).census.model_copy(update={"distinct": distinct}))
+
+    earlier = [having("01", 0.75), having("02", 0.75)]
+    assert not concerns(having("03", 0.75), having("02", 1), CheckSettings(), earlier)
+    assert concerns(having("03", 0.1), having("02", 1), CheckSettings(), earlier)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks just like the end of one bad night")
+def test_a_relation_that_fails_on_its_second_night_is_missed():
+    without = night(edges={"bought": 900})
+    assert concerns(without, night(), CheckSettings(), [without] * 7)

@@ -189,3 +189,18 @@ def test_a_rollback_rejects_the_input_of_a_run_that_retention_has_removed(nights
     assert nights.roll_back() == "mon"
     reader.release()
     assert nights.complete(nights.submit("again", data="tue")) == "held"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="input is known only by its files' bytes")
+def test_rejected_rows_are_known_in_files_that_were_written_again(nights):
+    nights.publish("mon", "tue")
+    nights.roll_back()
+    (again := nights.folder / "again.csv").write_text("dst,src\ntue,a\n")
+    assert nights.complete(submit(nights, "again", again)) == "held"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without times, only a known path tells of age")
+def test_a_backfill_without_times_does_not_replace_a_later_night(nights, market):
+    for night in (0, 1, 3, 4):
+        nights.complete(nights.submit(f"n{night}"), market[night])
+    assert nights.complete(nights.submit("n2"), market[2]) == "held"

@@ -283,7 +283,7 @@ class Leader:
         def perform_all(tasks: "Sequence[ExportTask]") -> "list[Written]":
             self._is_exporting = True
             try:
-                return chores.export(self._fleet, tasks)
+                return chores.export_while_due(self._fleet, tasks)
             finally:
                 self._is_exporting = False
 

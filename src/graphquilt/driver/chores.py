@@ -15,6 +15,7 @@ from graphquilt.driver.loop import Loop
 from graphquilt.driver.requests import ExportRequest, Outcome, RepairRequest, Request, TaskSuccess
 from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.runs.copies import in_need_of_repair, short_of_copies
+from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.patience import PATIENCE_SECONDS
 from graphquilt.runs.records import TaskId
 from graphquilt.storage.blobs import BlobRef, is_scratch
@@ -27,6 +28,7 @@ BYTES_PER_REPAIR: Final = 64 << 20
 MOST_REPAIRS: Final = 64
 SHARED_REPAIR_SECONDS: Final = 60.0
 """How long the workers get for a repair, before the driver does whatever is left."""
+WATCH_SECONDS: Final = 0.5
 _COUNTERS: Final = 2
 """How many workers are asked to count copies. One of them may be cut off too."""
 REPAIR_SECONDS: Final = 3.0
@@ -36,11 +38,25 @@ FULL_CHECK_SHARE: Final = 0.01
 """The share of a core to spend on checking every blob, when the samples have shown nothing wrong."""
 
 
-def export(fleet: Fleet, tasks: "Sequence[ExportTask]") -> "list[Written]":
+def export_while_due(fleet: Fleet, tasks: "Sequence[ExportTask]") -> "list[Written]":
+    """Tasks are tried again for minutes while a place is down, and a rollback must end that."""
+    exports = Exports(fleet.ledger)
+
+    def watch() -> None:
+        for task in tasks[:1]:
+            exports.require_due_at(task.place, task.claim.run_id)
+
+    return export(fleet, tasks, watch)
+
+
+def export(
+    fleet: Fleet, tasks: "Sequence[ExportTask]", watch: Callable[[], None] | None = None
+) -> "list[Written]":
     from graphquilt.published.export.tasks import Written  # It loads the compiler, which is slow.
 
     requests = [ExportRequest(export=task.model_dump_json()) for task in tasks]
-    return [Written.model_validate(result.facts) for result in _perform(fleet, "export", requests)]
+    results = _perform(fleet, "export", requests, watch=watch)
+    return [Written.model_validate(result.facts) for result in results]
 
 
 def repair(fleet: Fleet, refs: list[BlobRef]) -> list[BlobRef]:
@@ -69,9 +85,13 @@ def short_to_the_workers(fleet: Fleet, refs: list[BlobRef]) -> list[BlobRef]:
 
 
 def _perform(
-    fleet: Fleet, chore: str, requests: Sequence[Request], seconds: float = math.inf
+    fleet: Fleet,
+    chore: str,
+    requests: Sequence[Request],
+    seconds: float = math.inf,
+    watch: Callable[[], None] | None = None,
 ) -> list[Result]:
-    """Have every request answered, within so many seconds."""
+    """Have every request answered, within so many seconds, unless `watch` raises."""
     results: dict[int, Result] = {}
     loop = Loop()
     began = last_well = loop.now()
@@ -86,6 +106,9 @@ def _perform(
     # A machine that cannot see an export's place is not sick, so these strikes are kept apart.
     with closing(Dispatcher(fleet, loop, Health(), on_outcome)) as dispatcher, ExitStack() as stack:
         stack.callback(fleet.running_chores.discard, dispatcher)
+        if watch:
+            stack.callback(loop.close)
+            loop.repeat(watch, WATCH_SECONDS)
         while len(results) < len(requests):
             fleet.check_term()
             dispatcher.advance()

@@ -9,6 +9,7 @@ import operator
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
+from itertools import pairwise
 from typing import Final, Self
 
 from graphquilt.pipeline.facts import Census, Moved, Recall, RunFacts, Survivors
@@ -248,9 +249,11 @@ def _least_survival(survivors: Survivors, usual: float, limits: CheckSettings) -
 def _usual_survival(relation: str, kind: str, nights: Sequence[Figures]) -> float:
     """Some types, such as orders in a short window, are largely new on every night.
 
-    It takes two nights to show that, so that one planned change of ids does not excuse the next.
+    It takes two nights to show that, so that one planned change of ids does not excuse the next. A night that
+    only repeats the last shows nothing.
     """
-    known = [night.census.survivors.get(relation, {}).get(kind) for night in nights if night.census]
+    changed = [nights[0], *(night for last, night in pairwise(nights) if not _has_same_edges(last, night))]
+    known = [night.census.survivors.get(relation, {}).get(kind) for night in changed if night.census]
     shares = [survivors.share for survivors in known if survivors]
     return max(shares[-2:], default=_USUAL_SURVIVAL)
 

@@ -11,6 +11,7 @@ from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs.exporting import exporter
 from graphquilt.runs.exporting.records import (
     OPEN,
+    ROLLED_BACK,
     ExportRecord,
     Exports,
     ExportState,
@@ -65,7 +66,8 @@ class ExportClient:
         """Record an export, or join the same one if it is open."""
         export = ExportRecord.of(run, options, with_run=with_run)
         earlier = patiently(lambda: self._exports.latest(export))
-        if earlier and earlier.state in OPEN:
+        # A run that may not be exported any more must not lose the record that it once was.
+        if earlier and (earlier.state in OPEN or (earlier.state == "complete" and not export.is_due(run))):
             return earlier
         patiently(lambda: self._exports.put(export))
         return export
@@ -136,6 +138,8 @@ def require_complete(export: ExportStatus, otherwise: str) -> None:
         raise NotDueError(f"{otherwise}: {export.reason}")
     if export.state != "complete":
         raise GraphquiltError(f"{otherwise}: {export.reason}. Repeat the command to try the export again")
+    if export.reason == ROLLED_BACK:
+        raise NotDueError(f"{ROLLED_BACK}, too late to stop its export: do not load {export.options.place}")
 
 
 def _has_changed(export: ExportRecord) -> bool:

@@ -25,6 +25,7 @@ ExportState: TypeAlias = Literal[
 
 OPEN: Final[tuple[ExportState, ...]] = ("waiting", "writing")
 """The states in which the leader is responsible for an export."""
+ROLLED_BACK: Final = "the run was rolled back"
 _PREFIX: Final = "exports/"
 
 
@@ -69,8 +70,9 @@ class ExportRecord(ExportStatus):
         """The record is not changed when its run ends unpublished, since that run may yet be published."""
         fields = dict(self)
         if run.rolled_back:
-            if not self.is_due(run) and self.state != "complete":
-                fields |= {"state": "waiting", "reason": "the run was rolled back"}
+            if not self.is_due(run):
+                fields["state"] = "complete" if self.state == "complete" else "waiting"
+                fields["reason"] = ROLLED_BACK
         elif not self.is_due(run) and run.state != "running":
             later = {"held": ", and `promote` will export it", "failed": ", and resuming it will export it"}
             fields["state"] = "waiting" if run.state in later else "dropped"
@@ -103,6 +105,12 @@ class Exports:
     def require_due(self, export: ExportRecord) -> None:
         run = self._ledger.run(export.run_id)
         if not export.is_due(run):
+            raise NotDueError(f"run {run.id} was rolled back")
+
+    def require_due_at(self, place: str, run_id: str) -> None:
+        run = self._ledger.run(run_id)
+        there = (export for export in self.all(run) if export.options.place == place)
+        if run.rolled_back and not any(export.is_due(run) for export in there):
             raise NotDueError(f"run {run.id} was rolled back")
 
     def due(self) -> list[tuple[ExportRecord, RunRecord]]:
