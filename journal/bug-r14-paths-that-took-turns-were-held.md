@@ -12,3 +12,7 @@ than twice those that are undone.
 
 **Cost.** If too few edges change for the sketch to show it, the night is held as before. The rule can err both ways: [the sound
 nights](holds-on-sound-nights.md) have the counts.
+
+**Found later.** A byte in which all three nights differ counted as new, though it shows nothing of their order. So an old night that was completed in place became current, if the
+night before the current one was a small trial or a week old. Only a byte that both earlier nights had now counts. Of 7,700 nights given out of order, 1,058 passed, and now 10 do, all
+with a week's window. As many sound nights pass as before: 366 of 370. `test_a_night_is_not_taken_for_a_later_one_because_the_first_was_a_small_trial` shows it.

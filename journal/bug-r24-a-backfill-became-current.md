@@ -14,3 +14,12 @@ which it has made.
 
 **Cost.** One more field in the census. The first night after a run of 0.3 is not checked. Outside that example, nothing tells an unseen old night
 without times from a new one.
+
+**Found later.** The exception for wrong dates let backfills through. After a gap as long as the window, a night from within the gap seemed to move on. We took every three of 22 nights of
+Online Retail, Amazon Beauty and the drifting market, and gave the middle one last: 1,058 of 7,700 passed, and now none does. The exception now needs the dates to have leapt
+further ahead of tonight than tonight is past the last sound night. It also held sound nights: the correction of the wrong night itself, and the night after two wrong ones.
+`test_a_night_from_within_a_long_gap_does_not_replace_the_one_after_it` and `test_nights_with_wrong_dates_hold_neither_their_correction_nor_a_later_night` show these.
+The cost: after dates that were ahead by two days or less, one sound night may be held.
+
+**Still open.** A backfill without times, under a new path and ID, becomes current (`test_a_backfill_without_times_does_not_replace_a_later_night`, expected to fail). Its sketch undoes
+the last night's changes, but so does a sound night after a bad one, which must not be held.

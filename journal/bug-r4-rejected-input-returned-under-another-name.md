@@ -14,3 +14,8 @@ fault tests send an earlier night's rows in new files as sound nights, and it he
 **Cost.** One more field in the snapshot and in `past/`. Runs of 0.3 and earlier have only the fingerprint, so their input is known only under its old
 name. Files that are written again with other bytes, or copied to where they get another ETag, count as new, and are held only if [their times are
 old](bug-r24-a-backfill-became-current.md).
+
+**Found later.** A rollback rejected only the inputs of runs that were still kept. If a reader or `keep_hours` had kept its target and not a night in between, that night's input could
+become current again. It now also rejects the last eight of those, from `past/` (`test_a_rollback_rejects_the_input_of_a_run_that_retention_has_removed`).
+
+**Still open.** `test_rejected_rows_are_known_in_files_that_were_written_again` is expected to fail. What was tried is above.

@@ -12,3 +12,10 @@ own export is not due. Each phase of an export asks again, so one that is under 
 
 **Cost.** One more field in the record and in `status --json`. A rollback that comes while the last task writes `_SUCCESS` does not stop it. A run that 0.3
 rolled back is marked when its ID is repeated.
+
+**Found later.** The fleet retried the last task for ten minutes if the place was down, so `_SUCCESS` could come that long after the rollback. It now looks twice a second whether the
+export is still due. A command that wrote the mark during a rollback exited 0, and now exits 3. And repeating a rolled-back run with `--export` overwrote the record of its complete
+export, and said that nothing was exported. The last tests of `tests/export/test_exporter.py` show all three.
+
+**Still open.** A mark that is already being written is not stopped (`test_a_rollback_stops_a_mark_that_is_already_being_written`, expected to fail). No commit spans the catalog and the
+place, so a writer can always be paused between its last look and its write. Only a rollback that waited for that writer, or deleted the mark, could hide it.

@@ -15,3 +15,6 @@ edges of `sold_by`.
 **Cost.** One more pass over last night's degrees in each shard, which we did not time. The census has `survivors`, and the manifest's outline has
 `relations`. After a run of 0.3, each shard reads the whole manifest once. Only the 32 largest relations are counted. A wreck of under about a quarter
 of a relation's nodes passes, or a third on the second night. [The sound nights](holds-on-sound-nights.md) show what it holds that it should not.
+
+**Found later.** Running the same edges twice made the usual share 1, so the next sound night of a short window was held. Such a night no longer counts
+(`test_running_the_same_edges_twice_says_nothing_of_how_many_nodes_usually_go`).

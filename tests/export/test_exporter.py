@@ -292,28 +292,28 @@ def test_repeating_a_rolled_back_run_does_not_deny_the_export_that_it_left(fleet
     assert fleet.client.wait(again).state == "complete"
 
 
-def roll_back_during_the_mark(fleet, place):
-    def before(task):
+def roll_back_during_the_mark(fleet, place, monkeypatch):
+    def perform(blobs, task, perform=tasks.perform):
         if isinstance(task.action, tasks.Mark):
             fleet.ledger.roll_back("mon")
-        return task
+        return perform(blobs, task)
 
     fleet.publish("mon")
-    export = fleet.request("tue", place)
-    fleet.before = before
-    fleet.end_due()
-    return export
+    monkeypatch.setattr(tasks, "perform", perform)
+    return ExportClient(fleet.ledger, fleet.blobs, print, has_fleet=False).wait(fleet.request("tue", place))
 
 
-def test_a_run_that_is_rolled_back_as_its_export_ends_is_not_reported_as_delivered(fleet, place):
-    export = roll_back_during_the_mark(fleet, place)
+def test_a_run_that_is_rolled_back_as_its_export_ends_is_not_reported_as_delivered(
+    fleet, tmp_path, monkeypatch
+):
+    export = roll_back_during_the_mark(fleet, tmp_path / "place", monkeypatch)
     with pytest.raises(RefusedError, match="rolled back"):
-        client.require_complete(fleet.client.wait(export), "not exported")
+        client.require_complete(export, "not exported")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a task that has begun cannot be called back")
-def test_a_rollback_stops_a_mark_that_is_already_being_written(fleet, tmp_path):
-    roll_back_during_the_mark(fleet, tmp_path / "place")
+def test_a_rollback_stops_a_mark_that_is_already_being_written(fleet, tmp_path, monkeypatch):
+    roll_back_during_the_mark(fleet, tmp_path / "place", monkeypatch)
     assert "_SUCCESS" not in contents(tmp_path / "place")
 
 

@@ -64,11 +64,13 @@ def may_be_out_of_order(history: History, run: str) -> bool:
 
 
 def may_be_rolled_back(history: History, run: str, client: Event) -> bool:
-    """Whether a rollback may have left the run after its publication, and that may have lasted for this client."""
+    """Whether a rollback may have left the run after its publication, and not been undone in time."""
     if run not in history.published:
         return False
     unpublished = [history.first_clients[run], *history.statuses(run, "running", "held")]
-    returns = [switch for switch in history.switches_to(run) if switch.confirmed and switch.end < client.start]
+    returns = [
+        switch for switch in history.switches_to(run) if switch.confirmed and switch.end < client.start
+    ]
     since = max(event.start for event in [*unpublished, *(switch.event for switch in returns)])
     return any(
         switch.end > since and switch.start < client.end and not _comes_after(history, switch.run, run)

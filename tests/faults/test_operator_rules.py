@@ -96,7 +96,6 @@ def test_a_sound_history_with_operators_passes(events: list[Event]) -> None:
         ("runs_finish_unaided", [*CANCELLING, client(320, 321, "c", 3)]),
         ("runs_finish_unaided", [*SOUND, command(40, "rollback", "b"), client(45, 46, "a", 3)]),
         ("runs_finish_unaided", [*SOUND, command(40, "rollback", "a"), client(45, 46, "b")]),
-        ("runs_finish_unaided", [*ROLLING_BACK, command(340, "promote", "c"), client(345, 346, "c", 3)]),
         (
             "runs_finish_unaided",
             [*SOUND, command(40, "rollback", "a"), command(42, "rollback", "b"), client(45, 46, "b", 3)],

@@ -338,6 +338,36 @@ def test_the_note_that_begins_an_upload_outlasts_a_lost_answer(nights, monkeypat
     assert "graph-g" in nights.ledger.holds.notes()
 
 
+def test_a_promotion_whose_answer_is_lost_is_reported_though_the_next_night_has_followed(nights, monkeypatch):
+    nights.complete(nights.submit("held", promote=False))
+    lose_an_answer(nights, monkeypatch, applied=True, meanwhile=lambda: nights.publish("tue"))
+    assert (nights.command("promote", "held").exit_code, nights.current) == (0, "tue")
+
+
+@pytest.mark.parametrize("applied", [True, False])
+def test_a_graph_is_stored_and_removed_whichever_answer_is_lost(nights, monkeypatch, applied):
+    kind = type(nights.ledger.catalog)
+    commit = kind.commit
+    lost = set()
+
+    def lose_the_first_of_its_kind(catalog, **request):
+        keys = [*request.get("put", ()), *request.get("delete", ())]
+        what = (bool(request.get("put")), *sorted({key.partition("/")[0] for key in keys}))
+        if what in lost or "holds" in what:
+            return commit(catalog, **request)
+        lost.add(what)
+        if applied:
+            commit(catalog, **request)
+        raise OutcomeUnknownError("no answer")
+
+    monkeypatch.setattr(kind, "commit", lose_the_first_of_its_kind)
+    assert nights.command("synth", "store://g", "--edges", "2000").exit_code == 0
+    assert len(lost) > 1 and "store://g" in nights.command("graphs").output
+    lost.clear()
+    removal = nights.command("graphs", "--remove", "store://g")
+    assert lost and (removal.exit_code, removal.output) == (0, "")
+
+
 def test_a_queued_run_that_will_continue_a_fresh_one_is_not_said_to_be_unrelated(nights):
     nights.publish("sun")
     mon = nights.submit("mon", fresh=True)

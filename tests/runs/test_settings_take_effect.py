@@ -38,10 +38,11 @@ def test_a_resumed_run_takes_the_settings_that_change_no_vector(nights, submit):
     assert (run.spec.settings.low_memory, run.terms.checks.max_shrink) == (True, 0.5)
 
 
-def test_a_retired_setting_is_named(submit):
+@pytest.mark.parametrize(("name", "value"), [("stitches", "1"), ("start", '"random"')])
+def test_a_retired_setting_is_named(submit, name, value):
     said = []
-    submit("run.stitches = 1", said.append)
-    assert "stitches" in said[0]
+    submit(f"run.{name} = {value}", said.append)
+    assert name in said[0]
 
 
 @pytest.mark.parametrize("setting", [{"relation_weights": {"Bought": 0}}, {"as_of": "2027-01-01"}], ids=str)

@@ -233,7 +233,9 @@ class Caller:
         patiently(partial(self.turns.fail_abandoned, spare_distant=True))
         patiently(self.turns.forget_the_gone)
         if patiently(Exports(ledger).due):
-            perform_all = partial(chores.export_while_due, fleet) if self._scheduler else in_this_process(fleet.blobs)
+            perform_all = (
+                partial(chores.export_while_due, fleet) if self._scheduler else in_this_process(fleet.blobs)
+            )
             patiently(partial(end_due, ledger, fleet.blobs, perform_all, fence))
         try:
             retention.clean_up(

@@ -3,6 +3,7 @@
 import os
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
+from pathlib import Path
 from typing import Final
 
 from graphquilt.pipeline.facts import Census
@@ -106,13 +107,13 @@ def _why_edges_are_old(
     tonight = checks.Figures.of(run.facts)
     last_night = checks.Figures.of(current.facts)
     earlier = _earlier_nights(ledger, current)
+    moves_on = bool(earlier) and checks.moves_on(tonight, last_night, earlier[-1])
     if lag := checks.lag(tonight, last_night):
         # It may be the current run whose dates are wrong, and that must not hold the nights after it.
         if not checks.ends_wrong_dates(tonight, [*earlier, last_night]):
             return f"its newest edge is older than that of run {current.id}, by {lag}"
-    elif has_old_name and not checks.lag(last_night, tonight):
-        if not (earlier and checks.moves_on(tonight, last_night, earlier[-1])):
-            return f"its ID or its path was first submitted before the input of run {current.id}"
+    elif has_old_name and not (moves_on or checks.lag(last_night, tonight)):
+        return f"its ID or its path was first submitted before the input of run {current.id}"
     return None
 
 
@@ -144,7 +145,8 @@ def first_submitted(ledger: Ledger, new: RunRecord) -> RecordChanges:
 
 def _has_same_path(new: RunRecord, current: RunRecord) -> bool:
     """A relative path that is typed alike may be another, unless it is a link that has been moved."""
-    if current.spec.snapshot.place and normalised(os.path.abspath(new.spec.snapshot.source)) == new.place:
+    typed = os.path.normpath(Path(new.spec.snapshot.source).absolute())
+    if current.spec.snapshot.place and normalised(typed) == new.place:
         return new.place == current.place
     return bool(_spellings(new) & _spellings(current))
 
