@@ -14,5 +14,8 @@ case. Drift is excused in the same way.
 **Cost.** The end of a long flood of junk needs one `promote`. A relation that fails on its second night is still excused, since that looks just like
 the end of one bad night.
 
+**Found later.** One promoted wreck among sound nights excused the same wreck two nights later, because the sound night in between passed for the spell. The nights like tonight must now
+outnumber those like last night that came before them (`test_one_wreck_among_sound_nights_does_not_excuse_the_same_two_nights_later`).
+
 **Still open.** `test_a_relation_that_fails_on_its_second_night_is_missed` is expected to fail. A relation that came by mistake for one night, and a feed that fails on its second, give the
 same inputs in the same order. One must pass and the other be held, so no rule can get both right.

@@ -9,3 +9,5 @@
 **Test.** `test_the_note_that_begins_an_upload_outlasts_a_lost_answer`.
 
 **Cost.** None.
+
+**Found later.** `graphs --remove` exited 1 after a lost answer too. `test_a_graph_is_stored_and_removed_whichever_answer_is_lost` tries both commands.

@@ -18,3 +18,6 @@ of a relation's nodes passes, or a third on the second night. [The sound nights]
 
 **Found later.** Running the same edges twice made the usual share 1, so the next sound night of a short window was held. Such a night no longer counts
 (`test_running_the_same_edges_twice_says_nothing_of_how_many_nodes_usually_go`).
+
+A promoted night of wrong ids, and the return from it, made the usual share 0, so the next such wreck passed. A night that undoes the last no longer counts either
+(`test_a_night_of_wrong_ids_and_the_return_from_it_do_not_excuse_another`).

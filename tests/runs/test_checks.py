@@ -155,11 +155,12 @@ def test_a_tiny_type_is_held_only_if_none_of_its_nodes_is_left():
     assert concerns(surviving(0, nodes=8), night(), CheckSettings())
 
 
-def test_running_the_same_edges_twice_says_nothing_of_how_many_nodes_usually_go():
-    def having(sketch, share):
-        distinct = DistinctEdges(by_relation=EDGES, sampled_share=1, sketch=sketch)
-        return Figures(1000, surviving(share).census.model_copy(update={"distinct": distinct}))
+def having(sketch, share):
+    distinct = DistinctEdges(by_relation=EDGES, sampled_share=1, sketch=sketch)
+    return Figures(1000, surviving(share).census.model_copy(update={"distinct": distinct}))
 
+
+def test_running_the_same_edges_twice_says_nothing_of_how_many_nodes_usually_go():
     earlier = [having("01", 0.75), having("02", 0.75)]
     assert not concerns(having("03", 0.75), having("02", 1), CheckSettings(), earlier)
     assert concerns(having("03", 0.1), having("02", 1), CheckSettings(), earlier)
@@ -169,3 +170,16 @@ def test_running_the_same_edges_twice_says_nothing_of_how_many_nodes_usually_go(
 def test_a_relation_that_fails_on_its_second_night_is_missed():
     without = night(edges={"bought": 900})
     assert concerns(without, night(), CheckSettings(), [without] * 7)
+
+
+@pytest.mark.parametrize("edges", [{"bought": 450, "rated": 50}, {"bought": 900}], ids=["half", "a relation"])
+def test_one_wreck_among_sound_nights_does_not_excuse_the_same_two_nights_later(edges):
+    wreck = night(edges=edges)
+    assert concerns(wreck, night(), CheckSettings(), [*[night()] * 5, wreck])
+
+
+@pytest.mark.parametrize("wrong_ids", ["02", "03"], ids=["the same", "others"])
+def test_a_night_of_wrong_ids_and_the_return_from_it_do_not_excuse_another(wrong_ids):
+    earlier = [having("0a01", 0.99), having("0b01", 0.99), having("0202", 0)]
+    assert not concerns(having("0c01", 0), earlier[-1], CheckSettings(), earlier[:-1])
+    assert concerns(having(f"0e{wrong_ids}", 0), having("0c01", 0), CheckSettings(), earlier)

@@ -4,7 +4,6 @@ import random
 
 import pytest
 
-from graphquilt.runs.patience import until_answered
 from tests.runs.nights import FULL, HALF
 from tests.runs.test_order import lose_an_answer
 
@@ -73,7 +72,7 @@ def test_the_current_run_is_the_one_that_the_model_names(nights, monkeypatch, se
     def promote(run):
         if run.facts.census == FULL:
             perhaps_lose_an_answer()
-            until_answered(lambda: ledger.promote(run.id))
+            ledger.promote(run.id)
             model.make_current(int(run.id))
 
     def roll_back(run):

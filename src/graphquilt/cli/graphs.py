@@ -10,6 +10,7 @@ from typer import Argument, Option, echo
 from graphquilt.cli.options import HomeOption, OptionalHome, open_ledger
 from graphquilt.errors import BadInputError, UsageError
 from graphquilt.home import Home
+from graphquilt.runs.patience import until_answered
 from graphquilt.settings import validated
 
 if TYPE_CHECKING:
@@ -92,7 +93,7 @@ def graphs(
                         raise UsageError(
                             f"run {run.id} ({run.state}) still needs {remove}: finish or cancel it"
                         )
-            stored.remove(remove)
+            until_answered(lambda: stored.remove(remove))
         for url in stored.urls():
             echo(_describe(stored, url))
 

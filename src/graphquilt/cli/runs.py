@@ -192,11 +192,11 @@ def promote(run_id: RunArgument, home: HomeOption) -> None:
     """Make a held run the current one, atomically, and export it if `run` was given --export."""
     from graphquilt.progress import say
     from graphquilt.runs.exporting.client import ExportClient
-    from graphquilt.runs.patience import patiently, until_answered
+    from graphquilt.runs.patience import patiently
 
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs, ExitStack() as stack:
         before = ledger.current()
-        until_answered(lambda: ledger.promote(run_id))
+        ledger.promote(run_id)
         promoted = patiently(lambda: ledger.run(run_id))
         echo(f"run {run_id} is current")
         if before and before.order > promoted.order:

@@ -67,19 +67,17 @@ def concerns(
         *_drift(tonight, limits),
         *_lost_nodes(tonight, [*earlier_nights, last_night], limits),
     ]
-    alike = [
-        not _changes(tonight, earlier, limits) and not _changes(earlier, tonight, limits)
-        for earlier in earlier_nights
-    ]
-    if _ends_a_spell(alike, longest=_longest_spell(tonight, last_night, limits, sum(alike))):
+    alike = [_are_alike(tonight, earlier, limits) for earlier in earlier_nights]
+    like_last = [_are_alike(last_night, earlier, limits) for earlier in earlier_nights]
+    if _ends_a_spell(alike, like_last, longest=_longest_spell(tonight, last_night, limits, sum(alike))):
         changes = []
     # Permuted ids change no count, so only the edges themselves can tell which night is the odd one.
-    enough = _shared_edges(tonight, last_night) + _CLEARLY_MORE_SHARED
     closer = [
-        is_alike and _shared_edges(tonight, earlier) > enough
+        is_alike and _returns_to(earlier, tonight, last_night)
         for is_alike, earlier in zip(alike, earlier_nights, strict=True)
     ]
-    if _ends_a_spell(closer, longest=sum(closer)):
+    closer_to_last = [_returns_to(earlier, last_night, tonight) for earlier in earlier_nights]
+    if _ends_a_spell(closer, closer_to_last, longest=sum(closer)):
         strangeness = []
     return changes + strangeness
 
@@ -90,9 +88,24 @@ def _with_the_same_names(nights: list[Figures]) -> list[Figures]:
     return [replace(night, census=night.census and night.census.shortened()) for night in nights]
 
 
-def _ends_a_spell(alike: list[bool], *, longest: int) -> bool:
-    """Whether few nights, counting last night, have been unlike tonight since the first that was like it."""
-    return any(alike) and alike[alike.index(True) :].count(False) + 1 <= longest
+def _are_alike(one: Figures, other: Figures, limits: CheckSettings) -> bool:
+    return not _changes(one, other, limits) and not _changes(other, one, limits)
+
+
+def _returns_to(earlier: Figures, night: Figures, other: Figures) -> bool:
+    """Whether the night shares clearly more edges with the earlier one than with the other."""
+    return _shared_edges(night, earlier) > _shared_edges(night, other) + _CLEARLY_MORE_SHARED
+
+
+def _ends_a_spell(alike: list[bool], like_last: list[bool], *, longest: int) -> bool:
+    """Whether few nights, counting last night, have been unlike tonight since the first that was like it.
+
+    If the graph was like last night for as long before that, then the nights like tonight are the odd ones.
+    """
+    if not any(alike):
+        return False
+    first = alike.index(True)
+    return alike[first:].count(False) + 1 <= longest and sum(like_last[:first]) < sum(alike)
 
 
 def _longest_spell(tonight: Figures, last_night: Figures, limits: CheckSettings, alike: int) -> int:
@@ -250,9 +263,12 @@ def _usual_survival(relation: str, kind: str, nights: Sequence[Figures]) -> floa
     """Some types, such as orders in a short window, are largely new on every night.
 
     It takes two nights to show that, so that one planned change of ids does not excuse the next. A night that
-    only repeats the last shows nothing.
+    only repeats the last, or undoes it, shows nothing.
     """
-    changed = [nights[0], *(night for last, night in pairwise(nights) if not _has_same_edges(last, night))]
+    changed = [nights[0]]
+    for at, (last, night) in enumerate(pairwise(nights)):
+        if not (_has_same_edges(last, night) or (at and _returns_to(nights[at - 1], night, last))):
+            changed.append(night)
     known = [night.census.survivors.get(relation, {}).get(kind) for night in changed if night.census]
     shares = [survivors.share for survivors in known if survivors]
     return max(shares[-2:], default=_USUAL_SURVIVAL)

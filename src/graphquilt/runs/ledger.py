@@ -51,7 +51,7 @@ from graphquilt.errors import (
 )
 from graphquilt.pipeline.facts import RunFacts
 from graphquilt.runs import receipt_batches
-from graphquilt.runs.patience import patiently
+from graphquilt.runs.patience import patiently, until_answered
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.receipt_batches import lasting_prefix, scratch_prefix
 from graphquilt.runs.records import (
@@ -509,11 +509,16 @@ class Ledger:
 
     def promote(self, run_id: str) -> None:
         """Make a held run the current one."""
-        while (stored := self.find(run_id)).record.state == "held":
-            if self.change(stored, expect={}, make_current=True, state="published", reason=None, exit_code=0):
-                return
-        if not ((current := self.current()) and current.id == run_id):
-            state = stored.record.state
+        published = RecordChanges(state="published", reason=None, exit_code=0)
+
+        def promote() -> None:
+            while (stored := self.find(run_id)).record.state == "held":
+                if self.change(stored, expect={}, make_current=True, **published):
+                    return
+
+        if (state := self.run(run_id).state) == "held":
+            until_answered(promote)  # By the time that we can ask again, a later run may be current.
+        elif not ((current := self.current()) and current.id == run_id):
             hint = f"; `graphquilt rollback {run_id}` returns to it" if state == "published" else ""
             raise UsageError(f"run {run_id} is {state}: only a held run can be promoted{hint}")
 
