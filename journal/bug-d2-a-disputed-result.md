@@ -19,3 +19,5 @@ Now an undecided dispute fails the run, which keeps its partitions, and the next
 **Cost.** A raced task ends up to 5 s later. A doubted machine's tasks are run twice. The record of progress has one more field. Two workers that keep disagreeing need an operator.
 
 **Limits.** A wrong result that passes the gate, and that no other machine computes within those 5 s, goes unnoticed. That is outside the faults that we promise to survive.
+
+Two machines that disagree also wait a minute for a third that is down, where the run used to fail at once.

@@ -16,7 +16,8 @@ So slow tasks, slow workers and failing tasks change no leader, and nor does a l
 
 **A standby relieves it** after 45 s with no pulse, counting only the time in which it could look. A leader that has led for that long, and has known for 20 s that it lacks workers, storage or the catalog while no task runs, asks
 to be relieved at once. A standby also relieves an idle leader that has reached fewer stores
-than it has for that long. A leader of 0.3.0 has no pulse, says so by its claim, and is left alone.
+than it has for that long. Once the pulse is overdue, a standby tries a large commit every 3 s, and relieves nobody within 15 s of one that failed.
+Without that, a standby whose own machine lost large packets, and had so stopped all commits for 41 s, relieved the sound leader as the catalog came back. A leader of 0.3.0 has no pulse, says so by its claim, and is left alone.
 
 **In an outage** of the workers, or of the stores while the driver itself needs them, each coordinator tries once. One that was relieved tries again after five minutes, then ten, and so on,
 since the last to try may be the sick one. By arithmetic, two coordinators change the leader four times before the run gives up. The lost time is added up in the catalog, so that takes an hour as before.

@@ -20,7 +20,7 @@ from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.pulse import Pulse
 from graphquilt.driver.requests import ExportRequest, TaskSuccess
 from graphquilt.engines import STARTING, UNREACHED, Machine, Report
-from graphquilt.errors import GraphquiltError, UnavailableError
+from graphquilt.errors import GraphquiltError, OutcomeUnknownError, UnavailableError
 from graphquilt.home import Config, Home
 from graphquilt.runs import submission
 from graphquilt.runs.ledger import RELIEVED, Ledger
@@ -168,6 +168,31 @@ def test_a_beat_that_reaches_the_catalog_late_gives_the_leader_no_more_time(coor
         coordinators.wait(int(RELIEVE_SECONDS) - 5)
     coordinators.wait(10)
     assert coordinators.leaders == ["a", "b"]
+
+
+@pytest.mark.parametrize(("recovers", "leaders"), [(True, "a"), (False, "ab")])
+def test_a_leader_gets_a_moment_to_recover_when_the_catalog_takes_commits_again(
+    ledger, monkeypatch, recovers, leaders
+):
+    with closing(Coordinators(ledger, "ab")) as coordinators:
+        coordinators.wait(4, Pulse.beat)
+        with monkeypatch.context() as patch:
+            patch.setattr(ledger.catalog, "commit", Mock(side_effect=OutcomeUnknownError("no answer")))
+            coordinators.wait(int(RELIEVE_SECONDS) - 3)
+        coordinators.wait(8)  # Its last commit has yet to time out.
+        coordinators.wait(10, Pulse.beat if recovers else Pulse.turn)
+        assert coordinators.leaders == list(leaders)
+
+
+def test_a_standby_that_loses_large_packets_leaves_the_relief_to_another(ledger, coordinators):
+    def commit(**changes):
+        if len(str(changes)) > 1400:
+            raise OutcomeUnknownError("no answer")
+        return ledger.catalog.commit(**changes)
+
+    coordinators._standbys["b"]._catalog = Mock(get=ledger.catalog.get, commit=commit)
+    coordinators.wait(60)
+    assert coordinators.leaders == ["a", "c"]
 
 
 def test_a_standby_that_was_itself_paused_relieves_nobody(coordinators):

@@ -73,6 +73,14 @@ def test_two_machines_that_keep_disagreeing_fail_the_run_and_leave_no_receipt():
     assert not bench.receipts
 
 
+def test_a_dispute_waits_for_a_third_machine_that_is_away_for_a_moment():
+    bench = raced("abc")
+    bench.engine.leave("c")
+    assert not play(bench, a=WRONG).end
+    bench.engine.join("c", 1)
+    assert is_soundly_published(play(bench, a=WRONG))
+
+
 def test_the_driver_that_resumes_a_disputed_task_needs_two_machines_for_it():
     failed = play(raced("ab"), a=WRONG)
     recorded = Progress.model_validate_json(failed.schedule.take_batch().progress.model_dump_json())

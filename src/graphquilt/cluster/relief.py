@@ -10,6 +10,7 @@ adds up the time that was lost, so that the run still gives up after its hour.
 """
 
 import logging
+import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -33,6 +34,10 @@ RELIEVE_AGAIN_SECONDS: Final = 300.0
 """How long it waits if it has itself been relieved since the last advance. Each second try doubles this."""
 LONGEST_LOOK_SECONDS: Final = 2.0
 """Of a longer gap between a standby's looks, no more counts. The fault may be its own, or the catalog's."""
+RECOVER_SECONDS: Final = 15.0
+"""A standby's own commits must have passed for this long, in which a sound leader's recover too."""
+_LARGE_KEY: Final = "-" * 2000
+"""Deleting this stores nothing, and takes a full-sized packet."""
 NAMED_SECONDS: Final = 3600
 """How long `cluster status` names a coordinator that was relieved."""
 _ERROR_CHARACTERS: Final = 300
@@ -83,6 +88,9 @@ class Standby:
         self._seen = (ABSENT, ABSENT)
         """The leader's fence and the revision of its pulse."""
         self._seconds = 0.0
+        self._tried_at = -math.inf
+        self._failed_at = -math.inf
+        """When we last tried a commit, and when one last failed."""
 
     def relieves(self, leader: Leader, *, unreachable: int) -> bool:
         """Look once more. If this leader should go, record that. We cannot reach so many stores ourselves."""
@@ -103,6 +111,9 @@ class Standby:
         elif seen != self._seen and is_well:
             self._seconds = min(self._seconds, beat.age)
         self._seen = seen
+        is_overdue = self._seconds > 2 * PULSE_SECONDS or beat.error or beat.is_stuck
+        if not (is_overdue and self._can_commit()):
+            return False
         if self._seconds < RELIEVE_SECONDS and not (beat.error or beat.is_stuck):
             return False
         reliefs = Reliefs.read(self._catalog)
@@ -123,6 +134,17 @@ class Standby:
         expect = {LEADER: leader.fence, PULSE: seen[1]}
         log.warning("relieving the leader", extra={"leader": leader.name, "reason": beat.error or "no pulse"})
         return bool(self._catalog.commit(expect=expect, put={RELIEFS: reliefs.model_dump_json().encode()}))
+
+    def _can_commit(self) -> bool:
+        """If we cannot, the fault is the catalog's or our own, and we would do no better than the leader."""
+        if (began := self._clock()) - self._tried_at >= PULSE_SECONDS:
+            self._tried_at = began
+            try:
+                self._catalog.commit(expect={}, delete=[_LARGE_KEY])
+            except UnavailableError:
+                self._failed_at = self._looked = self._clock()
+                self._seconds += min(self._failed_at - began, RECOVER_SECONDS)
+        return self._clock() - self._failed_at >= RECOVER_SECONDS
 
 
 class Announcer:

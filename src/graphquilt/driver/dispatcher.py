@@ -340,7 +340,7 @@ class Dispatcher:
             return  # Another machine may yet turn up.
         elif fallback:
             self._believe(assignment, fallback)
-        else:
+        elif len(heard) >= self._health.machines or now - opinions.since >= blame.SECOND_MACHINE_SECONDS:
             advice = "Repeat the command to resume, with more workers if you can"
             raise GraphquiltError(f"task {task}: {opinions.describe()}. {advice}")
 
