@@ -9,3 +9,5 @@
 **Test.** `test_a_process_that_is_paused_anywhere_in_a_commit_keeps_nobody_out`.
 
 **Cost.** That of g8.
+
+**Open.** `test_a_process_that_is_paused_as_it_freezes_the_old_file_keeps_nobody_out` is expected to fail. Whoever holds SQLite's lock may be a writer of 0.3, whose commit would be lost if we went on without it.

@@ -150,6 +150,15 @@ def test_a_home_that_went_back_to_the_old_version_is_not_read_from_its_stale_log
     assert Home(home).catalog().grant(5)
 
 
+@pytest.mark.xfail(raises=UnavailableError, strict=True, reason="a known issue in README.md")
+def test_a_process_that_is_paused_as_it_freezes_the_old_file_keeps_nobody_out(home, old_client, monkeypatch):
+    monkeypatch.setattr(sqlite, "_BUSY_SECONDS", 0)
+    old_client.execute("BEGIN IMMEDIATE")
+    catalog = Home(home).catalog()
+    assert Ledger(catalog).current().id == "old"
+    assert catalog.grant(5)
+
+
 def test_all_who_move_a_catalog_begin_the_same_log(home, old_client):
     old_client.execute("INSERT INTO leases VALUES (1000, 120, 1e9 + 1)")
     first = sqlite.read(home / "catalog.sqlite", 0)
