@@ -10,4 +10,5 @@
 
 **The cost.** A running store's volume is busy, so a plain `umount` is refused. If both holders' disks are swapped for good, a run waits until their stores restart. The new answer's first byte is that of "missing".
 
-**What has no fix.** A store that *starts* on a bare mount point has the same bytes as a machine that was replaced, for which the runbook asks nothing more. Only its service can tell, by `RequiresMountsFor`.
+**What has no fix.** A store that *starts* on a bare mount point has the same bytes as a machine that was replaced, for which the runbook asks nothing more. Only its service can tell, as the runbook's does through `StateDirectory`. A wait of 15 minutes for any new disk was weighed: it would only help if the volume came in time, and would hold up every night after a real loss.
+`test_stores_that_start_before_their_volumes_are_mounted_have_lost_nothing` shows it, and is expected to fail.

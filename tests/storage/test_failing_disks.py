@@ -218,7 +218,17 @@ def test_a_volume_that_goes_away_under_its_store_has_lost_nothing(stores: Stores
 
     for node in holders:
         node.restart()  # That is how a disk is replaced.
-    assert stores.client(timing=PATIENT).surely_lost([ref], overdue=False) == [ref]
+    assert stores.client(timing=PATIENT).surely_lost([ref], overdue=True) == [ref]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bare mount point looks like a new disk")
+def test_stores_that_start_before_their_volumes_are_mounted_have_lost_nothing(stores: Stores) -> None:
+    (ref,) = put_some(stores.client(timing=PATIENT), count=1)
+    for node in stores.holders(ref):
+        node.kill()
+        node.folder.rename(node.folder.with_suffix(".away"))
+        node.restart()
+    assert stores.client(timing=PATIENT).surely_lost([ref], overdue=False) == []
 
 
 def test_a_disk_that_is_swapped_under_its_store_is_filled_again(stores: Stores) -> None:
