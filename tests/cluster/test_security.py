@@ -26,6 +26,7 @@ from graphquilt.home.setup import create_reader
 from graphquilt.storage import handshakes, wire
 from graphquilt.storage.handshakes import HANDSHAKE_SECONDS
 from support.services import eventually
+from tests.cluster.test_idle_callers import NEEDS_PIDFD
 from tests.local_cluster import LocalCluster
 
 
@@ -268,6 +269,7 @@ def is_open(connection: ssl.SSLSocket) -> bool:
         return True
 
 
+@NEEDS_PIDFD
 def test_a_crowd_of_idle_callers_is_dropped_from_etcds_port(cluster: LocalCluster) -> None:
     wire.allow_many_sockets()
     address = ("127.0.0.1", cluster.description.node("catalog-0").port_of(Port.CATALOG))
