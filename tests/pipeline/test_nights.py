@@ -197,3 +197,13 @@ def test_a_new_market_joins_the_space_of_the_old_one(tmp_path, was_listed):
     vectors = by_id(tonight)[0]
     assert (vectors[:6000] * by_id(last)[0][:6000]).sum(axis=1).mean() > 0.9
     assert cosines(vectors, *new).mean() > cosines(vectors, new[0], new[1, ::-1]).mean() + 0.2
+
+
+def test_a_new_market_may_be_larger_than_the_old_one(tmp_path):
+    old, new = shapes.communities(1000), 1000 + shapes.communities(5000)
+    before = shapes.write_graph(tmp_path / "before", shapes.edge_table(*old))
+    after = shapes.write_graph(tmp_path / "after", shapes.edge_table(*np.hstack([old, new])))
+    last = run(*prepare(before, tmp_path / "blobs", partitions=4))
+    tonight = run(*prepare(after, tmp_path / "blobs", last.manifest, partitions=4))
+    assert (tonight.refusal, tonight.spec.continuation) == (None, "full")
+    assert (by_id(tonight)[0][:1000] * by_id(last)[0]).sum(axis=1).mean() > 0.8

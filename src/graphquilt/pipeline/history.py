@@ -71,6 +71,8 @@ class Changes(Frozen):
     new: int
     with_edges: int
     """The nodes that have edges tonight, or had some last night. The others say nothing of the graph."""
+    had_edges: int
+    """Those of them that had some last night."""
     agreeing_lanes: int
     """In the signatures of those."""
     without_checksums: int
@@ -80,6 +82,11 @@ class Changes(Frozen):
     def are_few(self) -> bool:
         """Whether the average node has kept at least half of its edges."""
         return 2 * self.agreeing_lanes >= signatures.LANES * self.with_edges
+
+    def have_only_added(self, nodes_last_night: int) -> bool:
+        """Whether most of last night's graph is still there, however much has joined it."""
+        is_there = 2 * (self.nodes - self.new) >= nodes_last_night
+        return is_there and 2 * self.agreeing_lanes > signatures.LANES * self.had_edges > 0
 
 
 class _Before(NamedTuple):
@@ -154,6 +161,7 @@ def compare_with_last_run(
         nodes=len(keys),
         new=new.sum(),
         with_edges=with_edges.sum(),
+        had_edges=(before.degrees > 0).sum(),
         agreeing_lanes=agreeing[with_edges].sum(),
         without_checksums=before.lacks_checksum.sum(),
     )

@@ -15,6 +15,7 @@ from graphquilt.method import partitioning
 from graphquilt.method.partitioning import Planes
 from graphquilt.pipeline.common import Bids, CoarseVectors, Nodes, Owners, Vectors
 from graphquilt.pipeline.frame.vectors import Agreement, Piece
+from graphquilt.pipeline.history import Changes, last_run
 from graphquilt.pipeline.index.numbering import NodeCounts
 from graphquilt.pipeline.layout import layout
 
@@ -35,9 +36,7 @@ def fit_planes(
     Only a single task may change the plan, so this one also judges the sum of the pieces' `agreement`.
     """
     shape = layout(task.spec)
-    # Equal ids do not prove that this is last night's graph. Its edges must, or else the fit of the vectors.
-    is_same_graph = counts.changes.are_few or agreement.score / shape.pieces > _LEAST_AGREEMENT
-    if task.spec.continues and not is_same_graph:
+    if task.spec.continues and not _is_same_graph(task, counts.changes, agreement):
         afresh = task.spec.model_copy(update={"continuation": "none"})
         return Replan(afresh, "last night's vectors do not suit this graph")
     # Landmarks are in the order of a hash, so the first ones of each piece are a fair sample.
@@ -48,6 +47,15 @@ def fit_planes(
     work = partitioning.work_of_landmarks(nodes.gather_grouped(bounds, rows).handles)
     _, planes = partitioning.bisect(vectors, work, shape.partitions, derive(task.spec.settings.seed, "seeds"))
     return planes
+
+
+def _is_same_graph(task: Task, changes: Changes, agreement: Agreement) -> bool:
+    """Equal ids do not prove that it is last night's. Its edges must, or else the fit of the vectors."""
+    return (
+        changes.are_few
+        or changes.have_only_added(sum(kind.nodes for kind in last_run(task).types))
+        or agreement.score / layout(task.spec).pieces > _LEAST_AGREEMENT
+    )
 
 
 class Ballot(Outputs):
