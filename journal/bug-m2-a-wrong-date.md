@@ -15,3 +15,13 @@ until it has grown, unless `as_of` vouches for it. A split is summarised by a fe
 **Tests.** `test_a_few_wrong_dates_change_no_bias_and_leave_no_night_unscored`, in `tests/pipeline/test_time.py`, and `tests/pipeline/test_stray_times.py`.
 
 **Cost.** Each split sorts its times. A sound log ends where it did. The census has one more field.
+
+**What the fix broke, and what it missed.** Three things were mended later.
+
+- A log that dwindles to about a hundredth, as over a quiet weekend, could end earlier tonight than last night, because the summaries are coarse. That holds a sound night
+  as "older". The census now also has the end by a three times more lenient limit, and a night is older only if that is. `test_a_log_that_dwindles_is_never_taken_for_an_older_night`.
+- After a million rows that were stamped with the time of their import, sixty days of true dates were all taken for strays. So were true dates beside 99% of zeros.
+  A log that goes on from a flood is now judged by itself once it has 100 rows, and times up to 0 are not counted.
+- A placeholder such as 2099 in over 1% of the rows was believed. Up to a quarter of the rows are now strays if they follow five years of silence.
+
+The last two are cases in `test_stray_times.py`. Over 1% of the rows, dated under five years ahead, are still believed: a log that resumes after a pause looks the same.

@@ -16,12 +16,16 @@ SOUND = {
     "back from a holiday": YEAR[(YEAR < 350 * DAY) | (YEAR > 364 * DAY)],
     "shrinking": (YEAR.astype(float) ** 2 / (365 * DAY)).astype(np.int64),
     "with a placeholder in the past": np.append(YEAR + 50 * 365 * DAY, np.zeros(2_000_000, np.int64)),
+    "nearly all placeholders": np.append(YEAR[:5000] + 50 * 365 * DAY, np.zeros(2_000_000, np.int64)),
+    "going on from an import": np.append(np.full(1_000_000, DAY), DAY + YEAR[:6000] // 6),
+    "with a backfill stamped on one day": np.append(np.full(3_000_000, 362 * DAY), YEAR),
     "tiny": np.array([0, 5, 900 * DAY]),
 }
 WRONG = {
     "one a day ahead": np.array([366 * DAY]),
     "one clock a week ahead": YEAR[:2000] + 7 * DAY,
     "clocks that are off by any amount": 365 * DAY + RANDOM.exponential(20 * DAY, 500).astype(np.int64),
+    "a nearer placeholder in a tenth": np.full(100_000, 68 * 365 * DAY),
     "a placeholder in many rows": np.full(300_000, 253_402_214_400),
 }
 
@@ -49,3 +53,8 @@ def test_the_user_may_vouch_for_a_late_row():
 
 def test_a_log_without_dates_has_no_end():
     assert end_of(np.full(10, UNDATED)) == (UNDATED, 0)
+
+
+@pytest.mark.parametrize("wrong", [[400 * DAY], [400 * DAY] * 500, YEAR[:500] // 365 + 8 * DAY])
+def test_a_log_that_is_all_of_one_moment_is_not_continued_by_wrong_dates(wrong):
+    assert end_of(np.append(np.full(100_000, DAY), wrong)).time == DAY

@@ -67,6 +67,13 @@ class PartitionFacts(Facts):
     """The alignment error of each attempt: trained, retrained, re-cut. It is None if none can be measured."""
 
 
+class StitchFacts(Facts):
+    """The facts of a round of the stitch that refuses the run."""
+
+    stitch_errors: tuple[float, ...]
+    """The error of each attempt."""
+
+
 class DistinctEdges(Frozen):
     """The graph's edges without their repeats, as estimated from a sample of them."""
 
@@ -120,6 +127,8 @@ class Census(Facts):
     """About how many edges are dated so long after the others that they count as undated."""
     end: int | None = None
     """The time of the latest edge whose date is believed, in seconds since the epoch, if any has a time."""
+    lenient_end: int | None = None
+    """A later one, if the log has dwindled so far that an earlier night may have believed more of it."""
     survivors: dict[str, dict[str, Survivors]] = Field(default_factory=dict)
     """For each of the largest relations, and by type."""
     other_kind_of_id: list[str] = Field(default_factory=list)

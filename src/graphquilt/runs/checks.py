@@ -312,7 +312,7 @@ def lag(night: Figures, other: Figures) -> timedelta | None:
     """By how much the night's edges end before the other's, if they clearly do."""
     if not (night.census and other.census) or night.census.end is None or other.census.end is None:
         return None
-    seconds = other.census.end - night.census.end
+    seconds = other.census.end - (night.census.lenient_end or night.census.end)
     return timedelta(seconds=seconds) if seconds > _SAME_END_SECONDS else None
 
 

@@ -204,6 +204,8 @@ class Period(Frozen):
     """The time of the latest edge that any night since the last fresh run has had, unless it looks wrong."""
     end: int
     """The time of tonight's latest edge, but for the `strays`."""
+    lenient_end: int
+    """No earlier night of the same log had a later `end`."""
     strays: int
     """About how many edges have a date that is too late to be believed. They count as undated."""
     now: int
@@ -233,6 +235,7 @@ class Period(Frozen):
         return cls(
             latest=latest,
             end=end,
+            lenient_end=max(end_of_log(marks, lenient=True).time, end),
             strays=strays,
             now=now,
             cutoff=0 if since == UNDATED else int(ages_of(np.array([since]), now)[0]),

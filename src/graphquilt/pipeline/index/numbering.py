@@ -193,6 +193,7 @@ def census(task: Task, labels: Labels, counts: NodeCounts) -> Census | Replan:
         tables=labels.tables,
         stray_times=labels.period.strays,
         end=None if labels.period.end == UNDATED else labels.period.end,
+        lenient_end=labels.period.lenient_end if labels.period.lenient_end > labels.period.end else None,
         survivors=counts.survivors,
         other_kind_of_id=_types_with_other_ids(task, labels),
     ).fitting()
