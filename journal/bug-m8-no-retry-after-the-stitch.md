@@ -11,4 +11,9 @@ That happens from half of the threshold on, to catch partial damage. Then it is 
 
 **Cost.** A round is trained twice if it scores over .425. Gowalla and yelp scored at most .27. Blogcatalog in partitions of 20 nodes reached .59.
 
-**Limits.** `inspect` still refuses without another attempt, for damage that comes after the last round, or that an incremental run inherits. `status` counts only the attempts of `train`.
+**Two gaps that were closed later.** `status` counted only the attempts of `train`, so a run that the stitch had refused showed no failing partition. The refusal's receipt now stays with
+the run, and has the errors (`test_status_counts_the_attempts_of_the_stitch`). And an incremental run that inherited a spoiled partition was refused without an attempt. It now probes last night's vectors
+first, in `inspect_last_night`, and becomes a full night (`test_an_incremental_run_becomes_a_full_night_to_mend_a_spoiled_partition`). That costs one small step.
+
+**Limits.** `inspect` still refuses without another attempt, for damage that comes after the last round has passed. A retry would have to take back that round's receipt and all that was made from it,
+which a step cannot ask for, and was not tried. `test_a_partition_that_is_spoiled_after_the_last_stitch_is_tried_again` is expected to fail.

@@ -5,7 +5,7 @@ import pytest
 
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.method import signatures
-from graphquilt.pipeline.incremental import stale_cut
+from graphquilt.pipeline.incremental import review
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import RunSettings
 from support.damages import DAMAGES, first_error
@@ -250,7 +250,7 @@ def test_a_new_neighbour_in_another_partition_counts_beside_an_old_one(nights, l
 
 
 def test_too_many_nodes_adrift_make_the_night_a_full_one(nights, first, monkeypatch):
-    monkeypatch.setattr(stale_cut, "_MOST_ARCS_ADRIFT", 100)
+    monkeypatch.setattr(review, "_MOST_ARCS_ADRIFT", 100)
     tonight = nights.embed(with_edges(*ARRIVALS["followers of new products"]), first)
     assert tonight.spec.continuation == "full"
 

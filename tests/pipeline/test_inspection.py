@@ -5,6 +5,7 @@ import pytest
 
 from graphquilt.method import gate, handles
 from graphquilt.pipeline import graph_sample
+from graphquilt.pipeline.publish.inspection import ProbeCounts
 from support.damages import SPOILS, spoiled_at_the_end
 from support.inprocess import run
 from support.shapes import communities, edge_table
@@ -19,10 +20,10 @@ def sound(tmp_path_factory):
     return embed(tmp_path_factory.mktemp("sound"), edge_table(*EDGES), shards=8, partitions=6)
 
 
-def after_a_damaged_night(sound, spoil, continuation):
+def after_a_damaged_night(sound, spoil, continuation, replace=None):
     damaged = spoiled_at_the_end(sound, DAMAGED, SPOILS[spoil], max_alignment_error=100)
     tonight = sound.spec.model_copy(update={"previous": damaged.manifest, "continuation": continuation})
-    return run(tonight, sound.blobs)
+    return run(tonight, sound.blobs, replace=replace)
 
 
 def test_sound_partitions_pass_by_far(sound):
@@ -39,8 +40,24 @@ def test_a_partition_that_is_spoiled_after_the_last_stitch_is_refused(sound, spo
 
 
 @pytest.mark.parametrize("spoil", SPOILS)
+def test_an_incremental_run_becomes_a_full_night_to_mend_a_spoiled_partition(sound, spoil):
+    tonight = after_a_damaged_night(sound, spoil, "incremental")
+    full = after_a_damaged_night(sound, spoil, "full")
+    assert (tonight.spec.continuation, tonight.manifest) == ("full", full.manifest)
+
+
+@pytest.mark.parametrize("spoil", SPOILS)
 def test_an_incremental_run_does_not_pass_on_a_spoiled_partition(sound, spoil):
-    assert after_a_damaged_night(sound, spoil, "incremental").refusal.startswith(f"partition {DAMAGED} ")
+    """Even if its own review has overlooked it."""
+    overlooking = {"inspect_last_night": lambda *_: ProbeCounts()}
+    refused = after_a_damaged_night(sound, spoil, "incremental", replace=overlooking)
+    assert refused.refusal.startswith(f"partition {DAMAGED} ")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`inspect` can only refuse")
+def test_a_partition_that_is_spoiled_after_the_last_stitch_is_tried_again(sound):
+    refusal = spoiled_at_the_end(sound, DAMAGED, SPOILS["noise"]).refusal
+    assert refusal is None or "after retraining" in refusal
 
 
 @pytest.mark.parametrize("spoil", SPOILS)

@@ -310,6 +310,10 @@ class Ledger:
         within = f"{step}/" if step else ""
         return receipt_batches.read(self.catalog, lasting_prefix(run) + within, scratch_prefix(run) + within)
 
+    def refusals(self, run: RunRecord) -> list[Receipt]:
+        lasting = receipt_batches.read(self.catalog, lasting_prefix(run)) if run.state == "refused" else []
+        return [receipt for receipt in lasting if receipt.result.refusal]
+
     def keeps_its_version(self, run: RunRecord) -> bool:
         """Whether the run has a saved partition, which another code version would have to train again."""
         return any(receipt.result.refusal is None for receipt in self.receipts(run, PARTITION_STEP))

@@ -22,7 +22,7 @@ _RECEIPTS: Final = TypeAdapter(list[Receipt])
 
 
 def lasting_prefix(run: RunRecord) -> str:
-    """The prefix of the receipts that stay with the run: those that keep blobs, and those of partitions."""
+    """The prefix of the receipts that stay with the run: of kept blobs, of partitions, and of a refusal."""
     return f"receipts/{run.work_space}/"
 
 
@@ -40,7 +40,7 @@ def commits(run: RunRecord, receipts: Iterable[Receipt]) -> Iterator[dict[str, b
     for receipt in receipts:
         step = receipt.task.step
         encoded = receipt.model_dump_json(exclude_defaults=True).encode()
-        prefix = lasting if receipt.keeps or step == PARTITION_STEP else scratch
+        prefix = lasting if receipt.keeps or receipt.result.refusal or step == PARTITION_STEP else scratch
         batches[prefix + step].append(encoded)
         size += len(encoded)
         if size >= BYTES_PER_COMMIT:

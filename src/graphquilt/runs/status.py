@@ -6,7 +6,7 @@ from typing import get_args
 
 from graphquilt.dataflow.tasks import PARTITION_STEP, Stage
 from graphquilt.errors import UsageError
-from graphquilt.pipeline.facts import Census, Holdout, PartitionFacts
+from graphquilt.pipeline.facts import Census, Holdout, PartitionFacts, StitchFacts
 from graphquilt.runs import promotion
 from graphquilt.runs.exporting.records import Exports, ExportStatus
 from graphquilt.runs.ledger import LEADER, Ledger, progress_key
@@ -115,7 +115,7 @@ def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
         seconds=elapsed(run, progress),
         stages=stages(run, progress),
         steps=progress.steps,
-        partitions=_partitions(run, ledger.receipts(run, PARTITION_STEP)),
+        partitions=_partitions(ledger, run),
         exports=[export.status(run) for export in Exports(ledger).all(run)],
     )
 
@@ -198,8 +198,11 @@ def _busy_seconds(steps: Sequence[StepProgress]) -> float:
     return total
 
 
-def _partitions(run: RunRecord, receipts: list[Receipt]) -> list[PartitionStatus]:
-    trained = {receipt.task.number: _partition(receipt) for receipt in receipts}
+def _partitions(ledger: Ledger, run: RunRecord) -> list[PartitionStatus]:
+    trained = {receipt.task.number: _partition(receipt) for receipt in ledger.receipts(run, PARTITION_STEP)}
+    for refusal in ledger.refusals(run):
+        if "stitch_errors" in refusal.result.facts and refusal.task.number in trained:
+            trained[refusal.task.number] = _refused_in_stitch(trained[refusal.task.number], refusal)
     return [trained.get(number) or PartitionStatus(id=number) for number in range(run.partitions)]
 
 
@@ -213,3 +216,9 @@ def _partition(receipt: Receipt) -> PartitionStatus:
         seconds=receipt.cost.seconds,
         **facts.model_dump(include=set(PartitionStatus.model_fields)),
     )
+
+
+def _refused_in_stitch(trained: PartitionStatus, refusal: Receipt) -> PartitionStatus:
+    errors = (*trained.errors, *StitchFacts.model_validate(refusal.result.facts).stitch_errors)
+    changes = {"alignment_error": errors[-1], "errors": errors, "attempts": len(errors), "saved": False}
+    return trained.model_copy(update=changes)

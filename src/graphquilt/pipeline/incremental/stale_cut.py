@@ -8,7 +8,7 @@ from typing import Annotated
 
 import numpy as np
 
-from graphquilt.dataflow import Facts, Lookup, Outputs, Replan, Shuffle, Task, step
+from graphquilt.dataflow import Facts, Lookup, Outputs, Shuffle, Task, step
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import I32, I64, Columns, Mask, Width
 from graphquilt.kernels.grouping import renumber
@@ -35,9 +35,6 @@ from graphquilt.pipeline.index.route import RoutedArcs
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.wanted import number_rows
 
-_MOST_EDGES_AMONG_NEW_NODES = 0.02
-_MOST_ARCS_ADRIFT = 1 << 21
-"""One task moors all the nodes that are adrift, and needs about 600 bytes for each of their arcs."""
 _SHARE_OF_A_GROUP = 0.25
 """A new node with more than this share of new neighbours goes where they go, whatever it bid."""
 
@@ -165,20 +162,6 @@ def bid_for_stale(
             adrift=len(adrift.weights),
         ),
     )
-
-
-@step("cut", per="run")
-def review_new_nodes(task: Task, size: StaleArcs) -> StaleArcs | Replan:
-    """Ask for a full night if whole new regions have arrived, which old neighbours cannot place."""
-    if size.among_new_nodes > _MOST_EDGES_AMONG_NEW_NODES * 2 * task.spec.snapshot.edge_rows:
-        reason = f"over {_MOST_EDGES_AMONG_NEW_NODES:.0%} of its edges are between new nodes"
-        return Replan(task.spec.model_copy(update={"continuation": "full"}), reason)
-    if size.adrift > _MOST_ARCS_ADRIFT:
-        reason = (
-            f"nodes with over {_MOST_ARCS_ADRIFT:,} edges have only neighbours that are new or much changed"
-        )
-        return Replan(task.spec.model_copy(update={"continuation": "full"}), reason)
-    return size
 
 
 def _arc_counts(degrees: Degrees) -> I64:

@@ -5,10 +5,12 @@ them on their way to the shards, or the vectors that an incremental run keeps.
 """
 
 from collections.abc import Sequence
+from typing import Self
 
 import numpy as np
 
 from graphquilt.dataflow import Lookup, Task, step
+from graphquilt.kernels.columns import I32, U8
 from graphquilt.method import gate, handles
 from graphquilt.pipeline.common import Addresses, Vectors, locate, look_up
 from graphquilt.pipeline.cut.assignment import Probes
@@ -23,6 +25,20 @@ class ProbeCounts(Frozen):
     probes: tuple[int, ...] = ()
     misses: tuple[int, ...] = ()
     tails: tuple[int, ...] = ()
+
+    @classmethod
+    def of(cls, task: Task, probes: Probes, partitions: I32, codes: U8) -> Self:
+        """`partitions` and `codes` are those of the tails, and then those of the heads."""
+        count = len(probes.tails)
+        tested, missed, tails = gate.count_misses(
+            tails=probes.tails,
+            owners=partitions[:count],
+            leaves=partitions[:count] != partitions[count:],
+            tail_codes=codes[:count],
+            head_codes=codes[count:],
+            partitions=layout(task.spec).partitions,
+        )
+        return cls(probes=tested.tolist(), misses=missed.tolist(), tails=tails.tolist())
 
     def errors(self) -> dict[int, float]:
         """Of the partitions that have enough probes to tell."""
@@ -47,19 +63,10 @@ class ProbeCounts(Frozen):
 @step("publish", per="shard")
 def inspect(task: Task, probes: Probes, places: Lookup[Addresses], vectors: Sequence[BlobRef]) -> ProbeCounts:
     """Test the shard's probes on the published vectors. In a large graph, only the first shards have any."""
-    count = len(probes.tails)
-    if not count:
+    if not len(probes.tails):
         return ProbeCounts()
     ends = np.concatenate([probes.tails, probes.heads])
     found = look_up(places, ends)
     shards, _ = locate(handles.numbers(ends), len(vectors))
     codes = Lookup(task.blobs, vectors, Vectors).gather(shards, found.rows).codes
-    tested, missed, tails = gate.count_misses(
-        tails=probes.tails,
-        owners=found.partitions[:count],
-        leaves=found.partitions[:count] != found.partitions[count:],
-        tail_codes=codes[:count],
-        head_codes=codes[count:],
-        partitions=layout(task.spec).partitions,
-    )
-    return ProbeCounts(probes=tested.tolist(), misses=missed.tolist(), tails=tails.tolist())
+    return ProbeCounts.of(task, probes, found.partitions, codes)

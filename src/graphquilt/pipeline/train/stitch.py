@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphquilt.dataflow import Facts, Lookup, Outputs, Refused, Shuffle, Task, step
+from graphquilt.dataflow import Lookup, Outputs, Refused, Shuffle, Task, step
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import U8
 from graphquilt.kernels.randomness import derive
@@ -19,6 +19,7 @@ from graphquilt.method.bias import base_bias
 from graphquilt.method.model import Model, Objective
 from graphquilt.method.witnesses import Witnesses
 from graphquilt.pipeline.common import CoarseVectors, Embedding, Graph
+from graphquilt.pipeline.facts import StitchFacts
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.pack.neighbours import Neighbours
 from graphquilt.pipeline.pack.subgraphs import NodeSample
@@ -43,6 +44,8 @@ ATTEMPTS = (
     Attempt("retraining", seed="restitch", effort=4, speed=1 / 4),
     Attempt("re-cutting", seed="recut", effort=4, speed=1 / 32, recut=True),
 )
+_WORST_ERROR = 100.0
+"""Stands for one that is not finite, which no receipt could hold."""
 
 
 class Stitched(Outputs):
@@ -123,7 +126,7 @@ def _train_until_passed(
     """The trained model, and the codes to hand on. Those are what is judged."""
     threshold = gate.limit_after_training(task.spec.settings.max_alignment_error)
     arcs = graph.arcs
-    tried = []
+    errors = []
     for attempt in ATTEMPTS:
         model = gather()
         witnesses = Witnesses.of(model, graph.handles, arcs, among=np.arange(arcs.nodes, dtype=np.int32))
@@ -136,13 +139,14 @@ def _train_until_passed(
             error = max(witnesses.error(codes), gate.probed_error(model, graph.handles, arcs, codes) or 0)
         if error <= attempt.share_of_threshold * threshold:
             return model, codes
-        tried.append(f"{error:.2f} after {attempt.name}")
+        errors.append(round(min(error, _WORST_ERROR), 4))
         del model  # The next attempt needs its memory.
+    tried = ", ".join(f"{error:.2f} after {each.name}" for each, error in zip(ATTEMPTS, errors, strict=True))
     reason = (
         f"partition {task.index} does not align after round {turn} of the stitch: its error was "
-        f"{', '.join(tried)}, and the threshold is {threshold}"
+        f"{tried}, and the threshold is {threshold}"
     )
-    return Refused(Facts(), reason)
+    return Refused(StitchFacts(stitch_errors=tuple(errors)), reason)
 
 
 def _train(task: Task, turn: int, attempt: Attempt, model: Model, objective: Objective) -> None:
