@@ -15,3 +15,6 @@ its old vector has a cosine under .25 with the mean of its links. That covers a 
 **A market that is larger than the old one** was still not joined. New nodes counted as changed ones, so the run took the graph for an unrelated one, started afresh, and was held
 for a drift of 1 on every night. It is now the same graph if most of last night's nodes are there, with most of their edges. When 1.8, 9 and 92 times as many edges of Gowalla joined a market,
 its old nodes kept a cosine of .96, .84 and .75. At 1.8 the newcomer's Recall@100 was .110, against .113 afresh. `test_a_new_market_may_be_larger_than_the_old_one`.
+
+If its nodes had been listed before, it was held even then, because their leaving their random vectors counted as drift. Only nodes with edges on both nights now count.
+`test_the_first_edges_of_nodes_that_were_only_listed_are_no_drift`.

@@ -14,3 +14,6 @@ Asking for a full night whenever one node is adrift would have been simpler, but
 **Test.** `test_a_node_whose_neighbours_are_all_new_is_placed_among_them`, `test_a_new_neighbour_in_another_partition_counts_beside_an_old_one` and `test_too_many_nodes_adrift_make_the_night_a_full_one`.
 
 **Cost.** Three small steps in an incremental run. If the nodes that may be adrift have over 2 M arcs, the run is a full night.
+
+**A whole market of nodes that had been listed** did not make the night a full one, as one of new nodes does. It was only moored, and the next full night moved it so far that it was held.
+Such nodes now count as new for that limit. `test_a_new_market_of_nodes_that_were_only_listed_makes_the_night_a_full_one`.

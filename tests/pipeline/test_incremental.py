@@ -255,6 +255,13 @@ def test_too_many_nodes_adrift_make_the_night_a_full_one(nights, first, monkeypa
     assert tonight.spec.continuation == "full"
 
 
+def test_a_new_market_of_nodes_that_were_only_listed_makes_the_night_a_full_one(nights):
+    listed = [node_table(np.arange(NODES + 500))]
+    last = nights.embed(edge_table(SOURCES, TARGETS), more=listed)
+    tonight = nights.embed(with_edges(NODES + communities(500)), last, more=listed)
+    assert tonight.spec.continuation == "full"
+
+
 def test_after_a_night_without_checksums_every_node_is_trained_in_the_same_space(nights, first):
     """That is the format of version 0.3, which cannot tell whose edges are exactly as they were."""
     blobs, manifest = first.blobs, first.published().manifest

@@ -53,7 +53,7 @@ def alignment_error(fitted: Fit, held_out: F32, frame: F32, everywhere: F32) -> 
 def distance(landed: F32, frame: F32, everywhere: F32) -> float:
     """How far these vectors are from their `frame` vectors, where those from `everywhere` would score 1."""
     landed = unit(landed)
-    everywhere = unit(everywhere)
+    everywhere = unit(everywhere if len(everywhere) else frame)  # A graph's only landmark may be new.
     matched = row_dots(landed, unit(frame)).mean(dtype=np.float64)
     shuffled = (landed.mean(axis=0, dtype=np.float64) * everywhere.mean(axis=0, dtype=np.float64)).sum()
     error = float(max(1 - matched, 0) / max(1 - shuffled, tuning.LEAST_ROOM_OF_ANCHORS))

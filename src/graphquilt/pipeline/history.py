@@ -53,6 +53,8 @@ class History(Columns):
     """Whether it has lost most of its edges."""
     settled: Mask
     """Whether it had several edges last night."""
+    was_idle: Mask
+    """Whether it was listed without edges last night, so that its vector was random."""
     stale: Mask
     """Whether it is trained tonight, as every node is unless the run is incremental.
 
@@ -98,6 +100,7 @@ class _Before(NamedTuple):
     signatures: U8
     checksums: I64
     lacks_checksum: Mask
+    was_idle: Mask
 
     @classmethod
     def of_new_nodes(cls, count: int) -> "_Before":
@@ -110,6 +113,7 @@ class _Before(NamedTuple):
             signatures=np.zeros((count, signatures.LANES), np.uint8),
             checksums=np.zeros(count, np.int64),
             lacks_checksum=np.zeros(count, np.bool_),
+            was_idle=np.zeros(count, np.bool_),
         )
 
 
@@ -175,6 +179,7 @@ def compare_with_last_run(
         displaced=changed & ~signatures.have_kept_their_place(agreeing, before.degrees, degrees),
         shrunken=2 * degrees < before.degrees,
         settled=before.degrees >= SEVERAL_EDGES,
+        was_idle=before.was_idle,
         stale=stale,
     )
     return history, counts
@@ -218,6 +223,7 @@ def _find(task: Task, keys: Keys, types: dict[str, bool], survey: Survey) -> _Be
             signed, *summed = task.blobs.read_sections(sections)
             found.base_bias[known] = base_bias[rows]
             found.degrees[known] = degrees.of()[rows]
+            found.was_idle[known] = found.degrees[known] == 0
             found.signatures[known] = np.frombuffer(signed, np.uint8).reshape(-1, signatures.LANES)[rows]
             if summed:
                 found.checksums[known] = np.frombuffer(summed[0], np.int64)[rows]

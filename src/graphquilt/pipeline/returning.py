@@ -29,9 +29,14 @@ def are_returning(history: History, has_edges: Mask) -> Mask:
     return np.asarray((history.rows != NEW) & has_edges)
 
 
+def can_drift(history: History, has_edges: Mask) -> Mask:
+    """A node that gets its first edges leaves a random vector, which is no drift."""
+    return np.asarray(are_returning(history, has_edges) & ~history.was_idle)
+
+
 def sample_by_type(task: Task, history: History, has_edges: Mask, types: I32) -> Returning:
     """A few of each type, however rare it is."""
-    ranks = np.flatnonzero(are_returning(history, has_edges))
+    ranks = np.flatnonzero(can_drift(history, has_edges))
     types = types[ranks]
     samples = [_evenly(ranks[types == code], _OF_A_TYPE) for code in np.unique(types)]
     return _with_codes(task, history, np.concatenate([ranks[:0], *samples]))

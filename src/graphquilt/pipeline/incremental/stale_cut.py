@@ -42,6 +42,7 @@ _SHARE_OF_A_GROUP = 0.25
 class LastOwners(Owners):
     displaced: I32
     """As in `History`. A table has no room for single bytes."""
+    was_idle: I32
 
 
 class CarriedOver(Outputs):
@@ -59,10 +60,13 @@ class CarriedOver(Outputs):
 def carry_over(task: Task, own: Nodes, history: History, size: ShardSize) -> CarriedOver:
     """Lay out last night's vectors, which are tonight's frame, by tonight's node numbers."""
     codes = last_codes(task, history.shards, history.rows)
+    owners = LastOwners(
+        history.partitions, history.displaced.astype(np.int32), history.was_idle.astype(np.int32)
+    )
     return CarriedOver(
         vectors=Lookup.write(task, CoarseVectors(quantization.coarsen_codes(codes))),
         published=Vectors(codes),
-        owners=Lookup.write(task, LastOwners(history.partitions, history.displaced.astype(np.int32))),
+        owners=Lookup.write(task, owners),
         offered=offer(task, own, size),
     )
 
@@ -78,6 +82,7 @@ class StaleArcs(Facts):
     cut_arcs: int
     """Those between returning nodes that were in different partitions last night."""
     among_new_nodes: int
+    """A node that was only listed last night is as good as new."""
     adrift: int
     """Those of the nodes that may be adrift."""
 
@@ -145,6 +150,7 @@ def bid_for_stale(
     )
     bids[~history.changed] = partitioning.firm_bids(history.partitions[~history.changed])
 
+    was_idle = np.concatenate([history.was_idle, outside.was_idle > 0])
     among = _among(arcs, nodes, is_new)
     draws = np.where(is_new, hashes(task.spec.settings.seed, nodes) >> 32, 0).astype(np.int32)
     return StaleBids(
@@ -158,7 +164,7 @@ def bid_for_stale(
         size=StaleArcs(
             arcs=len(arcs.heads),
             cut_arcs=cut_arcs,
-            among_new_nodes=len(among.heads),
+            among_new_nodes=len(_among(arcs, nodes, is_new | was_idle).heads),
             adrift=len(adrift.weights),
         ),
     )

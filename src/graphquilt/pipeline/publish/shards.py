@@ -22,7 +22,7 @@ from graphquilt.pipeline.history import History, Night
 from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.inspection import ProbeCounts
-from graphquilt.pipeline.returning import Returning, are_returning
+from graphquilt.pipeline.returning import Returning, can_drift
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
 from graphquilt.published.cells import Directory, write_directory
 from graphquilt.published.format import (
@@ -50,7 +50,7 @@ class Likeness(Frozen):
     """How like last night's vectors tonight's are, by type."""
 
     returning: dict[str, int]
-    """The nodes that have edges, and that last night had too."""
+    """The nodes that have edges, and had some last night."""
     sum_of_cosines: dict[str, float]
     """Over all of those nodes, as estimated from a sample."""
     moved: dict[str, Moved] = Field(default_factory=dict)
@@ -132,7 +132,7 @@ def publish_shard(
 def _compare_with_last_night(
     task: Task, nodes: NodeRows, history: History, returning: Returning, labels: Labels
 ) -> Likeness:
-    counted = are_returning(history, has_edges=nodes.degrees.relation_counts > 0)
+    counted = can_drift(history, has_edges=nodes.degrees.relation_counts > 0)
     _, sample = locate(returning.numbers, layout(task.spec).shards)
     all_cosines = row_dots(published_vectors(nodes.codes[sample]), published_vectors(returning.codes))
     likeness = Likeness(returning={}, sum_of_cosines={})
