@@ -17,3 +17,7 @@ Asking for a full night whenever one node is adrift would have been simpler, but
 
 **A whole market of nodes that had been listed** did not make the night a full one, as one of new nodes does. It was only moored, and the next full night moved it so far that it was held.
 Such nodes now count as new for that limit. `test_a_new_market_of_nodes_that_were_only_listed_makes_the_night_a_full_one`.
+
+**A new region with under 2% of the edges was flattened.** Mooring copies vectors outwards, so ten new communities, or a tree of 1,500 nodes, were published with a cosine of .99 between any two of their nodes.
+The next full night spread the tree out, and was held for that. `review_adrift` now makes the night a full one if a group that the cut divides has over 64 nodes with several edges and no placed neighbour.
+That costs two small steps, and more full nights. `test_a_new_region_with_a_small_share_of_the_edges_is_not_flattened`.

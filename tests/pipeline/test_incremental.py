@@ -262,6 +262,13 @@ def test_a_new_market_of_nodes_that_were_only_listed_makes_the_night_a_full_one(
     assert tonight.spec.continuation == "full"
 
 
+@pytest.mark.parametrize("region", [SHAPES["tree"](280), SHAPES["grid"](140)], ids=["tree", "grid"])
+def test_a_new_region_with_a_small_share_of_the_edges_is_not_flattened(nights, first, region):
+    vectors = by_id(nights.embed(with_edges(NODES + region), first))[0][NODES:]
+    strangers = np.random.default_rng(0).permutation(region[1])
+    assert cosines(vectors, *region).mean() > cosines(vectors, region[0], strangers).mean() + 0.3
+
+
 def test_after_a_night_without_checksums_every_node_is_trained_in_the_same_space(nights, first):
     """That is the format of version 0.3, which cannot tell whose edges are exactly as they were."""
     blobs, manifest = first.blobs, first.published().manifest

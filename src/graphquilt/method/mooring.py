@@ -60,6 +60,22 @@ def moor(model: Model, base_bias: F32, nodes: I64, arcs: Arcs, owners: I32, seed
     return adrift
 
 
+def largest_remote_group(nodes: I64, arcs: Arcs, owners: I32) -> int:
+    """The most nodes of one group that `moor` would put in one spot, although their edges tell them apart.
+
+    Those have several arcs, and none to a node that is placed. `owners` are those of the first rows.
+    """
+    among = arcs.where(arcs.heads < arcs.nodes)
+    tails = among.tails()
+    groups = _groups(tails, among.heads, arcs.nodes)
+    is_divided = np.zeros(arcs.nodes, np.bool_)
+    is_divided[groups[tails[owners[tails] != owners[among.heads]]]] = True
+    is_placed = np.arange(len(nodes)) >= arcs.nodes
+    is_placed[_centres_of_islands(nodes, arcs, groups)] = True
+    is_remote = is_divided[groups] & (arcs.counts() > 1) & (arcs.where(is_placed[arcs.heads]).counts() == 0)
+    return int(np.bincount(groups[is_remote]).max(initial=0))
+
+
 def _centres_of_islands(nodes: I64, arcs: Arcs, groups: I32) -> I64:
     """The best-connected node of each group that has no arc to the rest of the graph. It stays put."""
     is_island: Mask = np.ones(arcs.nodes, np.bool_)

@@ -4,9 +4,11 @@ import numpy as np
 
 from graphquilt.dataflow import Lookup, Replan, Task, step
 from graphquilt.kernels import fixed_point
-from graphquilt.method import gate, handles
-from graphquilt.pipeline.common import CoarseVectors, locate, look_up
-from graphquilt.pipeline.cut.assignment import Probes
+from graphquilt.kernels.grouping import bounds_of, renumber
+from graphquilt.method import gate, handles, mooring
+from graphquilt.method.arcs import Arcs
+from graphquilt.pipeline.common import CoarseVectors, Owners, locate, look_up
+from graphquilt.pipeline.cut.assignment import Members, Probes
 from graphquilt.pipeline.history import History
 from graphquilt.pipeline.incremental.stale_cut import LastOwners, StaleArcs
 from graphquilt.pipeline.layout import layout
@@ -15,6 +17,8 @@ from graphquilt.pipeline.publish.inspection import ProbeCounts
 _MOST_EDGES_AMONG_NEW_NODES = 0.02
 _MOST_ARCS_ADRIFT = 1 << 21
 """One task moors all the nodes that are adrift, and needs about 600 bytes for each of their arcs."""
+_MOST_REMOTE_NODES = 64
+"""A group this small is about one community, which may well lie in one spot."""
 
 
 @step("cut", per="shard")
@@ -48,3 +52,28 @@ def review(task: Task, size: StaleArcs, inspected: ProbeCounts) -> StaleArcs | R
     else:
         return size
     return Replan(task.spec.model_copy(update={"continuation": "full"}), reason)
+
+
+class OwnersOfAdrift(Owners):
+    """For each of a shard's nodes that may be adrift."""
+
+
+@step("cut", per="shard")
+def locate_adrift(task: Task, adrift: Members, owners: Owners) -> OwnersOfAdrift:
+    """Say which partitions would train the shard's nodes that may be adrift."""
+    _, ranks = locate(handles.numbers(adrift.handles), layout(task.spec).shards)
+    return OwnersOfAdrift(owners.partitions[ranks])
+
+
+@step("cut", per="run")
+def review_adrift(task: Task, size: StaleArcs, adrift: Members, owners: OwnersOfAdrift) -> StaleArcs | Replan:
+    """Ask for a full night if a new region has a structure of its own, which mooring would flatten.
+
+    This is apart from `review`, which first makes sure that one task can hold these nodes.
+    """
+    nodes, heads = renumber(adrift.handles, adrift.head_handles)
+    arcs = Arcs(bounds_of(adrift.lengths), heads, adrift.weights)
+    if mooring.largest_remote_group(nodes, arcs, owners.partitions) > _MOST_REMOTE_NODES:
+        reason = "a whole new region has arrived, which old neighbours cannot place"
+        return Replan(task.spec.model_copy(update={"continuation": "full"}), reason)
+    return size
