@@ -32,3 +32,8 @@ All twenty nights were held.
 
 [The test of the edges' sketch](bug-r14-paths-that-took-turns-were-held.md) matters only for new data on an old path. Leaving out the window of one day, it knew 257 of 259 sound nights
 for later ones. Given each of those nights in the wrong order, it took one for later: the night on which the new market arrived. Where edges have times, those decide first.
+
+## Measured again
+
+After the method's fixes, and with the stricter excuse and test of the sketch, we ran all the chains and wrecks again. As before, the old rules held 16 nights, and the new ones no other. All twenty wrecks were held.
+The sketch knew 256 of the 259 sound nights for later ones, and took none in the wrong order for later.
