@@ -12,3 +12,5 @@ and only nodes with edges decide what is common. A shuffle within a tight partit
 **Test.** `test_a_catalogue_of_unsold_products_does_not_get_a_market_refused`, `test_nodes_without_edges_do_not_get_a_star_refused` and `test_a_tiny_market_whose_vectors_are_all_alike_is_not_refused`.
 
 **Cost.** The probes are more lenient where vectors lie close together.
+
+An incremental run was also refused if the graph's only landmark was new, since chance was then measured on no vectors. `test_a_graph_whose_only_landmark_is_new_is_not_refused`.

@@ -25,3 +25,4 @@ until it has grown, unless `as_of` vouches for it. A split is summarised by a fe
 - A placeholder such as 2099 in over 1% of the rows was believed. Up to a quarter of the rows are now strays if they follow five years of silence.
 
 The last two are cases in `test_stray_times.py`. Over 1% of the rows, dated under five years ahead, are still believed: a log that resumes after a pause looks the same.
+So `test_a_fiftieth_of_the_rows_may_have_the_wrong_year` is expected to fail.

@@ -16,3 +16,5 @@ On a continued night, held-out hubs now count only if a perfect partition would 
 **Cost.** None was measured.
 
 **Limits.** If under five of its ordinary nodes touch an anchor, a partition that has turned away from them is not noticed. By arithmetic, about one turned attempt in 80 passes by luck.
+With 15 landmarks, scrambled anchors pass too, and often anchors of rank 8, so `test_a_partition_fails_if_its_few_anchors_are_scrambled` is expected to fail. The stitch made up for both:
+in two graphs of 3,000 nodes, the published cosines along that partition's inner and leaving edges were within .002 of a sound run's.

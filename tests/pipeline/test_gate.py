@@ -219,6 +219,17 @@ def test_hubs_that_the_frame_itself_cannot_place_do_not_get_a_night_refused(tmp_
     assert second.refusal is None
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="some rotation fits any order of so few anchors"
+)
+def test_a_partition_fails_if_its_few_anchors_are_scrambled(tmp_path):
+    packed = embed(
+        tmp_path, edge_table(*communities(3000)), partitions=4, nodes_per_landmark=200, until="pack"
+    )
+    with DAMAGES["scrambled anchors"]():
+        assert first_error(packed, 1) > THRESHOLD
+
+
 def test_a_recut_does_not_pass_because_its_halves_are_too_small_to_probe(tmp_path):
     packed = embed(tmp_path, edge_table(*SHAPES["pairs"](40)), partitions=1, until="pack")
     assert not packed.perform("train", 0).refusal

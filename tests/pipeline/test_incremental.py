@@ -269,6 +269,14 @@ def test_a_new_region_with_a_small_share_of_the_edges_is_not_flattened(nights, f
     assert cosines(vectors, *region).mean() > cosines(vectors, region[0], strangers).mean() + 0.3
 
 
+def test_a_graph_whose_only_landmark_is_new_is_not_refused(nights):
+    chain = SHAPES["chain"](600)
+    last = nights.embed(edge_table(*chain), partitions=4, nodes_per_landmark=1000)
+    star = np.hstack([600 + SHAPES["star"](13), [[5, 250, 400], [600] * 3]])
+    tonight = nights.embed(edge_table(*np.hstack([chain, star])), last, partitions=4, nodes_per_landmark=1000)
+    assert (tonight.spec.continuation, tonight.refusal) == ("incremental", None)
+
+
 def test_after_a_night_without_checksums_every_node_is_trained_in_the_same_space(nights, first):
     """That is the format of version 0.3, which cannot tell whose edges are exactly as they were."""
     blobs, manifest = first.blobs, first.published().manifest

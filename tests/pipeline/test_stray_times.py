@@ -58,3 +58,10 @@ def test_a_log_without_dates_has_no_end():
 @pytest.mark.parametrize("wrong", [[400 * DAY], [400 * DAY] * 500, YEAR[:500] // 365 + 8 * DAY])
 def test_a_log_that_is_all_of_one_moment_is_not_continued_by_wrong_dates(wrong):
     assert end_of(np.append(np.full(100_000, DAY), wrong)).time == DAY
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a log that resumes after a pause looks the same"
+)
+def test_a_fiftieth_of_the_rows_may_have_the_wrong_year():
+    assert end_of(np.append(YEAR, np.full(20_000, 700 * DAY))).time == YEAR.max()
