@@ -4,8 +4,10 @@
 
 **Cause.** Dask times its heartbeats by the wall clock, and we took a worker without them for gone.
 
-**Fix.** A worker that has missed three looks is asked, and its answer counts as a heartbeat. The answer travels on its stream of events, which may stall for the same reason; only that worker is then lost until its clock has caught up. If the driver's own stream is silent for 100 looks, it connects anew.
+**Fix.** A worker that has missed three looks is asked, and its answer counts as a heartbeat. If the driver's own events do not come back to it for 100 looks, it connects anew.
 
-**Test.** `test_a_worker_whose_heartbeats_have_stopped_is_kept_while_it_answers`, `test_a_driver_connects_anew_if_events_no_longer_reach_it`.
+That was not enough: on a busy machine the script stalled again. Dask's batched streams also wait for the wall clock, if it steps just after a batch was sent. So on any sign of a step we end such waits, on the worker, the scheduler and our client. That sets two attributes of `BatchedSend`, which are not public; if they change, nothing is done.
 
-**Cost.** One call to each silent worker, and an event every six looks while there are no others.
+**Test.** `test_a_worker_whose_heartbeats_have_stopped_is_kept_while_it_answers`, `test_a_driver_connects_anew_if_events_no_longer_reach_it`, `test_a_stream_that_a_stepped_clock_stalled_is_woken`.
+
+**Cost.** One call to each silent worker, one to the scheduler when a worker falls silent, and an event every six looks.

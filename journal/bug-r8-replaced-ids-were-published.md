@@ -21,3 +21,6 @@ of a relation's nodes passes, or a third on the second night. [The sound nights]
 
 A promoted night of wrong ids, and the return from it, made the usual share 0, so the next such wreck passed. A night that undoes the last no longer counts either
 (`test_a_night_of_wrong_ids_and_the_return_from_it_do_not_excuse_another`).
+
+A sound night was held when other shoppers than last night's had all the searches. So the census also counts the nodes that join a relation and had several other edges,
+and the night passes if those fill the gap (`test_other_shoppers_may_search_tonight_if_they_are_known`). Wrong ids that all belong to other busy nodes are thus left to the checks of drift.

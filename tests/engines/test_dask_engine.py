@@ -265,3 +265,27 @@ def test_a_driver_outlasts_the_client_that_it_was_given(dask):
         client.close()  # Dask does this itself when the scheduler has been away for 30 s.
         eventually(lambda: diary(dask).count("started") == 2)
         eventually(lambda: engine.machines().get("a", Machine()).code_version)
+
+
+@pytest.mark.parametrize("where", ["worker", "scheduler", "client"])
+def test_a_stream_that_a_stepped_clock_stalled_is_woken(dask, elect, where):
+    def stall_worker(dask_worker):
+        dask_worker.periodic_callbacks["heartbeat"].stop()
+        if where == "worker":
+            dask_worker.batched_stream.next_deadline = time.time() + 3600
+
+    def stall_scheduler(dask_scheduler):
+        for stream in dask_scheduler.stream_comms.values():
+            stream.next_deadline = time.time() + 3600
+
+    driver = elect()
+    first = driver.engine._client
+    with dask.client() as client:
+        if where == "scheduler":
+            client.run_on_scheduler(stall_scheduler)
+        client.run(stall_worker)
+    if where == "client":
+        first.scheduler_comm.next_deadline = time.time() + 3600
+    driver.ask("awake")
+    assert driver.answer() == "awake"
+    assert driver.engine._client is first

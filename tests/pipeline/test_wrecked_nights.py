@@ -101,3 +101,22 @@ def test_survivors_are_counted_once_however_the_shards_change(tmp_path):
         survivors = figures(last).census.survivors["bought"]
         assert [(each.nodes_before, each.share) for each in survivors.values()] == [(120, 1), (400, 1)]
     assert len(shards) == 3
+
+
+@pytest.mark.parametrize(("first_searcher", "is_held"), [(200, False), (1000, True)])
+def test_other_shoppers_may_search_tonight_if_they_are_known(tmp_path, first_searcher, is_held):
+    def night(first, last=None):
+        edges = pa.table(
+            {
+                "src_type": ["shopper"] * 4200,
+                "src": [*np.arange(4000) // 10, *range(first, first + 200)],
+                "relation": ["bought"] * 4000 + ["searched"] * 200,
+                "dst_type": ["item"] * 4000 + ["term"] * 200,
+                "dst": [*ITEMS, *np.arange(200) % 4],
+            }
+        )
+        pq.write_table(edges, tmp_path / "edges.parquet")
+        return run(*prepare(tmp_path / "edges.parquet", tmp_path / "blobs", last and last.manifest))
+
+    monday = night(0)
+    assert ("have their ids changed" in judge(night(first_searcher, monday), monday)) == is_held

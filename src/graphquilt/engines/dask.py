@@ -156,6 +156,29 @@ def _sweeper(name: str, token: str) -> Callable[[Any], None]:
     return remove_scratch
 
 
+def _waker() -> Callable[..., None]:
+    """A local function for the scheduler, a worker or our client, which wakes any stream that is stalled.
+
+    If the clock steps back just after a batch was sent, Dask holds the next until that time comes again.
+    It has no public way to end that wait. If these names change, the streams are left as they are.
+    """
+
+    def wake(dask_scheduler: Any = None, dask_worker: Any = None, client: Any = None) -> None:
+        streams: list[Any] = [
+            getattr(client, "scheduler_comm", None),
+            getattr(dask_worker, "batched_stream", None),
+            *getattr(dask_scheduler, "stream_comms", {}).values(),
+            *getattr(dask_scheduler, "client_comms", {}).values(),
+        ]
+        for stream in streams:
+            with suppress(AttributeError, TypeError):
+                if stream.next_deadline > time.time() + 1:
+                    stream.next_deadline = None
+                    stream.waker.set()
+
+    return wake
+
+
 def _reminder(plugin: Plugin) -> Callable[[Any], Awaitable[None]]:
     """Another local function. It has a worker give a sign of life, and gives it the plugin if it lacks it.
 
@@ -164,10 +187,12 @@ def _reminder(plugin: Plugin) -> Callable[[Any], Awaitable[None]]:
     name = plugin.name
     token = plugin.token
     wrapped = _wrapped(plugin)
+    wake = _waker()
 
     async def remind(dask_worker: Any) -> None:
         if getattr(dask_worker.plugins.get(name), "token", None) != token:
             await dask_worker.plugin_add(plugin=wrapped, name=name)
+        wake(dask_worker=dask_worker)
         dask_worker.log_event(name, {"token": token, "alive": True})
 
     return remind
@@ -231,8 +256,10 @@ class DaskEngine:
         self._reminders: dict[str, threading.Thread] = {}
         self._alive: set[str] = set()
         """The workers that have answered a reminder since the last look."""
+        self._may_have_stepped = False
+        """Whether the heartbeats have suggested that a clock stepped back."""
         self._unheard = 0
-        """How many looks there have been since the last event."""
+        """How many looks there have been since the scheduler last passed an event of our own back to us."""
         self._machines: dict[str, Machine] = {}
         self._looked = time.monotonic()
         self._rivals: set[str] = set()
@@ -282,7 +309,6 @@ class DaskEngine:
 
     def _receive(self, event: tuple[float, dict[str, Any]]) -> None:
         _, message = event
-        self._unheard = 0
         if message["token"] != self._plugin.token:
             if "starting" in message:
                 self._reached.discard(message["worker"])
@@ -301,6 +327,7 @@ class DaskEngine:
         elif "report" in message:
             self._pass_on(Report(**message["report"]))
         else:
+            self._unheard = 0
             self._echoed.set()
 
     def _pass_on(self, report: Report) -> None:
@@ -356,6 +383,12 @@ class DaskEngine:
         self._unheard += 1
         if self._unheard > UNHEARD_LOOKS:
             raise ConnectionError("it passes on no events")
+        if self._may_have_stepped or self._unheard % (2 * SILENT_LOOKS) == 0:
+            self._may_have_stepped = False
+            assert client.loop
+            client.loop.add_callback(_waker(), client=client)
+            with suppress(Exception):  # A scheduler may forbid this.
+                client.run_on_scheduler(_waker())
         if self._unheard % SILENT_LOOKS == 0:
             client.log_event(self._plugin.name, {"token": self._plugin.token})
 
@@ -403,6 +436,8 @@ class DaskEngine:
             earlier, looks = self._heartbeats.get(address, (0.0, 0))
             looks = looks + 1 if worker["last_seen"] == earlier and address not in alive else 0
             heartbeats[address] = (worker["last_seen"], looks)
+            if worker["last_seen"] < earlier or looks == SILENT_LOOKS // 2:
+                self._may_have_stepped = True
             if looks >= SILENT_LOOKS // 2 or self._ungreeted[address] > UNGREETED_LOOKS:
                 self._ungreeted[address] = 0
                 self._remind(address)

@@ -95,6 +95,8 @@ class Survivors(Frozen):
     weight_before: int
     weight: int
     """A node weighs as much as it had edges, up to a limit. So neither passers-by nor hubs decide."""
+    joined: int = 0
+    """How many nodes have such edges only tonight, but had several others then. Their ids cannot be new."""
 
     @property
     def share(self) -> float:

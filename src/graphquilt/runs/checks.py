@@ -256,6 +256,8 @@ def _least_survival(survivors: Survivors, usual: float, limits: CheckSettings) -
     is_wiped_out = survivors.weight == 0 and usual >= _USUAL_SURVIVAL
     if (usual - survivors.share) * survivors.nodes_before <= limits.ignored_loss and not is_wiped_out:
         return 0
+    if survivors.share + survivors.joined / survivors.nodes_before >= (1 - limits.max_shrink) * usual:
+        return 0  # Other nodes that we know have taken their place, as when other shoppers search tonight.
     return (1 - limits.max_shrink) * max(usual**_NIGHTS_OF_TURNOVER, usual / _NIGHTS_OF_TURNOVER)
 
 
