@@ -21,3 +21,5 @@ Now an undecided dispute fails the run, which keeps its partitions, and the next
 **Limits.** A wrong result that passes the gate, and that no other machine computes within those 5 s, goes unnoticed. That is outside the faults that we promise to survive.
 
 Two machines that disagree also wait a minute for a third that is down, where the run used to fail at once.
+
+**Open.** Saved partitions that were made from a disproved result are discarded, and nobody is asked: `test_saved_partitions_are_not_discarded_unasked_if_what_they_were_made_from_is_disproved` is expected to fail. The first fix discarded them far more often, as told above. Those that are left cannot be both kept and right. The run could fail and leave the choice to an operator, which was not tried.

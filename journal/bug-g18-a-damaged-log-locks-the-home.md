@@ -9,3 +9,5 @@
 **Test.** `test_the_loss_of_the_newest_checkpoint_loses_nothing` and `test_a_lost_commit_is_named_and_adopt_starts_over`.
 
 **Cost.** One more checkpoint is stored. A commit after the newest checkpoint still has only one copy.
+
+**Open.** If that copy is lost, so is the catalog: `test_a_flipped_bit_in_a_commit_after_the_newest_checkpoint_loses_nothing` is expected to fail. The spare checkpoint covers only what is older. A second copy of each commit would double the writes, and was not tried.

@@ -31,3 +31,5 @@ then mended a spoiled partition less well. Where every node's edges or weights c
 **Cost.** Two more steps on a continued night. One is a single small task. The other reads and writes each partition's vectors once, with no exchange, and last night's vectors stay in scratch until then.
 Quality, before and after: Gowalla's Recall@20 .191 and .191 when fresh, and .196 after 20 nights; `forecast.py` .118 and .120 on Online Retail, .143 and .143 on Beauty.
 Its recall of new items on Online Retail went from .103 to .097.
+
+**Open.** `test_rings_stay_where_they_were_learnt_though_every_weight_changes_each_night` is expected to fail. After five nights in which every weight moves by up to 1%, a ring member's cosine with its first vector is .82. With constant weights it is .98. The slower decay at 8 M edges is too large a scene for a test.

@@ -14,3 +14,5 @@
 came one after the other, and a standby led only after 85 s. A beat now carries its age (`test_a_beat_that_reaches_the_catalog_late_gives_the_leader_no_more_time`).
 And a sound leader had no pulse while its run's tasks were queued behind an export's or a repair's, so an export of over 45 s was begun again by each standby.
 A chore's running task now counts (`test_a_run_is_not_held_up_while_an_export_fills_the_workers`).
+
+**Open.** Any running task makes the pulse beat, so a leader that reaches one worker of a hundred stays: `test_a_leader_that_reaches_one_worker_of_a_hundred_is_relieved` is expected to fail. A standby would have to tell that from workers that are really down, by comparing whom they can reach. That was not tried.

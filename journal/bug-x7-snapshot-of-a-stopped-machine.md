@@ -37,4 +37,8 @@ must give `cluster resume`, as `test_a_snapshot_of_a_stopped_machine_loses_nothi
 
 The same choice comes up when C is cut off, B is then lost, and C returns. We wait there too: see [x7b](bug-x7b-the-only-listener-is-lost.md).
 
-A snapshot that includes the machine's memory is still not seen.
+**Open.** `test_two_machines_of_three_go_on_unaided_after_a_power_cut` is expected to fail, for that reason.
+
+**Open.** A snapshot that includes the machine's memory is still not seen, since every check is made before etcd starts. Its etcd and a lagging member's form a quorum, and a confirmed commit is gone:
+`test_a_member_that_is_resumed_with_its_memory_forms_no_quorum_with_one_that_lags` is expected to fail. It starts etcd from the copied disk, and takes no real snapshot of memory.
+No fix was tried. The supervisor could only notice after its etcd had been free to vote, so every client would have to ask the witnesses before it believed a read.

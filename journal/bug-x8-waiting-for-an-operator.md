@@ -12,3 +12,5 @@ witnesses does, if it includes a listener. That is safe because nothing lasting 
 **Tests.** `test_two_machines_of_three_outlive_restarts_without_an_operator`, `test_members_that_outlived_the_stores_resume_without_one_of_them`.
 
 **Cost.** That of x7. Three machines still wait if a second one restarts within five seconds of the first one's loss, [which has no fix](bug-x7-snapshot-of-a-stopped-machine.md#what-has-no-fix).
+
+**Open.** So do two that return from a power cut without the third: `test_two_machines_of_three_go_on_unaided_after_a_power_cut` is expected to fail.

@@ -41,3 +41,17 @@ def test_only_the_callers_of_the_clients_port_are_dropped(monkeypatch, system_ca
         from_peer.sendall(b"x")
         assert peer.recv(1) == b"x"
         socket.create_connection(clients.getsockname()).close()
+
+
+@pytest.mark.xfail(strict=True, raises=BlockingIOError, reason="a known issue in README.md")
+def test_a_crowd_that_keeps_reconnecting_is_dropped_too(monkeypatch):
+    monkeypatch.setattr(idle_callers, "_CROWD", 0)
+    monkeypatch.setattr(idle_callers, "IDLE_SECONDS", 3600)  # It always reconnects sooner than that.
+    with (
+        socket.create_server(("127.0.0.1", 0)) as clients,
+        socket.create_connection(clients.getsockname(), 60) as stranger,
+        clients.accept()[0],
+    ):
+        idle_callers._drop_if_crowded(os.getpid(), clients.getsockname()[1])
+        stranger.setblocking(False)
+        assert stranger.recv(1) == b""

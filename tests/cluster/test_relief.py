@@ -396,3 +396,18 @@ def test_a_coordinator_ends_with_the_thread_that_keeps_its_scheduler(ail, cli, i
     eventually(lambda: not process.is_running())
     ail("coordinator-0", "")
     cli.run("a")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
+def test_a_leader_that_reaches_one_worker_of_a_hundred_is_relieved(coordinators):
+    bench = Bench(step("x", 1000), workers=[("a", 1)], health=Health(100))
+
+    def work(pulse):
+        for start in bench.running():
+            bench.finish(start)
+        bench.wait(2)
+        if not bench.schedule.is_held_up:
+            pulse.beat()
+
+    coordinators.wait(int(relief.RELIEVE_AGAIN_SECONDS), work)
+    assert coordinators.leaders != ["a"]

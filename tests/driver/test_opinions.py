@@ -210,3 +210,14 @@ def test_a_wrong_receipt_costs_no_saved_partition_that_was_not_made_from_it(tmp_
     again = [str(task) for task, count in cli.starts("a").items() if task.step == "train" and count > 1]
     assert again == (["train/0"] if wrong_step == "train" else [])
     assert "is sound" in cli.call("verify")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
+def test_saved_partitions_are_not_discarded_unasked_if_what_they_were_made_from_is_disproved():
+    bench = bench_of("abc", step("x", 1), step("train", 2, reads_all=(Output("x", "out"),)))
+    bench.finish(bench.latest("x"), **WRONG)
+    bench.finish(bench.latest("train"))
+    bench.lost.add(ref("x"))
+    bench.fail(bench.latest("train", 1), "lost", ref("x"))
+    bench.lost.clear()
+    assert not isinstance(play(bench).end, Discredited)

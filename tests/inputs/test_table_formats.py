@@ -223,3 +223,15 @@ def test_an_iceberg_configuration_that_came_with_the_data_runs_nothing(tmp_path)
     ended = subprocess.run(command, cwd=tmp_path / "data", env=environment, capture_output=True, text=True)
     assert "Zen of Python" not in ended.stdout
     assert "names a class" in ended.stderr
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
+def test_an_iceberg_configuration_that_is_removed_once_it_has_been_read_runs_nothing(tmp_path):
+    """Whoever may write the current folder can do that."""
+    lines = ["uri: http://127.0.0.1:9", "auth:", "  type: custom", "  impl: this.Zen"]
+    write(tmp_path / "data/.pyiceberg.yaml", "\n    ".join(["catalog:\n  shop:", *lines]))
+    scene = "import os; from graphquilt.inputs import iceberg; os.remove('.pyiceberg.yaml');"
+    command = [sys.executable, "-P", "-c", f"{scene} iceberg.load_table('iceberg://shop/sales.orders')"]
+    environment = os.environ | {"HOME": str(tmp_path), "PYICEBERG_HOME": ""}
+    ended = subprocess.run(command, cwd=tmp_path / "data", env=environment, capture_output=True, text=True)
+    assert "Zen of Python" not in ended.stdout

@@ -113,7 +113,11 @@ def test_rings_stay_where_last_weeks_classifier_learnt_them(tmp_path):
     first = last = embed(tmp_path, 0)
     for night in range(1, 8):
         last = embed(tmp_path, night, last)
-    rings = pq.read_table(tmp_path / "graph-0/truth/rings.parquet")
+    assert cosine_of_ring_members(tmp_path / "graph-0", first, last) > 0.9
+
+
+def cosine_of_ring_members(graph, first, last):
+    rings = pq.read_table(graph / "truth/rings.parquet")
     members = rings.filter(pc.equal(rings["type"], "shopper"))["id"].combine_chunks()
 
     def vectors_of_members(published):
@@ -123,4 +127,19 @@ def test_rings_stay_where_last_weeks_classifier_learnt_them(tmp_path):
         return published.vectors[rows]
 
     cosines = (vectors_of_members(first.published()) * vectors_of_members(last.published())).sum(axis=1)
-    assert cosines.mean() > 0.9
+    return cosines.mean()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
+def test_rings_stay_where_they_were_learnt_though_every_weight_changes_each_night(tmp_path):
+    """As when weights fade with age. No node is then quiet, so nothing shows where a group has wandered."""
+    write_graph(tmp_path / "graph-0", Recipe(edges=200_000, rings=20), threads=1)
+    nights = []
+    for _ in range(6):
+        for file in tmp_path.glob("graph-0/edges/*.parquet"):
+            edges = pq.read_table(file)
+            edges = edges.drop_columns(list({"weight"} & set(edges.column_names)))
+            weights = np.random.default_rng(len(nights)).uniform(0.99, 1.01, len(edges))
+            pq.write_table(edges.append_column("weight", pa.array(weights)), file)
+        nights.append(embed(tmp_path, 0, nights[-1] if nights else None))
+    assert cosine_of_ring_members(tmp_path / "graph-0", nights[0], nights[-1]) > 0.9

@@ -1,6 +1,7 @@
 """The checks, on real runs: a wreck is held, and the sound night after it is not, even if it was promoted."""
 
 import re
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -12,7 +13,7 @@ from graphquilt.runs.checks import concerns
 from graphquilt.settings import CheckSettings
 from graphquilt.tools.synth import Recipe, write_graph
 from support.inprocess import prepare, run
-from support.nights import WRECKS, figures
+from support.nights import WRECKS, figures, permuted, rekeyed
 from support.shapes import node_table
 
 CONCERNS = {
@@ -120,3 +121,44 @@ def test_other_shoppers_may_search_tonight_if_they_are_known(tmp_path, first_sea
 
     monday = night(0)
     assert ("have their ids changed" in judge(night(first_searcher, monday), monday)) == is_held
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
+@pytest.mark.parametrize(
+    "wreck", [partial(rekeyed, every=5), partial(permuted, share=0.08)], ids=["replaced", "permuted"]
+)
+def test_a_night_in_which_only_some_ids_are_wrong_is_held(run_night, monday, monkeypatch, wreck):
+    monkeypatch.setitem(WRECKS, "small", wreck)
+    assert judge(run_night(1, monday, "small"), monday)
+
+
+LETS_THROUGH = pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
+
+
+@pytest.mark.parametrize(
+    "wreck",
+    [
+        pytest.param(lambda items: (items + 90) % 1200, id="shifted", marks=LETS_THROUGH),
+        pytest.param(lambda items: 4 * np.arange(len(items)), id="mostly unknown", marks=LETS_THROUGH),
+    ],
+)
+def test_wrong_ids_that_belong_to_other_nodes_are_held(tmp_path, wreck):
+    """All the items are viewed, and a tenth are bought. Only the purchases get wrong ids."""
+    random = np.random.default_rng(0)
+    viewers, buyers = np.arange(24_000) // 20, np.arange(2400) // 2
+    viewed = viewers % 20 * 60 + random.integers(0, 60, len(viewers))
+    bought = buyers % 20 * 60 + random.integers(0, 6, len(buyers))
+
+    def night(items, last=None):
+        edges = {
+            "src_type": ["shopper"] * 26_400,
+            "src": [*viewers, *buyers],
+            "relation": ["viewed"] * len(viewers) + ["bought"] * len(buyers),
+            "dst_type": ["item"] * 26_400,
+            "dst": [*viewed, *items],
+        }
+        pq.write_table(pa.table(edges), tmp_path / "edges.parquet")
+        return run(*prepare(tmp_path / "edges.parquet", tmp_path / "blobs", last and last.manifest))
+
+    monday = night(bought)
+    assert judge(night(wreck(bought), monday), monday)

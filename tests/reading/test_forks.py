@@ -1,5 +1,6 @@
 """A service opens a reader and then forks. Each scene runs in a process of its own, which is what forks."""
 
+import signal
 import subprocess
 import sys
 import textwrap
@@ -180,3 +181,25 @@ def test_a_child_reads_a_bucket_after_only_the_users_own_code_has_used_the_libra
         join(fork(lambda: (signal.alarm(60), graphquilt.open(home).close())))
         """,
     )
+
+
+@pytest.mark.xfail(raises=ChildProcessError, strict=True, reason="a known issue in README.md")
+def test_a_child_reads_a_bucket_though_it_is_the_first_to_import_graphquilt(s3_url, tmp_path):
+    publish(s3_url, random_nodes(shopper=range(10)))
+    scene = f"""
+        import os, signal, sys
+        from obstore.store import LocalStore
+        LocalStore("{tmp_path}").put("theirs", b"1")
+        if not os.fork():
+            import graphquilt
+            signal.alarm(10)
+            graphquilt.open("{s3_url}").close()
+            os._exit(0)
+        print(os.waitstatus_to_exitcode(os.wait()[1]), flush=True)
+        os._exit(0)
+        """
+    command = [sys.executable, "-W", "ignore", "-c", textwrap.dedent(scene)]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+    if done.returncode == -signal.SIGSEGV or done.stdout == f"{-signal.SIGALRM}\n":
+        raise ChildProcessError("the child hung, or crashed its parent")
+    assert done.stdout == "0\n"

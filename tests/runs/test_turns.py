@@ -4,6 +4,7 @@ import itertools
 import signal
 import subprocess
 import sys
+import threading
 import time
 from contextlib import closing, suppress
 from types import SimpleNamespace
@@ -16,7 +17,7 @@ from graphquilt.driver.election import DeposedError
 from graphquilt.embedding import carried_out
 from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Config, Home
-from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.ledger import Ledger, clock_key
 from graphquilt.runs.retention import make_room
 from graphquilt.runs.submission import Submission, Submitter
 from graphquilt.storage.bucket import Bucket
@@ -225,3 +226,23 @@ def test_a_run_waits_for_a_bucket_that_is_down_as_it_starts(cli, s3_url, toy, mo
 def test_a_new_task_process_needs_no_answer_from_the_bucket(tmp_path, s3_url, bucket_proxy):
     Commands(tmp_path, Home(s3_url)).run("a")
     assert bucket_proxy.count("graphquilt.toml") == {"GET": 1}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
+def test_in_a_slow_bucket_a_command_ends_within_a_minute_of_its_deadline(cli, s3_url, toy, monkeypatch):
+    """Requests are counted, and not delayed. Those of one thread come one after another."""
+    seconds_a_request = 2.5
+    request, lead = Bucket._request, caller.Caller._lead
+    threads = []
+
+    def lead_too_late(self, run, fleet):
+        fleet.ledger.catalog.commit(expect={}, put={clock_key(run): b"3600"})
+        monkeypatch.setattr(
+            Bucket, "_request", lambda *given: threads.append(threading.current_thread()) or request(*given)
+        )
+        lead(self, run, fleet)
+
+    monkeypatch.setattr(caller.Caller, "_lead", lead_too_late)
+    with pytest.raises(GraphquiltError, match="deadline of 1:00:00 passed"):
+        embed(cli.graph, s3_url, deadline="1h", progress=False)
+    assert threads.count(threading.current_thread()) * seconds_a_request <= 60

@@ -166,3 +166,10 @@ def test_a_deletion_that_is_on_its_way_does_no_harm_to_the_next_home(place, monk
     write(place.client(), b"new", 1)
     place.files.delete(on_their_way)
     assert place.client().get("key")
+
+
+@pytest.mark.xfail(raises=CatalogDamagedError, strict=True, reason="a known issue in README.md")
+def test_a_flipped_bit_in_a_commit_after_the_newest_checkpoint_loses_nothing(place):
+    write(place.client(), b"kept", 9)
+    place.damage(sorted(name for name in place.objects() if not name.endswith(".checkpoint"))[-2])
+    assert place.client().get("key").value == b"kept"
