@@ -2,7 +2,6 @@
 
 import os
 import signal
-import socket
 import subprocess
 import sysconfig
 from collections.abc import Mapping
@@ -11,6 +10,7 @@ from pathlib import Path
 
 import distributed
 
+from graphquilt.cluster.local import take_base_ports
 from tests.local_cluster import eventually
 
 
@@ -19,8 +19,8 @@ class StockDask:
         self.folder = folder
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self._environment = {**os.environ, **environment}
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            self._port = probe.getsockname()[1]
+        # A port from the kernel's range may go to a worker first, which then waits for ever to join itself.
+        [self._port] = take_base_ports(1)
         self.address = f"tcp://127.0.0.1:{self._port}"
         folder.mkdir(exist_ok=True)
 
