@@ -10,4 +10,4 @@
 
 **Cost.** Where a read takes over 0.6 s, a dead driver is replaced later, by up to ten minutes. A campaign makes one more read. At 2.5 s a request the driver no longer loses its turn, but each step takes many requests in a row: a command with a deadline of 60 s still took about six minutes to end.
 
-**Open.** `test_in_a_slow_bucket_a_command_ends_within_a_minute_of_its_deadline` is expected to fail. It counted 53 requests in a row from the deadline to the command's end, or over two minutes at that speed. Ending without clearing up was not tried.
+**Open.** `test_in_a_slow_bucket_a_command_ends_within_a_minute_of_its_deadline` is expected to fail. It counted 54 requests in a row from the deadline to the command's end, or over two minutes at that speed. Ending without clearing up was not tried.

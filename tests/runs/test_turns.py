@@ -232,6 +232,7 @@ def test_a_new_task_process_needs_no_answer_from_the_bucket(tmp_path, s3_url, bu
 def test_in_a_slow_bucket_a_command_ends_within_a_minute_of_its_deadline(cli, s3_url, toy, monkeypatch):
     """Requests are counted, and not delayed. Those of one thread come one after another."""
     seconds_a_request = 2.5
+    monkeypatch.setenv("TOY_FRAME_AFTER", str(cli.graph.with_name("never")))
     request, lead = Bucket._request, caller.Caller._lead
     threads = []
 
