@@ -27,6 +27,6 @@ and the night passes if those fill the gap (`test_other_shoppers_may_search_toni
 
 **Open.** A night in which a fifth of the products have another id passes: `test_a_night_in_which_only_some_ids_are_wrong_is_held` is expected to fail. The limit leaves room for missed nights, and no tighter one was tried.
 
-The checks of drift do not see a small relation whose nodes are held in place by a larger one. So counting those that join lets through two wrecks that were held without it: purchases whose ids are all shifted onto other known items,
-and purchases with row numbers for ids, of which seven in eight do not exist. `test_wrong_ids_that_belong_to_other_nodes_are_held` is expected to fail. By its counts the first is the sound night of other shoppers. The second
-could be told by how many of tonight's nodes are strangers, which was not tried.
+The checks of drift do not see a small relation whose nodes are held in place by a larger one. So counting those that join at first let through two wrecks that were held without it: purchases whose ids are all shifted onto other known items,
+and purchases with row numbers for ids. The excuse now holds only for a relation's more numerous end, and only if most of tonight's nodes there are known (`test_wrong_ids_that_belong_to_other_nodes_are_held`).
+Wrong ids of known nodes at that end have the very counts of the sound night, and still pass.

@@ -10,6 +10,4 @@
 
 **Cost.** A table that relied on its own `s3.*` properties needs them in the environment or the catalog's configuration. One with files elsewhere needs `GRAPHQUILT_TABLE_FOLDERS`.
 
-**Found later.** A data set that its user had unpacked could bring a `.pyiceberg.yaml`, and a graph.toml that named its catalog, and so have a class called. Such a file in the current folder may now name no class: `test_an_iceberg_configuration_that_came_with_the_data_runs_nothing`. The library reads the file just before we look at it, so another user who can write the current folder, and removes it at that moment, is not noticed.
-
-**Open.** `test_an_iceberg_configuration_that_is_removed_once_it_has_been_read_runs_nothing` shows that, and is expected to fail. The check looks at the file, and not at what the library has read. No fix was tried.
+**Found later.** A data set that its user had unpacked could bring a `.pyiceberg.yaml`, and a graph.toml that named its catalog, and so have a class called. Such a file in the current folder may now name no class: `test_an_iceberg_configuration_that_came_with_the_data_runs_nothing`. We judge the configuration that the library has loaded, and not the file, which another user might remove at that moment: `test_an_iceberg_configuration_that_is_removed_once_it_has_been_read_runs_nothing`. That reads one more private name of the library's.

@@ -225,7 +225,6 @@ def test_an_iceberg_configuration_that_came_with_the_data_runs_nothing(tmp_path)
     assert "names a class" in ended.stderr
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
 def test_an_iceberg_configuration_that_is_removed_once_it_has_been_read_runs_nothing(tmp_path):
     """Whoever may write the current folder can do that."""
     lines = ["uri: http://127.0.0.1:9", "auth:", "  type: custom", "  impl: this.Zen"]

@@ -132,14 +132,11 @@ def test_a_night_in_which_only_some_ids_are_wrong_is_held(run_night, monday, mon
     assert judge(run_night(1, monday, "small"), monday)
 
 
-LETS_THROUGH = pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
-
-
 @pytest.mark.parametrize(
     "wreck",
     [
-        pytest.param(lambda items: (items + 90) % 1200, id="shifted", marks=LETS_THROUGH),
-        pytest.param(lambda items: 4 * np.arange(len(items)), id="mostly unknown", marks=LETS_THROUGH),
+        pytest.param(lambda items: (items + 90) % 1200, id="shifted"),
+        pytest.param(lambda items: 4 * np.arange(len(items)), id="mostly unknown"),
     ],
 )
 def test_wrong_ids_that_belong_to_other_nodes_are_held(tmp_path, wreck):

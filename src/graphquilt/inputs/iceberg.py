@@ -7,6 +7,8 @@ server to send our keys to, and whoever writes the table chooses them. Here they
 import os
 import posixpath
 from collections import Counter
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from pathlib import Path
 
 import pyiceberg.catalog
@@ -15,7 +17,6 @@ from pyiceberg.io import FileIO, load_file_io
 from pyiceberg.serializers import FromInputFile
 from pyiceberg.table import StaticTable, Table
 from pyiceberg.typedef import EMPTY_DICT, Properties
-from pyiceberg.utils.config import Config
 
 _CATALOG_SCHEME = "iceberg://"
 _METADATA_SUFFIX = ".metadata.json"
@@ -91,11 +92,20 @@ def _from_catalog(catalog_name: str, name: str) -> Table:
 def _refuse_planted_configuration() -> None:
     """The library looks for its configuration in the current folder too, where it may have come with data."""
     file = Path(".pyiceberg.yaml").absolute()
-    if not file.exists():
-        return
-    if file.lstat().st_uid not in (0, os.geteuid()):
-        raise ValueError(f"{file} belongs to another user; run from another folder")
+    with suppress(FileNotFoundError):
+        if file.lstat().st_uid not in (0, os.geteuid()):
+            raise ValueError(f"{file} belongs to another user; run from another folder")
     chosen = filter(None, [os.environ.get("PYICEBERG_HOME"), "~"])
     is_overruled = any(Path(folder, file.name).expanduser().is_file() for folder in chosen)
-    if not is_overruled and "impl'" in repr(Config().config):
+    # We judge what the library has read, since the file may have been removed just afterwards.
+    named = set(_classes_in(pyiceberg.catalog._ENV_CONFIG.config)) - set(os.environ.values())
+    if named and not is_overruled:
         raise ValueError(f"{file} names a class to run. If you trust it, set PYICEBERG_HOME to its folder")
+
+
+def _classes_in(configuration: Mapping[str, object]) -> Iterator[str]:
+    for key, value in configuration.items():
+        if key.endswith("impl"):
+            yield str(value)
+        elif isinstance(value, Mapping):
+            yield from _classes_in(value)

@@ -244,7 +244,12 @@ def _lost_nodes(tonight: Figures, nights: Sequence[Figures], limits: CheckSettin
         yield f"the ids of type {_quoted(kind)} have changed between integers and strings"
     for relation, by_type in tonight.census.survivors.items():
         for kind, survivors in by_type.items():
-            least = _least_survival(survivors, _usual_survival(relation, kind, nights), limits)
+            usual = _usual_survival(relation, kind, nights)
+            if _is_another_audience(
+                survivors, tonight.census.connected.get(relation, {}), kind, usual, limits
+            ):
+                continue
+            least = _least_survival(survivors, usual, limits)
             if survivors.share < least and kind not in tonight.census.other_kind_of_id:
                 yield (
                     f"of the nodes of type {_quoted(kind)} that had edges of relation {_quoted(relation)}, "
@@ -252,12 +257,23 @@ def _lost_nodes(tonight: Figures, nights: Sequence[Figures], limits: CheckSettin
                 )
 
 
+def _is_another_audience(
+    survivors: Survivors, connected: Mapping[str, int], kind: str, usual: float, limits: CheckSettings
+) -> bool:
+    """Whether other nodes that we know have taken their place, as when other shoppers search tonight.
+
+    That is natural only for the more numerous end of a relation, and only if few strangers came with them.
+    """
+    nodes = connected.get(kind, 0)
+    known = survivors.share * survivors.nodes_before + survivors.joined
+    is_more_numerous = any(count < nodes for count in connected.values())
+    return is_more_numerous and known >= (1 - limits.max_shrink) * usual * max(nodes, survivors.nodes_before)
+
+
 def _least_survival(survivors: Survivors, usual: float, limits: CheckSettings) -> float:
     is_wiped_out = survivors.weight == 0 and usual >= _USUAL_SURVIVAL
     if (usual - survivors.share) * survivors.nodes_before <= limits.ignored_loss and not is_wiped_out:
         return 0
-    if survivors.share + survivors.joined / survivors.nodes_before >= (1 - limits.max_shrink) * usual:
-        return 0  # Other nodes that we know have taken their place, as when other shoppers search tonight.
     return (1 - limits.max_shrink) * max(usual**_NIGHTS_OF_TURNOVER, usual / _NIGHTS_OF_TURNOVER)
 
 
