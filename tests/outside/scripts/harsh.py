@@ -1,5 +1,5 @@
 """The kinds of fault behind bugs that the first histories missed. `record.py --harsh` draws from these."""
-import contextlib, fcntl, os, re, signal, subprocess, threading, time
+import contextlib, fcntl, glob, os, re, signal, subprocess, threading, time
 from collections import Counter
 from pathlib import Path
 
@@ -157,7 +157,7 @@ class Nemesis(nemesis.Nemesis):
                 run = self.operator.current() or ""
                 start = rb"\n\x07current.{4,80}?" if what == "current" else rb'"id":"%b"(?:(?!\{"id":).){0,4000}?"restarts":' % run.encode()
                 last = rb"%b(%b)" % (run[:-1].encode(), run[-1:].encode()) if what == "current" else rb"(0)"
-                for file in self.lab.disk(node).glob("catalog/**/member/snap/db"):
+                for file in glob.glob(f"{self.lab.disk(node)}/catalog/*/member/snap/db"):  # The member may be removing a slot.
                     with contextlib.suppress(OSError), open(file, "r+b", buffering=0) as db:
                         for match in re.finditer(start + last, db.read(), re.DOTALL):
                             os.pwrite(db.fileno(), bytes([match[1][0] ^ 1]), match.start(1))
