@@ -126,7 +126,7 @@ written, so the older ones describe code that has since changed, in words that h
 ## Bugs of 3bd8dba
 
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. See also
-[what they cost together](what-the-fixes-cost.md), [relieving a leader](relieving-a-leader.md), [the holds on sound nights](holds-on-sound-nights.md), [two weakened tests](two-weakened-tests.md).
+[the recorded histories](checking-the-frozen-list.md), [the home of 0.1](bug-home-of-0.1-gave-a-traceback.md), [what they cost together](what-the-fixes-cost.md), [relieving a leader](relieving-a-leader.md), [the holds on sound nights](holds-on-sound-nights.md), [two weakened tests](two-weakened-tests.md).
 
 | Area | Bugs |
 |---|---|
