@@ -26,7 +26,7 @@ The reader that forks on a cluster caught nothing there, so r16 rests on its own
 
 ## The histories of the fixes
 
-None was rerun. *Plain* is the recorder as it was before the additions. The earlier checker was run on every record of a cluster too, and gave the same verdicts.
+None was rerun on the same commit. *Plain* is the recorder as it was before the additions. The earlier checker was run on every record of a cluster too, and gave the same verdicts.
 
 | Commit | History | Faults | Runs | What broke |
 |---|---|---|---|---|
@@ -44,6 +44,7 @@ None was rerun. *Plain* is the recorder as it was before the additions. The earl
 | 8deb033 | tests/faults: Dask, seed 13; Ray, 14; a folder, 15; a bucket, 16 | 5; 6; 11; 10 | 8 each | Nothing |
 | 785575f | `--harsh`, seed 206 | 8 | 37 | Nothing. It ended before `eio_all`, and `rot_current` was cut short by an error of the recorder's |
 | 785575f | Plain, seed 307, on three machines | 12 | 38 | `runs_get_through_one_fault` and `readers_are_served`, under `kill_all_but_one_returns` (6) |
+| 23e5034 | Plain, seeds 1 and 3, on six cores each. One of the fixes' authors started these | 32; 24 | 85; 70 | Nothing. That does not settle (5) |
 
 1. The first fix of r4 knew input by a checksum of its rows, and the recorder sends the same rows in new files. That checksum was taken out again.
    Seed 203's right answers were worked out twice from the one record, since the first try could not tell the releases apart.
