@@ -41,7 +41,7 @@ class Commands:
         """Wait for the command. Its pipes close only when every process that it started has ended too."""
         out, err = process.communicate()
         assert process.returncode == expect, err
-        assert "Traceback" not in err
+        assert "Traceback" not in err, err
         return out if expect == 0 else out + err
 
     def start_run(self, run_id: str, *flags: object, **env: object) -> subprocess.Popen[str]:
