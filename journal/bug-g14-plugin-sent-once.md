@@ -9,3 +9,5 @@
 **Test.** `test_a_worker_that_never_got_the_plugin_is_given_it`.
 
 **Cost.** It calls `Worker.plugin_add`, which Dask does not promise to keep.
+
+**Found later.** Registering the plugins apart left an error uncaught: a woken driver printed a traceback if a rival's greeting came just after it had disconnected. It now installs nothing then (`test_a_rivals_greeting_after_closing_starts_nothing`).

@@ -289,3 +289,11 @@ def test_a_stream_that_a_stepped_clock_stalled_is_woken(dask, elect, where):
     driver.ask("awake")
     assert driver.answer() == "awake"
     assert driver.engine._client is first
+
+
+def test_a_rivals_greeting_after_closing_starts_nothing(dask, elect, monkeypatch):
+    engine = elect().engine
+    engine.close()
+    with monkeypatch.context() as patch:
+        patch.setattr(adapter, "threading", None)
+        engine._receive((0.0, {"token": "rival", "machine": {}, "worker": "a"}))

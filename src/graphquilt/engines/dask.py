@@ -411,7 +411,8 @@ class DaskEngine:
         self._greetings = {}
         self._reached = set()
         self._ungreeted = Counter()
-        threading.Thread(target=install, args=[self._client], daemon=True).start()
+        if client := self._client:  # A rival's greeting may arrive just after we have disconnected.
+            threading.Thread(target=install, args=[client], daemon=True).start()
 
     def _remind(self, address: str) -> None:
         """Each worker is asked in a thread of its own, since one that is paused never answers."""
