@@ -28,7 +28,7 @@ def plan_command(*flags):
 @pytest.mark.parametrize("run", MEASURED, ids="{0[edges]}-{0[machines]}x{0[cores]}-{0[gbit]}".format)
 def test_it_warns_of_the_fleet_that_it_gets_wrong_and_is_within_25_percent_of_the_others(run):
     cores = int(run["cores"])
-    fleet = Fleet(machines=int(run["machines"]), cores=cores, memory_gib=4 * cores, gbit=float(run["gbit"]))
+    fleet = Fleet(int(run["machines"]), cores, 4 * cores, float(run["gbit"]), float(run["slowness"]))
     settings = RunSettings(partitions=run["partitions"])
     found = estimate(int(run["nodes"]), int(run["edges"]), fleet, settings, kept_runs=3)
     assert (found.seconds == pytest.approx(float(run["seconds"]), rel=0.25)) != bool(found.warnings)

@@ -17,7 +17,9 @@ EDGES_PER_NODE: Final = 19
 # For each edge.
 _TASK_SECONDS: Final = 5.2e-6
 _EXCHANGE_SECONDS: Final = 5.3e-6
-"""What a fleet's cores spend besides, on moving data and on waiting for stragglers. Only this was fitted."""
+_SHARING_SECONDS: Final = 3.4e-6
+"""What the cores spend besides, on moving data and on waiting for stragglers: those of a fleet, and those of
+one machine, which share its memory and its disk. Only these two were fitted."""
 _MOVED_BYTES: Final = 345
 _PARTITION_BYTES: Final = 265
 _SHARD_BYTES: Final = 105
@@ -66,9 +68,9 @@ def estimate(nodes: int, edges: int, fleet: Fleet, settings: RunSettings, kept_r
     layout = layout_for(edge_rows=edges, node_rows=nodes, nodes=0, settings=settings)
     cores = min(fleet.machines * fleet.cores, layout.partitions)
 
-    seconds = _START_SECONDS + size * _TASK_SECONDS * fleet.slowness / cores
+    besides = _EXCHANGE_SECONDS if fleet.machines > 1 else _SHARING_SECONDS
+    seconds = _START_SECONDS + size * (_TASK_SECONDS + besides) * fleet.slowness / cores
     if fleet.machines > 1:
-        seconds += size * _EXCHANGE_SECONDS * fleet.slowness / cores
         seconds += size * _MOVED_BYTES * 8 / (fleet.machines * fleet.gbit * 1e9)
 
     # A process keeps its heap, so its largest task decides.
