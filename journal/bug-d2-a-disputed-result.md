@@ -8,7 +8,7 @@
 It is noted in the run's progress, so a driver that resumes the run needs two machines for that task.
 `driver/opinions.py` settles it: two machines must agree. With only two, each is asked up to three times, and if both insist the run fails with no receipt for that task.
 A machine that was wrong gets a strike and is named, and its later results need a second opinion for as long as that leader lasts.
-A recomputed blob can contradict a receipt too. If the receipt loses and the saved partitions were made from it, the run starts again: they may be wrong, and must not be published.
+A recomputed blob can contradict a receipt too. If the receipt loses and the saved partitions were made from it, they may be wrong, and must be neither published nor discarded: see the end.
 
 **Faults of the first fix.** In 400 simulated runs where every receipt was right and one worker recomputed wrongly, 15 discarded their saved partitions, and 6 published with the dispute unsettled.
 The run started again whenever nobody could decide, and whatever the step; and a new leader forgot the dispute if the lost blob had come back.
@@ -22,4 +22,6 @@ Now an undecided dispute fails the run, which keeps its partitions, and the next
 
 Two machines that disagree also wait a minute for a third that is down, where the run used to fail at once.
 
-**Open.** Saved partitions that were made from a disproved result are discarded, and nobody is asked: `test_saved_partitions_are_not_discarded_unasked_if_what_they_were_made_from_is_disproved` is expected to fail. The first fix discarded them far more often, as told above. Those that are left cannot be both kept and right. The run could fail and leave the choice to an operator, which was not tried.
+**Saved partitions that were made from a disproved result** used to be discarded, and nobody was asked. Now the run fails, says why, and keeps them until `cancel`. The reason is in its progress, so a repeat fails at once
+and can never publish them. What was made from the result is now followed task by task. So a wrong input of a partition that is not yet saved is only made again, where it used to cost every saved partition.
+The last three tests of `test_opinions.py` show this. It costs that night an operator, who must run the input under a new ID, and the record of progress one more field.

@@ -5,9 +5,9 @@ import pytest
 from graphquilt.dataflow.tasks import Output, Replan
 from graphquilt.driver import blame, dispatcher
 from graphquilt.driver.blame import Health
-from graphquilt.driver.schedule import Discredited
+from graphquilt.driver.schedule import Discredited, Retraction
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
-from graphquilt.runs.records import Progress
+from graphquilt.runs.records import Progress, TaskId
 from tests.driver.bench import Bench, ref, step
 from tests.runs.calm_run import DIGEST
 from tests.runs.commands import Commands
@@ -212,7 +212,6 @@ def test_a_wrong_receipt_costs_no_saved_partition_that_was_not_made_from_it(tmp_
     assert "is sound" in cli.call("verify")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
 def test_saved_partitions_are_not_discarded_unasked_if_what_they_were_made_from_is_disproved():
     bench = bench_of("abc", step("x", 1), step("train", 2, reads_all=(Output("x", "out"),)))
     bench.finish(bench.latest("x"), **WRONG)
@@ -221,3 +220,31 @@ def test_saved_partitions_are_not_discarded_unasked_if_what_they_were_made_from_
     bench.fail(bench.latest("train", 1), "lost", ref("x"))
     bench.lost.clear()
     assert not isinstance(play(bench).end, Discredited)
+    assert bench.end.state == "failed"
+
+
+def test_a_wrong_input_of_a_partition_that_is_not_yet_saved_is_made_again_and_the_run_goes_on():
+    pack = step("pack", 2, reads_own=(Output("x", "out"),))
+    bench = bench_of("abc", step("x", 2), pack, step("train", 2, reads_own=(Output("pack", "out"),)))
+    bench.finish(bench.latest("x", 1), **WRONG)
+    for task in (("x", 0), ("pack", 0), ("pack", 1), ("train", 0)):
+        bench.finish(bench.latest(*task))
+    bench.lost.add(ref("pack", 1))
+    bench.fail(bench.latest("train", 1), "lost", ref("pack", 1))
+    bench.lost.clear()
+    assert play(bench).end == Retraction(TaskId("x", 1), [TaskId("pack", 1)])
+
+
+def test_a_run_whose_saved_partitions_are_disproved_keeps_them_and_never_publishes(tmp_path):
+    cli = Commands(tmp_path)
+    faulty = {"WRONG_STEP": "pack", "WRONG_UNTIL": "train", "WRONG_NOTE": tmp_path / "note"}
+    faulty[PIPELINE_VARIABLE] = "tests.runs.wrong_once"
+    assert "1 saved partition(s) were made from it" in cli.run("a", "--workers=1", expect=1, **faulty)
+    starts = cli.starts("a")
+    assert {count for task, count in starts.items() if task.step == "train"} == {1}
+    assert "graphquilt cancel" in cli.run("a", expect=1)
+    assert cli.starts("a") == starts
+    cli.run("b")
+    assert cli.status()["digest"] == DIGEST
+    assert len(cli.receipted("a", "train")) == 10
+    cli.call("cancel", "a")

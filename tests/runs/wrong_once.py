@@ -23,7 +23,7 @@ def _work(step: Step, task: Task) -> Result:
         wrong = task.blobs.put_sections(task.space, [b"wrong"])
         note.write_text(f"{wrong.space}/{wrong.digest}")
         return Result(blobs={**result.blobs, "out": wrong}, facts=result.facts)
-    if step.name == "manifest":
+    if (step.name, task.index) == (os.environ.get("WRONG_UNTIL", "manifest"), 0):
         for file in note.parent.rglob(note.read_text()):
             file.unlink()
     return result

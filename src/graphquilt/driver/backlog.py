@@ -151,13 +151,17 @@ class Backlog:
         state.candidates.add(task.number)
         self.lose(())
 
-    def made_from(self, step: str) -> list[str]:
-        """The steps that read this one, directly or not, in the order of the plan."""
-        names = [step]
+    def made_from(self, task: TaskId) -> list[TaskId]:
+        """The tasks that have a result and read this one's, directly or not, in the order of the plan."""
+        numbers = {task.step: {task.number}}
         for name, state in self.steps.items():
-            if any(source in names for source in (*state.reads_all, *state.reads_own)):
-                names.append(name)
-        return names[1:]
+            if any(numbers.get(source) for source in state.reads_all):
+                numbers[name] = set(state.results)
+            elif name != task.step:
+                read = {number for source in state.reads_own for number in numbers[source]}
+                numbers[name] = read.intersection(state.results)
+        del numbers[task.step]
+        return [TaskId(name, number) for name, some in numbers.items() for number in sorted(some)]
 
     def regain(self, found: Collection[BlobRef]) -> tuple[list[TaskId], list[BlobRef]]:
         """Undo `lose`. Returns the tasks that are no longer due, and the blobs that nothing now needs."""

@@ -14,7 +14,7 @@ from graphquilt.driver.election import DeposedError
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Loop
 from graphquilt.driver.recorder import Deadlines, End, EndedError, Recorder
-from graphquilt.driver.schedule import Discredited, Retraction, Schedule
+from graphquilt.driver.schedule import Retraction, Schedule
 from graphquilt.errors import GraphquiltError, UnavailableError, describe
 from graphquilt.runs import promotion
 from graphquilt.runs.fitting import check_fit
@@ -96,6 +96,8 @@ class Driver:
     def _find_end(self) -> End:
         """Follow the plan, starting again for a new code version or a replan, until the run should end."""
         self._run = self._patiently(self._recorder().continue_current)
+        if disproved := self._patiently(partial(self._fleet.ledger.progress, self._run)).disproved:
+            raise GraphquiltError(disproved)
         version = self._fleet.code_version
         if self._run.code_version != version:
             self._patiently(self._require_version)
@@ -106,8 +108,7 @@ class Driver:
                 self._patiently(partial(self._recorder().retract, *ending))
                 continue
             why = f"because {ending.reason}"
-            has_saved = self._patiently(partial(self._fleet.ledger.keeps_its_version, self._run))
-            if has_saved and not isinstance(ending, Discredited):
+            if self._patiently(partial(self._fleet.ledger.keeps_its_version, self._run)):
                 # Only scratch that was lost too can have led a task back to the previous run.
                 raise GraphquiltError(
                     f"the run would have to start again {why}, but it has saved partitions, which it keeps. "

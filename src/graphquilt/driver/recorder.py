@@ -114,10 +114,10 @@ class Recorder:
         if receipts:
             crash_point("after-receipts")
 
-    def retract(self, task: TaskId, later_steps: Sequence[str]) -> None:
-        """Take back a task's receipt and all those of the steps that read it, the last step first."""
+    def retract(self, task: TaskId, made_from_it: Sequence[TaskId]) -> None:
+        """Take back the receipts of a task and of those that were made from it, the last step first."""
         catalog = self._ledger.catalog
-        for put, delete in receipt_batches.retractions(catalog, self._run, task, later_steps):
+        for put, delete in receipt_batches.retractions(catalog, self._run, [task, *made_from_it]):
             if catalog.commit(expect={LEADER: self._fence}, put=put, delete=delete) is None:
                 raise DeposedError
 

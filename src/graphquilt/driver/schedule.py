@@ -75,14 +75,14 @@ class Batch(NamedTuple):
 
 
 class Discredited(Replan):
-    """A result with a receipt has turned out to be wrong, and so may be all that was made from it."""
+    """A result with a receipt has turned out to be wrong, before any partition was saved."""
 
 
 class Retraction(NamedTuple):
-    """Likewise, but some saved partitions were not made from it. So only these receipts are to go."""
+    """Likewise, but there are saved partitions, and none was made from it. Only these receipts are to go."""
 
     task: TaskId
-    later_steps: list[str]
+    made_from_it: list[TaskId]
 
 
 @dataclass
@@ -123,6 +123,7 @@ class Schedule:
         self._unhindered_at = loop.now()
         self._recorded: dict[TaskId, Receipt] = {}
         self._remakes: Counter[TaskId] = Counter()
+        self._disproved: str | None = None
 
         self._overdue_seconds = OVERDUE_SECONDS
         self._absences: dict[str, _Absence] = {}
@@ -191,6 +192,7 @@ class Schedule:
             steps=tuple(self._progress.values()),
             waiting_for=waiting_for and brief(waiting_for),
             disputed=tuple(sorted(self.dispatcher.disputed.copy())),
+            disproved=self._disproved,
         )
 
     @property
@@ -337,11 +339,17 @@ class Schedule:
     def _discredit(self, task: TaskId) -> None:
         reason = f"the result that task {task} gave on {self._recorded[task].worker} was contradicted"
         self.dispatcher.disputed.add(task)  # Another driver may take over before the receipt has gone.
-        later = self.backlog.made_from(task.step)
-        if any(
-            each.step.saved and each.results for name, each in self.backlog.steps.items() if name not in later
-        ):
-            self.end = Retraction(task, later)
+        steps = self.backlog.steps
+        made_from_it = self.backlog.made_from(task)
+        if spoiled := sum(steps[each.step].step.saved for each in made_from_it):
+            self._disproved = (
+                f"{reason}, and {spoiled} saved partition(s) were made from it. They are kept, but the run "
+                "cannot be published. Run the input under a new ID, and free them with `graphquilt cancel`"
+            )
+        if self._disproved:
+            self.end = End.by(GraphquiltError(self._disproved))
+        elif any(each.step.saved and each.results for each in steps.values()):
+            self.end = Retraction(task, made_from_it)
         else:
             self.end = Discredited(self.run.spec, reason)
 

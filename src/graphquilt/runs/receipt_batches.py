@@ -59,14 +59,15 @@ def read(catalog: Catalog, *prefixes: str) -> list[Receipt]:
 
 
 def retractions(
-    catalog: Catalog, run: RunRecord, task: TaskId, later_steps: Sequence[str]
+    catalog: Catalog, run: RunRecord, tasks: Sequence[TaskId]
 ) -> Iterator[tuple[dict[str, bytes], list[str]]]:
-    """What each commit puts and deletes, to remove the receipts of these steps and then that of the task."""
-    for step in (*reversed(later_steps), task.step):
+    """What each commit puts and deletes, to remove the receipts of these tasks, from the last step back."""
+    retracted = set(tasks)
+    for step in dict.fromkeys(task.step for task in reversed(tasks)):
         for prefix in (lasting_prefix(run), scratch_prefix(run)):
             for key, entry in catalog.scan(f"{prefix}{step}/").items():
                 receipts = _unpack(entry.value)
-                others = [each for each in receipts if each.task.step == task.step and each.task != task]
+                others = [each for each in receipts if each.task not in retracted]
                 if len(others) < len(receipts):
                     yield dict(ChainMap(*commits(run, others))), [key]
 

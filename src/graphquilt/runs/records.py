@@ -336,3 +336,5 @@ class Progress(Frozen):
     waiting_for: str | None = None
     disputed: tuple[TaskId, ...] = ()
     """The tasks that have given several results. Whoever resumes the run needs two machines for each."""
+    disproved: str | None = None
+    """Why the run can never be published: its saved partitions were made from a wrong result."""
