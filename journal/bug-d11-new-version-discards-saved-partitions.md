@@ -8,4 +8,4 @@
 
 **Test.** `test_a_run_with_a_saved_partition_stays_with_its_version_though_most_workers_have_moved_on` and `test_upgrading_every_machine_in_turn_loses_no_run`.
 
-**Cost.** An upgrade that changes the code version must pause while such a run lasts. If it goes on, the run is left with ever fewer workers. With none, or with no old coordinator, it holds up the queue for an hour and then fails, and someone must bring the old version back or cancel it. A coordinator of 0.3.0 that leads still starts a newer run again.
+**Cost.** An upgrade that changes the code version must pause while such a run lasts. If it goes on, the run is left with ever fewer workers. With none, or with no old coordinator, it holds up the queue for an hour and then fails, and someone must bring the old version back or cancel it. [A leader of 0.3.0](bug-d11b-old-leader-restarts-a-newer-run.md) needed a fix of its own.

@@ -159,6 +159,8 @@ def _win_election(
             catalog.commit(expect={LEADER: leader.fence}, delete=[LEADER])
             time.sleep(GIVE_WAY_SECONDS)
             return False
+        if not leader.has_pulse:
+            return scheduler.answers and _is_next_run_hidden_from_0_3(ledger)
         return scheduler.answers and standby.relieves(leader, unreachable=len(state.seconds_unreachable()))
 
     while True:
@@ -176,6 +178,10 @@ def _win_election(
             if term:
                 term.lease.release()
         time.sleep(2 * POLL_SECONDS)
+
+
+def _is_next_run_hidden_from_0_3(ledger: Ledger) -> bool:
+    return any(map(ledger.is_hidden_from_0_3, ledger.queue()[:1]))
 
 
 def _standing_by_for(ledger: Ledger, left_run: RunRecord | None) -> str | None:
@@ -239,6 +245,7 @@ class Leader:
             jobs.repeat(self._scrub, SCRUB_SECONDS)
             jobs.repeat(self._clean_up, CLEAN_UP_SECONDS, share=0.02)
             jobs.repeat(self._follow_the_workers, VERSION_SECONDS)
+            jobs.repeat(self._ledger.tidy_queue, VERSION_SECONDS)
             jobs.repeat(self._measure, MEASURE_SECONDS)
             jobs.repeat(run_metrics.refresh, RUN_METRICS_SECONDS, share=0.1)
             while True:
@@ -302,7 +309,10 @@ class Leader:
         needed = commonest if commonest and set(self._versions_seen) == {commonest} else ours
         kept = None
         for run in self._ledger.queue()[:1]:
-            if run.code_version != needed and self._ledger.keeps_its_version(run):
+            ledger = self._ledger
+            if run.code_version != needed and (
+                ledger.is_hidden_from_0_3(run) or ledger.keeps_its_version(run)
+            ):
                 kept = run
                 needed = run.code_version
         if needed == ours:

@@ -8,7 +8,8 @@ order                          how many snapshots were ever begun
 rollback                       what `order` was at the last rollback
 past/ID                        a PastRun, from when the ID is first submitted
 rejected/MARK                  present if a rollback rejected this input, until a run of it is current again
-queue/ID                       present while the run's state is "running"
+queue/ID                       present while the run's state is "running", unless the next key is
+queue/ID/saved                 present from its first saved partition, for as long as it can be resumed
 leader                         the elected driver, whose every commit expects this key's revision
 pulse                          rewritten while a cluster's leader makes progress; see `cluster.relief`
 reliefs                        the leaders that were replaced for lack of it, since a run last advanced
@@ -86,6 +87,7 @@ NIGHTS_REMEMBERED: Final = 8
 """The current run and a week before it."""
 FORGOTTEN: Final = "~"
 """A run whose ID has been freed waits for retention under an ID that contains this character."""
+_SAVED: Final = "/saved"
 HISTORY_ENTRIES: Final = TypeAdapter(list[HistoryEntry])
 REASONS: Final = TypeAdapter(dict[str, str])
 
@@ -96,6 +98,11 @@ def run_key(run_id: str) -> str:
 
 def queue_key(run_id: str) -> str:
     return f"queue/{run_id}"
+
+
+def saved_queue_key(run_id: str) -> str:
+    """A leader of 0.3 would start any run of another version again. It takes this key for no run's."""
+    return queue_key(run_id) + _SAVED
 
 
 def past_key(run_id: str) -> str:
@@ -131,6 +138,10 @@ def _parsed(value: bytes) -> RunRecord:
 
 def _replaced_key(run: RunRecord) -> str:
     return f"replaced/{run.space}"
+
+
+def _queued_id(key: str) -> str:
+    return key.removeprefix(queue_key("")).removesuffix(_SAVED)
 
 
 def _night_key(run_id: str) -> str:
@@ -278,14 +289,30 @@ class Ledger:
     def unfinished(self) -> list[Stored]:
         """The runs that have not ended, oldest first. A record that this version cannot read is skipped."""
         found = []
-        for key in self.catalog.scan(queue_key("")):
+        for run_id in set(map(_queued_id, self.catalog.scan(queue_key("")))):
             with suppress(UnreadableRecordError):
-                found.append(self.stored(key.removeprefix(queue_key(""))))
+                found.append(self.stored(run_id))
         running = [stored for stored in found if stored and stored.record.state == "running"]
         return sorted(running, key=lambda stored: stored.record.order)
 
     def queue(self) -> list[RunRecord]:
         return [stored.record for stored in self.unfinished()]
+
+    def is_hidden_from_0_3(self, run: RunRecord) -> bool:
+        return self.catalog.get(saved_queue_key(run.id)) is not None
+
+    def tidy_queue(self) -> None:
+        """A command of 0.3 that repeats or cancels a run knows only one of its two keys."""
+        keys = self.catalog.scan(queue_key(""))
+        for run_id in set(map(_queued_id, keys)):
+            if saved := keys.get(saved_queue_key(run_id)):
+                with suppress(UnreadableRecordError):
+                    stored = self.stored(run_id)
+                    stale = queue_key if stored and stored.record.is_resumable else saved_queue_key
+                    if stale(run_id) in keys:
+                        self.catalog.commit(
+                            expect={saved_queue_key(run_id): saved.revision}, delete=[stale(run_id)]
+                        )
 
     def is_leader(self, fence: int) -> bool:
         leader = self.catalog.get(LEADER)
@@ -364,10 +391,13 @@ class Ledger:
                 put[_night_key(record.id)] = record.facts.model_dump_json().encode()
             remembered = set(map(_night_key, succession[-NIGHTS_REMEMBERED:]))
             delete += self.catalog.scan(_night_key("")).keys() - remembered
-        if record.state == "running":
-            put[queue_key(record.id)] = b"1"
-        else:
+        if record.state != "running":
             delete += [queue_key(record.id), clock_key(record)]
+        elif not self.is_hidden_from_0_3(record):
+            expect[saved_queue_key(record.id)] = ABSENT
+            put[queue_key(record.id)] = b"1"
+        if not record.is_resumable:
+            delete.append(saved_queue_key(record.id))
         put.update(also_put or {})
         return self.catalog.commit(expect=expect, put=put, delete=delete) is not None
 
@@ -477,7 +507,13 @@ class Ledger:
         self.catalog.commit(
             expect=expect,
             put=put,
-            delete=[key, progress_key(record), timeline_key(record), _replaced_key(record)],
+            delete=[
+                key,
+                progress_key(record),
+                timeline_key(record),
+                _replaced_key(record),
+                saved_queue_key(record.id),
+            ],
         )
 
     def delete_earlier_receipts(self, run: RunRecord) -> None:
