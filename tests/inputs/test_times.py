@@ -106,3 +106,11 @@ def test_the_size_of_a_large_window_is_estimated_generously(graph, blobs):
 def test_a_bound_beyond_what_the_column_can_hold_drops_nothing(graph, blobs, year):
     path = write(graph / "a.parquet", edges(time=pa.array([MIDNIGHT] * 3, pa.timestamp("ns"))))
     assert count_rows(Table(path, since="1500-01-01", until=f"{year}-01-01"), InputSettings()) == (3, 0)
+
+
+@pytest.mark.parametrize("year", [1, 1500, 2611, 9999])
+def test_the_96_bit_times_of_spark_and_hive_do_not_wrap_around(graph, read, year):
+    odd = datetime(year, 12, 31, tzinfo=UTC)
+    path = write(graph / "a.parquet", edges(2, time=[MIDNIGHT, odd]), use_deprecated_int96_timestamps=True)
+    assert [row[-1] for row in read(path)] == [SECONDS, odd.timestamp()]
+    assert len(read(path, since="2027-01-01")) == 1 + (odd > MIDNIGHT)

@@ -128,6 +128,7 @@ def column_reader(read: ReadRange, excerpt: Excerpt) -> Callable[[str], pa.Chunk
             pre_buffer=False,
             buffer_size=1 << 22,
             page_checksum_verification=True,
+            coerce_int96_timestamp_unit="us",  # As nanoseconds, Spark's times would wrap around in 2262.
         )
     # A request for each column of each group costs less than fetching a wide table's other columns.
     start, stop = span_of(excerpt.blocks)
