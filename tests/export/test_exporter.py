@@ -1,5 +1,6 @@
 """The leader's and the client's sides of an export, with a fleet that is a function in this process."""
 
+import itertools
 import shutil
 import threading
 from contextlib import closing, contextmanager
@@ -9,6 +10,7 @@ from unittest.mock import Mock
 import pytest
 
 import graphquilt
+from graphquilt.cli.runs import rollback
 from graphquilt.driver import chores
 from graphquilt.errors import RefusedError, UnavailableError, UsageError
 from graphquilt.home import Home
@@ -26,8 +28,8 @@ from tests.export.looking import contents, exported_run
 from tests.published_runs import publish, random_nodes
 
 SHARDS = 3
-TASKS = 1 + (2 * SHARDS + 1) + 1
-"""The claim, two files for each shard and one for the schema, and the mark."""
+TASKS = 1 + (2 * SHARDS + 1) + 2
+"""The claim, two files for each shard and one for the schema, and the mark with its draft."""
 
 
 class LeaderDied(BaseException):
@@ -311,8 +313,73 @@ def test_a_run_that_is_rolled_back_as_its_export_ends_is_not_reported_as_deliver
         client.require_complete(export, "not exported")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a task that has begun cannot be called back")
-def test_a_rollback_stops_a_mark_that_is_already_being_written(fleet, tmp_path, monkeypatch):
+@pytest.mark.parametrize("has_fleet", [True, False])
+def test_no_mark_appears_after_a_rollback_wherever_its_writer_is_paused(fleet, place, monkeypatch, has_fleet):
+    """The rollback comes before each call to the place in turn, from the last file on."""
+    fleet.publish("mon")
+    kind = type(places.open_place(place))
+    countdown = -1
+    seen = []
+
+    def pausing(method):
+        def call(*arguments):
+            nonlocal countdown
+            countdown -= 1
+            if countdown == -1:
+                rollback(Home(fleet.home), "mon")
+                seen.append("_SUCCESS" in contents(out))
+            return method(*arguments)
+
+        return call
+
+    def mark_point(name):
+        nonlocal countdown
+        countdown = step if name == "before-marking-export" else countdown
+
+    for name in vars(kind).keys() & {"read", "has", "sizes", "write", "mark", "tidy"}:
+        monkeypatch.setattr(kind, name, pausing(getattr(kind, name)))
+    monkeypatch.setattr(tasks, "crash_point", mark_point)
+    for step in itertools.count():
+        out = f"{place}/{step}"
+        places.open_place(out).create()
+        export = fleet.request(f"tue-{step}", out)
+        if has_fleet:
+            fleet.end_due()
+        else:
+            ExportClient(fleet.ledger, fleet.blobs, print, has_fleet=False).wait(export)
+        if len(seen) == step:
+            break
+        assert ("_SUCCESS" in contents(out)) == seen[-1]
+    assert set(seen) == {False, True}
+
+
+def test_a_rollback_does_not_fail_an_export_that_was_asked_for_by_hand(fleet, place):
+    fleet.publish("mon")
+    own = fleet.request("tue", place)
+    fleet.ledger.roll_back("mon")
+    rollbacks = [partial(rollback, Home(fleet.home), "mon")]
+
+    def before(task):
+        if isinstance(task.action, tasks.Mark) and rollbacks:
+            rollbacks.pop()()
+        return task
+
+    fleet.before = before
+    with fleet.leading():
+        assert fleet.client.export(fleet.ledger.run("tue"), own.options) == 302
+    assert exported_run(place) == "tue"
+
+
+def test_a_rollback_says_so_if_it_cannot_reach_the_place(fleet, tmp_path, capsys):
+    fleet.publish("mon")
+    fleet.request("tue", tmp_path / "not mounted")
+    rollback(Home(fleet.home), "mon")
+    assert "was not stopped" in capsys.readouterr().err
+    assert fleet.ledger.current().id == "mon"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
+def test_a_rollback_that_cannot_reach_the_place_stops_a_mark_too(fleet, tmp_path, monkeypatch):
     roll_back_during_the_mark(fleet, tmp_path / "place", monkeypatch)
     assert "_SUCCESS" not in contents(tmp_path / "place")
 

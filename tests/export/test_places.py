@@ -116,3 +116,27 @@ def test_a_refused_upload_is_an_error_of_ours_that_does_not_quote_the_reply(monk
         finally:
             server.shutdown()
     assert "SECRET" not in str(raised.value)
+
+
+@pytest.mark.parametrize("written", [0, 20])
+def test_without_hard_links_a_claim_that_was_broken_off_is_finished_by_its_own_export_alone(
+    run, tmp_path, monkeypatch, written
+):
+    def refuse(*_):
+        raise OSError(errno.EPERM, "no links here")
+
+    def killed(path, mode="r", *more, open=Path.open, **options):
+        if mode == "xb":
+            with open(path, mode) as file:
+                file.write(b'{\n "run_id": "night",\n'[:written])
+            raise SystemExit
+        return open(path, mode, *more, **options)
+
+    monkeypatch.setattr(Path, "hardlink_to", refuse)
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(Path, "open", killed)
+        run.export(tmp_path / "out")
+    with pytest.raises(UsageError, match="precision='float32'"):
+        run.export(tmp_path / "out", precision="float16")
+    assert run.export(tmp_path / "out") == 300
+    assert exported_run(tmp_path / "out") == "night"

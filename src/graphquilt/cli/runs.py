@@ -213,10 +213,14 @@ def rollback(
     run_id: Annotated[str | None, Argument(help="By default, the one that was current before.")] = None,
 ) -> None:
     """Make an earlier run the current one, atomically."""
+    from graphquilt.progress import say
+    from graphquilt.runs.exporting.client import stop_rolled_back
+
     with open_ledger(home) as ledger:
         run_id = run_id or ledger.before_current().id
         ledger.roll_back(run_id)
         echo(f"run {run_id} is current")
+        stop_rolled_back(ledger, say)
         with suppress(UnavailableError):  # It has taken effect, and must not be taken for one to repeat.
             for under_way in ledger.queue():
                 echo(f"run {under_way.id} goes on, and will be held; `graphquilt cancel` would end it")

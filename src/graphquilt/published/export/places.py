@@ -3,6 +3,9 @@
 The file `_EXPORT` holds the *claim*, which says whose place it is. It is made only if it does not exist and
 is never changed, so of two exports that race for a place exactly one may write there. Every file appears
 whole or not at all, and has the same contents whoever writes it, so any write may be repeated or run late.
+
+`_SUCCESS` is the exception, since it must not appear after a rollback. It is made from a *draft*, an empty
+file with a name of its own, in one step that fails if the draft is gone. A rollback deletes the drafts.
 """
 
 import errno
@@ -28,6 +31,9 @@ CLAIM: Final = "_EXPORT"
 SUCCESS: Final = "_SUCCESS"
 _PARTIAL: Final = ".graphquilt-partial-"
 """A file has such a name until it is whole. Spark and PyArrow skip names that begin with a dot."""
+_DRAFT: Final = f"{_PARTIAL}mark-"
+_WHOLE_CLAIM: Final = f"{_PARTIAL}claim-"
+"""Without hard links, a claim is written in place. A copy has such a name until that has been done."""
 _LASTING_ERRORS: Final = {errno.EACCES, errno.EPERM, errno.EROFS, errno.ENOTDIR, errno.EEXIST, errno.ENOENT}
 _NO_LINKS: Final = {errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS, errno.EMLINK}
 """How s3fs, gcsfuse and many SMB shares refuse a hard link."""
@@ -111,16 +117,34 @@ class Folder:
                 _put_in_place(partial, path)
             except (FileExistsError, FileNotFoundError):
                 # Another writer of the same export was first, and may have tidied our file away.
-                if not path.exists():
+                if not (path.exists() or self.has(SUCCESS)):
                     raise
             finally:
                 partial.unlink(missing_ok=True)
             sync_folder(path.parent)
 
-    def tidy(self) -> None:
+    def mark(self, draft: str) -> None:
+        with self._our_errors():
+            with suppress(FileNotFoundError):
+                if not self.has(SUCCESS):
+                    (self._path / draft).rename(self._path / SUCCESS)
+            sync_folder(self._path)
+
+    def finish_claim(self) -> None:
+        """Finish a claim that is half written, if the copies beside it leave no doubt whose it is."""
+        with self._our_errors(), suppress(FileNotFoundError):
+            copies = {self.read(copy.name): copy for copy in self._path.glob(f"{_WHOLE_CLAIM}*")}
+            copies.pop(None, None)
+            begun = (self._path / CLAIM).read_bytes()  # If it is still unfinished, we saw its writer's copy.
+            for content, copy in copies.items() if len(copies) == 1 else ():
+                if content and content != begun and content.startswith(begun.rstrip(b"\0")):
+                    copy.rename(self._path / CLAIM)
+                    sync_folder(self._path)
+
+    def tidy(self, prefix: str = _PARTIAL) -> None:
         """Delete the partial files that killed writers have left."""
         with self._our_errors():
-            for partial in self._path.glob(f"{_PARTIAL}*"):
+            for partial in self._path.glob(f"{prefix}*"):
                 partial.unlink(missing_ok=True)
 
     @contextmanager
@@ -138,14 +162,22 @@ def _put_in_place(partial: Path, path: Path) -> None:
     except OSError as error:
         if error.errno not in _NO_LINKS:
             raise
-        if path.name == CLAIM:  # Rivals write other claims, so this must not replace one.
-            content = partial.read_bytes()
-            with path.open("xb") as file:
-                file.write(content)
-                file.flush()
-                os.fsync(file.fileno())
+        if path.name == CLAIM:
+            _write_in_place(partial, path)
         elif not path.exists():  # If another writer slips in, the file that we replace has the same bytes.
             partial.rename(path)
+
+
+def _write_in_place(partial: Path, claim: Path) -> None:
+    """Rivals write other claims, so this must not replace one. If we are stopped halfway, our copy stays."""
+    content = partial.read_bytes()
+    copy = partial.rename(partial.with_name(f"{_WHOLE_CLAIM}{uuid.uuid4().hex}"))
+    sync_folder(claim.parent)
+    with suppress(FileExistsError), claim.open("xb") as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())
+    copy.unlink(missing_ok=True)
 
 
 class Bucket:
@@ -164,7 +196,8 @@ class Bucket:
             found = self._store.list(self._prefix).collect()
         # Some tools make an empty object that stands for the folder itself. Its path has no closing slash.
         inside = (item for item in found if item["path"].startswith(self._prefix))
-        return {item["path"].removeprefix(self._prefix): item["size"] for item in inside}
+        sizes = {item["path"].removeprefix(self._prefix): item["size"] for item in inside}
+        return {name: size for name, size in sizes.items() if not name.startswith(_PARTIAL)}
 
     def has(self, name: str) -> bool:
         with self._our_errors(), suppress(FileNotFoundError):
@@ -205,8 +238,24 @@ class Bucket:
                 writer.write(chunk)
             writer.close()  # This makes the object appear, so it must not happen after an error.
 
-    def tidy(self) -> None:
+    def mark(self, draft: str) -> None:
+        try:
+            with self._our_errors():
+                self._store.copy(self._prefix + draft, self._prefix + SUCCESS)
+        except GraphquiltError:
+            if self.has(draft):  # Stores differ in how they say that it is gone.
+                raise
+
+    def finish_claim(self) -> None:
+        """An object is never half written."""
+
+    def tidy(self, prefix: str = _PARTIAL) -> None:
         """An unfinished upload is invisible, and is left to the bucket's lifecycle rule."""
+        with self._our_errors():
+            for item in self._store.list(self._prefix).collect():
+                if item["path"].startswith(self._prefix + prefix):
+                    with suppress(FileNotFoundError):
+                        self._store.delete(item["path"])
 
     @contextmanager
     def _our_errors(self) -> Iterator[None]:
@@ -259,6 +308,18 @@ def take(place: Place, claim: Claim) -> None:
     refuse_nesting(place)  # An export around this one that is claimed any later will see our claim.
 
 
+def draft_mark(place: Place) -> str:
+    """Write a draft, and return its name. No other has it, so no late writer brings a deleted one back."""
+    name = f"{_DRAFT}{uuid.uuid4().hex}"
+    place.write(name, [])
+    return name
+
+
+def stop_marking(place: Place) -> None:
+    """Once this returns, `_SUCCESS` is either there already, or needs a new draft."""
+    place.tidy(_DRAFT)
+
+
 def refuse_nesting(place: Place) -> None:
     """Whoever loads the outer export would read the inner one's files too."""
     for parent in place.parents():
@@ -288,9 +349,15 @@ def find_claim(place: Place) -> Claim | None:
 
 
 def read_claim(place: Place) -> Claim | None:
-    content = place.read(CLAIM)
-    try:
+    def parsed() -> Claim | None:
+        content = place.read(CLAIM)
         return None if content is None else Claim.model_validate_json(content)
+
+    with suppress(ValidationError):
+        return parsed()
+    place.finish_claim()
+    try:
+        return parsed()
     except ValidationError:
         raise _taken(place, f"an {CLAIM} that this version did not write") from None
 

@@ -1,4 +1,4 @@
-"""An export in three phases: claim the place, write the files, and mark it complete.
+"""An export in four phases: claim the place, write the files, draft the mark, and mark it complete.
 
 Each phase is made of tasks, which any machine that sees the place can perform. A task may be repeated, raced
 or run late without harm, so to resume an export is to start it again.
@@ -6,14 +6,15 @@ or run late without harm, so to resume an export is to start it again.
 
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
-from typing import Literal, NamedTuple, TypeAlias
+from typing import Final, Literal, NamedTuple, TypeAlias
 
 import xxhash
 
 from graphquilt.cores import usable_cores
 from graphquilt.crashpoints import crash_point
-from graphquilt.errors import UsageError
+from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.published.export import formats, places
 from graphquilt.published.export.formats import File
 from graphquilt.published.export.options import ExportOptions
@@ -22,22 +23,27 @@ from graphquilt.published.format import Manifest
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import Blobs
 
+_DRAFTS: Final = 3
+
 
 class Mark(Frozen):
-    """Write `_SUCCESS`, if the place has these files and no others."""
+    """Make `_SUCCESS` of this draft, if the place has these files and no others."""
 
     names: tuple[str, ...]
+    draft: str
 
 
 class ExportTask(Frozen):
     place: str
     claim: Claim
-    action: Literal["claim"] | File | Mark
+    action: Literal["claim", "draft"] | File | Mark
 
 
 class Written(Frozen):
     bytes: int = 0
     """The size of the whole export. Only the task that marks it gives this."""
+    draft: str = ""
+    is_marked: bool = False
 
 
 PerformAll: TypeAlias = Callable[[Sequence[ExportTask]], list[Written]]
@@ -52,16 +58,24 @@ class Exported(NamedTuple):
 def write_export(
     contents: Manifest, options: ExportOptions, perform_all: PerformAll, *, run_id: str, digest: str
 ) -> Exported:
-    """See an export through. This touches the place only by its tasks."""
+    """See an export through. This touches the place only by its tasks.
+
+    `perform_all` asks whether the export is still due. A rollback that it does not see deletes the draft.
+    """
     claim = Claim.of(options, run_id=run_id, digest=digest)
     files = formats.list_files(contents, claim)
     task = partial(ExportTask, place=options.place, claim=claim)
     perform_all([task(action="claim")])
     perform_all([task(action=file) for file in files])
     crash_point("before-marking-export")
-    [marked] = perform_all([task(action=Mark(names=tuple(file.name for file in files)))])
+    names = tuple(file.name for file in files)
     vectors = sum(kind.nodes for kind in formats.chosen_types(contents, claim).values())
-    return Exported(vectors=vectors, bytes=marked.bytes)
+    for _ in range(_DRAFTS):
+        [drafted] = perform_all([task(action="draft")])
+        [marked] = perform_all([task(action=Mark(names=names, draft=drafted.draft))])
+        if marked.is_marked:
+            return Exported(vectors=vectors, bytes=marked.bytes)
+    raise GraphquiltError(f"something keeps deleting the draft of {SUCCESS} in {options.place}")
 
 
 def in_threads(blobs: Blobs) -> PerformAll:
@@ -91,8 +105,10 @@ def perform(blobs: Blobs, task: ExportTask) -> Written:
                 _require_sound(blobs, place, file)
             else:
                 place.write(file.name, _while_claimed(place, task.claim, file.chunks(blobs)))
-        case Mark(names=names):
-            return _mark(place, task.claim, set(names))
+        case "draft":
+            return _draft(place, task.claim)
+        case Mark(names=names, draft=draft):
+            return _mark(place, task.claim, set(names), draft)
     return Written()
 
 
@@ -122,12 +138,27 @@ def _while_claimed(place: Place, claim: Claim, chunks: Iterator[bytes]) -> Itera
     places.require_claim(place, claim)
 
 
-def _mark(place: Place, claim: Claim, names: set[str]) -> Written:
+def _draft(place: Place, claim: Claim) -> Written:
+    places.require_claim(place, claim)
+    draft = places.draft_mark(place)
+    if place.has(SUCCESS):  # We may be a late twin, after whom nobody would tidy.
+        _tidy(place)
+    return Written(draft=draft)
+
+
+def _mark(place: Place, claim: Claim, names: set[str], draft: str) -> Written:
     places.require_claim(place, claim)
     sizes = place.sizes()
     places.refuse_strangers(place, sizes.keys() - names - {CLAIM, SUCCESS})
     if missing := names - sizes.keys():
         raise OutOfReachError(f"this machine does not see the file {min(missing)} in {place.name}")
-    place.write(SUCCESS, [])
-    place.tidy()  # This comes last, so that a live writer whose file it takes finds that file already there.
-    return Written(bytes=sum(sizes[name] for name in names))
+    place.mark(draft)
+    if not place.has(SUCCESS):
+        return Written()
+    _tidy(place)  # This comes last, so that a live writer whose file it takes finds that file already there.
+    return Written(bytes=sum(sizes[name] for name in names), is_marked=True)
+
+
+def _tidy(place: Place) -> None:
+    with suppress(OutOfReachError):  # An export needs no right to delete, and loaders skip what is left.
+        place.tidy()

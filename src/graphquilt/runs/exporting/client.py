@@ -1,8 +1,8 @@
 """The client's side of an export: ask for it, wait for it, and write it here if the fleet cannot."""
 
 import time
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING, Any, Final, get_args
 
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
@@ -129,6 +129,43 @@ class ExportClient:
 
     def _say_alone(self, export: ExportRecord, reason: str) -> None:
         self._say(f"this machine is writing {export.options.place} alone, because {reason}")
+
+
+def stop_rolled_back(ledger: Ledger, say: Callable[[str], None]) -> None:
+    """After a rollback: see that no writer, however long it is paused, still marks an export that it left.
+
+    This only warns, since a plain rollback that is repeated goes back once more.
+    """
+
+    def unfinished() -> list[ExportRecord]:
+        exports = (Exports(ledger).own(run) for run in ledger.runs() if run.rolled_back)
+        return [export for export in exports if export and export.state != "complete"]
+
+    @contextmanager
+    def or_warning(what: str) -> Iterator[None]:
+        try:
+            yield
+        except GraphquiltError as error:
+            advice = "To be sure, roll back to the current run, by its ID, on a machine that can reach it"
+            say(f"warning: if {what} is being marked complete, that was not stopped: {error}. {advice}")
+
+    with or_warning("an export"):
+        for export in patiently(unfinished, UNATTENDED_SECONDS):
+            with or_warning(f"the export of run {export.run_id}"):
+                if _stop(export):
+                    say(f"warning: run {export.run_id} had already been exported to {export.options.place}")
+
+
+def _stop(export: ExportRecord) -> bool:
+    """Returns whether it was too late."""
+    place = places.open_place(export.options.place)
+    if isinstance(place, places.Folder) and not place.has("."):
+        raise places.OutOfReachError("this machine does not see that folder")
+    claim = places.read_claim(place)
+    if claim is None or claim.run_id != export.run_id:
+        return False
+    places.stop_marking(place)
+    return place.has(places.SUCCESS)
 
 
 def require_complete(export: ExportStatus, otherwise: str) -> None:
