@@ -4,7 +4,7 @@
 
 **Cause.** The folder's name is predictable, and one that existed was accepted.
 
-**Fix.** `paths.private_folder` accepts only a real folder of our own that others cannot write. Otherwise it takes the name with a random suffix, which a later store finds again.
+**Fix.** `paths.private_folder` accepts only a real folder of our own that others cannot write. Otherwise it takes the name with a number, which a later store finds again.
 
 **Test.** `test_a_scratch_folder_that_another_user_could_have_prepared_is_passed_over`.
 

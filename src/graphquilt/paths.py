@@ -1,10 +1,10 @@
 """Paths on this machine: telling them from URLs, and keeping other users out of them."""
 
+import itertools
 import os
 import re
 import stat
 import sys
-import tempfile
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
@@ -42,27 +42,40 @@ def refuse_secrets(location: str) -> None:
         raise UsageError("a URL takes no credentials, port or options: put them in environment variables")
 
 
-def make_private(folder: Path) -> bool:
-    """Make a folder that only this user can enter. Returns False if someone else could have prepared it."""
-    with suppress(FileExistsError):
-        folder.mkdir(mode=0o700, parents=True)
-    found = folder.lstat()
+def private_folder(parent: Path, name: str, *, must_last: bool = False) -> Path:
+    """A folder that only this user can enter, and which later calls find again.
+
+    If someone else has taken the name, ours gets the first number that is free. So they can neither use nor
+    block it, and two of our processes that start together agree on it. On a file system that keeps no
+    owners or modes, each call makes a new one, unless it `must_last`.
+    """
+    for folder in [parent / name, *sorted(parent.glob(f"{name}+*"))]:
+        if _is_private(folder):
+            return folder
+    for number in itertools.count():
+        folder = parent / (f"{name}+{number}" if number else name)
+        with suppress(FileExistsError):
+            folder.mkdir(mode=0o700, parents=True)
+            if must_last and not _is_private(folder):
+                folder.rmdir()
+                raise UsageError(f"a folder in {parent} cannot be closed to other users: use another place")
+            break
+        if _is_private(folder):
+            break
+    return folder
+
+
+def _is_private(folder: Path) -> bool:
+    """Whether nobody else could have prepared the folder. If so, they cannot read it from now on."""
+    try:
+        found = folder.lstat()
+    except FileNotFoundError:
+        return False
     others_may_write = found.st_mode & (stat.S_IWGRP | stat.S_IWOTH)
     if not stat.S_ISDIR(found.st_mode) or found.st_uid != os.geteuid() or others_may_write:
         return False
     folder.chmod(0o700)
     return True
-
-
-def private_folder(parent: Path, name: str) -> Path:
-    """A folder that only this user can enter, and which later calls find again.
-
-    If someone else has taken the name, ours gets a random suffix. So they can neither use nor block it.
-    """
-    for folder in [*sorted(parent.glob(f"{name}+*")), parent / name]:
-        if make_private(folder):
-            return folder
-    return Path(tempfile.mkdtemp(prefix=f"{name}+", dir=parent))
 
 
 def close_to_others(folder: Path) -> None:

@@ -80,15 +80,35 @@ def test_mistakes_name_the_bucket(s3_url, monkeypatch):
         graphquilt.open(s3_url)
 
 
-@pytest.mark.parametrize("flaw", ["a link", "open to others", "another user's"])
-def test_a_local_folder_that_someone_else_could_have_prepared_is_refused(s3_url, tmp_path, monkeypatch, flaw):
+@pytest.mark.parametrize("flaw", ["a link", "a file", "open to others", "another user's"])
+def test_a_local_folder_that_someone_else_could_have_prepared_is_passed_over(
+    s3_url, tmp_path, monkeypatch, flaw
+):
+    if flaw == "another user's" and os.geteuid() != 0:
+        pytest.skip("only root can give a folder to another user")
     monkeypatch.setenv("TMPDIR", str(tmp_path))
-    folder = Home(s3_url).path
+    (theirs := tmp_path / "theirs").mkdir(mode=0o700)
+    taken = Home(s3_url).path
     if flaw == "a link":
-        folder.symlink_to(folder.rename(tmp_path / "elsewhere"))
+        taken.rmdir()
+        taken.symlink_to(theirs)
+    elif flaw == "a file":
+        taken.rmdir()
+        taken.touch()
     elif flaw == "open to others":
-        folder.chmod(0o777)
+        taken.chmod(0o777)
     else:
-        monkeypatch.setattr("os.geteuid", lambda: folder.stat().st_uid + 1)
-    with pytest.raises(UsageError, match="another user"):
+        os.chown(taken, 65534, 65534)
+    cli = Commands(tmp_path, Home(s3_url))
+    cli.run("night")
+    assert cli.starts("night") and not list(taken.glob("*"))
+    assert cli.home.path.lstat().st_mode & 0o777 == 0o700
+    taken.rename(tmp_path / "gone")
+    assert Home(s3_url).path == cli.home.path
+
+
+def test_a_place_in_which_no_folder_is_private_is_refused(s3_url, tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    monkeypatch.setattr("os.geteuid", lambda: tmp_path.stat().st_uid + 1)
+    with pytest.raises(UsageError, match="other users"):
         Home(s3_url)

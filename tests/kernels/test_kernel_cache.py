@@ -57,6 +57,11 @@ def test_a_folder_that_someone_else_could_fill_is_not_used(start, fallback, tmp_
     assert not any(fallback.iterdir())
 
 
+def test_whoever_takes_that_folders_name_does_not_make_every_process_compile(start, fallback):
+    fallback.touch()
+    assert [start(), start()] == ["compiled", "loaded"]
+
+
 MODULES = {
     "constant": "FACTOR = 2",
     "derived": "from graphquilt.constant import FACTOR\nSQUARE = FACTOR**2",

@@ -15,9 +15,10 @@ machine.
 
 import hashlib
 import os
+import secrets
 import ssl
 from collections.abc import Callable, Sequence
-from contextlib import closing, suppress
+from contextlib import closing
 from pathlib import Path
 from typing import TYPE_CHECKING, Final
 
@@ -26,7 +27,7 @@ from graphquilt.forks import cached_property
 from graphquilt.home.config import Config
 from graphquilt.home.credentials import Credentials
 from graphquilt.home.description import ClusterDescription, Node, Port, Role
-from graphquilt.paths import local_path, make_private, refuse_secrets
+from graphquilt.paths import local_path, private_folder, refuse_secrets
 from graphquilt.settings import parse_toml, read_toml
 from graphquilt.storage import ownership
 from graphquilt.storage.catalog import Catalog, CatalogDamagedError, CatalogReplacedError
@@ -45,11 +46,13 @@ _SETTINGS: Final = "graphquilt.toml"
 _BUCKET_KEEP_HOURS: Final = 24
 
 
-def _require_private(folder: Path) -> None:
-    """Anyone can predict this folder's name, and the scratch in it holds the graph."""
-    with suppress(OSError):  # A reader needs no disk.
-        if not make_private(folder):
-            raise UsageError(f"another user could have prepared {folder}: remove it, or use another place")
+def _local_folder(parent: Path, url: str) -> Path:
+    """What this machine keeps for a bucket. Anyone can predict its name, and its scratch holds the graph."""
+    name = f"graphquilt-{os.getuid()}-{hashlib.sha256(url.encode()).hexdigest()[:16]}"
+    try:
+        return private_folder(parent, name, must_last=True)
+    except OSError:  # A reader needs no disk, so any name will do that nobody else can prepare.
+        return parent / f"{name}+{secrets.token_hex(8)}"
 
 
 class Home:
@@ -63,10 +66,8 @@ class Home:
             if not location.split("/")[2]:
                 raise UsageError(f"{location} names no bucket")
             self._bucket = bucket.Bucket(location)
-            name = hashlib.sha256(self._bucket.url.encode()).hexdigest()[:16]
-            self.path = Path(os.environ.get("TMPDIR") or "/tmp", f"graphquilt-{os.getuid()}-{name}")
+            self.path = _local_folder(Path(os.environ.get("TMPDIR") or "/tmp"), self._bucket.url)
             """The home itself if it is a folder, and otherwise what this machine keeps for it."""
-            _require_private(self.path)
         else:
             expected = "a home must be a folder or, unless it is a cluster's, in s3://, gs:// or az://"
             self.path = local_path(location, expected).expanduser().resolve()
@@ -263,8 +264,7 @@ class Home:
         from graphquilt.storage.folder import FolderBlobs
         from graphquilt.storage.split import SplitBlobs, fill_from
 
-        folder = (self.config.scratch.folder or self.path.parent) / self.path.name / "scratch"
-        _require_private(folder.parent)
+        folder = _local_folder(self.config.scratch.folder or self.path.parent, self.location) / "scratch"
         fill = fill_from(precious, Disk(folder)) if for_tasks else None
         return SplitBlobs(home=precious, scratch=FolderBlobs(folder), fill=fill)
 

@@ -24,7 +24,8 @@ import numba
 from numba.extending import typeof_impl
 
 from graphquilt.cores import usable_cores
-from graphquilt.paths import PYTHON, make_private
+from graphquilt.errors import UsageError
+from graphquilt.paths import PYTHON, private_folder
 
 Function = TypeVar("Function", bound=Callable[..., object])
 
@@ -168,10 +169,10 @@ def _private_temporary_folder() -> Path | None:
     Numba executes what it finds in its cache, so a folder that another user prepared must not be used.
     """
     try:
-        folder = Path(tempfile.gettempdir(), f"graphquilt-kernels-{os.geteuid()}")
-        is_ours = make_private(folder)
+        name = f"graphquilt-kernels-{os.geteuid()}"
+        folder = private_folder(Path(tempfile.gettempdir()), name, must_last=True)
         parent = folder.parent.stat()
-    except OSError:
+    except (OSError, UsageError):
         return None
     can_be_swapped = parent.st_mode & stat.S_IWOTH and not parent.st_mode & stat.S_ISVTX
-    return folder if is_ours and not can_be_swapped else None
+    return None if can_be_swapped else folder

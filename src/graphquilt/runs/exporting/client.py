@@ -162,6 +162,8 @@ def _stop(export: ExportRecord) -> bool:
     if isinstance(place, places.Folder) and not place.has("."):
         raise places.OutOfReachError("this machine does not see that folder")
     claim = places.read_claim(place)
+    if claim is None and export.state == "writing":
+        raise places.OutOfReachError(f"this machine does not see its files in {place.name}")
     if claim is None or claim.run_id != export.run_id:
         return False
     places.stop_marking(place)
