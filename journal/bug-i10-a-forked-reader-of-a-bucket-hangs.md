@@ -8,6 +8,7 @@
 
 **Test.** `test_a_child_of_a_process_that_has_read_a_bucket_reads_holds_and_exports`.
 
-**Cost.** Each such child has one more process, and its bytes are copied once more. Its exports pass through a temporary file. A use by the user's own code is noticed too, by the library's threads as the process forks, provided that `graphquilt` was imported by then (`test_a_child_reads_a_bucket_after_only_the_users_own_code_has_used_the_library`).
+**Cost.** Each such child has one more process, and its bytes are copied once more. Its exports pass through a temporary file. A use by the user's own code is noticed too, by the library's threads as the process forks (`test_a_child_reads_a_bucket_after_only_the_users_own_code_has_used_the_library`).
 
-**Open.** If the child is the first to import it, nothing has noticed the fork. The child hangs, and we saw its parent die of a segmentation fault: `test_a_child_reads_a_bucket_though_it_is_the_first_to_import_graphquilt` is expected to fail. No fix was tried.
+**A child that is the first to import `graphquilt`** had nobody to notice the fork. It hung, and we saw its parent die of a segmentation fault. The import now asks the kernel whether this process
+was forked without a new program. If so, and the library is already loaded, it uses the relay, perhaps needlessly. `test_a_child_reads_a_bucket_though_it_is_the_first_to_import_graphquilt` shows it.

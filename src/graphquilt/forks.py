@@ -9,9 +9,12 @@ import weakref
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, Final, TypeVar
 
 T = TypeVar("T")
+
+_FORKED_WITHOUT_EXEC: Final = 0x40
+"""Linux's PF_FORKNOEXEC, among the flags of a process."""
 
 _renewals: weakref.WeakKeyDictionary[Any, Callable[[Any], None]] = weakref.WeakKeyDictionary()
 
@@ -27,9 +30,9 @@ def _renew_all() -> None:
 
 
 @functools.cache
-def first_user_of_obstore() -> int:
+def first_user_of_obstore() -> int | None:
     """The process that first asked. The library starts its threads only once, so it works in no other."""
-    return os.getpid()
+    return None if _IS_LATE else os.getpid()
 
 
 def _note_any_use_of_obstore() -> None:
@@ -41,6 +44,17 @@ def _note_any_use_of_obstore() -> None:
                 return
 
 
+def _may_have_inherited_obstore() -> bool:
+    """Whether we are a fork that has the library loaded. We cannot ask it if it was used, without harm."""
+    if "obstore" in sys.modules:
+        with suppress(OSError):
+            flags = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[6])
+            return bool(flags & _FORKED_WITHOUT_EXEC)
+    return False
+
+
+_IS_LATE: Final = _may_have_inherited_obstore()
+"""Whether a fork that matters may have come before this module was there to see it."""
 os.register_at_fork(before=_note_any_use_of_obstore, after_in_child=_renew_all)
 
 

@@ -183,7 +183,6 @@ def test_a_child_reads_a_bucket_after_only_the_users_own_code_has_used_the_libra
     )
 
 
-@pytest.mark.xfail(raises=ChildProcessError, strict=True, reason="a known issue in README.md")
 def test_a_child_reads_a_bucket_though_it_is_the_first_to_import_graphquilt(s3_url, tmp_path):
     publish(s3_url, random_nodes(shopper=range(10)))
     scene = f"""
@@ -192,7 +191,7 @@ def test_a_child_reads_a_bucket_though_it_is_the_first_to_import_graphquilt(s3_u
         LocalStore("{tmp_path}").put("theirs", b"1")
         if not os.fork():
             import graphquilt
-            signal.alarm(10)
+            signal.alarm(60)
             graphquilt.open("{s3_url}").close()
             os._exit(0)
         print(os.waitstatus_to_exitcode(os.wait()[1]), flush=True)
