@@ -1,6 +1,7 @@
 """Commands on a home that is a prefix in a real S3 server."""
 
 import json
+import os
 import shutil
 import signal
 

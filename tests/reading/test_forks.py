@@ -42,7 +42,8 @@ class Signal:
 def play(home, scene):
     command = [sys.executable, "-W", "ignore", "-c", PRELUDE + textwrap.dedent(scene), str(home)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
-    assert (done.returncode, done.stderr) == (0, "")
+    said = [line for line in done.stderr.splitlines() if not line.startswith("compiling for this machine")]
+    assert (done.returncode, said) == (0, [])
 
 
 @pytest.fixture
