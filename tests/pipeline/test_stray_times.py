@@ -27,6 +27,7 @@ WRONG = {
     "clocks that are off by any amount": 365 * DAY + RANDOM.exponential(20 * DAY, 500).astype(np.int64),
     "a nearer placeholder in a tenth": np.full(100_000, 68 * 365 * DAY),
     "a placeholder in many rows": np.full(300_000, 253_402_214_400),
+    "a placeholder in most rows": np.full(2_000_000, 253_402_214_400),
 }
 
 

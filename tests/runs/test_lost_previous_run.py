@@ -96,6 +96,22 @@ def test_damage_that_comes_after_training_costs_nothing(tmp_path, graph, flag):
     assert most_trainings_of_a_partition(cli) == 1
     assert cli.status("two")["drift"] < 0.1
     assert "is sound" in cli.call("verify", "--run=two")
+    assert command(cli.home.path, "verify").exit_code == 1, "the first night is still damaged"
+
+
+@pytest.mark.parametrize("flag", ["--incremental", "--partitions=3"])
+def test_damage_that_comes_before_training_is_made_good_by_any_kind_of_night(tmp_path, graph, flag):
+    cli = Commands(tmp_path)
+    manifest, _ = first_night(cli.home.path, graph)
+    ref = manifest.shards[1].vectors
+    damage(cli.home.path, [ref], "zeroed")
+    cli.call(
+        "run", graph, "--run-id=two", "--workers=2", flag, **{PIPELINE_VARIABLE: "graphquilt.pipeline.plan"}
+    )
+    with closing(cli.home.catalog()) as catalog:
+        assert Ledger(catalog).run("two").spec.lost == (ref.digest,)
+    assert cli.status("two")["drift"] < 0.1
+    assert "is sound" in cli.call("verify", "--run=two")
 
 
 def test_a_run_whose_scratch_is_lost_too_fails_and_keeps_its_saved_partitions(tmp_path, graph):

@@ -214,7 +214,17 @@ def test_a_run_is_rejoined_by_a_setting_that_is_given_as_text(nights):
         nights.submit("mon", overrides={"as_of": "2027-01-06"})
 
 
-def test_an_export_is_recorded_by_the_commit_that_queues_or_resumes_its_run(nights):
+def test_an_export_is_recorded_by_the_commit_that_queues_or_resumes_its_run(nights, monkeypatch):
+    commit, places = nights.ledger.catalog.commit, []
+
+    def look_after(**changes):
+        revision = commit(**changes)
+        if run_key("mon") in (changes.get("put") or ()):
+            export = Exports(nights.ledger).own(nights.ledger.run("mon"))
+            places.append(export and export.options.place)
+        return revision
+
+    monkeypatch.setattr(nights.ledger.catalog, "commit", look_after)
     for place in ("/first", "/second"):
-        run = nights.submit("mon", export=ExportOptions(place=place))
-        assert Exports(nights.ledger).own(run).options.place == place
+        nights.submit("mon", export=ExportOptions(place=place))
+    assert places == ["/first", "/second"]

@@ -83,6 +83,22 @@ def test_a_move_that_is_interrupted_is_finished_by_the_next_process(home, monkey
     assert catalog.grant(5)
 
 
+def test_a_move_that_is_interrupted_once_the_old_file_is_frozen_loses_nothing(home, old_client, monkeypatch):
+    before = entries(old_client)
+    freeze = sqlite.freeze
+
+    def die_once_frozen(file):
+        assert freeze(file)
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(sqlite, "freeze", die_once_frozen)
+        Home(home).catalog().grant(5)
+    assert Home(home).catalog().grant(5)
+    lasting = {key: entry for key, entry in before.items() if not key.startswith(("leader", "holds/"))}
+    assert Home(home).catalog().scan("") == lasting
+
+
 def test_a_night_that_the_old_version_is_driving_is_left_to_end(home, old_client):
     old_client.execute("UPDATE leases SET ends = 1e9 + 5")
     catalog = Home(home).catalog()

@@ -23,14 +23,20 @@ STOPS_IN_EVERY_CALL = """
 import os, signal, sys
 from graphquilt.home import Home
 
+places = set()
+
 def stop(frame, event, called):
     if event == "c_return" and type(getattr(called, "__self__", None)).__name__ in ("module", "Connection"):
         if called.__name__ in ("open", "fsync", "link", "unlink", "flock", "execute"):
-            os.kill(os.getpid(), signal.SIGSTOP)
+            place = called.__name__, *((at.f_code, at.f_lineno) for at in (frame, frame.f_back))
+            if place not in places:
+                places.add(place)
+                os.kill(os.getpid(), signal.SIGSTOP)
 
 sys.setprofile(stop)
 assert Home(sys.argv[1]).catalog().commit(expect={}, put={"paused": b"1"})
 sys.setprofile(None)
+assert {"fsync", "link"} <= {place[0] for place in places}
 """
 
 
@@ -140,6 +146,7 @@ def test_a_lease_of_a_machine_that_is_gone_ends_whatever_the_files_times(tmp_pat
 
 
 def test_a_process_that_is_paused_anywhere_in_a_commit_keeps_nobody_out(tmp_path):
+    """It stops once at each place. Otherwise it would spend every pause on reading what the other wrote."""
     Home(tmp_path).catalog().close()
     writes = "import sys; from graphquilt.home import Home; Home(sys.argv[1]).catalog().grant(600)"
     with subprocess.Popen([sys.executable, "-c", STOPS_IN_EVERY_CALL, tmp_path]) as paused:
@@ -149,8 +156,8 @@ def test_a_process_that_is_paused_anywhere_in_a_commit_keeps_nobody_out(tmp_path
                 os.waitid(os.P_PID, paused.pid, os.WEXITED | os.WSTOPPED | os.WNOWAIT).si_code
                 == os.CLD_STOPPED
             ):
-                if (pauses := pauses + 1) < 20:  # Then it is left to win.
-                    subprocess.run([sys.executable, "-c", writes, tmp_path], check=True, timeout=50)
+                pauses += 1
+                subprocess.run([sys.executable, "-c", writes, tmp_path], check=True, timeout=50)
                 paused.send_signal(signal.SIGCONT)
             assert paused.wait() == 0
         finally:
