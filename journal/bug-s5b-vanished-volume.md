@@ -10,12 +10,24 @@
 
 **The cost.** A running store's volume is busy, so a plain `umount` is refused. If both holders' disks are swapped for good, a run waits until their stores restart. The new answer's first byte is that of "missing".
 
-**What has no fix.** A store that *starts* on a bare mount point has the same bytes as a machine that was replaced, for which the runbook asks nothing more. Only its service can tell, as the runbook's does through `StateDirectory`. A wait of 15 minutes for any new disk was weighed: it would only help if the volume came in time, and would hold up every night after a real loss.
-`test_stores_that_start_before_their_volumes_are_mounted_have_lost_nothing` shows it, and is expected to fail.
+## A store that starts before its volume is mounted
 
-**That wait was then tried, and not kept.** A store that started with no blobs answered "new" for a missing precious copy, which proved a loss only once it was overdue. The test above passed, but the bug stayed: with a volume over 15 minutes late, the blob was surely lost as before.
-It also broke `test_a_blob_is_surely_lost_only_if_every_store_says_so`, because every store of a young cluster started empty. Without the limit, stores that really were replaced would wait for an operator.
-No rule that looks only at the folder and the catalog can do both, since those are the same in the two cases until the volume comes.
+**How it showed.** Its folder has the same bytes as that of a machine that was replaced, so two such stores made a blob surely lost.
+A store also took new copies onto a bare mount point, where the volume hid them when it came. With two such stores a confirmed blob was gone.
 
-**Left to try.** Evidence from outside the volume. A store could answer "away" while `/etc/fstab` names a mount above its folder that `/proc/self/mountinfo` lacks, or while a note on the root disk says that its folder used to be on another device.
-A replaced machine has no note, and a replaced disk is mounted. Neither helps in a container, and both would wait for a disk that was removed for good. They need a test with real mounts.
+**What failed.** A grace of 15 minutes for a store that starts empty. A volume that came later was given up as before, and every night after a real loss was held up.
+
+**The fix.** Evidence from outside the volume (`storage/volume.py`). A volume is *awaited* while `/etc/fstab` names a mount above the folder that is not there, or while the mount that the folder was last on is not.
+That mount is noted in the home, with the machine's ID, at each start. A container always has its mount, but if the host's volume is missing, the mount's source is the old one with the host's mount point in front.
+While a volume is awaited, the node's store and worker do not start, and those that run store only scratch. A silent store proves no loss.
+A new disk is mounted at the same place, and a new machine has no note or another ID, so both still join with no operator.
+
+**When blobs come back** after a night has done without them, that night stays as it is: its spec lists them, so its tasks do not read them. They still belong to the earlier run, so the leader repairs them and [`verify` reads them](bug-s1b-verify-passed-over-lost-blobs.md).
+
+**The test.** `tests/storage/test_volumes.py`. `test_stores_that_start_before_their_volumes_are_mounted_have_lost_nothing` has a real cluster and real mounts, and needs root.
+
+**The cost.** Each precious copy costs a reading of the mounts, fstab and the note. A machine whose dead disk is neither replaced nor taken out of fstab gives no store and no worker.
+To move a store from a volume to the root disk under the same path, the operator must delete the note, as `cluster status` says.
+
+**What has no fix.** A store that has no line in fstab and gets a new home at each start. All that it can read is then the same as on a machine that was replaced, which must join and say that it has nothing.
+The catalog could keep the note, but could not tell the two apart either. `test_stores_that_start_with_no_trace_of_their_volumes_have_lost_nothing` shows it, and is expected to fail.

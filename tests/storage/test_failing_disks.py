@@ -221,8 +221,8 @@ def test_a_volume_that_goes_away_under_its_store_has_lost_nothing(stores: Stores
     assert stores.client(timing=PATIENT).surely_lost([ref], overdue=True) == [ref]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bare mount point looks like a new disk")
-def test_stores_that_start_before_their_volumes_are_mounted_have_lost_nothing(stores: Stores) -> None:
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells it from a new machine")
+def test_stores_that_start_with_no_trace_of_their_volumes_have_lost_nothing(stores: Stores) -> None:
     (ref,) = put_some(stores.client(timing=PATIENT), count=1)
     for node in stores.holders(ref):
         node.kill()

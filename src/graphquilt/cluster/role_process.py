@@ -69,9 +69,9 @@ def main() -> None:
         cores = None if "store" in node.roles else node.slots
         listener = listen(node.listen, node.port_of(Port.STORE))
         state.waiting_for = None
-        serve(
-            name, home.data_dir(name) / "store", listener, tls, cores=cores, own_catalog=home.catalog_identity
-        )
+        folder = home.data_dir(name) / "store"
+        volume = home.volume(name)
+        serve(name, folder, listener, tls, cores=cores, own_catalog=home.catalog_identity, volume=volume)
     elif role == "coordinator":
         from graphquilt.cluster import coordinator
 

@@ -79,6 +79,7 @@ class Supervisor:
         self._node = node
         self._data_dir = data_dir
         self._stamp = Stamp(data_dir / "store", node.name)
+        self._volume = home.volume(node.name, data_dir)
         self._witness = Witness(home.require_cluster(), data_dir)
         self._credentials_expire = home.credentials.expiry()  # The roles are about to load these credentials.
         self._version = version("graphquilt")
@@ -190,6 +191,13 @@ class Supervisor:
         for port in map(self._node.port_of, _FIXED_PORTS[role]):
             if processes.is_taken(self._node.listen, port):
                 return f"port {port}, which another program has taken"
+        # A store on a bare mount point would say that all its blobs are lost.
+        if role in ("store", "worker") and "store" in self._node.roles:
+            if awaited := self._volume.awaited():
+                return awaited
+            if role == "store":
+                with suppress(OSError):
+                    self._volume.remember()
         with suppress(OSError):
             if role == "store" and (owner := self._stamp.owner()) and owner.store != self._node.name:
                 return f"a disk of its own: {self._data_dir} is the disk of {owner.store}"

@@ -5,6 +5,7 @@ cluster.toml        present only if the installation is a cluster
 may-found-catalog   lets a new cluster start its first catalog, and is then removed
 credentials/        of a node, or of a reader
 nodes/NAME/         all of a node's state, unless `node --data-dir` puts it elsewhere
+locks/              which nodes run here, and which volume each store was last on
 catalog/            the embedded default's catalog
 blobs/              its blobs
 log.jsonl           and its log
@@ -32,6 +33,7 @@ from graphquilt.settings import parse_toml, read_toml
 from graphquilt.storage import ownership
 from graphquilt.storage.catalog import Catalog, CatalogDamagedError, CatalogReplacedError
 from graphquilt.storage.object_stores import is_object_url
+from graphquilt.storage.volume import Volume
 
 if TYPE_CHECKING:
     from graphquilt.storage.blobs import Blobs  # It would bring NumPy into every supervisor.
@@ -118,6 +120,11 @@ class Home:
 
     def data_dir(self, name: str) -> Path:
         return Path(os.environ.get(DATA_DIR_VARIABLE) or self.path / "nodes" / name)
+
+    def volume(self, name: str, data_dir: Path | None = None) -> Volume:
+        """That of the node's store. Its note lies in the home, without which no node starts."""
+        folder = (data_dir or self.data_dir(name)) / "store"
+        return Volume(folder, note=self.path / "locks" / f"{name}.volume")
 
     # Backends are imported on demand, since most processes need only one and supervisors need none.
 
@@ -236,7 +243,7 @@ class Home:
             catalog_identity,
             Timing(late) if late else None,
             workers={node.name: node.url(Port.STORE) for node in self.cluster.having("worker")},
-            here=Disk(self.data_dir(here) / "store", here) if here else None,
+            here=Disk(self.data_dir(here) / "store", here, volume=self.volume(here)) if here else None,
         )
 
     def precious_blobs(self, catalog_identity: Callable[[], str] = ownership.no_catalog) -> "Blobs":

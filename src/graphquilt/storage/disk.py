@@ -27,6 +27,7 @@ from graphquilt.storage.durable import make_folder, sync_folder
 from graphquilt.storage.failed_copies import FailedCopies
 from graphquilt.storage.formats import HEADER, OFFSET, ROW_CHECKSUM_BYTES, BlobRef, Sealed, is_scratch
 from graphquilt.storage.ownership import Stamp
+from graphquilt.storage.volume import Volume
 
 _SPACE = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}")
 _DIGEST = re.compile(r"[0-9a-f]{64}")
@@ -116,11 +117,14 @@ class Disk:
     `OSError` if a file that may be there cannot be read.
     """
 
-    def __init__(self, root: Path, name: str = "embedded", *, cache_tables: bool = False) -> None:
+    def __init__(
+        self, root: Path, name: str = "embedded", *, cache_tables: bool = False, volume: Volume | None = None
+    ) -> None:
         """`name` is that of the store whose disk it is."""
         self.root = root.absolute()
         self.name = name
         self.stamp = Stamp(self.root, name)
+        self._volume = volume
         self._incoming = self.root / ".incoming"
         self._failed = FailedCopies()
         self._open_table = _cached_table if cache_tables else _map_table
@@ -156,6 +160,9 @@ class Disk:
                     os.fsync(file.fileno())
                 written = os.fstat(file.fileno())
             crash_point("blob-after-fsync")
+            # A copy on a bare mount point would be hidden when the volume returns.
+            if durable and self._volume and (awaited := self._volume.awaited()):
+                raise OSError(errno.ENODEV, f"waiting for {awaited}")
             is_new = durable and not target.exists()
             while not _move(draft, target):
                 pass

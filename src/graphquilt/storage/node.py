@@ -41,6 +41,7 @@ from graphquilt.storage.doubts import Doubts
 from graphquilt.storage.formats import BlobRef, is_scratch
 from graphquilt.storage.ownership import WrongOwnerError
 from graphquilt.storage.surplus import Warrants
+from graphquilt.storage.volume import Volume
 
 log = logging.getLogger(__name__)
 
@@ -90,10 +91,8 @@ class _RefusalError(Exception):
 class _Store:
     """What the node's processes share. It is also a Prometheus collector."""
 
-    def __init__(
-        self, name: str, data_dir: Path, fill: Fill | None, own_catalog: Callable[[], str] | None
-    ) -> None:
-        self.disk = Disk(data_dir, name, cache_tables=True)
+    def __init__(self, disk: Disk, fill: Fill | None, own_catalog: Callable[[], str] | None) -> None:
+        self.disk = disk
         self.doubts = Doubts(self.disk)
         self.warrants = Warrants()
         self.fill = fill
@@ -122,6 +121,7 @@ def serve(
     cores: int | None = None,
     fill: Fill | None = None,
     own_catalog: Callable[[], str] | None = None,
+    volume: Volume | None = None,
 ) -> NoReturn:
     """Serve until killed, as there is nothing to flush. A store that caches a home's blobs has a `fill`.
 
@@ -134,7 +134,7 @@ def serve(
     handshakes.guarded(tls)
     with suppress(OSError):  # A disk that cannot be written can still be read.
         close_to_others(Path(data_dir))
-    store = _Store(name, Path(data_dir), fill, own_catalog)
+    store = _Store(Disk(Path(data_dir), name, cache_tables=True, volume=volume), fill, own_catalog)
     with suppress(OSError):  # A disk too full for a stamp can still be read.
         store.disk.stamp.claim()
     with suppress(OSError):

@@ -1,0 +1,129 @@
+"""A store whose volume is not mounted, and one whose disk was replaced."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from graphquilt.storage import volume
+from graphquilt.storage.disk import Disk
+from graphquilt.storage.volume import Volume
+from tests import namespaces
+
+DIGEST = "0" * 64
+
+
+class Machine:
+    """Its data folder lies below a mount point that has a space in its name."""
+
+    def __init__(self, path: Path) -> None:
+        self.point = path / "big disk"
+        self.escaped = str(self.point).replace(" ", "\\040")
+        self.folder = self.point / "data" / "store"
+        self.volume = Volume(self.folder, path / "note")
+        self.unmount()
+
+    def unmount(self) -> None:
+        volume.MOUNTS.write_text("1 0 8:1 / / rw - ext4 /dev/sda1 rw\n2 1 0:5 / /proc rw - proc proc rw\n")
+
+    def mount(self, device: str = "8:16", source: str = "/") -> None:
+        self.unmount()
+        with volume.MOUNTS.open("a") as mounts:
+            mounts.write(f"3 1 {device} {source} {self.escaped} rw - xfs /dev/sdb rw\n")
+
+
+@pytest.fixture
+def machine(tmp_path, monkeypatch) -> Machine:
+    for name in ("MOUNTS", "FSTAB", "MACHINE_ID"):
+        monkeypatch.setattr(volume, name, tmp_path / name)
+    return Machine(tmp_path)
+
+
+def test_the_volume_that_a_store_was_on_is_awaited_until_any_disk_is_mounted_there(machine):
+    machine.mount()
+    machine.volume.remember()
+    machine.unmount()
+    assert str(machine.point) in machine.volume.awaited()
+    machine.mount(device="8:32")
+    assert machine.volume.awaited() is None
+
+
+@pytest.mark.parametrize("change", ["another machine", "another folder", "no note"])
+def test_a_store_that_has_moved_awaits_nothing(machine, tmp_path, change):
+    machine.mount()
+    machine.volume.remember()
+    machine.unmount()
+    if change == "another machine":
+        volume.MACHINE_ID.write_text("new")
+    elif change == "no note":
+        (tmp_path / "note").unlink()
+    folder = tmp_path / "elsewhere" if change == "another folder" else machine.folder
+    assert Volume(folder, tmp_path / "note").awaited() is None
+
+
+def test_a_folder_that_systemd_binds_onto_itself_is_no_volume(machine):
+    machine.mount(device="8:1", source=machine.escaped)
+    machine.volume.remember()
+    machine.unmount()
+    assert machine.volume.awaited() is None
+
+
+@pytest.mark.parametrize(
+    ("before", "now", "is_awaited"),
+    [
+        ("/", "/mnt/disk", True),
+        ("/gq", "/mnt/disk/gq", True),
+        ("/volumes/a/_data", "/volumes/b/_data", False),
+    ],
+)
+def test_a_container_that_is_given_a_bare_mount_point_waits(machine, before, now, is_awaited):
+    machine.mount(source=before)
+    machine.volume.remember()
+    machine.mount(device="9:1", source=now)
+    assert bool(machine.volume.awaited()) == is_awaited
+
+
+@pytest.mark.parametrize(
+    ("line", "is_awaited"),
+    [
+        ("/dev/sdb {} xfs defaults,nofail 0 2", True),
+        ("/dev/sdb {}/ xfs defaults", True),
+        (" # /dev/sdb {} xfs defaults 0 2", False),
+        ("/dev/sdb {} xfs noauto 0 0", False),
+        ("/dev/sdb {}2 xfs defaults 0 2", False),
+    ],
+)
+def test_a_volume_that_fstab_names_is_awaited_with_no_note(machine, line, is_awaited):
+    volume.FSTAB.write_text(f"/dev/sda2 none swap sw 0 0\n\n{line.format(machine.escaped)}\n")
+    assert bool(machine.volume.awaited()) == is_awaited
+    machine.mount()
+    assert machine.volume.awaited() is None
+
+
+def test_only_scratch_is_written_to_a_bare_mount_point(machine):
+    machine.mount()
+    machine.volume.remember()
+    disk = Disk(machine.folder, volume=machine.volume)
+    machine.unmount()
+    disk.write("run.scratch", DIGEST, [memoryview(b"a")])
+    with pytest.raises(OSError, match="its volume"):
+        disk.write("run", DIGEST, [memoryview(b"a")])
+    assert not list(machine.folder.glob("run/*"))
+
+
+def test_stores_that_start_before_their_volumes_are_mounted_have_lost_nothing(tmp_path):
+    if reason := namespaces.what_is_missing(["mount"]):
+        pytest.skip(reason)
+    if not namespaces.is_allowed("mount -t tmpfs tmpfs /mnt"):
+        pytest.skip("needs the right to mount")
+    script = 'ip link set lo up && exec "$0" -m tests.storage.late_volumes "$1"'
+    command = [*namespaces.UNSHARE, "sh", "-c", script, sys.executable, tmp_path]
+    done = subprocess.run(
+        command,
+        env=namespaces.environment(tmp_path),
+        cwd=Path(__file__).parents[2],
+        capture_output=True,
+        text=True,
+    )
+    assert done.returncode == 0, done.stderr[-3000:]
