@@ -4,7 +4,7 @@
 
 **The cause.** `verify` read one run, and a repair that failed was only a line in a log.
 
-**The fix.** A plain `verify` also reads all else in the leader's inventory. It leaves out blobs that a later run has recorded as lost and done without, since nothing can bring them back. The leader publishes how many blobs its repair left short, as a warning, a gauge and an alert.
+**The fix.** A plain `verify` also reads all else in the leader's inventory. The leader publishes how many blobs its repair left short, as a warning, a gauge and an alert.
 
 **The test.** `test_a_plain_verify_covers_stored_graphs_and_the_snapshots_of_other_runs`, `test_the_leader_says_how_many_blobs_it_cannot_give_a_second_copy`.
 

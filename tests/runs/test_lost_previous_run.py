@@ -71,7 +71,24 @@ def test_the_nodes_of_a_lost_shard_are_trained_again(tmp_path, graph, part, how)
     assert (exit_code, status["state"]) == (0, "published")
     assert status["nodes"] == sum(kind.nodes for kind in manifest.types)
     assert status["drift"] < 0.1
+    assert command(tmp_path, "verify", "--run=two").exit_code == 0
+
+
+def test_verify_fails_for_a_blob_that_a_later_run_did_without_until_it_is_back(tmp_path, graph):
+    manifest, _ = first_night(tmp_path, graph)
+    ref = manifest.shards[1].vectors
+    [file] = tmp_path.rglob(f"{ref.space}/{ref.digest}")
+    sound = file.read_bytes()
+    damage(tmp_path, [ref], "zeroed")
+    _, without = second_night(tmp_path, graph)
+    verified = command(tmp_path, "verify")
+    assert verified.exit_code == 1
+    assert "run two (published) is sound" in verified.output
+    assert "(run two did without it)" in verified.output
+    file.write_bytes(sound)
     assert command(tmp_path, "verify").exit_code == 0
+    exit_code, repeated = second_night(tmp_path, graph)
+    assert (exit_code, repeated["digest"]) == (0, without["digest"])
 
 
 def late_damage(cli, graph):

@@ -41,13 +41,13 @@ def verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str]
 def verify_the_rest(
     ledger: Ledger, blobs: Blobs, verified: Collection[BlobRef], absent: Collection[str] = ()
 ) -> Verdict:
-    """Likewise for all else that the home keeps, less what a later run has found lost and done without."""
+    """Likewise for all else that the home keeps."""
     inventory = Inventory(ledger, blobs)
-    written_off = {digest for run in ledger.runs() for digest in run.spec.lost}
-    refs = sorted(ref for ref in set(inventory.refs()).difference(verified) if ref.digest not in written_off)
+    refs = sorted(set(inventory.refs()).difference(verified))
     problems = _problems(blobs, refs, absent)
     still_kept = set(inventory.refs() if problems else ())  # Nothing was held, so some may have been freed.
-    return Verdict(refs, [problem for ref, problem in problems if ref in still_kept])
+    notes = {digest: f" (run {run.id} did without it)" for run in ledger.runs() for digest in run.spec.lost}
+    return Verdict(refs, [text + notes.get(ref.digest, "") for ref, text in problems if ref in still_kept])
 
 
 def _problems(blobs: Blobs, refs: list[BlobRef], absent: Collection[str]) -> list[tuple[BlobRef, str]]:
