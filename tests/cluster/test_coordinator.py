@@ -235,3 +235,25 @@ def test_workers_that_are_described_by_name_take_part(cli, idle_cluster, gate):
     gate.touch()
     cli.run("a", "--deadline", "2m")
     assert cli.status()["digest"] == DIGEST
+
+
+def test_a_partition_whose_copies_went_before_it_was_reported_is_not_called_saved(
+    cli, idle_cluster, gate, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("TOY_TRAINED_AFTER", str(reported := tmp_path / "report"))
+    idle_cluster.up()
+    client = cli.start_run("a", "--partitions=1")
+    eventually(lambda: len(list(cli.home.path.glob("nodes/*/store/run-*-train/*"))) >= 4)
+    for name in idle_cluster.names("store"):
+        idle_cluster.pause(name)
+        for copy in list(cli.home.data_dir(name).glob("store/run-*-train/*")):
+            copy.unlink()
+        idle_cluster.resume(name)
+    reported.touch()
+    eventually(lambda: cli.receipted("a", "train"))
+    with closing(cli.home.catalog()) as catalog, closing(cli.home.blobs()) as blobs:
+        ledger = Ledger(catalog)
+        [receipt] = ledger.receipts(ledger.run("a"), "train")
+        assert min(blobs.audit(list(receipt.result.blobs.values()), deep=True)) >= 2
+    gate.touch()
+    cli.finish(client)

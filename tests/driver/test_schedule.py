@@ -281,14 +281,34 @@ def test_retries_that_fail_slowly_are_still_reported_and_given_up():
 
 
 def test_each_saved_partition_that_goes_missing_is_waited_for_in_full():
-    bench = Bench(step("train", 8, keeps=("out",)), workers=[("a", 8)])
+    bench = Bench(step("train", 8, keeps=("out",)), step("last", 1), workers=[("a", 9)])
+    for number in range(8):
+        bench.finish(bench.latest("train", number))
     bench.blobs.copies_found = 1
-    for start in bench.running():
-        bench.finish(start)
+    bench.finish(bench.latest("last"))
     for number in range(8):
         bench.lost = {ref("train", number)}
         bench.wait(PATIENCE / 4)
-    assert len(bench.starts) == 8
+    assert len(bench.starts) == 9
+
+
+def test_a_partition_gets_no_receipt_while_it_lacks_a_copy():
+    bench = Bench(step("train", 1))
+    bench.blobs.copies_found = 1
+    bench.finish(bench.latest("train"))
+    bench.wait(10)
+    assert not bench.receipts
+    assert bench.schedule.waiting_for == "waiting for storage nodes: 1 partition(s) lack a copy"
+    bench.blobs.copies_found = 2
+    bench.wait(2)
+    assert (len(bench.receipts), len(bench.starts), bench.end.state) == (1, 1, "published")
+
+
+def test_a_partition_that_was_lost_before_it_was_reported_is_trained_again_at_once():
+    bench = Bench(step("train", 1))
+    bench.lost = {ref("train")}
+    bench.finish(bench.latest("train"))
+    assert (len(bench.receipts), len(bench.starts)) == (0, 2)
 
 
 def test_a_task_goes_to_its_preferred_machine_and_is_moved_only_to_a_worker_with_nothing_of_its_own():

@@ -115,8 +115,10 @@ def _train(task: Task) -> Result:
     out = _mix(task, "train", [task.own["pack"].blobs["out"], *_all_of(task, "frame")])
     facts = PartitionFacts(nodes=5, edges=9, anchors=3, held_out_anchors=1, work=1, errors=(0.25,))
     refused = task.spec.settings.max_alignment_error < 0.25
+    more = _mix(task, "more", [out])
+    _wait_for_file("TOY_TRAINED_AFTER")
     return Result(
-        blobs={"out": out, "more": _mix(task, "more", [out])},  # The run does not keep the second.
+        blobs={"out": out, "more": more},  # The run does not keep the second.
         facts=facts.model_dump(mode="json"),
         refusal=f"partition {task.index} has error 0.25" if refused else None,
     )

@@ -133,6 +133,8 @@ class Schedule:
         self._is_looking_again = False
         self._is_checking_copies = False
         self._short_of_copies: str | None = None
+        self._uncounted: dict[TaskId, bool] = {}
+        """The trained partitions whose copies are being counted, and whether some were found short."""
 
     def resume(self, receipts: Iterable[Receipt], disputed: Collection[TaskId] = ()) -> None:
         """Take in what earlier drivers recorded. Scratch that they failed to free is left to retention."""
@@ -200,14 +202,18 @@ class Schedule:
         """Whether the run stands still for a reason that may lie with the driver's own machine."""
         if self._loop.waiting_for:
             return not self.dispatcher.is_working
-        if self._short_of_copies:  # The workers have seen that too, if there are any.
+        if self._short_of_copies or any(
+            self._uncounted.values()
+        ):  # The workers have seen that too, if there are any.
             return not self.dispatcher.machines.fit
         return not (self.dispatcher.is_up_to_the_machines or self._fleet.running_chores)
 
     def _note_waiting(self) -> None:
         now = self._loop.now()
         for_tasks = None if self.backlog.is_empty() else self.dispatcher.obstacle()
-        obstacle = self._loop.waiting_for or self._short_of_copies or for_tasks
+        unsaved = sum(self._uncounted.values())
+        for_copies = f"waiting for storage nodes: {unsaved} partition(s) lack a copy" if unsaved else None
+        obstacle = self._loop.waiting_for or self._short_of_copies or for_copies or for_tasks
         self.waiting_for = obstacle or self.dispatcher.long_task()
         self._fleet.pulse.is_stuck = bool(obstacle) and not self.dispatcher.is_working
         if not obstacle:
@@ -266,7 +272,7 @@ class Schedule:
         longest_seconds = self._longest_seconds(step)
         for number in sorted(state.candidates):
             task = TaskId(step.name, number)
-            if task in self.dispatcher.assignments or not state.is_ready(number):
+            if task in self.dispatcher.assignments or task in self._uncounted or not state.is_ready(number):
                 continue
             request = TaskRequest(
                 run_id=self.run.id,
@@ -298,10 +304,34 @@ class Schedule:
     # Results
 
     def _on_outcome(self, task: TaskId, machine: str, outcome: Outcome) -> None:
-        if isinstance(outcome, TaskSuccess):
+        is_to_be_saved = self.backlog.steps[task.step].step.saved and task not in self._recorded
+        if not isinstance(outcome, TaskSuccess):
+            if outcome.kind == "lost":
+                self._on_missed(task, machine, outcome)
+        elif is_to_be_saved and self._fleet.blobs.nodes:
+            self._count_copies(task, machine, outcome, after=0)
+        else:
             self._on_success(task, machine, outcome)
-        elif outcome.kind == "lost":
-            self._on_missed(task, machine, outcome)
+
+    def _count_copies(self, task: TaskId, machine: str, success: TaskSuccess, after: float) -> None:
+        """Its receipt will say that a partition is saved, and nobody has repaired its blobs since their put.
+
+        That may be long ago, if its worker or the scheduler was paused.
+        """
+
+        def on_counted(lost: list[BlobRef], short: list[BlobRef]) -> None:
+            del self._uncounted[task]
+            if lost:
+                self.backlog.steps[task.step].candidates.add(task.number)
+            elif short:
+                self._uncounted[task] = True
+                self._count_copies(task, machine, success, after=CHECK_COPIES_SECONDS)
+            else:
+                self._on_success(task, machine, success)
+
+        self._uncounted.setdefault(task, False)
+        secure = partial(self._secure, list(success.result.blobs.values()))
+        self._loop.later(secure, lambda found: on_counted(*found), after=after)
 
     def _on_success(self, task: TaskId, machine: str, success: TaskSuccess) -> None:
         state = self.backlog.steps[task.step]
@@ -516,16 +546,16 @@ class Schedule:
 
     def _check_copies(self, after: float) -> None:
         """Every task is done. Make sure that each blob that will be published has all its copies."""
-        kept = self.backlog.kept()
-
-        def repair() -> tuple[list[BlobRef], list[BlobRef]]:
-            short = short_of_copies(self._fleet.blobs, kept, quick=True)
-            if short and self._fleet.blobs.unreachable(SHORT_PING_SECONDS):
-                short = chores.short_to_the_workers(self._fleet, short)  # It may be we who are cut off.
-            return chores.repair(self._fleet, short), short_of_copies(self._fleet.blobs, short)
-
         self._is_checking_copies = True
-        self._loop.later(repair, lambda found: self._on_copies_checked(*found), after=after)
+        secure = partial(self._secure, self.backlog.kept())
+        self._loop.later(secure, lambda found: self._on_copies_checked(*found), after=after)
+
+    def _secure(self, refs: list[BlobRef]) -> tuple[list[BlobRef], list[BlobRef]]:
+        """A job that repairs the blobs, and returns those that have no copy and those that have too few."""
+        short = short_of_copies(self._fleet.blobs, refs, quick=True)
+        if short and self._fleet.blobs.unreachable(SHORT_PING_SECONDS):
+            short = chores.short_to_the_workers(self._fleet, short)  # It may be we who are cut off.
+        return chores.repair(self._fleet, short), short_of_copies(self._fleet.blobs, short)
 
     def _on_copies_checked(self, lost: list[BlobRef], short: list[BlobRef]) -> None:
         self._is_checking_copies = False
