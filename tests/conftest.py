@@ -156,9 +156,9 @@ def bucket_proxy(s3_server: str, s3_url: str, monkeypatch: pytest.MonkeyPatch) -
 
 
 @pytest.fixture
-def idle_cluster(tmp_path: Path) -> Iterator[LocalCluster]:
+def idle_cluster(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[LocalCluster]:
     """Described, with two workers and three stores, for a test that starts only the nodes it needs."""
-    cluster = LocalCluster(tmp_path / "cluster")
+    cluster = LocalCluster(tmp_path / "cluster", workers=getattr(request, "param", 2))
     yield cluster
     cluster.down()
     shutil.rmtree(cluster.home.path / "nodes", ignore_errors=True)  # etcd sets aside 128 MB a member.

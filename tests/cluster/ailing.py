@@ -45,4 +45,5 @@ if sys.argv[1:2] == ["coordinator"]:
     infect(Loop, "later", "short of memory", raising(RuntimeError("can't start new thread")))
     infect(Fleet, "roster_of", "cut off from the stores", raising(UnavailableError("waiting for a store")))
     infect(DaskEngine, "machines", "cut off from the workers", lambda _: {})
+    infect(DaskEngine, "machines", "cut off from most workers", lambda e: dict(list(e._machines.items())[:1]))
     infect(processes, "is_taken", "short of descriptors", raising(OSError("too many open files")))

@@ -12,21 +12,21 @@ import pytest
 
 from graphquilt.cluster import coordinator, dask_setup, relief
 from graphquilt.cluster.health import cluster_status
-from graphquilt.cluster.relief import RELIEVE_SECONDS, Announcer, Reliefs, Standby
-from graphquilt.dataflow.tasks import Result
-from graphquilt.driver import chores, driver, election, loop
+from graphquilt.cluster.relief import RELIEVE_SECONDS, Announcer, Reliefs, Standby, WorkerWatch
+from graphquilt.dataflow.tasks import Output, Result
+from graphquilt.driver import chores, driver, election, loop, schedule
 from graphquilt.driver.blame import Health
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.pulse import Pulse
 from graphquilt.driver.requests import ExportRequest, TaskSuccess
-from graphquilt.engines import STARTING, UNREACHED, Machine, Report
+from graphquilt.engines import STARTING, UNREACHED, Machine, Report, count_reached
 from graphquilt.errors import GraphquiltError, OutcomeUnknownError, UnavailableError
 from graphquilt.home import Config, Home
 from graphquilt.runs import submission
 from graphquilt.runs.ledger import RELIEVED, Ledger
 from graphquilt.runs.patience import GIVE_UP_SECONDS
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
-from graphquilt.runs.records import RunOptions
+from graphquilt.runs.records import Receipt, RunOptions, TaskId
 from graphquilt.storage.catalog import value_of
 from tests.cluster.test_coordinator import process_of
 from tests.cluster.test_leader import queue
@@ -64,8 +64,17 @@ class Coordinators:
         self.terms = []
         self.unreachable = dict.fromkeys(names, 0)
         self.has_scheduler = True
+        self.cut_off = set()
+        """Those that cannot reach the stores."""
+        self.workers_up = 100
+        self.workers = dict.fromkeys(names, 100)
+        """How many workers can join each."""
         self._has_pulse = has_pulse
-        self._standbys = {name: Standby(ledger.catalog, name, lambda: self.now) for name in names}
+        self._watches = {name: WorkerWatch(100, lambda: self.workers_up) for name in names}
+        self._standbys = {
+            name: Standby(ledger.catalog, name, lambda: self.now, workers=self._watches[name])
+            for name in names
+        }
         self.wait(2)
 
     def wait(self, seconds, work=lambda pulse: None):
@@ -74,13 +83,21 @@ class Coordinators:
             for name in self._standbys:
                 if name not in self.leaders[-1:]:
                     self._campaign(name)
+                self._watches[name].count()
             work(self.pulse)
-            unreachable = self.unreachable[self.leaders[-1]]
-            self.announcer.announce(has_scheduler=self.has_scheduler, unreachable=unreachable)
+            leader = self.leaders[-1]
+            self.pulse.is_cut_off = leader in self.cut_off
+            self.announcer.announce(
+                has_scheduler=self.has_scheduler,
+                unreachable=self.unreachable[leader],
+                workers=self.workers[leader],
+            )
 
     def _campaign(self, name):
         catalog = self.ledger.catalog
-        relieves = partial(self._standbys[name].relieves, unreachable=self.unreachable[name])
+        relieves = partial(
+            self._standbys[name].relieves, unreachable=self.unreachable[name], is_cut_off=name in self.cut_off
+        )
         if term := election.campaign(
             catalog, name, "", seconds=600, is_dead=relieves, has_pulse=self._has_pulse
         ):
@@ -398,9 +415,9 @@ def test_a_coordinator_ends_with_the_thread_that_keeps_its_scheduler(ail, cli, i
     cli.run("a")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
 def test_a_leader_that_reaches_one_worker_of_a_hundred_is_relieved(coordinators):
     bench = Bench(step("x", 1000), workers=[("a", 1)], health=Health(100))
+    coordinators.workers["a"] = count_reached(bench.engine.machines())
 
     def work(pulse):
         for start in bench.running():
@@ -410,4 +427,110 @@ def test_a_leader_that_reaches_one_worker_of_a_hundred_is_relieved(coordinators)
             pulse.beat()
 
     coordinators.wait(int(relief.RELIEVE_AGAIN_SECONDS), work)
-    assert coordinators.leaders != ["a"]
+    assert coordinators.leaders == ["a", "b"]
+
+
+def test_a_leader_stays_if_the_other_workers_are_down_or_are_still_joining(coordinators):
+    coordinators.workers["a"] = coordinators.workers_up = 1
+    coordinators.wait(600, Pulse.advance)
+    coordinators.workers_up = 100
+    for _ in range(20):
+        coordinators.workers["a"] += 1
+        coordinators.wait(int(RELIEVE_SECONDS) - 10, Pulse.advance)
+    assert coordinators.leaders == ["a"]
+
+
+def test_if_most_workers_can_join_nobody_the_coordinators_try_ever_more_rarely(ledger):
+    with closing(Coordinators(ledger, "ab")) as coordinators:
+        coordinators.workers = dict.fromkeys("ab", 1)
+        coordinators.wait(int(relief.RELIEVE_AGAIN_SECONDS), Pulse.advance)
+        assert coordinators.leaders == list("aba")
+        coordinators.wait(900, Pulse.advance)
+        assert coordinators.leaders == list("ababa")
+        coordinators.workers = {"a": 100, "b": 100}
+        coordinators.wait(4, Pulse.advance)
+        coordinators.workers["a"] = 1
+        coordinators.wait(int(RELIEVE_SECONDS) + 10, Pulse.advance)
+        assert coordinators.leaders == list("ababab")
+
+
+@pytest.mark.parametrize("idle_cluster", [3], indirect=True)
+def test_a_standby_takes_over_from_a_leader_that_reaches_one_worker_of_three(ail, idle_cluster):
+    eventually(idle_cluster.leader)
+    sick = idle_cluster.leader()
+    ail(sick, "cut off from most workers")
+    eventually(lambda: idle_cluster.leader() not in (sick, None), 500)
+
+
+@pytest.mark.parametrize(("cut_off", "leaders"), [("a", "ab"), ("ab", "ac"), ("abc", "a")])
+def test_a_leader_without_stores_goes_soon_after_its_run_stops_if_a_standby_has_them(
+    coordinators, cut_off, leaders
+):
+    coordinators.cut_off = set(cut_off)
+    coordinators.wait(100, Pulse.beat)
+    assert coordinators.leaders == ["a"]
+    coordinators.wait(int(relief.CUT_OFF_SECONDS) + 4)
+    assert coordinators.leaders == list(leaders)
+
+
+@pytest.mark.parametrize(
+    ("stores", "missed", "is_cut_off"),
+    [(1, 0, False), (2, 1, True), (3, 1, False), (4, 2, False), (9, 5, True)],
+)
+def test_a_coordinator_is_cut_off_without_most_stores_or_two_for_a_blob(stores, missed, is_cut_off):
+    names = list(map(str, range(stores)))
+    state = coordinator.RoleState()
+    blobs = Mock(nodes=names, copies=min(stores, 2), unreachable=lambda _: names[:missed])
+    coordinator._ping_stores(blobs, state)
+    assert state.is_cut_off == is_cut_off
+
+
+def test_a_leader_whose_scheduler_has_fallen_silent_asks_for_relief(ledger, monkeypatch):
+    monkeypatch.setattr(relief, "time", Mock(monotonic=lambda: 0))
+    with closing(Coordinators(ledger, "ab")) as coordinators:
+        relief.time.monotonic = lambda: coordinators.now
+        coordinators.wait(60, Pulse.beat)
+        coordinators.has_scheduler = False
+        coordinators.wait(int(relief.STUCK_SECONDS) + 4, Pulse.beat)
+        assert coordinators.leaders == ["a", "b"]
+
+
+def in_a_slow_job(job):
+    """No task is running, and the driver has begun this job, which takes an hour."""
+    if job == "counting copies":
+        bench = Bench(step("x", 1, keeps=("out",)))
+    else:
+        bench = Bench(step("x", 9), step("y", 1, reads_all=(Output("x", "out"),)), workers=[("a", 9)])
+    bench.loop._delay = lambda: 3600
+    for start in bench.running():
+        bench.finish(start)
+    bench.wait(2 * RELIEVE_SECONDS)
+    assert not (bench.running() or bench.end)
+    return bench
+
+
+@pytest.mark.parametrize("job", ["counting copies", "writing a step index"])
+def test_a_run_is_not_held_up_by_a_slow_job_of_the_drivers_until_that_seems_blocked(job):
+    bench = in_a_slow_job(job)
+    assert not bench.schedule.is_held_up
+    bench.wait(schedule.LONGEST_JOB_SECONDS)
+    assert bench.schedule.is_held_up
+
+
+def test_a_slow_job_holds_a_run_up_if_its_machine_is_cut_off_from_the_stores():
+    bench = in_a_slow_job("writing a step index")
+    bench.schedule._fleet.pulse.is_cut_off = True
+    assert bench.schedule.is_held_up
+
+
+def test_the_pulse_beats_between_the_jobs_with_which_a_driver_takes_over_and_within_a_retraction(
+    ledger, coordinators
+):
+    run = queue(ledger, 1)
+    fleet = Fleet(Mock(), ledger, Mock(), Mock(), coordinators.terms[0], Health(), Mock())
+    driving = driver.Driver(run, fleet)
+    tasks = [TaskId("x", number) for number in range(5)]
+    for task in tasks:
+        driving._recorder().write([Receipt(task=task, result=Result(), worker="a", cost=COST)], [], None)
+    driving._patiently(partial(driving._recorder().retract, tasks[0], tasks[1:]))
+    assert fleet.pulse.beat.call_count > len(tasks)

@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from graphquilt.dataflow.tasks import Output
 from graphquilt.driver import blame
 from graphquilt.driver.blame import Health
 from graphquilt.driver.recorder import End
@@ -227,3 +228,13 @@ def test_silent_stores_get_no_worker_blamed_though_each_attempt_takes_long_to_fa
                 bench.fail(start, "unavailable")
         bench.wait(1)
         assert not bench.health.strikes
+
+
+def test_a_machine_that_has_just_stalled_is_raced_soon_and_is_neither_waited_for_nor_given_a_lone_task():
+    bench = Bench(step("x", 1), step("y", 1, reads_all=(Output("x", "out"),)))
+    bench.health.strike("a", None, "it lost a race", bench.now)
+    bench.wait(2)
+    bench.finish(bench.latest("x"))
+    bench.wait(1)
+    assert bench.started() == ["x/0", "x/0", "y/0"]
+    assert [start.worker for start in bench.starts] == ["a", "b", "b"]

@@ -242,9 +242,9 @@ def test_a_run_whose_saved_partitions_are_disproved_keeps_them_and_never_publish
     assert "1 saved partition(s) were made from it" in cli.run("a", "--workers=1", expect=1, **faulty)
     starts = cli.starts("a")
     assert {count for task, count in starts.items() if task.step == "train"} == {1}
-    assert "graphquilt cancel" in cli.run("a", expect=1)
+    assert "graphquilt cancel" in cli.run("a", "--workers=1", expect=1)
     assert cli.starts("a") == starts
-    cli.run("b")
+    cli.run("b", "--workers=1")
     assert cli.status()["digest"] == DIGEST
     assert len(cli.receipted("a", "train")) == 10
     cli.call("cancel", "a")

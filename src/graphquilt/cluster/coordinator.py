@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Final, NoReturn
 from prometheus_client import REGISTRY, Counter, Gauge
 
 from graphquilt.cluster import dask_setup, processes, reports
-from graphquilt.cluster.relief import PULSE_SECONDS, Announcer, Reliefs, Standby
+from graphquilt.cluster.relief import PULSE_SECONDS, Announcer, Reliefs, Standby, WorkerWatch
 from graphquilt.cluster.reports import RoleState
 from graphquilt.cluster.scheduler import Scheduler
 from graphquilt.driver import chores, election
@@ -24,7 +24,7 @@ from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Jobs
 from graphquilt.driver.ordered_key import OrderedKey
 from graphquilt.driver.permits import Permits
-from graphquilt.engines import has_reached_any
+from graphquilt.engines import count_reached, has_reached_any
 from graphquilt.engines.task_processes import TaskProcesses
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port
@@ -47,6 +47,7 @@ log = logging.getLogger(__name__)
 LEASE_SECONDS: Final = 5
 POLL_SECONDS: Final = 0.1
 PING_SECONDS: Final = 5.0
+COUNT_WORKERS_SECONDS: Final = 10.0
 SCRUB_SECONDS: Final = 30.0
 SCRUB_OVERDUE_SECONDS: Final = 4 * 3600.0
 SCRUB_BYTES_PER_SECOND: Final = 4e6
@@ -90,13 +91,17 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
     address = node.url(Port.SCHEDULER, "tls")
     tls = dask_setup.mutual_tls(home.credentials)
     has_standby = len(home.require_cluster().having("coordinator")) > 1
+    workers = WorkerWatch(len(home.require_cluster().having("worker")), partial(_count_workers_up, home))
+    Jobs().repeat(workers.count, COUNT_WORKERS_SECONDS)
     left_run = None
     while True:
-        term, reliefs = _win_election(ledger, node.name, address, scheduler, state, left_run)
+        term, reliefs = _win_election(ledger, node.name, address, scheduler, state, left_run, workers)
         engine = DaskEngine(
             address, TaskProcesses.on_node, name=dask_setup.ENGINE_NAME, term=term, security=tls
         )
         health = Health(machines=len(home.require_cluster().having("worker")))
+        for name in reliefs.names[-1:]:  # If that machine is a worker too, its tasks will probably stall.
+            health.strike(name, None, "it was relieved as the leader", time.monotonic())
         pulse = reliefs.pulse_for(node.name, has_standby=has_standby)
         fleet = Fleet(engine, ledger, blobs, Permits(home), term, health, pulse)
         leader = Leader(home, fleet)
@@ -115,7 +120,9 @@ def _take_term(
 
     def announce() -> None:
         unreachable = len(state.seconds_unreachable()) if leader.is_idle else 0
-        announcer.announce(has_scheduler=scheduler.answers, unreachable=unreachable)
+        fleet.pulse.is_cut_off = state.is_cut_off
+        workers = count_reached(fleet.engine.machines())
+        announcer.announce(has_scheduler=scheduler.answers, unreachable=unreachable, workers=workers)
 
     def end_if_blocked() -> None:
         """A standby has long since taken over, if there is one. A new process can at least stand by."""
@@ -135,10 +142,19 @@ def _take_term(
 
 def _ping_stores(blobs: Blobs, state: RoleState) -> None:
     """`cluster status` warns of a coordinator that cannot reach stores which are up."""
-    state.note_unreachable(blobs.unreachable(PING_SECONDS))
+    unreachable = blobs.unreachable(PING_SECONDS)
+    state.note_unreachable(unreachable)
+    reached = len(blobs.nodes) - len(unreachable)
+    state.is_cut_off = bool(unreachable) and reached < max(blobs.copies, len(unreachable))
     UNREACHABLE.clear()
     for store, seconds in state.seconds_unreachable().items():
         UNREACHABLE.labels(store).set(seconds)
+
+
+def _count_workers_up(home: Home) -> int:
+    """The workers that answer us, and that need nothing but a leader."""
+    answers = reports.ask(home, home.require_cluster().having("worker")).values()
+    return sum(report.waiting.get("worker") in (None, reports.NO_LEADER) for report in answers)
 
 
 def _win_election(
@@ -148,9 +164,10 @@ def _win_election(
     scheduler: Scheduler,
     state: RoleState,
     left_run: RunRecord | None,
+    workers: WorkerWatch | None = None,
 ) -> tuple[Term, Reliefs]:
     catalog = ledger.catalog
-    standby = Standby(catalog, name)
+    standby = Standby(catalog, name, workers=workers)
 
     def must_go(leader: election.Leader) -> bool:
         # The supervisor runs one coordinator, so a leader with our name is an earlier process, now dead.
@@ -161,7 +178,10 @@ def _win_election(
             return False
         if not leader.has_pulse:
             return scheduler.answers and _is_next_run_hidden_from_0_3(ledger)
-        return scheduler.answers and standby.relieves(leader, unreachable=len(state.seconds_unreachable()))
+        unreachable = len(state.seconds_unreachable())
+        return scheduler.answers and standby.relieves(
+            leader, unreachable=unreachable, is_cut_off=state.is_cut_off
+        )
 
     while True:
         term = None

@@ -7,6 +7,8 @@ blocked, cut off or short of memory may be unable to judge itself. Fencing makes
 A standby cannot tell a sick leader from an outage that would hold up any leader. So the key `reliefs` lists
 those that were relieved since the run last advanced, and they wait far longer before they try again. It also
 adds up the time that was lost, so that the run still gives up after its hour.
+
+A leader that lacks most of the workers makes progress, but far too little. `WorkerWatch` judges that.
 """
 
 import logging
@@ -30,6 +32,8 @@ RELIEVE_SECONDS: Final = 45.0
 """How long a standby waits for a pulse. A whole fleet must be able to join a new leader in that time."""
 STUCK_SECONDS: Final = 20.0
 """A leader that knows what it lacks asks for relief sooner. No task is running, so none is lost."""
+CUT_OFF_SECONDS: Final = 10.0
+"""How long a standby that reaches the stores waits for the pulse of a leader that says that it cannot."""
 RELIEVE_AGAIN_SECONDS: Final = 300.0
 """How long it waits if it has itself been relieved since the last advance. Each second try doubles this."""
 LONGEST_LOOK_SECONDS: Final = 2.0
@@ -53,6 +57,9 @@ class _Beat(Frozen):
     """A standby that has not yet tried need not wait either."""
     unreachable: int = 0
     """How many stores an idle leader cannot reach. Under a run, that shows as a lack of progress."""
+    is_cut_off: bool = False
+    workers: int | None = None
+    """How many workers it has reached."""
 
 
 class Reliefs(Frozen):
@@ -77,10 +84,60 @@ class Reliefs(Frozen):
         )
 
 
+class WorkerWatch:
+    """Tells when a leader has long lacked most of the workers that are up. A standby keeps it for life.
+
+    Those may be unable to join any leader. So each relief that does no good doubles the wait for the next.
+    """
+
+    def __init__(self, workers: int = 0, count_up: Callable[[], int] = int) -> None:
+        """The cluster has so many `workers`. `count_up` asks them all, and may take seconds."""
+        self._workers = workers
+        self._count_up = count_up
+        self._up = 0
+        self._is_wanted = False
+        self._best = (ABSENT, 0)
+        """The leader's fence, and the most workers that it has had since it began to lack them."""
+        self._seconds = 0.0
+        self._tries = 0
+
+    def count(self) -> None:
+        """Call this now and then, in another thread. It asks nobody while the leader has enough workers."""
+        is_wanted, self._is_wanted = self._is_wanted, False
+        self._up = self._count_up() if is_wanted else 0
+
+    def look(self, fence: int, reached: int, passed: float) -> None:
+        self._is_wanted = 2 * reached < self._workers
+        if not self._is_wanted:
+            self._tries = 0
+        if 2 * reached >= self._up or (fence, reached) > self._best:  # Then they may still be joining it.
+            self._best = (fence, reached)
+            self._seconds = 0
+        else:
+            self._seconds += passed
+
+    @property
+    def is_overdue(self) -> bool:
+        patience = RELIEVE_AGAIN_SECONDS * 2.0 ** (self._tries - 1) if self._tries else RELIEVE_SECONDS
+        return self._seconds >= patience
+
+    def note_relief(self) -> None:
+        self._tries += 1
+        self._seconds = 0
+
+
 class Standby:
     """Watches the leader's pulse."""
 
-    def __init__(self, catalog: Catalog, name: str, clock: Callable[[], float] = time.monotonic) -> None:
+    def __init__(
+        self,
+        catalog: Catalog,
+        name: str,
+        clock: Callable[[], float] = time.monotonic,
+        *,
+        workers: WorkerWatch | None = None,
+    ) -> None:
+        self._workers = workers or WorkerWatch()
         self._catalog = catalog
         self._name = name
         self._clock = clock
@@ -92,7 +149,7 @@ class Standby:
         self._failed_at = -math.inf
         """When we last tried a commit, and when one last failed."""
 
-    def relieves(self, leader: Leader, *, unreachable: int) -> bool:
+    def relieves(self, leader: Leader, *, unreachable: int, is_cut_off: bool = False) -> bool:
         """Look once more. If this leader should go, record that. We cannot reach so many stores ourselves."""
         if not leader.has_pulse:
             return False
@@ -101,7 +158,8 @@ class Standby:
         if beat.fence != leader.fence:
             beat = _Beat()
         now = self._clock()
-        self._seconds += min(now - self._looked, LONGEST_LOOK_SECONDS)
+        passed = min(now - self._looked, LONGEST_LOOK_SECONDS)
+        self._seconds += passed
         self._looked = now
         seen = (leader.fence, entry.revision if entry else ABSENT)
         # An idle leader that reaches fewer stores than we do would leave their blobs unrepaired.
@@ -111,15 +169,22 @@ class Standby:
         elif seen != self._seen and is_well:
             self._seconds = min(self._seconds, beat.age)
         self._seen = seen
+        if beat.workers is not None:
+            self._workers.look(leader.fence, beat.workers, passed)
+        if beat.workers and self._workers.is_overdue and self._can_commit():
+            self._workers.note_relief()
+            log.warning("relieving the leader", extra={"leader": leader.name, "reason": "too few workers"})
+            return True
         is_overdue = self._seconds > 2 * PULSE_SECONDS or beat.error or beat.is_stuck
         if not (is_overdue and self._can_commit()):
             return False
-        if self._seconds < RELIEVE_SECONDS and not (beat.error or beat.is_stuck):
+        first_patience = CUT_OFF_SECONDS if beat.is_cut_off and not is_cut_off else RELIEVE_SECONDS
+        if self._seconds < first_patience and not (beat.error or beat.is_stuck):
             return False
         reliefs = Reliefs.read(self._catalog)
         has_tried = self._name in reliefs.names
         repeats = len(reliefs.names) + 1 - len({*reliefs.names, leader.name})
-        patience = RELIEVE_AGAIN_SECONDS * 2**repeats if has_tried else RELIEVE_SECONDS
+        patience = RELIEVE_AGAIN_SECONDS * 2**repeats if has_tried else first_patience
         is_asked = (beat.error and self._name not in reliefs.erred) or (beat.is_stuck and not has_tried)
         if self._seconds < patience and not is_asked:
             return False
@@ -157,26 +222,35 @@ class Announcer:
         self._reliefs = reliefs
         self._began = time.monotonic()
         self._moved_at = self._began
-        self._announced: tuple[float | None, str, bool] = (None, "", False)
+        self._announced: tuple[float | None, str, bool, bool] = (None, "", False, False)
 
-    def announce(self, *, has_scheduler: bool, unreachable: int) -> None:
+    def announce(self, *, has_scheduler: bool, unreachable: int, workers: int | None = None) -> None:
         pulse = self._pulse
         fence = self._term.fence
         now = time.monotonic()
-        beat_at = pulse.beat_at
+        beat_at = pulse.beat_at if has_scheduler else self._announced[0]
         has_moved = beat_at != self._announced[0]
         has_waited = now - self._moved_at >= STUCK_SECONDS and now - self._began >= RELIEVE_SECONDS
         was_stuck = self._announced[2]
-        is_stuck = not has_moved and (was_stuck or (pulse.is_stuck and has_waited))
-        news = (beat_at, pulse.error, is_stuck)
+        knows_why = pulse.is_stuck or not has_scheduler
+        is_stuck = not has_moved and (was_stuck or (knows_why and has_waited))
+        news = (beat_at, pulse.error, is_stuck, pulse.is_cut_off)
         if is_stuck or now - self._moved_at > RELIEVE_SECONDS:
             self._reliefs = Reliefs()  # We are held up too, so it is an outage, and nobody is to be named.
-        if news == self._announced or not (has_scheduler or pulse.error):
+        if news == self._announced or not (has_scheduler or pulse.error or is_stuck):
             is_leader = self._ledger.is_leader(fence)
         else:
             error = brief(pulse.error)[:_ERROR_CHARACTERS]
             age = pulse.quiet_seconds
-            beat = _Beat(fence=fence, age=age, error=error, is_stuck=is_stuck, unreachable=unreachable)
+            beat = _Beat(
+                fence=fence,
+                age=age,
+                error=error,
+                is_stuck=is_stuck,
+                unreachable=unreachable,
+                is_cut_off=pulse.is_cut_off,
+                workers=workers,
+            )
             has_advanced = pulse.has_advanced
             is_leader = bool(
                 self._ledger.catalog.commit(

@@ -18,6 +18,8 @@ NO_CATALOG: Final = (
     "or start a new catalog with `graphquilt cluster found`"
 )
 """What a catalog member says that it waits for when only an operator can help."""
+NO_LEADER: Final = "a coordinator to join"
+"""What a worker waits for until it can take a leader's calls."""
 _TIMEOUT_SECONDS: Final = 1.5
 
 DiskState = Literal["empty", "sound", "suspect"]
@@ -30,6 +32,8 @@ class RoleState:
         self.waiting_for: str | None = "its process to answer"
         """None once the role is ready."""
         self.code_version: str | None = None
+        self.is_cut_off = False
+        """Whether it cannot reach most of the stores, or enough of them to write a blob."""
         self._unreachable_since: dict[str, float] = {}
 
     def note_unreachable(self, names: Iterable[str]) -> None:

@@ -14,7 +14,7 @@ from contextlib import suppress
 from typing import Final, NoReturn
 
 from graphquilt.cluster import dask_setup, processes
-from graphquilt.cluster.reports import RoleState
+from graphquilt.cluster.reports import NO_LEADER, RoleState
 from graphquilt.cores import usable_cores
 from graphquilt.driver import election
 from graphquilt.engines.task_processes import HOME_VARIABLE
@@ -32,7 +32,7 @@ JOIN_SECONDS: Final = 60
 
 
 def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
-    state.waiting_for = "a coordinator to join"
+    state.waiting_for = NO_LEADER
     dask_setup.configure()
     os.environ[HOME_VARIABLE] = home.location
     leaders = _leaders(home)

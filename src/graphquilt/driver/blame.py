@@ -67,6 +67,10 @@ class Health:
             if not strikes.steps:
                 del self.strikes[machine]
 
+    def has_just_stalled(self, machine: str) -> bool:
+        """Whether it has lost a race or gone down, and has finished nothing since."""
+        return machine in self.strikes and None in self.strikes[machine].steps
+
     def resting(self, now: float) -> list[str]:
         return [machine for machine, strikes in self.strikes.items() if strikes.rest_ends > now]
 

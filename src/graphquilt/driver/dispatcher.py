@@ -298,7 +298,8 @@ class Dispatcher:
         settled = opinions.confirmed() if isinstance(assignment.request, TaskRequest) else opinion
         is_won = settled or opinions.unquestioned(self._health.doubted)
         for other in assignment.attempts:
-            limit = now + LOSER_SECONDS if other.has_started else now
+            may_answer = other.has_started and not self._health.has_just_stalled(other.machine)
+            limit = now + LOSER_SECONDS if may_answer else now
             other.cancel_at = min(other.cancel_at, limit) if is_won else math.inf
         if settled:
             self._believe(assignment, settled)
@@ -479,7 +480,8 @@ class Dispatcher:
                 return math.inf
             # The more machines are waiting for a single task, the less a wasted attempt matters.
             waiting = idle_machines if assignment.step_size == 1 else 1
-            limit = max(limit, RACE_BLIND_SECONDS / waiting)
+            if not self._health.has_just_stalled(assignment.attempts[-1].machine):
+                limit = max(limit, RACE_BLIND_SECONDS / waiting)
         return max(limit, RACE_AT_LEAST_SECONDS if len(assignment.attempts) == 1 else THIRD_ATTEMPT_SECONDS)
 
     def _place_duplicate(self, attempt: _Attempt, idle: list[str]) -> str:

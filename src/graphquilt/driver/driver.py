@@ -182,7 +182,7 @@ class Driver:
         return schedule
 
     def _recorder(self) -> Recorder:
-        return Recorder(self._fleet.ledger, self._run, self._fleet.term.fence)
+        return Recorder(self._fleet.ledger, self._run, self._fleet.term.fence, beat=self._fleet.pulse.beat)
 
     def _check_term(self) -> None:
         self._fleet.pulse.turn()
@@ -207,4 +207,6 @@ class Driver:
             with suppress(UnavailableError):
                 self._watch()
 
-        return patiently(job, GIVE_UP_SECONDS, meanwhile=meanwhile)
+        result = patiently(job, GIVE_UP_SECONDS, meanwhile=meanwhile)
+        self._fleet.pulse.beat()  # In a large run each takes seconds, and several come in a row.
+        return result

@@ -90,7 +90,8 @@ class Machines:
 
     def least_busy(self, machines: Iterable[str]) -> str:
         """The name is empty if there are none."""
-        return min(machines, key=self.busyness, default="")
+        stalled = self._health.has_just_stalled
+        return min(machines, key=lambda name: (self.busyness(name), stalled(name)), default="")
 
     def next_in_turn(self, machines: Iterable[str], failed_at: Mapping[str, float]) -> str:
         """The least busy of those on which a task has not failed, or else where it failed longest ago."""

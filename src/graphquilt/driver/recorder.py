@@ -59,7 +59,11 @@ class EndedError(Exception):
 class Recorder:
     """Writes about one start of a run. After a restart, another is needed."""
 
-    def __init__(self, ledger: Ledger, run: RunRecord, fence: int) -> None:
+    def __init__(
+        self, ledger: Ledger, run: RunRecord, fence: int, *, beat: Callable[[], None] = lambda: None
+    ) -> None:
+        """`beat` is called while a job of thousands of commits moves on."""
+        self._beat = beat
         self._ledger = ledger
         self._run = run
         self._fence = fence
@@ -136,6 +140,7 @@ class Recorder:
         for put, delete in receipt_batches.retractions(catalog, self._run, [task, *made_from_it]):
             if catalog.commit(expect={LEADER: self._fence}, put=put, delete=delete) is None:
                 raise DeposedError
+            self._beat()
 
     def restart(self, spec: RunSpec, code_version: str, why: str) -> RunRecord:
         """Abandon the run's work and keep its snapshot, in one commit."""

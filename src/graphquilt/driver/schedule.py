@@ -7,10 +7,10 @@ give the same bytes. So the tasks that read them start at once, and the receipt 
 import bisect
 import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, TypeVar
 
 from graphquilt.dataflow.tasks import Replan, Step
 from graphquilt.driver import chores
@@ -43,6 +43,8 @@ from graphquilt.runs.records import (
 )
 from graphquilt.storage.blobs import SCRATCH, BlobRef
 
+T = TypeVar("T")
+
 INLINE_TASKS: Final = 8
 """A step with this many tasks or fewer needs no step index, since its results fit inside each request."""
 HISTORY_ENTRIES_PER_BATCH: Final = 5000
@@ -59,6 +61,8 @@ A saved partition and the previous run are waited for beyond that, as long as an
 """
 LOOK_AGAIN_SECONDS: Final = 3.0
 """How often to look for the blobs that are being made again."""
+LONGEST_JOB_SECONDS: Final = 900.0
+"""Until then, a job that has met no error is taken to be slow, and not blocked. It may copy a whole disk."""
 
 
 class Batch(NamedTuple):
@@ -124,6 +128,8 @@ class Schedule:
         self._recorded: dict[TaskId, Receipt] = {}
         self._remakes: Counter[TaskId] = Counter()
         self._disproved: str | None = None
+        self._jobs: dict[object, float] = {}
+        """When each began, of the jobs on storage for which the run is waiting."""
 
         self._overdue_seconds = OVERDUE_SECONDS
         self._absences: dict[str, _Absence] = {}
@@ -160,7 +166,7 @@ class Schedule:
                 self._start_ready_tasks(state)
         self.dispatcher.submit()
         if self.backlog.is_empty() and not self._is_checking_copies:
-            self._check_copies(after=0)
+            self._check_copies()
         self._note_waiting()
 
     def take_batch(self) -> Batch:
@@ -200,12 +206,12 @@ class Schedule:
     @property
     def is_held_up(self) -> bool:
         """Whether the run stands still for a reason that may lie with the driver's own machine."""
-        if self._loop.waiting_for:
+        if self._loop.waiting_for or (self._jobs and self._fleet.pulse.is_cut_off):
             return not self.dispatcher.is_working
-        if self._short_of_copies or any(
-            self._uncounted.values()
-        ):  # The workers have seen that too, if there are any.
-            return not self.dispatcher.machines.fit
+        if self._short_of_copies or any(self._uncounted.values()):
+            return not self.dispatcher.machines.fit  # The workers have seen that too, if there are any.
+        if any(self._loop.now() - began < LONGEST_JOB_SECONDS for began in self._jobs.values()):
+            return False  # Another driver would only begin it again.
         return not (self.dispatcher.is_up_to_the_machines or self._fleet.running_chores)
 
     def _note_waiting(self) -> None:
@@ -226,6 +232,14 @@ class Schedule:
         if obstacle and now - since >= GIVE_UP_SECONDS and not self.dispatcher.is_working:
             minutes = f"{GIVE_UP_SECONDS / 60:.0f} minutes"
             raise GraphquiltError(f"gave up after {minutes} {obstacle}. Repeat the command to resume")
+
+    def _await(self, job: Callable[[], T], then: Callable[[T], object]) -> None:
+        def on_done(result: T) -> None:
+            del self._jobs[job]
+            then(result)
+
+        self._jobs[job] = self._loop.now()
+        self._loop.later(job, on_done)
 
     # Starting tasks
 
@@ -252,7 +266,7 @@ class Schedule:
             return write_step_index(self._fleet.blobs, space, source.all_results(), list(source.all_readers))
 
         self._step_indexes[name] = None
-        self._loop.later(write, lambda ref: self._step_indexes.update({name: ref}))
+        self._await(write, lambda ref: self._step_indexes.update({name: ref}))
 
     def _start_ready_tasks(self, state: StepState) -> None:
         """Task number p goes to the machine that holds the first copy of its blobs."""
@@ -309,11 +323,11 @@ class Schedule:
             if outcome.kind == "lost":
                 self._on_missed(task, machine, outcome)
         elif is_to_be_saved and self._fleet.blobs.nodes:
-            self._count_copies(task, machine, outcome, after=0)
+            self._count_copies(task, machine, outcome)
         else:
             self._on_success(task, machine, outcome)
 
-    def _count_copies(self, task: TaskId, machine: str, success: TaskSuccess, after: float) -> None:
+    def _count_copies(self, task: TaskId, machine: str, success: TaskSuccess) -> None:
         """Its receipt will say that a partition is saved, and nobody has repaired its blobs since their put.
 
         That may be long ago, if its worker or the scheduler was paused.
@@ -325,13 +339,13 @@ class Schedule:
                 self.backlog.steps[task.step].candidates.add(task.number)
             elif short:
                 self._uncounted[task] = True
-                self._count_copies(task, machine, success, after=CHECK_COPIES_SECONDS)
+                self._loop.after(CHECK_COPIES_SECONDS, partial(self._count_copies, task, machine, success))
             else:
                 self._on_success(task, machine, success)
 
         self._uncounted.setdefault(task, False)
         secure = partial(self._secure, list(success.result.blobs.values()))
-        self._loop.later(secure, lambda found: on_counted(*found), after=after)
+        self._await(secure, lambda found: on_counted(*found))
 
     def _on_success(self, task: TaskId, machine: str, success: TaskSuccess) -> None:
         state = self.backlog.steps[task.step]
@@ -438,7 +452,7 @@ class Schedule:
             self._remake(lost)
 
         self._is_auditing = True
-        self._loop.later(audit, on_audited)
+        self._await(audit, on_audited)
 
     def _audit_previous(self, digests: Collection[str], reason: str) -> None:
         """Go on without the lost parts of the previous run. Anything else that is older is the snapshot's."""
@@ -464,7 +478,7 @@ class Schedule:
             self.end = self.end or replan
 
         self._is_auditing = True
-        self._loop.later(audit, on_audited)
+        self._await(audit, on_audited)
 
     def _remake(self, missing: list[BlobRef]) -> None:
         """Recompute scratch at once, and what is kept when it has been waited for long enough.
@@ -491,7 +505,7 @@ class Schedule:
 
         if (late or early) and not self._is_proving_loss:
             self._is_proving_loss = True
-            self._loop.later(prove, on_proved)
+            self._await(prove, on_proved)
 
     def _lose(self, lost: set[BlobRef]) -> None:
         if not lost:
@@ -544,11 +558,11 @@ class Schedule:
 
     # Publishing
 
-    def _check_copies(self, after: float) -> None:
+    def _check_copies(self) -> None:
         """Every task is done. Make sure that each blob that will be published has all its copies."""
         self._is_checking_copies = True
         secure = partial(self._secure, self.backlog.kept())
-        self._loop.later(secure, lambda found: self._on_copies_checked(*found), after=after)
+        self._await(secure, lambda found: self._on_copies_checked(*found))
 
     def _secure(self, refs: list[BlobRef]) -> tuple[list[BlobRef], list[BlobRef]]:
         """A job that repairs the blobs, and returns those that have no copy and those that have too few."""
@@ -563,7 +577,8 @@ class Schedule:
             self._short_of_copies = f"waiting for storage nodes: {len(short)} blob(s) lack a copy"
             self._remake(lost)
             if self.backlog.is_empty():
-                self._check_copies(after=CHECK_COPIES_SECONDS)
+                self._is_checking_copies = True
+                self._loop.after(CHECK_COPIES_SECONDS, self._check_copies)
         elif self.backlog.is_empty() and not self.end:
             *_, last = self.backlog.steps.values()
             self.end = End("published", manifest=last.results[0])

@@ -32,9 +32,13 @@ class Machine(NamedTuple):
         return self.problem in (STARTING, UNREACHED)
 
 
+def count_reached(machines: Mapping[str, Machine]) -> int:
+    """How many workers hear the driver and are heard by it, though they may be unable to take calls."""
+    return sum(machine.slots > 0 and machine.problem != UNREACHED for machine in machines.values())
+
+
 def has_reached_any(machines: Mapping[str, Machine]) -> bool:
-    """Whether some worker and the driver hear each other, though it may be unable to take calls."""
-    return any(machine.slots and machine.problem != UNREACHED for machine in machines.values())
+    return count_reached(machines) > 0
 
 
 class Call(NamedTuple):

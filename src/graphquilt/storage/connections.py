@@ -42,6 +42,8 @@ _UNUSED_SECONDS = 30.0
 _PENALTY_SECONDS = 15.0
 _RELAYS_TRIED = 2
 _PING = HttpRequest("POST", "/audit", wire.request_body([]))
+_FULL_PING = _PING._replace(body=wire.request_body([], tail=bytes(2000)))
+"""A link with the wrong MTU passes only small packets."""
 
 
 class Timing(NamedTuple):
@@ -136,7 +138,7 @@ class StoreConnections:
     def ping(self, nodes: Iterable[str], seconds: float) -> list[str]:
         """Those of the nodes that do not answer within this time."""
         with RequestGroup(self, seconds) as group:
-            calls = [group.start(node, _PING) for node in nodes]
+            calls = [group.start(node, _FULL_PING) for node in nodes]
             for _ in group:
                 pass
         return [call.node for call in calls if not call.succeeded]
