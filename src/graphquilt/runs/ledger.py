@@ -305,14 +305,13 @@ class Ledger:
         """A command of 0.3 that repeats or cancels a run knows only one of its two keys."""
         keys = self.catalog.scan(queue_key(""))
         for run_id in set(map(_queued_id, keys)):
-            if saved := keys.get(saved_queue_key(run_id)):
+            if saved_queue_key(run_id) in keys:
                 with suppress(UnreadableRecordError):
                     stored = self.stored(run_id)
                     stale = queue_key if stored and stored.record.is_resumable else saved_queue_key
                     if stale(run_id) in keys:
-                        self.catalog.commit(
-                            expect={saved_queue_key(run_id): saved.revision}, delete=[stale(run_id)]
-                        )
+                        expect = {run_key(run_id): stored.revision if stored else ABSENT}
+                        self.catalog.commit(expect=expect, delete=[stale(run_id)])
 
     def is_leader(self, fence: int) -> bool:
         leader = self.catalog.get(LEADER)
@@ -393,7 +392,9 @@ class Ledger:
             delete += self.catalog.scan(_night_key("")).keys() - remembered
         if record.state != "running":
             delete += [queue_key(record.id), clock_key(record)]
-        elif not self.is_hidden_from_0_3(record):
+        elif saved := self.catalog.get(saved_queue_key(record.id)):
+            expect[saved_queue_key(record.id)] = saved.revision
+        else:
             expect[saved_queue_key(record.id)] = ABSENT
             put[queue_key(record.id)] = b"1"
         if not record.is_resumable:
