@@ -13,7 +13,7 @@ from graphquilt.storage import bucket_catalog
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.bucket_catalog import BucketCatalog
 from graphquilt.storage.catalog import ABSENT, Entry
-from graphquilt.storage.commit_log import Commit
+from graphquilt.storage.commit_log import Commit, Listing
 from support.services import eventually
 from tests.bucket_proxy import Trouble
 from tests.conftest import S3_READER_KEY
@@ -65,7 +65,7 @@ def test_the_log_stays_short_and_a_checkpoint_keeps_revisions_and_leases(client,
     revision = writer.commit(expect={}, put={"leased": b"\xff"}, lease=lease)
     assert idle.get("leased")
     write_much(writer)
-    assert len(Bucket(s3_url).list("catalog")) <= 2 * SHORT_LOG + 2
+    assert len(Bucket(s3_url).list("catalog")) <= 2 * (2 * SHORT_LOG + 2) + 1
     assert client().scan("") == idle.scan("") == writer.scan("")
     assert client().get("leased") == Entry(b"\xff", revision)
     client().revoke(lease)
@@ -154,7 +154,7 @@ def test_a_hole_in_the_log_is_not_taken_for_its_end(client, s3_url):
     writer = client()
     for value in (b"1", b"2", b"3"):
         writer.commit(expect={}, put={"key": value})
-    Bucket(s3_url).delete([f"catalog/{2:012}"])
+    Bucket(s3_url).delete([f"catalog/{name}" for name in Listing(Bucket(s3_url)).commits[2]])
     with pytest.raises(UnavailableError, match="is gone"):
         client().get("key")
 
@@ -192,14 +192,14 @@ def test_a_distant_writer_gets_its_turn_though_a_near_one_never_rests(s3_url):
             done.set()
     resting.result()
     wait_for_compaction()
-    assert not [name for name in Bucket(s3_url).list("catalog") if "_" in name]
+    assert not [name for name in Bucket(s3_url).list("catalog") if name.startswith("999999999999_")]
 
 
 def test_the_ticket_of_a_dead_writer_is_waited_for_only_once(client, s3_url):
     client().commit(expect={}, put={"key": b"1"})
     Bucket(s3_url).put("catalog/999999999999_000000001_000000000007_01", b"")
     assert client().commit(expect={}, put={"key": b"2"})
-    assert not [name for name in Bucket(s3_url).list("catalog") if "_" in name]
+    assert not [name for name in Bucket(s3_url).list("catalog") if name.startswith("999999999999_")]
 
 
 def test_a_renewal_goes_before_the_requests_that_are_waiting(client, bucket_proxy):

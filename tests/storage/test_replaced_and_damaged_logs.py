@@ -10,7 +10,7 @@ from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Home
 from graphquilt.storage import bucket_catalog
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.catalog import CatalogDamagedError
+from graphquilt.storage.commit_log import Listing
 from graphquilt.storage.ownership import catalog_identity
 
 SHORT_LOG = 4
@@ -111,10 +111,10 @@ def test_the_loss_of_the_newest_checkpoint_loses_nothing(place, commits):
 
 
 @pytest.mark.parametrize("how", ["is gone", "is damaged"])
-def test_a_lost_commit_is_named_and_adopt_starts_over(place, how):
+def test_a_commit_that_has_lost_both_copies_is_named_and_adopt_starts_over(place, how):
     write(place.client(), b"1", 9)
-    name = sorted(name for name in place.objects() if not name.endswith(".checkpoint"))[-2]
-    place.files.delete([name]) if how == "is gone" else place.damage(name)
+    for name in (f"catalog/{each}" for each in Listing(place.files).commits[9]):
+        place.files.delete([name]) if how == "is gone" else place.damage(name)
     with pytest.raises(GraphquiltError, match=f"{name} {how}.*adopt"):
         place.client()
     place.adopt()
@@ -145,7 +145,6 @@ def test_what_others_keep_under_catalog_is_neither_read_nor_deleted(place):
     assert place.files.get("catalog/000000000001") is None, "the log is still compacted"
 
 
-@pytest.mark.xfail(raises=CatalogDamagedError, strict=True, reason="a known issue in README.md")
 def test_a_commit_that_is_on_its_way_does_no_harm_to_a_restored_catalog(place, monkeypatch):
     old = place.client()
     saved = place.objects()
@@ -157,7 +156,6 @@ def test_a_commit_that_is_on_its_way_does_no_harm_to_a_restored_catalog(place, m
     assert place.client().get("key") is None
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
 def test_a_deletion_that_is_on_its_way_does_no_harm_to_the_next_home(place, monkeypatch):
     old, on_their_way = place.client(), []
     monkeypatch.setattr(old._files, "delete", on_their_way.extend)
@@ -168,8 +166,18 @@ def test_a_deletion_that_is_on_its_way_does_no_harm_to_the_next_home(place, monk
     assert place.client().get("key")
 
 
-@pytest.mark.xfail(raises=CatalogDamagedError, strict=True, reason="a known issue in README.md")
 def test_a_flipped_bit_in_a_commit_after_the_newest_checkpoint_loses_nothing(place):
     write(place.client(), b"kept", 9)
     place.damage(sorted(name for name in place.objects() if not name.endswith(".checkpoint"))[-2])
     assert place.client().get("key").value == b"kept"
+
+
+@pytest.mark.parametrize("how", ["is gone", "is damaged"])
+def test_the_last_commit_outlasts_the_loss_of_either_copy_and_then_of_the_other(place, how):
+    write(place.client(), b"earlier", 4)
+    write(place.client(), b"last", 1)
+    sound = place.objects()
+    for name in (f"catalog/{each}" for each in Listing(place.files).commits[6]):
+        place.files.delete([name]) if how == "is gone" else place.damage(name)
+        assert place.client().get("key").value == b"last"
+        assert place.objects() == sound

@@ -1,32 +1,36 @@
 """The catalog in an object store: a log of commits, which every client replays. See `commit_log`."""
 
+import math
 import secrets
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager, suppress
-from typing import Final, NamedTuple, TypeVar
+from itertools import compress
+from typing import Final, NamedTuple, Self, TypeVar
 
 from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, UnavailableError, UsageError
-from graphquilt.storage.bucket import Listed, in_parallel
+from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.catalog import ABSENT, RENEWALS, CatalogDamagedError, CatalogReplacedError, Entry
 from graphquilt.storage.commit_log import (
     CHECKPOINT,
     FOLDER,
     Commit,
-    Document,
     Files,
     Listing,
+    Names,
     NotWrittenError,
     State,
     Uptime,
+    is_copy,
     name_of,
     path_of,
 )
-from graphquilt.storage.ownership import IDENTITY_KEY
+from graphquilt.storage.log_reading import Pair, Reading, Step
 from graphquilt.storage.tickets import Place, Queue
 
-D = TypeVar("D", bound=Document)
+T = TypeVar("T")
+Item = TypeVar("Item")
 
 COMMITS_PER_CHECKPOINT: Final = 128
 """At least so many commits are kept behind a checkpoint, so a client that keeps up never loads one."""
@@ -40,13 +44,20 @@ _MOST_LOST_RACES: Final = 100
 _LONG_ROUND_SECONDS: Final = 0.05
 """A writer whose tries take longer than this joins the queue at its first lost race, and others later."""
 _QUICK_RACES: Final = 4
+_MEND_AGAIN_SECONDS: Final = 60
+_FIRST_COPY: Final = Names.of_commit(1, parent="").copy
+"""Every log has this name, so it is never deleted: a late request would take it from the next."""
 
 
-class _Anchor(NamedTuple):
-    name: str
-    etag: str | None
-    nonce: str | None
+class Anchor(NamedTuple):
+    etags: Mapping[str, str | None]
+    step: Step | None
     """None if it is a checkpoint."""
+    has_copy: bool
+
+    @classmethod
+    def at(cls, pair: Pair, step: Step | None = None, *, has_copy: bool = True) -> Self:
+        return cls({name: listed.etag for name, listed in pair.sound.items()}, step, has_copy)
 
 
 class _UrgentFirstLock:
@@ -84,12 +95,15 @@ class BucketCatalog:
     A lease ends by a commit, which any client makes on finding it overdue. So all agree on when it ended.
     """
 
+    _pause_seconds = 10.0
+    """In less, others cannot make the two checkpoints after which a commit's names are free again."""
+
     def __init__(self, files: Files) -> None:
         self._files = files
         self._lock = _UrgentFirstLock()
         self._queue = Queue()
         self._state = State()
-        self._anchor: _Anchor | None = None
+        self._anchor: Anchor | None = None
         self._checkpoint = 0
         """The revision of the newest checkpoint that we know of."""
         self._listed_at = 0.0
@@ -99,6 +113,10 @@ class BucketCatalog:
         self._store_time = 0.0
         """A time that the store's clock has passed, if we know one from elsewhere than the log."""
         self._has_probed = False
+        self._mends_after = 0.0
+        """A client that could not write leaves mending to others for a while."""
+        self._has_doubts = False
+        """Whether our compactor found the log not to be the one that we have read."""
         self._compactor: threading.Thread | None = None
 
     def exists(self) -> bool:
@@ -163,12 +181,12 @@ class BucketCatalog:
         """Move a log that cannot be replayed out of the way, so that a new one can begin."""
         listing = Listing(self._files)
         aside = f"{FOLDER}-damaged-{secrets.token_hex(4)}"
-        names = [*map(name_of, listing.commits), *(name_of(n, CHECKPOINT) for n in listing.checkpoints)]
+        names = listing.before(math.inf)
         for name in names:
             if (data := self._files.get(f"{FOLDER}/{name}", listing.names[name].size)) is not None:
                 self._files.create(f"{aside}/{name}", bytes(data))
         # If this is interrupted, what is left must not look like a sound, but shorter, log.
-        starts = [name for name in names if name == name_of(1) or name.endswith(CHECKPOINT)]
+        starts = [name for name in names if name in listing.commits.get(1, ()) or name.endswith(CHECKPOINT)]
         for some in (starts, [name for name in names if name not in starts]):
             if some:
                 self._files.delete([f"{FOLDER}/{name}" for name in some])
@@ -250,17 +268,26 @@ class BucketCatalog:
         revision = self._state.revision + 1
         commit.parent = self._state.nonce
         commit.log = self._state.log
+        commit.needs_copy = True
         commit.uptime = self._uptime()
+        data = commit.encode()
         for _ in range(_CATCH_UP_TRIES):
             try:
-                created = self._files.create(path_of(revision), commit.encode())
-                applied = self._catch_up({revision: commit} if created else {})
+                created = self._files.create(path_of(revision), data)
+                applied = self._catch_up({name_of(revision): data} if created else {})
+                if time.monotonic() - self._listed_at > self._pause_seconds:
+                    self._catch_up()  # The copy came so long after that listing that it may be void.
             except NotWrittenError:
                 raise
             except UnavailableError as error:
                 raise OutcomeUnknownError(str(error)) from error
-            if revision in applied:
-                return revision if applied[revision].nonce == commit.nonce else None
+            if (found := applied.get(revision)) and not _is_void(revision, self._checkpoint):
+                if not found.step or found.step.is_stray or found.step.commit.nonce != commit.nonce:
+                    return None
+                if not found.has_copy:
+                    self._mends_after = 0  # The caller will look whether it took effect.
+                    raise OutcomeUnknownError(f"{self._files.url}/{path_of(revision)} could not be copied")
+                return revision
             if created or self._state.revision >= revision:
                 raise OutcomeUnknownError(f"the catalog at {self._files.url} moved far on during a commit")
             # Two writes collided, and the store may have refused both.
@@ -271,15 +298,16 @@ class BucketCatalog:
             raise UsageError(f"{self._files.url} cannot be a home, because it ignores conditional writes")
         self._has_probed = True
 
-    def _catch_up(self, known: Mapping[int, Commit] | None = None) -> dict[int, Commit]:
-        """Apply the new commits, and return them. Those that are `known` are not fetched."""
-        applied: dict[int, Commit] = {}
+    def _catch_up(self, known: Mapping[str, bytes] | None = None) -> dict[int, Anchor]:
+        """Apply the new commits, and return them. A writer gives what it has just made as `known`."""
+        applied: dict[int, Anchor] = {}
         failures: list[UnavailableError] = []
-        for _ in range(_CATCH_UP_TRIES):
+        for tries_left in reversed(range(_CATCH_UP_TRIES)):
             began = time.monotonic()
+            may_mend = tries_left > 0 and (known is not None or began >= self._mends_after)
             # A listing can show a gap while others write, and what it shows can be compacted away.
             try:
-                self._replay(known or {}, applied)
+                self._replay(known or {}, applied, may_mend=may_mend)
             except (CatalogDamagedError, CatalogReplacedError) as error:
                 failures.append(error)
             except FileNotFoundError:
@@ -293,123 +321,104 @@ class BucketCatalog:
             f"waiting for {self._files.url}: its catalog changes faster than we can read it"
         )
 
-    def _replay(self, known: Mapping[int, Commit], applied: dict[int, Commit]) -> None:
+    def _replay(self, known: Mapping[str, bytes], applied: dict[int, Anchor], *, may_mend: bool) -> None:
         began = time.monotonic()
-        listing = Listing(self._files, since=self._state.revision)
-        self._queue.note(listing.names, began)
-        newest = max(listing.checkpoints, default=ABSENT)
-        if self._state.revision == ABSENT:
-            self._start_from(listing)
-        elif _is_void(self._state.revision, newest) or not self._check_anchor(listing):
-            listing = Listing(self._files)
-            self._start_from(listing)
-        self._checkpoint = max(self._checkpoint, newest)
-        state = self._state
+        reading = Reading(self._files, self._each, known, since=self._state.revision)
+        self._queue.note(reading.names, began)
+        if self._state.revision == ABSENT or not self._goes_on_in(reading, may_mend=may_mend):
+            if self._state.revision != ABSENT:
+                reading = Reading(self._files, self._each, known)
+            self._start_from(reading, may_mend=may_mend)
+        self._checkpoint = max(self._checkpoint, reading.newest_checkpoint)
+        steps = reading.steps_after(self._state)
+        have_copies = self._mend([step.pair for step in steps], may_mend=may_mend)
+        for step, has_copy in zip(steps, have_copies, strict=True):
+            self._apply(step)
+            self._anchor = applied[step.revision] = Anchor.at(step.pair, step, has_copy=has_copy)
 
-        def fetch(revision: int) -> Commit:
-            return known.get(revision) or self._fetch(Commit, name_of(revision), listing)
+    def _each(self, request: Callable[[Item], T], items: Sequence[Item]) -> list[T]:
+        return in_parallel(request, items)
 
-        last = state.revision
-        while last + 1 in listing.commits:
-            last += 1
-        revisions = range(state.revision + 1, last + 1)
-        for revision, commit in zip(revisions, self._each(fetch, revisions), strict=True):
-            listed = listing.commits[revision]
-            if state.is_parent_of(commit):
-                self._apply(commit, listed)
-                applied[revision] = commit
-            elif state.is_foreign(commit):
-                state.revision += 1
-                applied[revision] = Commit()
-            else:
-                raise self._damaged(name_of(revision), "does not follow the commit before it")
-            self._anchor = _Anchor(name_of(revision), listed.etag, commit.nonce)
-        # With no start there is no log, but only strays or remains.
-        beyond = (revision for revision in sorted(listing.commits) if revision > last > ABSENT)
-        if not all(state.is_foreign(fetch(revision)) for revision in beyond):
-            raise self._damaged(name_of(last + 1), "is gone")
-
-    def _each(self, fetch: Callable[[int], Commit], revisions: range) -> list[Commit]:
-        return in_parallel(fetch, revisions)
-
-    def _apply(self, commit: Commit, listed: Listed) -> None:
-        self._state.apply(commit, listed.written)
+    def _apply(self, step: Step) -> None:
+        if step.is_stray:
+            self._state.revision += 1
+            return
+        commit = step.commit
+        self._state.apply(commit, min(listed.written for listed in step.pair.sound.values()))
         if commit.grant is not None or commit.renew is not None:
             self._seen_renewed[commit.renew or self._state.revision] = time.monotonic()
         for lease in commit.revoke:
             del self._seen_renewed[lease]
 
-    def _check_anchor(self, listing: Listing) -> bool:
-        """Raise unless this is the log that we have read. Returns False if only a checkpoint can tell."""
-        assert self._anchor
-        name, etag, nonce = self._anchor
-        if (listed := listing.names.get(name)) is None:
-            raise self._replaced()
-        if listed.etag != etag:  # It may only have been copied away and back.
-            if nonce is None:
-                return False
-            if self._fetch(Commit, name, listing).nonce != nonce:
-                raise self._replaced()
-            self._anchor = _Anchor(name, listed.etag, nonce)
+    def _mend(self, pairs: Sequence[Pair], *, may_mend: bool) -> list[bool]:
+        """Return whether each is whole now. A read goes on even if it is not."""
+        broken = [pair for pair in pairs if pair.missing or pair.wrong]
+        mended = set()
+        if broken and may_mend:
+            mended = {pair.names for pair in compress(broken, self._each(self._mend_one, broken))}
+            if any(pair.wrong and pair.names in mended for pair in broken):
+                raise FileNotFoundError  # Look again before we write, since we may have been paused.
+            if len(mended) < len(broken):
+                self._mends_after = time.monotonic() + _MEND_AGAIN_SECONDS
+        return [pair.names in mended or not (pair.missing or pair.wrong) for pair in pairs]
+
+    def _mend_one(self, pair: Pair) -> bool:
+        """Nothing is ever overwritten, since a late request might find another log's object there."""
+        try:
+            if pair.wrong:
+                self._files.delete([f"{FOLDER}/{name}" for name in pair.wrong])
+                return True
+            for path in (f"{FOLDER}/{name}" for name in pair.missing):
+                is_ours = self._files.create(path, pair.data)
+                if not is_ours and bytes(self._files.get(path, len(pair.data)) or b"") != pair.data:
+                    raise FileNotFoundError
+        except (UnavailableError, UsageError):
+            return False
         return True
 
-    def _start_from(self, listing: Listing) -> None:
-        """Go back, or on, to the newest sound checkpoint, or else to before the first commit."""
-        state, anchor = self._newest_start(listing)
-        if self._state.revision != ABSENT:
-            identity = self._state.entries.get(IDENTITY_KEY)
-            if anchor:
-                is_ours = not identity or state.entries.get(IDENTITY_KEY) == identity
-            else:
-                is_ours = self._first_log(listing, before=ABSENT) == self._state.log != ""
-            if not is_ours or max([state.revision, *listing.commits]) < self._state.revision:
-                raise self._replaced()
-        self._use(state, anchor)
+    def _goes_on_in(self, reading: Reading, *, may_mend: bool) -> bool:
+        """Whether the reading plainly continues what we have read. Otherwise only the whole log can tell."""
+        anchor = self._anchor
+        assert anchor
+        if self._has_doubts or _is_void(self._state.revision, reading.newest_checkpoint):
+            return False
+        if not reading.shows(anchor.etags):
+            return False
+        if anchor.step and not anchor.has_copy:
+            pair = reading.pair(anchor.step.pair.names)
+            if not pair or pair.data != anchor.step.pair.data:
+                return False
+            [has_copy] = self._mend([pair], may_mend=may_mend)
+            self._anchor = Anchor.at(pair, anchor.step, has_copy=has_copy)
+        return True
 
-    def _use(self, state: State, anchor: _Anchor | None = None) -> None:
+    def _start_from(self, reading: Reading, *, may_mend: bool) -> None:
+        """Go back, or on, to the newest sound checkpoint, or else to before the first commit."""
+        state, pairs = reading.newest_start()
+        if self._state.revision != ABSENT and not self._lies_on(reading, state):
+            raise self._replaced()
+        self._mend(pairs, may_mend=may_mend)
+        self._use(state, Anchor.at(pairs[0]) if pairs else None)
+        self._checkpoint = state.revision
+        self._has_doubts = False
+
+    def _lies_on(self, reading: Reading, start: State) -> bool:
+        """Whether our state is one that this log has had, as far as it still shows."""
+        ours = self._state
+        if not ours.may_share_a_log_with(start):
+            return False
+        if start.revision <= ours.revision:
+            steps = reading.steps_after(start)[: ours.revision - start.revision]
+            nonces = [start.nonce, *(step.commit.nonce for step in steps if not step.is_stray)]
+            return start.revision + len(steps) == ours.revision and nonces[-1] == ours.nonce
+        if _is_void(ours.revision, start.revision) or not (self._anchor and self._anchor.step):
+            return True
+        return reading.commit_with(self._anchor.step.commit.nonce, ours.revision) is not None
+
+    def _use(self, state: State, anchor: Anchor | None = None) -> None:
         self._state = state
         self._anchor = anchor
         self._seen_renewed = dict.fromkeys(state.leases, time.monotonic())
-
-    def _newest_start(self, listing: Listing) -> tuple[State, _Anchor | None]:
-        damage = None
-        for revision in sorted(listing.checkpoints, reverse=True):
-            name = name_of(revision, CHECKPOINT)
-            try:
-                state = self._fetch(State, name, listing)
-            except CatalogDamagedError as error:
-                damage = damage or error
-                continue
-            # A checkpoint lies beside its last commit, unless it is a stray from another log.
-            if revision in listing.commits or self._first_log(listing, before=revision) in ("", state.log):
-                return state, _Anchor(name, listing.names[name].etag, None)
-        if damage and 1 not in listing.commits:
-            raise damage
-        return State(), None
-
-    def _first_log(self, listing: Listing, *, before: int) -> str:
-        """The log that the first commit begins, or else the oldest checkpoint `before` a revision, if any."""
-        with suppress(CatalogDamagedError):
-            if 1 in listing.commits:
-                return self._fetch(Commit, name_of(1), listing).nonce
-            if (oldest := min(listing.checkpoints, default=before)) < before:
-                return self._fetch(State, name_of(oldest, CHECKPOINT), listing).log
-        return ""
-
-    def _fetch(self, kind: type[D], name: str, listing: Listing) -> D:
-        """The very object that was listed, and not one that a paused writer has since put in its place."""
-        listed = listing.names[name]
-        data = self._files.get(f"{FOLDER}/{name}", listed.size, {"if_match": listed.etag})
-        if data is None:
-            raise FileNotFoundError
-        try:
-            return kind.decode(data)
-        except ValueError as error:
-            raise self._damaged(name, "is damaged") from error
-
-    def _damaged(self, name: str, how: str) -> CatalogDamagedError:
-        advice = "put it back, or start over with `graphquilt adopt`"
-        return CatalogDamagedError(f"{self._files.url}/{FOLDER}/{name} {how}: {advice}")
 
     def _replaced(self) -> CatalogReplacedError:
         return CatalogReplacedError(
@@ -419,28 +428,51 @@ class BucketCatalog:
     def _compact_if_due(self) -> None:
         if self._state.revision < self._checkpoint + COMMITS_PER_CHECKPOINT:
             return
-        if threading.main_thread().is_alive():
+        last = self._anchor and self._anchor.step
+        if last and not last.is_stray and threading.main_thread().is_alive():
             self._checkpoint = self._state.revision
             # Compacting can take seconds, in which a lease may need renewing.
-            arguments = [self._state.frozen_copy(), self._anchor]
+            arguments = [self._state.as_checkpoint(), self._anchor]
             compactor = threading.Thread(target=self._compact, args=arguments, name="checkpoint")
             compactor.start()
             self._compactor = compactor
 
-    def _compact(self, state: State, anchor: _Anchor) -> None:
+    def _compact(self, state: State, anchor: Anchor) -> None:
         """Keep one earlier checkpoint, with its commits. If this fails, the next does its work."""
-        with suppress(UnavailableError, UsageError):
-            if not self._files.create(path_of(state.revision, CHECKPOINT), state.encode()):
+        with suppress(UnavailableError, UsageError, FileNotFoundError):
+            if not self._is_still_there(state, anchor):
+                self._has_doubts = True
                 return
-            listing = Listing(self._files)
-            if anchor.name not in listing.names or listing.names[anchor.name].etag != anchor.etag:
-                self._files.delete([path_of(state.revision, CHECKPOINT)])
+            names = Names.of_checkpoint(state)
+            data = state.encode()
+            if not self._files.create(f"{FOLDER}/{names.original}", data):
                 return
-            spare = max((n for n in listing.checkpoints if _is_void(n, state.revision)), default=ABSENT)
-            unneeded = [path_of(n, CHECKPOINT) for n in listing.checkpoints if n < spare]
-            unneeded += [path_of(n) for n in listing.commits if n <= spare]
-            if unneeded:
-                self._files.delete(unneeded)
+            self._files.create(f"{FOLDER}/{names.copy}", data)
+            # A deletion may arrive after the home was restored. So each takes only one object of a pair.
+            for takes_copies in (False, True):
+                reading = Reading(self._files, self._each, {})
+                if not reading.commit_with(state.nonce, state.revision):
+                    self._files.delete([f"{FOLDER}/{name}" for name in names])
+                    return
+                if not reading.names.keys() >= set(names):
+                    return
+                spare = max((n for n in reading.checkpoints if _is_void(n, state.revision)), default=ABSENT)
+                unneeded = [name for name in reading.before(spare) if is_copy(name) == takes_copies]
+                if paths := [f"{FOLDER}/{name}" for name in unneeded if name != _FIRST_COPY]:
+                    self._files.delete(paths)
+
+    def _is_still_there(self, state: State, anchor: Anchor) -> bool:
+        """Our last copy may have come late, or our last commits have escaped whoever emptied the home."""
+        reading = Reading(self._files, self._each, {})
+        if not reading.shows(anchor.etags):
+            return False
+        try:
+            start = reading.newest_start().state
+        except CatalogDamagedError:
+            return True  # Our checkpoint mends that.
+        if start.revision == ABSENT:
+            return reading.first_log() == state.log != ""
+        return state.may_share_a_log_with(start)
 
 
 def _is_void(revision: int, checkpoint: int) -> bool:

@@ -8,11 +8,16 @@ Once a commit has been deleted, a writer that was paused could create it a secon
 voids every commit that may have been deleted for its sake, and a client believes a commit, even its own, only
 after a listing has shown no checkpoint that voids it. journal/a-bucket-as-the-home.md has the argument.
 
+Each commit and checkpoint is kept twice, as the *original* and as a *copy*. A writer creates the original,
+lists the log, creates the copy, and only then confirms. Whoever finds just one of the two makes the other.
+Writers race for the copy too, in case the original was lost, and its name tells which commit it follows.
+
 Someone may also empty the home, or restore it, under a client. So every listing must still show the last
-object that the client believed, its *anchor*. A write that was already on its way becomes a *stray* in the
-next log. Each commit names its log and its parent, so a stray changes nothing there.
+objects that the client believed, its *anchor*. A write that was already on its way becomes a *stray* in the
+next log, where it does not follow its parent and changes nothing. And no request deletes both of a pair.
 """
 
+import re
 import secrets
 import zlib
 from collections.abc import Mapping, Sequence
@@ -23,13 +28,14 @@ from pydantic import BaseModel, ConfigDict, Field
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.bucket import Listed
 from graphquilt.storage.catalog import ABSENT, Entry
+from graphquilt.storage.ownership import IDENTITY_KEY
 
 if TYPE_CHECKING:
     from obstore import GetOptions
 
 FOLDER: Final = "catalog"
 CHECKPOINT: Final = ".checkpoint"
-_DIGITS: Final = 12
+_NAME: Final = re.compile(r"([0-9]{12})(_[0-9]{10})?(\.checkpoint)?")
 
 
 class NotWrittenError(UnavailableError):
@@ -79,6 +85,8 @@ class Commit(Document):
     parent: str = ""
     """The nonce of the commit before. Version 0.3 wrote neither this nor `log`."""
     log: str = ""
+    needs_copy: bool = False
+    """Whether its writer would confirm it only once it had a copy."""
     put: Mapping[str, bytes] = {}
     delete: Sequence[str] = ()
     lease: int | None = None
@@ -107,6 +115,8 @@ class State(Document):
     """That of the last commit that was not a stray."""
     log: str = ""
     """The nonce of the first commit."""
+    lies_beside_commit: bool = False
+    """Whether, as a checkpoint, it is a stray unless the commit with its revision has its nonce."""
     entries: dict[str, Entry] = {}
     leases: dict[int, Term] = {}
     lease_of: dict[str, int] = {}
@@ -119,11 +129,19 @@ class State(Document):
     def is_foreign(self, commit: Commit) -> bool:
         return bool(self.log and commit.parent) and commit.log != self.log
 
-    def apply(self, commit: Commit, written: float) -> None:
-        self.revision += 1
-        self.written = written
+    def may_share_a_log_with(self, other: Self) -> bool:
+        logs = {self.log, other.log} - {""}
+        identities = {state.entries.get(IDENTITY_KEY) for state in (self, other)} - {None}
+        return len(logs) < 2 and len(identities) < 2
+
+    def follow(self, revision: int, commit: Commit) -> None:
+        self.revision = revision
         self.nonce = commit.nonce
-        self.log = commit.nonce if self.revision == 1 else self.log or commit.log
+        self.log = commit.nonce if revision == 1 else self.log or commit.log
+
+    def apply(self, commit: Commit, written: float) -> None:
+        self.follow(self.revision + 1, commit)
+        self.written = written
         expired = [key for key, lease in self.lease_of.items() if lease in commit.revoke]
         for key in [*expired, *commit.delete, *commit.put]:
             self.entries.pop(key, None)
@@ -149,8 +167,29 @@ class State(Document):
     def revision_of(self, key: str) -> int:
         return self.entries[key].revision if key in self.entries else ABSENT
 
-    def frozen_copy(self) -> Self:
-        return self.model_copy(update={name: value.copy() for name, value in self if isinstance(value, dict)})
+    def as_checkpoint(self) -> Self:
+        copies = {name: value.copy() for name, value in self if isinstance(value, dict)}
+        return self.model_copy(update={**copies, "lies_beside_commit": True})
+
+
+class Names(NamedTuple):
+    """A copy of revision n is called `n-1`, `_` and a checksum of a nonce, so no other log uses that name.
+
+    Version 0.3 reads every name as a number, and goes by the last checkpoint. It passes over these.
+    """
+
+    original: str
+    copy: str
+
+    @classmethod
+    def of_commit(cls, revision: int, parent: str, suffix: str = "") -> Self:
+        return cls(
+            name_of(revision, suffix), name_of(revision - 1, f"_{zlib.crc32(parent.encode()):010}{suffix}")
+        )
+
+    @classmethod
+    def of_checkpoint(cls, state: State) -> Self:
+        return cls.of_commit(state.revision, state.nonce, CHECKPOINT)
 
 
 class Listing:
@@ -158,19 +197,25 @@ class Listing:
 
     def __init__(self, files: Files, *, since: int = ABSENT) -> None:
         self.names = files.list(FOLDER, after=name_of(since - 1) if since > 1 else "")
-        self.commits = self._ending_in("")
-        self.checkpoints = self._ending_in(CHECKPOINT)
+        self.commits: dict[int, list[str]] = {}
+        """The names for each revision, with the original last."""
+        self.checkpoints: dict[int, list[str]] = {}
+        for name in sorted(self.names):
+            if match := _NAME.fullmatch(name):
+                kind = self.checkpoints if match[3] else self.commits
+                kind.setdefault(int(match[1]) + is_copy(name), []).append(name)
 
-    def _ending_in(self, suffix: str) -> dict[int, Listed]:
-        return {
-            int(name[:_DIGITS]): listed
-            for name, listed in self.names.items()
-            if len(name) >= _DIGITS and name[:_DIGITS].isdecimal() and name[_DIGITS:] == suffix
-        }
+    def before(self, revision: float) -> list[str]:
+        groups = [*self.commits.items(), *self.checkpoints.items()]
+        return [name for each, names in groups if each < revision for name in names]
+
+
+def is_copy(name: str) -> bool:
+    return "_" in name
 
 
 def name_of(revision: int, suffix: str = "") -> str:
-    return f"{revision:0{_DIGITS}}{suffix}"
+    return f"{revision:012}{suffix}"
 
 
 def path_of(revision: int, suffix: str = "") -> str:

@@ -13,14 +13,14 @@ import os
 import secrets
 import socket
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
-from typing import Final
+from typing import Final, TypeVar
 
 from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
-from graphquilt.storage.bucket_catalog import BucketCatalog
+from graphquilt.storage.bucket_catalog import Anchor, BucketCatalog
 from graphquilt.storage.commit_log import (
     CHECKPOINT,
     FOLDER,
@@ -35,6 +35,9 @@ from graphquilt.storage.durable import make_folder, sync_folder
 from graphquilt.storage.folder_files import FolderFiles
 from graphquilt.storage.marks import Marks
 
+T = TypeVar("T")
+Item = TypeVar("Item")
+
 OLD_FILE: Final = "catalog.sqlite"
 _NOTE: Final = b"The catalog is in catalog/. This file keeps graphquilt 0.3, and earlier, out of this home.\n"
 _MARKS: Final = f"{FOLDER}/readers"
@@ -42,6 +45,8 @@ _IDLE_SECONDS: Final = 1.0
 
 
 class FolderCatalog(BucketCatalog):
+    _pause_seconds = 0.0
+
     def __init__(self, home: Path, *, is_reader: bool = False) -> None:
         self._folder = FolderFiles(home)
         super().__init__(self._folder)
@@ -90,8 +95,8 @@ class FolderCatalog(BucketCatalog):
     def _uptime(self) -> Uptime:
         return Uptime(socket.gethostname(), _boot(), time.monotonic())
 
-    def _each(self, fetch: Callable[[int], Commit], revisions: range) -> list[Commit]:
-        return list(map(fetch, revisions))
+    def _each(self, request: Callable[[Item], T], items: Sequence[Item]) -> list[T]:
+        return list(map(request, items))
 
     def _transact(self, decide: Callable[[], Commit | None], *, due_in: float | None = None) -> int | None:
         self._must_write = not self._is_reader  # A reader can keep its run by a mark.
@@ -105,7 +110,7 @@ class FolderCatalog(BucketCatalog):
             raise self._why_unmoved.with_traceback(None)
         return super()._append(commit)
 
-    def _catch_up(self, known: Mapping[int, Commit] | None = None) -> dict[int, Commit]:
+    def _catch_up(self, known: Mapping[str, bytes] | None = None) -> dict[int, Anchor]:
         began = time.monotonic()
         if self._anchor is None and self._is_old() and (old := self._move()):
             self._use(old)

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Final
 
 from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
 from graphquilt.storage.bucket import Listed
-from graphquilt.storage.commit_log import CHECKPOINT, FOLDER, NotWrittenError
+from graphquilt.storage.commit_log import CHECKPOINT, FOLDER, NotWrittenError, name_of
 from graphquilt.storage.durable import sync_folder
 
 if TYPE_CHECKING:
@@ -49,8 +49,8 @@ class FolderFiles:
     def create(self, name: str, data: bytes) -> bool:
         path = self._root / name
         with self._draft(path.parent, data) as draft, self._errors():
-            if is_new := _name_unless_taken(draft, path):
-                sync_folder(path.parent)
+            is_new = _name_unless_taken(draft, path)
+            sync_folder(path.parent)  # Whoever was first may not have done so yet.
         return is_new
 
     def replace(self, name: str, data: bytes) -> None:
@@ -70,8 +70,8 @@ class FolderFiles:
                     is_pruned = any(name.endswith(CHECKPOINT) for name in later - listing.keys())
                     if listing.keys() <= later and not is_pruned:
                         break
-            # A writer may not have synced its file yet. Only the one that follows `after` is known already.
-            if len(listing) > bool(after):
+            # A writer may not have synced its file yet. The revision that follows `after` is known.
+            if max(listing, default="") >= (name_of(int(after) + 2) if after else "0"):
                 with suppress(OSError):
                     sync_folder(path)
         return listing
