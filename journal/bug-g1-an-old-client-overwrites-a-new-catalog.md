@@ -2,29 +2,31 @@
 
 **How it showed.** A bucket was emptied and a new night published. A reader of the old home renewed its hold, wrote a checkpoint, and deleted the new log.
 
-**Cause.** An empty listing after our own revision was taken for "up to date".
+**Cause.** An empty listing after our own revision was taken for "up to date". And no look before a request is enough, since a process can be paused between the two.
 
-**Fix.** Every listing starts one object earlier, and must show the last object that the client believed. Otherwise the client fails with `CatalogReplacedError`, and a reader connects afresh.
-A write that was already on its way is harmless too: each commit names its log and its parent, and a stray from another log is skipped. A checkpoint is followed by deletions only if its commit is still there.
+**Fix.** Every listing must show the last objects that the client believed. If it does not, the client reads the whole log, and fails with `CatalogReplacedError` unless that leads to its own state. A reader then connects afresh.
+A client lists between any two writes that could do harm together, so only one of them can be late. With [two copies of everything](bug-g18-a-damaged-log-locks-the-home.md), one is harmless:
 
-Two cases remain, and each needs a process to stop between a listing and the request that follows it, while the operator acts. A compaction's deletions may then hit the new log, since S3 has no conditional bulk delete.
-And a commit may land beyond the end of a *restored* log, where it cannot be told from a lost commit. Both are reported as damage, and neither gives a wrong answer.
+| What arrives late | Why it does no harm |
+|---|---|
+| A commit, or its copy | It does not follow its parent, and is skipped. Beyond the log's end it is alone, while a commit that follows a lost one has a copy or a child |
+| A checkpoint | It is believed only beside the commit whose nonce it has. Before, one that the new log had grown up to replaced that log |
+| A deletion of originals | The copies stay |
+| A deletion of copies | The originals stay. And no other log has those names, so an emptied home outlasts any number of deletions |
 
-**Test.** `tests/storage/test_replaced_and_damaged_logs.py`, in a bucket and in a folder.
+An emptying may also miss the commits that a driver makes meanwhile. That driver then went on, and its next checkpoint took the new home over. A checkpoint is now written only if the log still has its own start.
 
-**Cost.** No further request. Commits have two more fields, which 0.3 ignores.
+**Test.** `tests/storage/test_late_requests.py` lets each request of a history arrive late, in a new home and in one restored to each earlier moment. `test_replaced_and_damaged_logs.py` has a real bucket and folder.
 
-**Open.** `test_a_deletion_that_is_on_its_way_does_no_harm_to_the_next_home` and `test_a_commit_that_is_on_its_way_does_no_harm_to_a_restored_catalog` are expected to fail.
-If the deletion takes the whole of a young log, the home looks as if it had no catalog. No look before a request helps, since the pause may follow it.
-Logs that never share a name would end the first case for an emptied home, but not for a restored one, and 0.3 could not read them.
+**Cost.** That of g18, and two more listings for each checkpoint.
 
-**Tried, and not kept.** Each of these made one of the two tests pass, and did new harm.
+**Open: two late requests in a restored home.** `test_two_late_deletions_do_no_harm_to_a_restored_catalog` is expected to fail. It takes two paused processes, or a request that the network holds while its repeat gets through.
 
-- *A writer deletes its own commit on finding the catalog replaced.* In an emptied home, the next log may already have skipped that stray and gone on, so the deletion left a gap in a sound catalog.
-  And if the commit before it had really been lost, the deletion hid that: the log looked sound, without a confirmed commit. Nor can a reader mend it, since a late commit and a lost one leave the same objects.
-- *A new log begins with a checkpoint at a random revision,* so that old deletions miss it. Two first writers then no longer race for one name, and the slower one's checkpoint displaced a confirmed commit. A restored log was still deleted.
+- *Deletions.* A log that stays short deletes every object of an old backup at some time. A plain copy brings back the same names, bytes and ETags, so the same requests delete them again, whatever their conditions.
+  No client can keep them all from being late, since a request that timed out may still arrive, and a paused pruner must not stop the others. More copies would only raise the number. Only a log that never deletes, or a restore that renames, is safe.
+- *Writes.* A late commit with its late copy or child leaves just what a log leaves that has lost both copies of an earlier commit. We report that as damage, since passing over it could hide a loss.
+  A late checkpoint beside a late copy of its own commit is believed, which undoes the restore.
 
-A deletion that is conditional on the ETag would not save a restored bucket either: the restored object has the same name, bytes and ETag. obstore 0.12 also has no such call.
+The backup itself is unharmed, and can be restored again. What 0.3 wrote or sends has one copy and no parent, so there one request is still enough.
 
-**Left to try.** For an emptied home, let commit 1 settle the race and name the rest of its log, which is a format that 0.3 cannot read. In a folder, delete through a descriptor of `catalog/` that was opened before the listing, which helps if that folder was removed or renamed.
-For a restored home, have a restore go through a command that begins a new log from the copy. With a plain copy, only deleting by version ID, or never deleting, could be safe.
+**Tried before, and not kept.** A writer that deletes its own stray left a gap in a log that had already skipped it. A first checkpoint at a random revision let two first writers both win.
