@@ -297,3 +297,20 @@ def test_a_rivals_greeting_after_closing_starts_nothing(dask, elect, monkeypatch
     with monkeypatch.context() as patch:
         patch.setattr(adapter, "threading", None)
         engine._receive((0.0, {"token": "rival", "machine": {}, "worker": "a"}))
+
+
+def test_an_adaptive_cluster_is_asked_for_a_worker_and_to_keep_it(dask, elect):
+    driver = elect()
+    dask.processes["a"].kill()
+    with dask.client() as client:
+
+        def wanted():
+            return client.run_on_scheduler(lambda dask_scheduler: dask_scheduler.adaptive_target())
+
+        eventually(lambda: not client.nthreads())
+        eventually(wanted)
+        dask.start_worker("b")
+        eventually(lambda: driver.sees("b").code_version and not any(client.processing().values()))
+        assert wanted() == 1
+        driver.engine.close()
+        eventually(lambda: not wanted())

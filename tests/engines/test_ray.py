@@ -155,3 +155,21 @@ def test_a_driver_outlasts_rays_head(cli, ray, tmp_path, through):
     cli.finish(driver)
     assert cli.status()["digest"] == DIGEST
     assert train_starts(cli) == starts
+
+
+def test_a_cluster_that_has_scaled_to_zero_is_asked_for_a_node(cli, ray, tmp_path):
+    def demands():
+        status = [Path(sysconfig.get_path("scripts"), "ray"), "status", f"--address={ray.head}"]
+        return subprocess.run(status, capture_output=True, text=True, check=False).stdout
+
+    for node in ray.nodes:
+        ray.signal(node, signal.SIGKILL)
+    with socket.create_server((HOST, 0)) as probe:
+        ray.head = f"{HOST}:{probe.getsockname()[1]}"
+    ray.start("--head", f"--port={ray.head.split(':')[1]}", "--include-dashboard=false", "--num-cpus=0")
+    (tmp_path / "go").touch()
+    driver = cli.start_run("a", "--scheduler", f"ray://{ray.head}")
+    eventually(lambda: "{'CPU': 1.0}" in demands())
+    ray.start(f"--address={ray.head}")
+    cli.finish(driver)
+    assert cli.status()["digest"] == DIGEST

@@ -356,6 +356,7 @@ class DaskEngine:
         self._subscribe(client)
         self.has_connected.set()
         self._install()
+        demand = None
         while not self._closed.is_set():
             scheduler = client.scheduler_info(n_workers=-1)
             if client.status != "running" or scheduler["id"] != scheduler_id:
@@ -363,6 +364,9 @@ class DaskEngine:
             # Some releases may give the answer to the client's own question, which lists five workers.
             if len(scheduler["workers"]) == scheduler["n_workers"]:
                 self._note_workers(scheduler["workers"])
+            if not scheduler["n_workers"] and demand is None:
+                # An adaptive cluster starts a worker only for a task, and keeps one that holds a result.
+                demand = client.submit(int, key=f"graphquilt.demand-{self._plugin.token}")
             self._release_ended()
             self._check_events(client)
             self._closed.wait(self._look_seconds())

@@ -128,6 +128,8 @@ class RayEngine:
         self._hosts: dict[str, Any] = {}
         self._machines: dict[str, Machine] = {}
         self._submitted: dict[int, _Submitted] = {}
+        self._demand: Any = None
+        """While there is no node, a task that does nothing. An autoscaler starts a node only for a task."""
         self._closed = threading.Event()
         self._watcher = threading.Thread(target=self._watch, daemon=True)
         self._watcher.start()
@@ -189,6 +191,7 @@ class RayEngine:
             for node in ray.nodes()
             if node["Alive"] and node["Resources"].get("CPU", 0) >= 1
         }
+        self._demand = None if nodes else self._demand or ray.remote(num_cpus=1)(lambda: None).remote()
         newcomers = nodes.keys() - self._hosts.keys()
         if newcomers or any(machine.problem not in ("", STARTING) for machine in self._machines.values()):
             self._kill_earlier_hosts()
