@@ -9,3 +9,6 @@
 **Test.** `tests/driver/test_late_commits.py`.
 
 **Cost.** One read at the start of a run, and one after each commit that got no answer.
+
+**A twin.** The leader's pulse was overwritten in the same way. A call for relief that arrived after it had recovered had it relieved, with all its running tasks. The pulse is now ordered too:
+`test_a_call_for_relief_that_arrives_after_the_leader_has_recovered_relieves_nobody`.

@@ -201,6 +201,22 @@ def test_a_leader_gets_a_moment_to_recover_when_the_catalog_takes_commits_again(
         assert coordinators.leaders == list(leaders)
 
 
+def test_a_call_for_relief_that_arrives_after_the_leader_has_recovered_relieves_nobody(
+    ledger, coordinators, monkeypatch
+):
+    coordinators.wait(2, Pulse.beat)
+    with monkeypatch.context() as patch:
+        patch.setattr(ledger.catalog, "commit", late := Mock(side_effect=OutcomeUnknownError("no answer")))
+        patch.setattr(relief, "time", Mock(monotonic=lambda: time.monotonic() + RELIEVE_SECONDS))
+        coordinators.pulse.is_stuck = True
+        with pytest.raises(OutcomeUnknownError):
+            coordinators.announcer.announce(has_scheduler=True, unreachable=0)
+    coordinators.wait(2, Pulse.advance)
+    ledger.catalog.commit(**late.call_args.kwargs)
+    coordinators.wait(4, Pulse.advance)
+    assert coordinators.leaders == ["a"]
+
+
 def test_a_standby_that_loses_large_packets_leaves_the_relief_to_another(ledger, coordinators):
     def commit(**changes):
         if len(str(changes)) > 1400:

@@ -18,7 +18,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Final
 
-from graphquilt.driver.election import Leader, Term
+from graphquilt.driver.election import DeposedError, Leader, Term
+from graphquilt.driver.ordered_key import OrderedKey
 from graphquilt.driver.pulse import Pulse
 from graphquilt.errors import UnavailableError, brief
 from graphquilt.runs.ledger import LEADER, PULSE, RELIEFS, RELIEVED, Ledger
@@ -220,6 +221,7 @@ class Announcer:
         self._term = term
         self._pulse = pulse
         self._reliefs = reliefs
+        self._key = OrderedKey(PULSE)
         self._began = time.monotonic()
         self._moved_at = self._began
         self._announced: tuple[float | None, str, bool, bool] = (None, "", False, False)
@@ -252,13 +254,11 @@ class Announcer:
                 workers=workers,
             )
             has_advanced = pulse.has_advanced
-            is_leader = bool(
-                self._ledger.catalog.commit(
-                    expect={LEADER: fence},
-                    put={PULSE: beat.model_dump_json().encode()},
-                    delete=[RELIEFS] if has_advanced else [],
-                )
-            )
+            put = {PULSE: beat.model_dump_json().encode()}
+            is_leader = False
+            with suppress(DeposedError):
+                self._key.commit(self._ledger, fence, put, delete=[RELIEFS] if has_advanced else [])
+                is_leader = True
             self._announced = news
             if has_moved:
                 self._moved_at = now - age

@@ -5,7 +5,7 @@ not stop it while the same leader leads, and it would put an old value back. So 
 revision that the key had before it, which any later commit has changed.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from graphquilt.driver.election import DeposedError
 from graphquilt.runs.ledger import LEADER, Ledger
@@ -18,7 +18,13 @@ class OrderedKey:
         self._revision: int | None = None
 
     def commit(
-        self, ledger: Ledger, fence: int, put: Mapping[str, bytes], *, lease: int | None = None
+        self,
+        ledger: Ledger,
+        fence: int,
+        put: Mapping[str, bytes],
+        *,
+        delete: Sequence[str] = (),
+        lease: int | None = None,
     ) -> None:
         """Write these keys, so that they cannot arrive after a later value of ours. Raises `DeposedError`."""
         while True:
@@ -28,7 +34,9 @@ class OrderedKey:
                 entry = ledger.catalog.get(self._key)
                 revision = entry.revision if entry else ABSENT
             expect = {LEADER: fence, self._key: revision}
-            if (written := ledger.catalog.commit(expect=expect, put=put, lease=lease)) is not None:
+            if (
+                written := ledger.catalog.commit(expect=expect, put=put, delete=delete, lease=lease)
+            ) is not None:
                 self._revision = written if self._key in put else revision
                 return
             if not ledger.is_leader(fence):
