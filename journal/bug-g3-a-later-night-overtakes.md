@@ -5,12 +5,19 @@
 **Cause.** Each command campaigned whatever the queue held, and drove its own run.
 
 **Fix.** A command campaigns only when no older run is waited for (`driver/turns.py`). An older run is waited for while it is held, and for 30 s more if its command has not said goodbye.
-If that command is then seen alive on this machine, with the same scheduler and version, the next one drives its run first. So a pause of any length changes no bits there, and keeps nobody out.
+Unless that command is then seen to be dead, the next one *stands in*, and drives its run first. So a pause of any length changes no bits, and keeps nobody out.
 
-A command that is silent on another machine for two and a half minutes is passed. We do not drive its run, since it may need a fleet or keys that we lack. A snapshot that is still being taken is waited for 30 s; a cluster does not wait for one at all.
+At first we stood in only on the same machine and scheduler, and passed a run that was silent elsewhere. But a run needs only its snapshot, and gives the same bits on any engine.
+Since a dead command on another machine cannot be told from a paused one, its run is finished too, as on a cluster. Four limits keep that from harming later nights:
 
-**Test.** `test_a_paused_night_is_not_overtaken` and `test_a_night_that_stays_paused_is_driven_by_the_next`.
+- A run whose deadline has passed by the wall clock is failed, as its own command would do on waking. So yesterday's killed night does not use up today's six hours.
+- A run gets two stand-ins, since it may be what kills them.
+- A stand-in stops when its own run is cancelled or passes its deadline.
+- A silent run gives up its room if the next snapshot does not fit.
 
-**Cost.** Two commits a command, and a key under `callers/`. A command that was killed on another machine delays the next by up to two and a half minutes. One that was killed on this machine delays by 30 s only those that were already waiting.
+A run of another code version is still passed, since we could only start it again with other bits. A snapshot that is still being taken is waited for 30 s; a cluster does not wait for one at all.
 
-**Open.** `test_a_night_that_stays_paused_on_another_machine_is_not_overtaken` is expected to fail. Such a command cannot be told from a dead one, for which no night may wait for ever.
+**Test.** `test_a_paused_night_is_not_overtaken`, `test_a_night_that_stays_paused_is_driven_by_the_next`, and in the same file those of a night that is silent on another machine.
+
+**Cost.** Two commits a command, and a key under `callers/`. A command that was killed on another machine delays the next by up to two and a half minutes, and then by the rest of its run,
+which counts towards the next one's deadline and runs on the next one's machines. One that was killed on this machine delays by 30 s only those that were already waiting.

@@ -84,9 +84,11 @@ def carried_out(
             caller.start_workers(request.run_id)
         load_pipeline()
 
+        on_full_disk = None
         if caller:  # An interrupted run may hold the space that our snapshot needs.
-            once_reached(partial(caller.turns.fail_abandoned, spare_distant=False), request.deadline)
-        submitter = Submitter(ledger, blobs, home.config, say)
+            once_reached(caller.turns.fail_abandoned, request.deadline)
+            on_full_disk = partial(caller.turns.fail_abandoned, spare_distant=False)
+        submitter = Submitter(ledger, blobs, home.config, say, on_full_disk=on_full_disk)
         exports = ExportClient(ledger, blobs, say, has_fleet=caller is None)
         with _on_ctrl_c(_NOT_SUBMITTED.format(run_id=request.run_id)):
             record = stack.enter_context(submitter.submitted(replace(request, export=export)))

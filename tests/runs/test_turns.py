@@ -1,5 +1,6 @@
 """Commands that share a home with no cluster, while some are paused, cut off or dead, or the home is slow."""
 
+import errno
 import itertools
 import signal
 import subprocess
@@ -21,6 +22,7 @@ from graphquilt.runs.ledger import Ledger, clock_key
 from graphquilt.runs.retention import make_room
 from graphquilt.runs.submission import Submission, Submitter
 from graphquilt.storage.bucket import Bucket
+from graphquilt.storage.disk import Disk
 from tests.local_cluster import eventually
 from tests.runs.commands import Commands, toy_environment
 
@@ -135,27 +137,109 @@ def test_a_silent_command_on_another_machine_is_waited_for_a_while_and_then_pass
 
     with monkeypatch.context() as there:
         there.setattr(turns, "pid_namespace", lambda: "another machine")
-        turns.Turns(nights.ledger, "old", engine="").announce()
+        turns.Turns(nights.ledger, "old").announce()
     nights.ledger.take_order("old", "still taking its snapshot")
     own = nights.submit("new")
-    ours = turns.Turns(nights.ledger, "new", engine="")
+    ours = turns.Turns(nights.ledger, "new")
     assert ours.next_run(own) is None
     monkeypatch.setattr(turns, "GRACE_SECONDS", 0)
     assert ours.next_run(own) == own
     assert not nights.ledger.catalog.scan("callers/")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
 def test_a_night_that_stays_paused_on_another_machine_is_not_overtaken(nights, monkeypatch):
     from graphquilt.driver import turns
 
     with monkeypatch.context() as there:
         there.setattr(turns, "pid_namespace", lambda: "another machine")
-        turns.Turns(nights.ledger, "old", engine="").announce()
+        turns.Turns(nights.ledger, "old").announce()
     nights.submit("old")
     own = nights.submit("new")
     monkeypatch.setattr(turns, "GRACE_SECONDS", 0)
-    assert turns.Turns(nights.ledger, "new", engine="").next_run(own) != own
+    assert turns.Turns(nights.ledger, "new").next_run(own) != own
+
+
+@pytest.fixture
+def distant(nights, cli, toy, monkeypatch):
+    """Queues the run `old` for a command on another machine, which then falls silent."""
+    from graphquilt.driver import turns
+
+    nights.terms[0].lease.release()
+    monkeypatch.setattr(turns, "GRACE_SECONDS", 0)
+
+    def submit(hours_ago=0, **request):
+        with monkeypatch.context() as there:
+            there.setattr(turns, "pid_namespace", lambda: "another machine")
+            there.setattr(turns, "time", SimpleNamespace(time=lambda: time.time() - hours_ago * 3600))
+            turns.Turns(nights.ledger, "old").announce()
+        return nights.submit("old", **request)
+
+    return submit
+
+
+def next_night(cli, run_id="new", **request):
+    with carried_out(Submission(str(cli.graph), run_id, **request), cli.home, progress=False) as outcome:
+        return outcome.record
+
+
+def test_a_night_that_is_silent_on_another_machine_is_driven_by_the_next(cli, ledger, distant):
+    distant(hours_ago=5, deadline=6 * 3600)
+    record = next_night(cli)
+    assert (ledger.run("old").state, record.state, record.continues) == ("published", "published", "old")
+    assert not ledger.catalog.scan("callers/")
+
+
+def test_a_silent_night_whose_deadline_has_passed_is_failed_and_not_driven(cli, ledger, distant):
+    distant(hours_ago=24, deadline=6 * 3600)
+    assert next_night(cli).state == "published"
+    assert "deadline of 6:00:00 passed" in ledger.run("old").reason
+    assert not cli.starts("old")
+
+
+def test_a_silent_night_that_kills_its_drivers_does_not_kill_every_later_one(
+    cli, ledger, distant, monkeypatch
+):
+    drive = caller.Caller._drive
+    monkeypatch.setattr(
+        caller.Caller,
+        "_drive",
+        lambda self, run, fleet: sys.exit() if run.id == "old" else drive(self, run, fleet),
+    )
+    distant()
+    for run_id in "ab":
+        with pytest.raises(SystemExit):
+            next_night(cli, run_id)
+    assert next_night(cli).state == "published"
+    assert not ledger.queue()
+
+
+def test_a_command_that_drives_anothers_run_still_ends_at_its_own_deadline(cli, ledger, distant, monkeypatch):
+    monkeypatch.setenv("TOY_FRAME_AFTER", str(cli.graph.with_name("never")))
+    drive = caller.Caller._drive
+
+    def drive_too_late(self, run, fleet):
+        ledger.catalog.commit(expect={}, put={clock_key(ledger.run("new")): b"3600"})
+        drive(self, run, fleet)
+
+    monkeypatch.setattr(caller.Caller, "_drive", drive_too_late)
+    distant()
+    assert "deadline" in next_night(cli, deadline=3600).reason
+    assert ledger.run("old").state == "running"
+
+
+def test_a_silent_night_gives_up_its_room_if_the_next_snapshot_does_not_fit(
+    cli, ledger, distant, monkeypatch
+):
+    old = distant()
+    put = Disk.put
+
+    def put_if_there_is_room(disk, *arguments):
+        if list(disk.root.glob(f"{old.space}/*")):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return put(disk, *arguments)
+
+    monkeypatch.setattr(Disk, "put", put_if_there_is_room)
+    assert next_night(cli, deadline=120).state == "published"
 
 
 def test_a_deadline_passes_though_nobody_can_lead(cli, toy, monkeypatch):

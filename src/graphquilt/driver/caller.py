@@ -15,7 +15,7 @@ from graphquilt.driver import chores, election
 from graphquilt.driver.blame import Health
 from graphquilt.driver.chores import REPAIR_SECONDS, Repairer
 from graphquilt.driver.dead_link import WithoutDeadLink
-from graphquilt.driver.driver import Driver
+from graphquilt.driver.driver import WATCH_SECONDS, Driver
 from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Jobs
@@ -79,8 +79,8 @@ class Caller:
         self._workers = workers or 0
         workplace = Workplace(name="local", home=home.location, scratch=home.config.scratch)
         self._processes = None if scheduler else TaskProcesses(workplace)
-        engine = scheduler if isinstance(scheduler, str) else type(scheduler).__name__
-        self.turns = Turns(ledger, run_id, engine=engine)
+        self._run_id = run_id
+        self.turns = Turns(ledger, run_id)
         self._turn = ExitStack()
         """Undoes all that belongs to this process's term."""
         self._fleet: Fleet | None = None
@@ -119,13 +119,22 @@ class Caller:
                 time.sleep(POLL_SECONDS)
                 continue
             if due.id != run.id:
-                self._say_once(f"run {due.id} goes first, and its command is paused, so this one drives it")
+                if not patiently(partial(self.turns.stand_in, due, self._fleet.term.fence), GIVE_UP_SECONDS):
+                    self._end_turn()
+                    continue
+                self._say_once(
+                    f"run {due.id} goes first, and its command is silent, so this one drives it. "
+                    f"If it is not wanted: graphquilt cancel {due.id} --home {self._home.location}"
+                )
             try:
                 with self._turn:
                     self._lead(due, self._fleet)
             except DeposedError:
-                self._say("this process was paused or cut off, and lost its turn; it will wait for another")
-                self._give_up_if_stalled(due)
+                if due.id == run.id or patiently(self._is_running, GIVE_UP_SECONDS):
+                    self._say(
+                        "this process was paused or cut off, and lost its turn; it will wait for another"
+                    )
+                    self._give_up_if_stalled(due)
             self._fleet = None
         self._end_turn()
         with suppress(UnavailableError, DeposedError):  # Otherwise the next run does it.
@@ -181,6 +190,9 @@ class Caller:
                 f"finished no task: {self._home.location} may be too slow. Repeat the command to resume"
             )
 
+    def _is_running(self) -> bool:
+        return self._ledger.run(self._run_id).state == "running"
+
     def _has_work(self, run: RunRecord) -> bool:
         return self._ledger.run(run.id).state == "running" or bool(Exports(self._ledger).due())
 
@@ -230,7 +242,7 @@ class Caller:
         if (run := patiently(partial(ledger.run, run.id))).state == "running":
             patiently(partial(retention.make_room, ledger, fleet.blobs))
             self._drive(run, fleet)
-        patiently(partial(self.turns.fail_abandoned, spare_distant=True))
+        patiently(self.turns.fail_abandoned)
         patiently(self.turns.forget_the_gone)
         if patiently(Exports(ledger).due):
             perform_all = (
@@ -255,7 +267,13 @@ class Caller:
         def scratch() -> list[BlobRef]:
             return [ref for ref in driver.stored() if is_scratch(ref.space)]
 
+        def stop_if_ours_has_ended() -> None:
+            if not self._is_running():
+                fleet.term.lease.let_lapse()
+
         with closing(Jobs()) as jobs:
+            if run.id != self._run_id:  # Ours may be cancelled meanwhile, or pass its deadline.
+                jobs.repeat(stop_if_ours_has_ended, WATCH_SECONDS)
             if self._scheduler:
                 repairer = Repairer(fleet, lasting=lambda: [], passing=scratch)
                 jobs.repeat(repairer.repair, REPAIR_SECONDS, share=0.5)

@@ -1,9 +1,9 @@
 """Says whose turn it is, among the commands that share a home with no cluster: the oldest run's.
 
-Each command drives its own run, since only it knows the scheduler and has the keys. It leaves its name under
-`callers/RUN/` until it ends, and holds the run. A run is waited for while it is held. If its hold has lapsed
-and the name is still there, its command may be paused, cut off or dead, and it gets a little longer. After
-that, we drive it ourselves if we can see that its command lives and does as we would. Otherwise it is passed.
+Each command drives its own run. It leaves its name under `callers/RUN/` until it ends, and holds the run. A
+run is waited for while it is held. If its hold has lapsed and the name is still there, its command may be
+paused, cut off or dead, and it gets a little longer. After that, unless we can see that it is dead, we *stand
+in* and drive its run before ours. That needs only the snapshot, and gives the same bits on any engine.
 """
 
 import os
@@ -15,15 +15,18 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final, Self
 
+from graphquilt.driver.recorder import deadline_reason
 from graphquilt.errors import UnavailableError, UnreadableRecordError
 from graphquilt.runs import retention
-from graphquilt.runs.ledger import Ledger, past_key
+from graphquilt.runs.ledger import LEADER, Ledger, past_key
 from graphquilt.runs.records import PastRun, RunRecord
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import readable_values
 
 GRACE_SECONDS: Final = 30.0
 """Enough to take a hold again after an outage, to restart a killed command, or to queue a small run."""
+MOST_STAND_INS: Final = 2
+"""A run may be what kills its drivers, and must not kill every later night's."""
 _PREFIX: Final = "callers/"
 
 
@@ -49,11 +52,15 @@ class _Command(Frozen):
     namespace: str
     pid: int
     started: str | None
-    engine: str
+    began: float
+    """By its wall clock."""
+    stand_ins: int = 0
+    """How many other commands have begun to drive its run."""
 
     @classmethod
-    def ours(cls, engine: str) -> Self:
-        return cls(namespace=pid_namespace(), pid=os.getpid(), started=_started(os.getpid()), engine=engine)
+    def ours(cls) -> Self:
+        pid = os.getpid()
+        return cls(namespace=pid_namespace(), pid=pid, started=_started(pid), began=time.time())
 
     def lives(self) -> bool | None:
         """None if it is on another machine, so that we cannot tell."""
@@ -61,12 +68,13 @@ class _Command(Frozen):
 
 
 class Turns:
-    def __init__(self, ledger: Ledger, run_id: str, *, engine: str) -> None:
+    def __init__(self, ledger: Ledger, run_id: str) -> None:
         self._ledger = ledger
         self._run_id = run_id
-        self._us = _Command.ours(engine)
+        self._us = _Command.ours()
         self._key = f"{_PREFIX}{run_id}/{secrets.token_hex(4)}"
         self._waited_for: set[str] = set()
+        self._stood_in_for: set[str] = set()
         self._silent_since: dict[str, float] = {}
 
     def announce(self) -> None:
@@ -93,13 +101,44 @@ class Turns:
             now = time.monotonic()
             if now - self._silent_since.setdefault(run_id, now) < GRACE_SECONDS:
                 return None
-            alike = [command for command in commands[run_id].values() if command.engine == self._us.engine]
-            if run and run.code_version == own.code_version and any(command.lives() for command in alike):
+            silent = [command for command in commands[run_id].values() if command.lives() is not False]
+            is_alike = run and run.code_version == own.code_version
+            if run and silent and is_alike and not self._fail_if_overdue(run, silent):
                 return run
             self._forget([key for key, command in commands[run_id].items() if command.lives() is None])
         return own
 
-    def fail_abandoned(self, *, spare_distant: bool) -> None:
+    def _fail_if_overdue(self, run: RunRecord, commands: list[_Command]) -> bool:
+        """Its own command would do so on waking. And a night that was killed need not delay the next."""
+        deadline = run.terms.deadline
+        if not deadline or time.time() - max(command.began for command in commands) < deadline:
+            return False
+        stored = self._ledger.find(run.id)
+        return stored.record == run and self._ledger.stop(
+            stored, "failed", deadline_reason(deadline), expect={}
+        )
+
+    def stand_in(self, run: RunRecord, fence: int) -> bool:
+        """As the leader, note that we drive another command's run. Returns False if we are not to."""
+        if run.id in self._stood_in_for:
+            return True
+        commands = self._commands()[run.id]
+        count = max((command.stand_ins for command in commands.values()), default=0)
+        expect = {LEADER: fence}
+        if count >= MOST_STAND_INS:
+            if (stored := self._ledger.find(run.id)).record.state == "running":
+                self._ledger.stop(stored, "failed", retention.INTERRUPTED, expect=expect)
+            return False
+        put = {}
+        for key, command in commands.items():
+            if entry := self._ledger.catalog.get(key):
+                expect[key] = entry.revision
+                put[key] = command.model_copy(update={"stand_ins": count + 1}).model_dump_json().encode()
+        if put and self._ledger.catalog.commit(expect=expect, put=put):
+            self._stood_in_for.add(run.id)
+        return run.id in self._stood_in_for
+
+    def fail_abandoned(self, *, spare_distant: bool = True) -> None:
         """Fail the runs whose commands are gone. One that was only silent reopens its run when it is back."""
         spared = {self._run_id}
         for run_id, commands in self._commands().items():

@@ -1,5 +1,6 @@
 """The client's side of a run: take a snapshot and queue the run, or rejoin the run that has this ID."""
 
+import errno
 import json
 import logging
 import math
@@ -75,8 +76,20 @@ class _SnapshotLostError(Exception):
 
 
 class Submitter:
-    def __init__(self, ledger: Ledger, blobs: Blobs, config: Config, say: Callable[[str], None]) -> None:
-        """`say` is called with a message whenever the submission has to wait for something."""
+    def __init__(
+        self,
+        ledger: Ledger,
+        blobs: Blobs,
+        config: Config,
+        say: Callable[[str], None],
+        *,
+        on_full_disk: Callable[[], None] | None = None,
+    ) -> None:
+        """`say` is called with a message whenever the submission has to wait for something.
+
+        `on_full_disk` may fail other runs, which then give up their room.
+        """
+        self._on_full_disk = on_full_disk
         self._ledger = ledger
         self._blobs = blobs
         self._config = config
@@ -166,6 +179,10 @@ class Submitter:
         now = time.monotonic()
         if self._stopwatch.cost().seconds >= self._deadline:
             raise GraphquiltError(f"the run's deadline passed: {error}") from error
+        if self._on_full_disk and getattr(error.__cause__, "errno", None) in (errno.ENOSPC, errno.EDQUOT):
+            with suppress(UnavailableError):
+                self._on_full_disk()
+                make_room(self._ledger, self._blobs)
         if now >= self._reminder_due:
             self._say(str(error))
             self._reminder_due = now + REMINDER_SECONDS
