@@ -8,6 +8,10 @@
 
 **Test.** `test_the_first_timeout_follows_a_store_that_has_become_slow`, `test_a_renewal_goes_before_the_requests_that_are_waiting`, `test_in_a_slow_home_the_leader_takes_a_longer_lease`, `test_a_deadline_passes_though_nobody_can_lead` and `test_a_command_that_keeps_losing_its_turn_gives_up`.
 
-**Cost.** Where a read takes over 0.6 s, a dead driver is replaced later, by up to ten minutes. A campaign makes one more read. At 2.5 s a request the driver no longer loses its turn, but each step takes many requests in a row: a command with a deadline of 60 s still took about six minutes to end.
+**Cost.** Where a read takes over 0.6 s, a dead driver is replaced later, by up to ten minutes. A campaign makes one more read.
 
-**Open.** `test_in_a_slow_bucket_a_command_ends_within_a_minute_of_its_deadline` is expected to fail. It counted 54 requests in a row from the deadline to the command's end, or over two minutes at that speed. Ending without clearing up was not tried.
+**The late end.** At 2.5 s a request, a command with a deadline of 60 s still took about six minutes to end. Nobody looked at the time while it took its turn and read the run's receipts,
+and it then did all its usual clearing up: 54 requests in a row. A thread now fails the run as the deadline passes, and the command then only gives up its turn, its hold and its name.
+The scene now ends in under three minutes, its start included. A later run does the retention, before it begins if failed runs have piled up.
+`test_in_a_slow_bucket_a_command_ends_within_a_minute_of_its_deadline`, `test_a_deadline_passes_while_the_command_is_busy_with_something_slow` and
+`test_nights_that_all_miss_their_deadlines_do_not_pile_up` show it. A turn costs up to five more requests. A snapshot that is under way is still finished, so that the run can be resumed.

@@ -312,7 +312,6 @@ def test_a_new_task_process_needs_no_answer_from_the_bucket(tmp_path, s3_url, bu
     assert bucket_proxy.count("graphquilt.toml") == {"GET": 1}
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
 def test_in_a_slow_bucket_a_command_ends_within_a_minute_of_its_deadline(cli, s3_url, toy, monkeypatch):
     """Requests are counted, and not delayed. Those of one thread come one after another."""
     seconds_a_request = 2.5
@@ -331,3 +330,27 @@ def test_in_a_slow_bucket_a_command_ends_within_a_minute_of_its_deadline(cli, s3
     with pytest.raises(GraphquiltError, match="deadline of 1:00:00 passed"):
         embed(cli.graph, s3_url, deadline="1h", progress=False)
     assert threads.count(threading.current_thread()) * seconds_a_request <= 60
+
+
+def test_a_deadline_passes_while_the_command_is_busy_with_something_slow(cli, ledger, toy, monkeypatch):
+    def slowly(*_):
+        eventually(lambda: ledger.run("a").state == "failed")
+
+    monkeypatch.setattr(caller.retention, "make_room", slowly)
+    with pytest.raises(GraphquiltError, match="deadline of 0:00:05 passed"):
+        embed(cli.graph, cli.home.path, run_id="a", deadline="5s", progress=False)
+
+
+def test_nights_that_all_miss_their_deadlines_do_not_pile_up(cli, ledger, toy, monkeypatch):
+    monkeypatch.setenv("TOY_FRAME_AFTER", str(cli.graph.with_name("never")))
+    cli.home.config = Config(keep_runs=1)
+    drive = caller.Caller._drive
+
+    def drive_too_late(self, run, fleet):
+        ledger.catalog.commit(expect={}, put={clock_key(run): b"3600"})
+        drive(self, run, fleet)
+
+    monkeypatch.setattr(caller.Caller, "_drive", drive_too_late)
+    for run_id in "abcd":
+        assert next_night(cli, run_id, deadline=3600).state == "failed"
+    assert "a" not in [run.id for run in ledger.runs()]

@@ -88,6 +88,9 @@ class Caller:
         self._rested: set[str] = set()
         self._clock = (0, 0.0)
         """A revision of our run's record, and when the run's time would have begun had it never stopped."""
+        self._deadline = math.inf
+        self._is_overdue = False
+        """Whether our run has failed for its deadline. All that is left to do is then the next command's."""
         self._stalled = (-1, 0.0)
         """How many tasks were done when we last lost our turn, and when we first lost it at that count."""
 
@@ -107,9 +110,21 @@ class Caller:
         """
         rows = run.spec.snapshot.edge_rows + run.spec.snapshot.node_rows
         self._workers = self._workers or min(usable_cores(), max(2, rows // ROWS_PER_WORKER))
+        with closing(Jobs()) as jobs:
+            jobs.repeat(self._watch_deadline, WATCH_SECONDS)
+            self._take_turns(run)
+        self._end_turn()
+        if not self._is_overdue:
+            with suppress(UnavailableError, DeposedError):  # Otherwise the next run does it.
+                self._clear_up_after_a_killed_driver(run.id)
+
+    def _take_turns(self, run: RunRecord) -> None:
         patiently(self.turns.announce, GIVE_UP_SECONDS)
-        while patiently(partial(self._has_work, run), GIVE_UP_SECONDS):
-            if not (due := patiently(partial(self._next_run, run), GIVE_UP_SECONDS)):
+        while not self._is_overdue and patiently(partial(self._has_work, run), GIVE_UP_SECONDS):
+            due = patiently(partial(self._next_run, run), GIVE_UP_SECONDS)
+            if self._is_overdue:
+                return
+            if not due:
                 self._end_turn()
             elif not self._fleet and (term := patiently(self._campaign, GIVE_UP_SECONDS)):
                 self._fleet = self._begin_turn(term)
@@ -130,15 +145,14 @@ class Caller:
                 with self._turn:
                     self._lead(due, self._fleet)
             except DeposedError:
+                if self._is_overdue:
+                    return
                 if due.id == run.id or patiently(self._is_running, GIVE_UP_SECONDS):
                     self._say(
                         "this process was paused or cut off, and lost its turn; it will wait for another"
                     )
                     self._give_up_if_stalled(due)
             self._fleet = None
-        self._end_turn()
-        with suppress(UnavailableError, DeposedError):  # Otherwise the next run does it.
-            self._clear_up_after_a_killed_driver(run.id)
 
     def _clear_up_after_a_killed_driver(self, run_id: str) -> None:
         """It may have died just after it had ended the run. A snapshot is the last thing to be swept."""
@@ -163,22 +177,49 @@ class Caller:
         stored = self._ledger.find(run.id)
         if stored.record.state != "running":
             return run
-        if deadline := stored.record.terms.deadline:
-            self._keep_time(stored, deadline)
-        return self.turns.next_run(run)
+        self._keep_time(stored)
+        return None if self._is_overdue else self.turns.next_run(run)
 
-    def _keep_time(self, stored: Stored, deadline: float) -> None:
+    def _keep_time(self, stored: Stored) -> None:
         """A driver counts the time towards each deadline. We count our own, for while there is none."""
         run = stored.record
+        if not run.terms.deadline:
+            return
+        recorded = self._ledger.seconds_used(run)
         if self._clock[0] != stored.revision:
-            self._clock = (stored.revision, time.monotonic() - self._ledger.seconds_used(run))
-        used = time.monotonic() - self._clock[1]
-        expect = {LEADER: self._fleet.term.fence if self._fleet else ABSENT}
-        if used >= deadline:
-            self._ledger.stop(stored, "failed", deadline_reason(deadline), expect=expect)
-        elif self._fleet and used > self._ledger.seconds_used(run):
-            expect[run_key(run.id)] = stored.revision
+            self._clock = (stored.revision, time.monotonic() - recorded)
+        self._deadline = run.terms.deadline
+        used = max(recorded, time.monotonic() - self._clock[1])
+        if used >= self._deadline:
+            self._fail(stored)
+        elif self._fleet and used > recorded:
+            expect = {LEADER: self._fleet.term.fence, run_key(run.id): stored.revision}
             self._ledger.catalog.commit(expect=expect, put={clock_key(run): b"%f" % used})
+
+    def _watch_deadline(self) -> None:
+        """In a slow home, minutes may pass between two looks at the time by the thread that does the work."""
+        revision, began = self._clock
+        if self._is_overdue or time.monotonic() - began < self._deadline:
+            return
+        stored = self._ledger.find(self._run_id)
+        if (stored.revision, stored.record.terms.deadline) == (revision, self._deadline):
+            self._fail(stored)
+            return
+        self._deadline = math.inf  # It has ended, or may have been given more time. Its driver knows.
+        self._note_if_overdue(stored.record)
+
+    def _fail(self, stored: Stored) -> None:
+        fleet = self._fleet
+        expect = {LEADER: fleet.term.fence if fleet else ABSENT}
+        reason = deadline_reason(stored.record.terms.deadline or 0)
+        if self._ledger.stop(stored, "failed", reason, expect=expect):
+            self._note_if_overdue(stored.record.changed(state="failed", reason=reason))
+
+    def _note_if_overdue(self, run: RunRecord) -> None:
+        if run.state == "failed" and run.reason == deadline_reason(run.terms.deadline or 0):
+            self._is_overdue = True
+            if fleet := self._fleet:
+                fleet.is_leaving = True
 
     def _give_up_if_stalled(self, run: RunRecord) -> None:
         done = len(patiently(partial(self._ledger.receipts, run), GIVE_UP_SECONDS))
@@ -239,9 +280,19 @@ class Caller:
             jobs.repeat(lambda: self._name_unfit_workers(fleet), PING_SECONDS / 5)
             jobs.repeat(fleet.note_stores, PING_SECONDS / 2)
             _wait_for_workers(fleet)
-        if (run := patiently(partial(ledger.run, run.id))).state == "running":
+        stored = patiently(partial(ledger.find, run.id))
+        if stored.record.state == "running":
+            if run.id == self._run_id:
+                patiently(partial(self._keep_time, stored))
+            fleet.check_term()
             patiently(partial(retention.make_room, ledger, fleet.blobs))
-            self._drive(run, fleet)
+            # Commands that fail for their deadline free nothing, and every night's may.
+            if sum(each.state == "failed" for each in patiently(ledger.runs)) > self._home.config.keep_runs:
+                self._clean_up(fleet)
+            self._drive(stored.record, fleet)
+            self._note_if_overdue(patiently(partial(ledger.run, self._run_id)))
+        if self._is_overdue:
+            return
         patiently(self.turns.fail_abandoned)
         patiently(self.turns.forget_the_gone)
         if patiently(Exports(ledger).due):
@@ -249,11 +300,14 @@ class Caller:
                 partial(chores.export_while_due, fleet) if self._scheduler else in_this_process(fleet.blobs)
             )
             patiently(partial(end_due, ledger, fleet.blobs, perform_all, fence))
+        self._clean_up(fleet)
+
+    def _clean_up(self, fleet: Fleet) -> None:
         try:
             retention.clean_up(
-                ledger,
+                self._ledger,
                 fleet.blobs,
-                fence,
+                fleet.term.fence,
                 keep_runs=self._home.config.keep_runs,
                 keep_hours=self._home.keep_hours,
                 thorough=False,
@@ -269,7 +323,7 @@ class Caller:
 
         def stop_if_ours_has_ended() -> None:
             if not self._is_running():
-                fleet.term.lease.let_lapse()
+                fleet.is_leaving = True
 
         with closing(Jobs()) as jobs:
             if run.id != self._run_id:  # Ours may be cancelled meanwhile, or pass its deadline.

@@ -151,7 +151,9 @@ class Driver:
     def _follow_plan(self) -> End | Replan | Retraction:
         """Run one schedule, resuming from the receipts in the catalog."""
         loop = Loop()
+        self._check_term()
         schedule = self._schedule = self._patiently(partial(self._resume, loop))
+        self._check_term()
         bookkeeper = Bookkeeper(schedule, self._recorder(), self._fleet, loop)
         bookkeeper.flush(self._patiently)  # This posts the permits, without which no partition can start.
         bookkeeper.start()

@@ -29,6 +29,8 @@ class Fleet:
     """What a task needs in order to find the workers' stores, as of the last `note_stores`."""
     running_chores: set[object] = field(default_factory=set)
     """A token for each export or repair that has a task running. These go before a run's tasks."""
+    is_leaving: bool = False
+    """Whether to stop driving. The term lasts meanwhile, so that we may clear up on the workers."""
     _lock: threading.Lock = field(default_factory=threading.Lock)
 
     @cached_property
@@ -41,7 +43,7 @@ class Fleet:
         return catalog_identity(self.ledger.catalog)
 
     def check_term(self) -> None:
-        if not self.term.alive:
+        if self.is_leaving or not self.term.alive:
             raise DeposedError
 
     def note_stores(self) -> None:
