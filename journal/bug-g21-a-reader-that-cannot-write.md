@@ -12,4 +12,9 @@ A bucket has nothing like that: a client that can only get and list cannot be se
 
 **Cost.** A bucket keeps a day's refreshes, and an erased person stays that much longer. One setting, and one key for each replaced run.
 
-**Open.** `test_its_run_stays_in_a_bucket_until_it_is_closed` is expected to fail.
+**Why the rest cannot be mended.** `test_its_run_stays_in_a_bucket_until_it_is_closed` is expected to fail. Take two histories that differ only in whether such a reader is open.
+Gets and listings change nothing, so the bucket is the same in both, and it is all that retention shares with the reader. Retention therefore deletes the run in both or in neither.
+If in neither, no run is ever deleted, which breaks `keep_runs` and "Erasing a person". The ways round that each need something that such a reader lacks: a right to write somewhere,
+which is a hold; room for the whole run, which is an export; or a bucket that keeps old versions, which only moves the time limit into its lifecycle rule.
+
+Version 0.3 stated this exception too, and kept the run only while it was among the last `keep_runs`. That still holds, and `keep_hours` only adds to it.
