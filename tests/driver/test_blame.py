@@ -238,3 +238,20 @@ def test_a_machine_that_has_just_stalled_is_raced_soon_and_is_neither_waited_for
     bench.wait(1)
     assert bench.started() == ["x/0", "x/0", "y/0"]
     assert [start.worker for start in bench.starts] == ["a", "b", "b"]
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_driver_that_misses_stores_takes_no_single_workers_word_that_scratch_is_lost(is_lost):
+    """That worker may be on the driver's machine, and cut off with it."""
+    bench = Bench(step("x", 1), step("y", 1, reads_all=(Output("x", "out"),)))
+    bench.finish(bench.latest("x"))
+    bench.lost.add(ref("x"))
+    bench.blobs.unreachable = lambda seconds: ["one store", "another"]
+    bench.fail(bench.latest("y"), "lost", ref("x"))
+    bench.wait(1)
+    assert bench.started() == ["x/0", "y/0", "y/0"]
+    if is_lost:
+        bench.fail(bench.latest("y"), "lost", ref("x"))
+    else:
+        bench.finish(bench.latest("y"))
+    assert bench.started()[3:] == ["x/0"] * is_lost

@@ -15,7 +15,7 @@ from typing import Final, NamedTuple, TypeVar
 from graphquilt.dataflow.tasks import Replan, Step
 from graphquilt.driver import chores
 from graphquilt.driver.backlog import Backlog, StepState
-from graphquilt.driver.blame import LONGEST_RETRY_SECONDS
+from graphquilt.driver.blame import LONGEST_RETRY_SECONDS, SECOND_MACHINE_SECONDS
 from graphquilt.driver.dispatcher import Assignment, Dispatcher
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Loop
@@ -442,17 +442,29 @@ class Schedule:
             self._audit_previous(digests, f"task {task}: {failure.message}")
 
     def _audit(self, suspects: set[BlobRef]) -> None:
-        def audit() -> list[BlobRef]:
-            self._fleet.note_stores()
-            return find_lost(self._fleet.blobs, sorted(suspects), self.backlog.stored)
+        blobs = self._fleet.blobs
 
-        def on_audited(lost: list[BlobRef]) -> None:
+        def audit() -> tuple[list[BlobRef], bool]:
+            self._fleet.note_stores()
+            lost = find_lost(blobs, sorted(suspects), self.backlog.stored)
+            return lost, bool(lost and blobs.unreachable(SHORT_PING_SECONDS))
+
+        def on_audited(lost: list[BlobRef], misses_stores: bool) -> None:
             self._is_auditing = False
             self._found(ref.digest for ref in suspects.difference(lost))
-            self._remake(lost)
+            # We may be cut off together with the worker that missed them. Its task is being tried elsewhere.
+            if not misses_stores or any(map(self._is_widely_missed, suspects)):
+                self._remake(lost)
 
         self._is_auditing = True
-        self._await(audit, on_audited)
+        self._await(audit, lambda found: on_audited(*found))
+
+    def _is_widely_missed(self, ref: BlobRef) -> bool:
+        """Whether a second machine has missed it too, or has had the time to turn up."""
+        if (absence := self._absences.get(ref.digest)) is None:
+            return False
+        has_waited = absence.last_noticed - absence.first_noticed >= SECOND_MACHINE_SECONDS
+        return has_waited or len(absence.machines) >= min(2, self._fleet.health.machines)
 
     def _audit_previous(self, digests: Collection[str], reason: str) -> None:
         """Go on without the lost parts of the previous run. Anything else that is older is the snapshot's."""
