@@ -211,10 +211,12 @@ def test_a_renewal_goes_before_the_requests_that_are_waiting(client, bucket_prox
         pool.submit(catalog.get, "key")
         is_slow.wait()
         commits = [pool.submit(catalog.commit, expect={}, put={"key": b"1"}) for _ in range(3)]
-        eventually(lambda: len(catalog._lock._others) == 3)
-        renewal = pool.submit(catalog.renew, lease)
-        eventually(lambda: catalog._lock._urgent)
-        may_answer.set()
+        try:
+            eventually(lambda: len(catalog._lock._others) == 3)
+            renewal = pool.submit(catalog.renew, lease)
+            eventually(lambda: catalog._lock._urgent)
+        finally:
+            may_answer.set()
     assert renewal.result()
     assert sorted(commit.result() for commit in commits) == [lease + 2, lease + 3, lease + 4]
 
