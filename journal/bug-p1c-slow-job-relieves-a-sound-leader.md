@@ -1,6 +1,6 @@
 # A slow job of the driver's own had a sound leader relieved
 
-**How it showed.** While no task ran, the pulse stopped for as long as the driver did anything itself. After 45 s a standby took over, and began the same job again.
+**How it showed.** While no task ran, the pulse stopped for as long as the driver did anything itself. After 45 s a standby took over, and began the same job again. On a real cluster whose count of copies was made to take 70 s, a run took 133 s and two leaders; it now takes 78 s and one.
 
 **The jobs.** We went through all that the driver does, and timed the computing with production's plan (172,000 tasks, 600 machines, no real stores) on a busy machine.
 
@@ -11,7 +11,7 @@
 | Taking back receipts | A commit for each batch, of which there may be thousands | It beats at each commit |
 | Starting 20,000 tasks, less Dask's part; finding what a loss makes due | 0.4 s; 0.3 s | As before |
 
-**Test.** `test_a_run_is_not_held_up_by_a_slow_job_of_the_drivers_until_that_seems_blocked` and the two tests after it.
+**Test.** `test_a_run_is_not_held_up_by_a_slow_job_of_the_drivers_until_that_seems_blocked` and the three tests after it.
 
 **Cost.** If one of the first row's threads blocks for good, without an error, while the rest of the leader works, the relief comes after 16 minutes and not 45 s.
 A link that drops only large packets would look like that, so a coordinator's pings now fill a packet.

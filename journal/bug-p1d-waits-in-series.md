@@ -11,6 +11,9 @@ The leader's machine was a worker too. Each step then waited 5 s for that loser 
 - A leader whose scheduler has been silent for half a minute asks for relief.
 - A machine that has lost a race or gone down, and has finished nothing since, is raced as soon as it is late, is not waited for as the loser, and is the last choice for a lone task. A relieved leader's machine starts as one.
 
+With the same seed, that fault then took 69 s and 41 s, and a spinning scheduler 47 s in place of 75.
+What is left after a fault to a leader is mostly computing: the workers start again, which took 7 to 15 s on a busy machine, and then two or three runs follow.
+
 **Test.** `test_a_leader_without_stores_goes_soon_after_its_run_stops_if_a_standby_has_them`, `test_a_leader_whose_scheduler_has_fallen_silent_asks_for_relief`, and the last test of `test_blame.py`.
 
 **Cost.** Such a machine's late result is not compared with the winner's, and a few more tasks are raced. The pulse has one more field.

@@ -539,6 +539,15 @@ def test_a_slow_job_holds_a_run_up_if_its_machine_is_cut_off_from_the_stores():
     assert bench.schedule.is_held_up
 
 
+def test_so_does_a_lack_of_copies_which_only_another_leader_could_repair():
+    bench = Bench(step("x", 1, keeps=("out",)))
+    bench.blobs.copies_found = 1
+    bench.schedule._fleet.pulse.is_cut_off = True
+    bench.finish(bench.latest("x"))
+    bench.wait(30)
+    assert bench.schedule.is_held_up
+
+
 def test_the_pulse_beats_between_the_jobs_with_which_a_driver_takes_over_and_within_a_retraction(
     ledger, coordinators
 ):

@@ -206,9 +206,10 @@ class Schedule:
     @property
     def is_held_up(self) -> bool:
         """Whether the run stands still for a reason that may lie with the driver's own machine."""
-        if self._loop.waiting_for or (self._jobs and self._fleet.pulse.is_cut_off):
+        lacks_copies = self._short_of_copies or any(self._uncounted.values())
+        if self._loop.waiting_for or (self._fleet.pulse.is_cut_off and (self._jobs or lacks_copies)):
             return not self.dispatcher.is_working
-        if self._short_of_copies or any(self._uncounted.values()):
+        if lacks_copies:
             return not self.dispatcher.machines.fit  # The workers have seen that too, if there are any.
         if any(self._loop.now() - began < LONGEST_JOB_SECONDS for began in self._jobs.values()):
             return False  # Another driver would only begin it again.
