@@ -25,8 +25,16 @@ A promoted night of wrong ids, and the return from it, made the usual share 0, s
 A sound night was held when other shoppers than last night's had all the searches. So the census also counts the nodes that join a relation and had several other edges,
 and the night passes if those fill the gap (`test_other_shoppers_may_search_tonight_if_they_are_known`). Wrong ids that all belong to other busy nodes are thus left to the checks of drift.
 
-**Open.** A night in which a fifth of the products have another id passes: `test_a_night_in_which_only_some_ids_are_wrong_is_held` is expected to fail. The limit leaves room for missed nights, and no tighter one was tried.
+**Small wrecks.** A night in which a fifth of the products had another id still passed. A tighter limit cannot mend that: a sound week's window loses up to 37% of its shoppers after two missed nights.
+But a node that leaves takes its edges with it, whereas one that gets a wrong id leaves them to that id. So each shard now keeps a sample of *imprints*, the hashes of a node's neighbours in one relation
+(`pipeline/imprints.py`). A night is held if over 2% of those that are found again have passed to another node, beyond chance and beyond twice what is usual. That needs no earlier night to go by.
+`test_a_night_in_which_only_some_ids_are_wrong_is_held` and `test_searches_that_are_given_to_other_known_shoppers_are_held` show it, and [the sound nights](holds-on-sound-nights.md) have the counts.
+It costs eight bytes of scratch for each key and relation of a split, a third section in `signatures`, and two more blobs for each shard. A planned change of over 2% of the ids needs one `promote`.
+
+**Open.** `test_a_wreck_that_is_like_an_ordinary_change_is_held` is expected to fail. If 1% of the products have another id, the edges are those of a night on which a shop merged or relisted as many.
+If one row in twenty has a wrong target, no imprint passes on, and fewer edges change than on one sound night of a week's window. Nodes with one edge have no imprint that is their own.
 
 The checks of drift do not see a small relation whose nodes are held in place by a larger one. So counting those that join at first let through two wrecks that were held without it: purchases whose ids are all shifted onto other known items,
 and purchases with row numbers for ids. The excuse now holds only for a relation's more numerous end, and only if most of tonight's nodes there are known (`test_wrong_ids_that_belong_to_other_nodes_are_held`).
-Wrong ids of known nodes at that end have the very counts of the sound night, and still pass.
+Wrong ids of known nodes at that end have the very counts of the sound night. The imprints tell them apart, if a node has two edges. Nor is there any excuse once the nodes have stayed on two nights in a row
+(`test_other_known_shoppers_may_take_over_a_relation_unless_its_own_usually_stay`), so a campaign that then turns to other shoppers needs one `promote`.

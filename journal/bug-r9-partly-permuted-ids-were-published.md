@@ -13,4 +13,5 @@ We first asked for five edges on both nights. That missed 45% on a month of Amaz
 **Cost.** `RunFacts` has `moved`. A permutation of under an eighth of a type still passes, and so does one that the sample meets ten times or fewer.
 [The sound nights](holds-on-sound-nights.md) show what it holds that it should not.
 
-**Open.** `test_a_night_in_which_only_some_ids_are_wrong_is_held` permutes 8% of the products, and is expected to fail. Nodes also move far on sound nights, and no lower limit was tried.
+**Small wrecks.** A night with 8% of the products permuted still passed, and up to 6% of a type's nodes move as far on sound nights. [The imprints](bug-r8-replaced-ids-were-published.md) hold it, and one with 4%
+(`test_a_night_in_which_only_some_ids_are_wrong_is_held`).

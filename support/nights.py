@@ -51,6 +51,14 @@ def rekeyed(edges: pa.Table, every: int) -> pa.Table:
     return _with_targets(edges, lambda ids: np.where(ids % every, ids, ids + 10**12))
 
 
+def shuffled(edges: pa.Table, share: float) -> pa.Table:
+    """That share of the rows has the target of some other row."""
+    random = np.random.default_rng(0)
+    return _with_targets(
+        edges, lambda ids: np.where(random.random(len(ids)) < share, random.permutation(ids), ids)
+    )
+
+
 def repeated(edges: pa.Table, share: float) -> pa.Table:
     """That share of the rows is replaced by repeats of the others."""
     kept = np.random.default_rng(0).permutation(len(edges))[: round((1 - share) * len(edges))]

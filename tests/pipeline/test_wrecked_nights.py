@@ -13,7 +13,7 @@ from graphquilt.runs.checks import concerns
 from graphquilt.settings import CheckSettings
 from graphquilt.tools.synth import Recipe, write_graph
 from support.inprocess import prepare, run
-from support.nights import WRECKS, figures, permuted, rekeyed
+from support.nights import WRECKS, figures, permuted, rekeyed, shuffled
 from support.shapes import node_table
 
 CONCERNS = {
@@ -123,13 +123,32 @@ def test_other_shoppers_may_search_tonight_if_they_are_known(tmp_path, first_sea
     assert ("have their ids changed" in judge(night(first_searcher, monday), monday)) == is_held
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
 @pytest.mark.parametrize(
     "wreck", [partial(rekeyed, every=5), partial(permuted, share=0.08)], ids=["replaced", "permuted"]
 )
 def test_a_night_in_which_only_some_ids_are_wrong_is_held(run_night, monday, monkeypatch, wreck):
     monkeypatch.setitem(WRECKS, "small", wreck)
-    assert judge(run_night(1, monday, "small"), monday)
+    tuesday = run_night(1, monday, "small")
+    assert "the very edges of relation" in judge(tuesday, monday)
+    assert not judge(run_night(2, tuesday), tuesday, monday)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
+@pytest.mark.parametrize(
+    "wreck", [partial(rekeyed, every=100), partial(shuffled, share=0.05)], ids=["few ids", "single rows"]
+)
+def test_a_wreck_that_is_like_an_ordinary_change_is_held(run_night, monday, monkeypatch, wreck):
+    monkeypatch.setitem(WRECKS, "tiny", wreck)
+    assert judge(run_night(1, monday, "tiny"), monday)
+
+
+def test_imprints_are_compared_however_the_shards_change(tmp_path):
+    last = purchases(tmp_path, ITEMS)
+    for swaps, memory in enumerate((0.0004, 0.0006, 2), start=1):
+        items = np.where(ITEMS < 30, (ITEMS + swaps) % 30, ITEMS)
+        last = purchases(tmp_path, items, last, task_memory_gib=memory, partitions=2)
+        renamed = figures(last).census.renamed["bought"]["item"]
+        assert (renamed.sampled, renamed.passed, renamed.kept) == (120, 30, 90)
 
 
 @pytest.mark.parametrize(
@@ -159,3 +178,21 @@ def test_wrong_ids_that_belong_to_other_nodes_are_held(tmp_path, wreck):
 
     monday = night(bought)
     assert judge(night(wreck(bought), monday), monday)
+
+
+def test_searches_that_are_given_to_other_known_shoppers_are_held(tmp_path):
+    terms = np.random.default_rng(0).integers(0, 100, 400)
+
+    def night(first, last=None):
+        edges = {
+            "src_type": ["shopper"] * (4000 + len(terms)),
+            "src": [*np.arange(4000) // 10, *first + np.arange(len(terms)) // 2],
+            "relation": ["bought"] * 4000 + ["searched"] * len(terms),
+            "dst_type": ["item"] * 4000 + ["term"] * len(terms),
+            "dst": [*ITEMS, *terms],
+        }
+        pq.write_table(pa.table(edges), tmp_path / "edges.parquet")
+        return run(*prepare(tmp_path / "edges.parquet", tmp_path / "blobs", last and last.manifest))
+
+    monday = night(0)
+    assert "type 'shopper' have the very edges of relation 'searched'" in judge(night(200, monday), monday)

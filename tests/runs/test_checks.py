@@ -3,7 +3,7 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from graphquilt.pipeline.facts import Census, DistinctEdges, Recall, Survivors
+from graphquilt.pipeline.facts import Census, DistinctEdges, Recall, Renamed, Survivors
 from graphquilt.runs.checks import Figures, concerns
 from graphquilt.settings import CheckSettings
 
@@ -118,7 +118,6 @@ def test_only_an_earlier_night_that_is_like_tonight_excuses_it():
 def test_a_relation_that_was_there_for_two_nights_is_missed_though_the_week_before_lacked_it():
     without = night(edges={"bought": 900})
     assert concerns(without, night(), CheckSettings(), [without] * 6 + [night()])
-    assert not concerns(without, night(), CheckSettings(), [without] * 7)
 
 
 def test_a_wreck_that_was_once_current_does_not_excuse_the_same_wreck():
@@ -166,10 +165,14 @@ def test_running_the_same_edges_twice_says_nothing_of_how_many_nodes_usually_go(
     assert concerns(having("03", 0.1), having("02", 1), CheckSettings(), earlier)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks just like the end of one bad night")
 def test_a_relation_that_fails_on_its_second_night_is_missed():
     without = night(edges={"bought": 900})
     assert concerns(without, night(), CheckSettings(), [without] * 7)
+
+
+def test_a_relation_that_was_misnamed_for_one_night_does_not_hold_the_next():
+    misnamed = night(edges={"bought": 900, "Rated": 100})
+    assert not concerns(night(), misnamed, CheckSettings(), [night()] * 7)
 
 
 @pytest.mark.parametrize("edges", [{"bought": 450, "rated": 50}, {"bought": 900}], ids=["half", "a relation"])
@@ -183,3 +186,43 @@ def test_a_night_of_wrong_ids_and_the_return_from_it_do_not_excuse_another(wrong
     earlier = [having("0a01", 0.99), having("0b01", 0.99), having("0202", 0)]
     assert not concerns(having("0c01", 0), earlier[-1], CheckSettings(), earlier[:-1])
     assert concerns(having(f"0e{wrong_ids}", 0), having("0c01", 0), CheckSettings(), earlier)
+
+
+def renaming(passed, shared=0):
+    counts = Renamed(sampled=2000, shared=shared, kept=1000 - passed, passed=passed)
+    return night(renamed={"bought": {"shopper": counts}})
+
+
+@pytest.mark.parametrize(
+    ("passed", "is_held"),
+    [
+        ([0, 0, 15], False),
+        ([0, 0, 40], True),
+        ([0, 40, 40], False),
+        ([40, 0, 40], True),
+        ([40, 40, 0, 60], False),
+        ([40, 40, 0, 200], True),
+    ],
+    ids=["a few", "more", "the return", "after a planned change", "as usual", "more than usual"],
+)
+def test_the_nodes_that_have_another_id_are_judged_by_how_many_usually_do(passed, is_held):
+    *earlier, last_night, tonight = map(renaming, passed)
+    assert bool(concerns(tonight, last_night, CheckSettings(), earlier)) == is_held
+    assert not concerns(tonight, last_night, CheckSettings(max_drift=1), earlier)
+
+
+def test_nodes_that_are_often_alike_may_have_the_neighbours_of_others_by_chance():
+    assert not concerns(renaming(100, shared=200), night(), CheckSettings())
+    assert concerns(renaming(500, shared=200), night(), CheckSettings())
+
+
+@pytest.mark.parametrize(("shares", "is_held"), [([0.99], False), ([0.99, 0], False), ([0.99, 0.99], True)])
+def test_other_known_shoppers_may_take_over_a_relation_unless_its_own_usually_stay(shares, is_held):
+    def searching(share):
+        counts = Survivors(nodes_before=100, weight_before=100, weight=round(100 * share), joined=100)
+        return night(
+            survivors={"rated": {"shopper": counts}}, connected={"rated": {"shopper": 100, "store": 8}}
+        )
+
+    *earlier, last_night = map(searching, shares)
+    assert bool(concerns(searching(0), last_night, CheckSettings(), earlier)) == is_held

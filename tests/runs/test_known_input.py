@@ -1,8 +1,13 @@
 """Data is known by its content, and a path or an ID gives only a guess at its age."""
 
+import gzip
+import os
 import shutil
+import time
 
 import numpy as np
+import pyarrow.csv
+import pyarrow.parquet as pq
 import pytest
 
 from graphquilt.home import Config
@@ -191,16 +196,112 @@ def test_a_rollback_rejects_the_input_of_a_run_that_retention_has_removed(nights
     assert nights.complete(nights.submit("again", data="tue")) == "held"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="input is known only by its files' bytes")
-def test_rejected_rows_are_known_in_files_that_were_written_again(nights):
-    nights.publish("mon", "tue")
+def rewritten(edges, folder, how):
+    folder.mkdir()
+    if how == "as text":
+        pyarrow.csv.write_csv(edges, folder / "0.csv")
+    elif how == "in two files, backwards":
+        pq.write_table(edges[100:][::-1], folder / "0.parquet", compression="gzip")
+        pq.write_table(edges[:100], folder / "1.parquet")
+    else:
+        pq.write_table(edges.replace_schema_metadata(how), folder / "0.parquet")
+    return folder
+
+
+@pytest.fixture
+def deliver(nights, tmp_path):
+    """Submit one of two nights' rows, written in some way, and complete the run with their real census."""
+    for night in range(2):
+        write_graph(str(tmp_path / f"graph{night}"), Recipe(edges=5000, night=night))
+
+    def deliver(run_id, night, how=None):
+        folder = rewritten(pq.read_table(tmp_path / f"graph{night}/edges"), tmp_path / run_id, how)
+        return nights.complete(submit(nights, run_id, folder), counted(folder, tmp_path / "counted"))
+
+    return deliver
+
+
+@pytest.mark.parametrize("rolled_back", [False, True], ids=["old", "rejected"])
+@pytest.mark.parametrize(
+    "how", ["as text", "in two files, backwards", {"org.apache.spark.version": "4"}], ids=str
+)
+def test_rows_are_known_in_files_that_were_written_again(nights, deliver, rolled_back, how):
+    assert [deliver("mon", 0), deliver("tue", 1)] == ["published"] * 2
+    if rolled_back:
+        nights.roll_back()
+    nights.clean_up(keep=1)
+    assert deliver("wed", 1 if rolled_back else 0, how) == "held"
+    assert ("a rollback rejected" if rolled_back else "first submitted") in nights.ledger.run("wed").reason
+    assert deliver("thu", 0 if rolled_back else 1, how) == "published"
+
+
+def test_what_an_author_notes_in_a_footer_counts_as_data(nights, deliver):
+    assert [deliver("mon", 0), deliver("tue", 1, {"day": "tue"})] == ["published"] * 2
     nights.roll_back()
-    (again := nights.folder / "again.csv").write_text("dst,src\ntue,a\n")
-    assert nights.complete(submit(nights, "again", again)) == "held"
+    assert deliver("again", 1, {"day": "tue", "writer.model.name": "other"}) == "held"
+    assert deliver("wed", 1, {"day": "wed"}) == "published"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without times, only a known path tells of age")
-def test_a_backfill_without_times_does_not_replace_a_later_night(nights, market):
-    for night in (0, 1, 3, 4):
+def test_the_checksum_depends_on_every_column(tmp_path):
+    write_graph(str(tmp_path / "graph"), Recipe(edges=5000, times=True))
+    edges = pq.read_table(tmp_path / "graph/edges")
+    checksums = {counted(tmp_path / "graph", tmp_path / "blobs").checksum}
+    for name in ("src_type", "src", "dst", "relation", "weight", "time", None):
+        other = edges.set_column(edges.column_names.index(name), name, edges[name][::-1]) if name else edges
+        checksums.add(counted(rewritten(other, tmp_path / str(name), None), tmp_path / "blobs").checksum)
+    assert len(checksums) == 8
+
+
+@pytest.mark.parametrize(("before", "missed"), [((0, 1, 3, 4), 2), ((0, 2), 1), ((1, 2, 3), 0)], ids=str)
+def test_a_backfill_without_times_does_not_replace_a_later_night(nights, market, before, missed):
+    for night in before:
+        assert nights.complete(nights.submit(f"n{night}"), market[night]) == "published"
+    assert nights.complete(nights.submit("missed"), market[missed]) == "held"
+    assert nights.complete(nights.submit("next"), market[4]) == "published"
+
+
+@pytest.mark.parametrize(
+    ("hours_ago", "state"),
+    [
+        ({3: 24, 4: 1, 0: 96}, "held"),
+        ({1: 1, 0: 24}, "held"),
+        ({0: 48, 1: 1, 2: 5}, "published"),
+        ({0: 0.1, 1: 0.5}, "published"),
+        ({0: -48, 1: 1}, "published"),
+    ],
+    ids=["missed", "the second run", "after a late correction", "copied together", "after a wrong clock"],
+)
+def test_old_files_without_times_are_held_unless_their_edges_move_on(nights, market, hours_ago, state):
+    for night, hours in hours_ago.items():
+        (file := nights.folder / f"{night}.csv.gz").write_bytes(gzip.compress(b"src,dst\na,n%d\n" % night))
+        os.utime(file, (0, time.time() - 3600 * hours))
+        found = nights.complete(submit(nights, f"n{night}", file), market[night])
+    assert found == state
+
+
+def test_a_correction_in_place_may_remove_the_newest_file(nights):
+    (folder := nights.folder / "latest").mkdir()
+    for name in ("old", "junk"):
+        (folder / f"{name}.csv").write_text(f"src,dst\na,{name}\n")
+    os.utime(folder / "old.csv", (0, time.time() - 86_400))
+    nights.complete(submit(nights, "mon", folder))
+    (folder / "junk.csv").unlink()
+    assert nights.complete(submit(nights, "corrected", folder)) == "published"
+
+
+def test_a_correction_in_place_may_undo_some_of_last_nights_changes(nights, market):
+    for run_id, night in [("mon", 0), ("tue", 2), ("corrected", 1)]:
+        assert nights.complete(nights.submit(run_id, path="latest"), market[night]) == "published"
+
+
+def test_the_nights_before_a_fresh_run_say_nothing_of_the_order_of_those_after_it(nights, market):
+    for number, night in enumerate([0, 1, 3, 0, 1, 2]):
+        census = market[night].model_copy(update={"checksum": str(number)})
+        assert nights.complete(nights.submit(f"n{number}", fresh=night == 0), census) == "published"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sound night after a bad one looks the same")
+def test_a_backfill_without_times_is_known_in_a_home_of_two_nights(nights, market):
+    for night in (3, 4):
         nights.complete(nights.submit(f"n{night}"), market[night])
-    assert nights.complete(nights.submit("n2"), market[2]) == "held"
+    assert nights.complete(nights.submit("n0"), market[0]) == "held"

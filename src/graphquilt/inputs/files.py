@@ -100,6 +100,8 @@ class Metadata(Frozen):
     blocks: tuple[Block, ...]
     field_ids: dict[str, int] = Field(default_factory=dict)
     """The numbers by which Delta and Iceberg know the columns, whatever they are called later."""
+    notes: str = ""
+    """A hash of the keys and values that its author has put in a Parquet footer, if there are any."""
     tail_bytes: int = 0
     """How many bytes at the file's end every reader needs in order to load the Parquet footer."""
     delimiter: str | None = None
@@ -144,6 +146,8 @@ class SourceFile:
     """This is set in a table with a log, whose columns may have been renamed or dropped."""
     version: int | None = None
     """That of its Delta or Iceberg table."""
+    written: float = 0
+    """When it was last modified, in seconds since the epoch, if that is known."""
 
     @classmethod
     def of_bytes(cls, name: str, holds: FileKind, data: memoryview) -> "SourceFile":
@@ -185,7 +189,7 @@ def open_local(path: Path, name: str, holds: FileKind) -> SourceFile:
             raise BadInputError(f"{name}: it changed while the snapshot was being taken")
         return memoryview(data)
 
-    return SourceFile(name, holds, listed.st_size, read)
+    return SourceFile(name, holds, listed.st_size, read, written=listed.st_mtime)
 
 
 def _version_of(found: os.stat_result) -> tuple[int, ...]:
@@ -195,7 +199,8 @@ def _version_of(found: os.stat_result) -> tuple[int, ...]:
 
 def open_object(url: str, listed: "ObjectMeta", name: str, holds: FileKind) -> SourceFile:
     pinned = InputFile(name=name, holds=holds, size=listed["size"], checksum=listed["e_tag"] or "", url=url)
-    return SourceFile(name, holds, pinned.size, partial(_read_object, url, pinned.checksum), pinned)
+    read = partial(_read_object, url, pinned.checksum)
+    return SourceFile(name, holds, pinned.size, read, pinned, written=listed["last_modified"].timestamp())
 
 
 def _read_object(url: str, etag: str, start: int, stop: int) -> memoryview:

@@ -6,6 +6,7 @@ import shutil
 import tempfile
 from codecs import BOM_UTF8
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from pathlib import PurePosixPath
 from typing import NamedTuple
 
@@ -204,7 +205,8 @@ def decompressed(file: SourceFile) -> SourceFile:
         shutil.copyfileobj(pa.input_stream(packed, compression=codec, buffer_size=8 * BLOCK_BYTES), unpacked)
         unpacked.flush()
         with pa.memory_map(unpacked.name) as mapped:
-            return SourceFile.of_bytes(file.name, file.holds, memoryview(mapped.read_buffer()))
+            plain = SourceFile.of_bytes(file.name, file.holds, memoryview(mapped.read_buffer()))
+    return replace(plain, written=file.written)
 
 
 def _refuse_stray_quotes(name: str, lines: bytes, delimiter: str, columns: Sequence[str]) -> None:

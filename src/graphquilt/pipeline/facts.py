@@ -81,6 +81,8 @@ class DistinctEdges(Frozen):
     sampled_share: float
     sketch: str
     """A MinHash, in hexadecimal. Two nights' bytes agree as often as an edge of either is an edge of both."""
+    long_sketch: str = ""
+    """Another, which shows smaller changes. Version 0.3 had only the first."""
 
     def error(self, relation: str) -> float:
         """The standard error of a relation's count. An empty sample is no surer than a sample of one."""
@@ -101,6 +103,22 @@ class Survivors(Frozen):
     @property
     def share(self) -> float:
         return self.weight / self.weight_before
+
+
+class Renamed(Frozen):
+    """A sample of the sets of neighbours that one type's nodes have in one relation. See `imprints`."""
+
+    sampled: int
+    shared: int
+    """Those that several nodes have tonight."""
+    kept: int
+    """Those that one node has, and had last night."""
+    passed: int
+    """Those that one node has, and that another had last night."""
+
+    @property
+    def share(self) -> float:
+        return self.passed / max(self.passed + self.kept, 1)
 
 
 class Moved(Frozen):
@@ -131,8 +149,11 @@ class Census(Facts):
     """The time of the latest edge whose date is believed, in seconds since the epoch, if any has a time."""
     lenient_end: int | None = None
     """A later one, if the log has dwindled so far that an earlier night may have believed more of it."""
+    checksum: str = ""
+    """A hash of the rows that were read. It does not depend on their order, or on the files that had them."""
     survivors: dict[str, dict[str, Survivors]] = Field(default_factory=dict)
-    """For each of the largest relations, and by type."""
+    renamed: dict[str, dict[str, Renamed]] = Field(default_factory=dict)
+    """Both are for each of the largest relations, and by type."""
     other_kind_of_id: list[str] = Field(default_factory=list)
     """The types whose ids were integers in the run that is continued and are now strings, or the reverse."""
 
@@ -153,7 +174,8 @@ class Census(Facts):
         short = self.shortened()
         connected = largest_that_fit(short.connected, short.edges)
         survivors = largest_that_fit(short.survivors, short.edges)
-        return short.model_copy(update={"connected": connected, "survivors": survivors})
+        renamed = largest_that_fit(short.renamed, short.edges)
+        return short.model_copy(update={"connected": connected, "survivors": survivors, "renamed": renamed})
 
     @property
     def has_short_names(self) -> bool:
@@ -163,11 +185,13 @@ class Census(Facts):
     def shortened(self) -> Self:
         survivors = {relation: with_short_names(by_type) for relation, by_type in self.survivors.items()}
         connected = {relation: with_short_names(by_type) for relation, by_type in self.connected.items()}
+        renamed = {relation: with_short_names(by_type) for relation, by_type in self.renamed.items()}
         changes: dict[str, object] = {
             "nodes": with_short_names(self.nodes),
             "edges": with_short_names(self.edges),
             "connected": with_short_names(connected),
             "survivors": with_short_names(survivors),
+            "renamed": with_short_names(renamed),
             "other_kind_of_id": [short_name(name) for name in self.other_kind_of_id],
             "at_hubs": with_short_names(self.at_hubs),
         }
@@ -243,3 +267,5 @@ class RunFacts(Facts):
     census: Census | None = None
     holdout: Holdout | None = None
     """This and the census are None for runs that were published before there was one."""
+    follows: str | None = None
+    """Only the ledger's `nights` have this: the run that it continued, if it raised no concern."""

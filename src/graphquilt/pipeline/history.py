@@ -231,6 +231,8 @@ def _find(task: Task, keys: Keys, types: dict[str, bool], survey: Survey) -> _Be
                 found.lacks_checksum[known] = True
             is_first = number * shards // count == task.index
             survey.add(entries.keys.types, degrees, known=known, rows=rows, is_first=is_first)
+            if is_first:
+                survey.last_imprints += summed[1:2]
     return found
 
 

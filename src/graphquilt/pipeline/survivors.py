@@ -28,6 +28,8 @@ class Survey:
         self._last_relations: list[str] = []
         self._sums: dict[tuple[str, str], I64] = {}
         self._joined: Counter[tuple[str, str]] = Counter()
+        self.last_imprints: list[memoryview] = []
+        """The samples of those of last night's shards that this one is the first to read."""
         self._relations_of = np.zeros(len(degrees.relation_counts), np.int64)
         """For each node, a bit for each surveyed relation in which it has edges tonight."""
         np.add.at(self._relations_of, _nodes_of_entries(degrees), self._bits(relations)[degrees.relations])

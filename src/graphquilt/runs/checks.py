@@ -12,7 +12,7 @@ from datetime import timedelta
 from itertools import pairwise
 from typing import Final, Self
 
-from graphquilt.pipeline.facts import Census, Moved, Recall, RunFacts, Survivors
+from graphquilt.pipeline.facts import Census, Moved, Recall, Renamed, RunFacts, Survivors
 from graphquilt.settings import CheckSettings
 
 _LONGEST_NAME: Final = 60
@@ -33,6 +33,10 @@ _NIGHTS_OF_TURNOVER: Final = 4
 """A sound night may lose as many nodes as usually go in so many, since the nights before it may be missed."""
 _MOVED_PER_DRIFT: Final = 0.25
 """The share of a type's settled nodes that may move far, for each unit of `max_drift`."""
+_RENAMED_PER_DRIFT: Final = 0.04
+"""Likewise, the share that may have another id. Shops do merge a few accounts and products on any night."""
+_ODD_FOR_EACH_STRAY: Final = 4
+"""A night that lies between two others may still differ from both here and there, since edges recur."""
 
 
 @dataclass(frozen=True)
@@ -52,6 +56,10 @@ class Figures:
     def of(cls, facts: RunFacts) -> Self:
         return cls(facts.edges, facts.census, facts.holdout, facts.drift, facts.drift_by_type, facts.moved)
 
+    @property
+    def has_dates(self) -> bool:
+        return self.census is not None and self.census.end is not None
+
 
 def concerns(
     tonight: Figures, last_night: Figures, limits: CheckSettings, earlier_nights: Sequence[Figures] = ()
@@ -66,6 +74,7 @@ def concerns(
     strangeness = [
         *_drift(tonight, limits),
         *_lost_nodes(tonight, [*earlier_nights, last_night], limits),
+        *_renamed_nodes(tonight, [*earlier_nights, last_night], limits),
     ]
     alike = [_are_alike(tonight, earlier, limits) for earlier in earlier_nights]
     like_last = [_are_alike(last_night, earlier, limits) for earlier in earlier_nights]
@@ -112,11 +121,16 @@ def _longest_spell(tonight: Figures, last_night: Figures, limits: CheckSettings,
     """A feed that fails looks like the end of a flood. So the more is lost, the less is taken on trust."""
     if not (tonight.census and last_night.census):
         return alike
-    if any(count and not tonight.census.edges.get(name) for name, count in last_night.census.edges.items()):
-        return 1
+    if _lacks_a_relation(tonight.census, last_night.census):
+        # Unless a relation was misnamed last night, this may be a new feed that has failed at once.
+        return int(_lacks_a_relation(last_night.census, tonight.census))
     if _worse_edges(tonight.census, last_night.census, limits):
         return alike
     return max(alike, _LONG_WEEKEND)
+
+
+def _lacks_a_relation(census: Census, other: Census) -> bool:
+    return any(count and not census.edges.get(name) for name, count in other.edges.items())
 
 
 def _changes(tonight: Figures, before: Figures, limits: CheckSettings) -> list[str]:
@@ -244,10 +258,11 @@ def _lost_nodes(tonight: Figures, nights: Sequence[Figures], limits: CheckSettin
         yield f"the ids of type {_quoted(kind)} have changed between integers and strings"
     for relation, by_type in tonight.census.survivors.items():
         for kind, survivors in by_type.items():
-            usual = _usual_survival(relation, kind, nights)
-            if _is_another_audience(
-                survivors, tonight.census.connected.get(relation, {}), kind, usual, limits
-            ):
+            recent = _recent_survival(relation, kind, nights)
+            usual = max(recent, default=_USUAL_SURVIVAL)
+            usually_stay = sum(share >= 1 - limits.max_shrink for share in recent) > 1
+            connected = tonight.census.connected.get(relation, {})
+            if not usually_stay and _is_another_audience(survivors, connected, kind, usual, limits):
                 continue
             least = _least_survival(survivors, usual, limits)
             if survivors.share < least and kind not in tonight.census.other_kind_of_id:
@@ -255,6 +270,38 @@ def _lost_nodes(tonight: Figures, nights: Sequence[Figures], limits: CheckSettin
                     f"of the nodes of type {_quoted(kind)} that had edges of relation {_quoted(relation)}, "
                     f"only {survivors.share:.0%} still have any ({least:.0%} must): have their ids changed?"
                 )
+
+
+def _renamed_nodes(tonight: Figures, nights: Sequence[Figures], limits: CheckSettings) -> Iterator[str]:
+    """If only a few ids are wrong, no more nodes are lost or drift than on a sound night."""
+    if tonight.census is None or limits.max_drift >= 1:
+        return
+    for relation, by_type in tonight.census.renamed.items():
+        for kind, renamed in by_type.items():
+            allowed = _RENAMED_PER_DRIFT * limits.max_drift + 2 * _usual_renaming(relation, kind, nights)
+            if _is_beyond_chance(renamed, limits) and renamed.share > allowed:
+                yield (
+                    f"about {renamed.share:.0%} of the nodes of type {_quoted(kind)} have the very edges of "
+                    f"relation {_quoted(relation)} that another id had ({allowed:.0%} is allowed)"
+                )
+
+
+def _is_beyond_chance(renamed: Renamed, limits: CheckSettings) -> bool:
+    """Where nodes often have the same neighbours, one may have what another has just lost."""
+    by_chance = 2 * renamed.shared * (1 - renamed.kept / renamed.sampled)
+    return renamed.passed > by_chance + max(_STANDARD_ERRORS * math.sqrt(by_chance), limits.ignored_loss)
+
+
+def _usual_renaming(relation: str, kind: str, nights: Sequence[Figures]) -> float:
+    """The most that two nights have shown, or what last night did, since tonight may undo that."""
+
+    def share(night: Figures) -> float:
+        renamed = night.census.renamed.get(relation, {}).get(kind) if night.census else None
+        return renamed.share if renamed else 0
+
+    telling = _telling(nights)
+    twice = sorted([0, *map(share, telling)])[-2]
+    return max(twice, share(nights[-1])) if telling[-1] is nights[-1] else twice
 
 
 def _is_another_audience(
@@ -277,19 +324,22 @@ def _least_survival(survivors: Survivors, usual: float, limits: CheckSettings) -
     return (1 - limits.max_shrink) * max(usual**_NIGHTS_OF_TURNOVER, usual / _NIGHTS_OF_TURNOVER)
 
 
-def _usual_survival(relation: str, kind: str, nights: Sequence[Figures]) -> float:
+def _recent_survival(relation: str, kind: str, nights: Sequence[Figures]) -> list[float]:
     """Some types, such as orders in a short window, are largely new on every night.
 
-    It takes two nights to show that, so that one planned change of ids does not excuse the next. A night that
-    only repeats the last, or undoes it, shows nothing.
+    It takes two nights to show that, so that one planned change of ids does not excuse the next.
     """
+    known = [night.census.survivors.get(relation, {}).get(kind) for night in _telling(nights) if night.census]
+    return [survivors.share for survivors in known if survivors][-2:]
+
+
+def _telling(nights: Sequence[Figures]) -> list[Figures]:
+    """A night that only repeats the last, or undoes it, does not show what is usual."""
     changed = [nights[0]]
     for at, (last, night) in enumerate(pairwise(nights)):
         if not (_has_same_edges(last, night) or (at and _returns_to(nights[at - 1], night, last))):
             changed.append(night)
-    known = [night.census.survivors.get(relation, {}).get(kind) for night in changed if night.census]
-    shares = [survivors.share for survivors in known if survivors]
-    return max(shares[-2:], default=_USUAL_SURVIVAL)
+    return changed
 
 
 def moves_on(tonight: Figures, last_night: Figures, night_before: Figures) -> bool:
@@ -301,13 +351,45 @@ def moves_on(tonight: Figures, last_night: Figures, night_before: Figures) -> bo
     sketches = [_sketch(night) for night in (tonight, last_night, night_before)]
     if not all(sketches):
         return False
-    kept = undone = new = unlike = 0
-    for now, last, before in zip(*sketches, strict=True):
-        kept += now == last != before
-        undone += now == before != last
-        new += now != last == before
-        unlike += len({now, last, before}) == 3
-    return min(kept, new) > 2 * undone + unlike // _UNLIKE_FOR_EACH_CHANCE
+    fewer, undone, by_chance = _odd_bytes(sketches)
+    return fewer > 2 * undone + by_chance
+
+
+def _odd_bytes(sketches: Sequence[bytes]) -> tuple[int, int, int]:
+    """In how many bytes one of three sketches differs from the other two.
+
+    That is given for the end that has fewer, and for the middle. Then comes how many may be due to chance.
+    """
+    first = middle = last = unlike = 0
+    for a, b, c in zip(*sketches, strict=True):
+        first += a != b == c
+        middle += b != a == c
+        last += c != a == b
+        unlike += len({a, b, c}) == 3
+    return min(first, last), middle, unlike // _UNLIKE_FOR_EACH_CHANCE
+
+
+def lies_between(night: Figures, one: Figures, other: Figures) -> bool:
+    """Whether it has some of the changes from one to the other, lacks some, and has hardly any others."""
+    counts = [each.census and each.census.distinct for each in (one, night, other)]
+    sketches = [bytes.fromhex(each.long_sketch) for each in counts if each and each.long_sketch]
+    if len(sketches) < len(counts):
+        return False
+    fewer, strays, by_chance = _odd_bytes(sketches)
+    return fewer > _ODD_FOR_EACH_STRAY * (strays + 1) + by_chance
+
+
+def is_backfill(tonight: Figures, line: Sequence[Figures], *, may_correct: bool) -> bool:
+    """Whether its edges place it among these nights, each of which continued the last, or before them all.
+
+    If it `may_correct` the last night, then to undo some of that night's changes is no sign of age.
+    """
+    line = [night for at, night in enumerate(line) if not (at and _has_same_edges(line[at - 1], night))]
+    steps = list(pairwise(line))
+    if any(lies_between(tonight, *step) for step in (steps[:-1] if may_correct else steps)):
+        return True
+    # To undo one night's changes is also what a sound night does after a bad one.
+    return len(steps) > 1 and all(lies_between(earlier, tonight, later) for earlier, later in steps[:2])
 
 
 def ends_wrong_dates(tonight: Figures, nights: Sequence[Figures]) -> bool:

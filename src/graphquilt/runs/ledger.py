@@ -387,7 +387,10 @@ class Ledger:
                 put[_replaced_key(current)] = b"%f" % _now()
             delete += _rejected_keys(record.marks())
             if record.facts:
-                put[_night_key(record.id)] = record.facts.model_dump_json().encode()
+                night = record.facts.model_copy(
+                    update={"follows": None if record.concerns else record.builds_on}
+                )
+                put[_night_key(record.id)] = night.model_dump_json().encode()
             remembered = set(map(_night_key, succession[-NIGHTS_REMEMBERED:]))
             delete += self.catalog.scan(_night_key("")).keys() - remembered
         if record.state != "running":

@@ -12,6 +12,8 @@ from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import CENSUS_STEP, PastRun, RecordChanges, RunRecord, normalised
 
 _CONCERNS_KEPT: Final = 10
+_SAME_DELIVERY_SECONDS: Final = 3600
+"""Several nights that are copied at once may arrive in any order."""
 
 
 def concerns(ledger: Ledger, run: RunRecord, current: RunRecord | None) -> tuple[str, ...]:
@@ -93,9 +95,20 @@ def _why_input_is_old(ledger: Ledger, run: RunRecord, current: RunRecord) -> str
     if ledger.is_rejected(run):
         return "a rollback rejected a run of the same input"
     # Whatever was guessed from the current run's ID or path, it has since been taken for the newest.
-    if run.data_order < current.data_order:
+    known = [past for _, past in _submitted(ledger)] if run.rows else []
+    if _data_order(run, known) < _data_order(current, known):
         return f"its input was first submitted before the input of run {current.id}"
     return _why_edges_are_old(ledger, run, current, has_old_name=run.input_order < current.data_order)
+
+
+def _submitted(ledger: Ledger) -> list[tuple[str, PastRun]]:
+    return [*ledger.past().items(), *((run.id, PastRun.of(run)) for run, _ in ledger.all_stored())]
+
+
+def _data_order(run: RunRecord, known: Sequence[PastRun]) -> int:
+    """When its data was first submitted, even if that was in other files."""
+    orders = [past.data_order for past in known if run.rows and past.rows == run.rows]
+    return min(filter(None, [run.data_order, *orders]))
 
 
 def _why_edges_are_old(
@@ -114,7 +127,31 @@ def _why_edges_are_old(
             return f"its newest edge is older than that of run {current.id}, by {lag}"
     elif has_old_name and not (moves_on or checks.lag(last_night, tonight)):
         return f"its ID or its path was first submitted before the input of run {current.id}"
+    elif not (tonight.has_dates and last_night.has_dates):
+        is_in_place = run.place == current.place
+        if checks.is_backfill(tonight, _line(ledger, current), may_correct=is_in_place):
+            return f"its edges are those of a night before run {current.id}, unless it corrects that run"
+        if _has_older_files(run, current) and not (moves_on or is_in_place):
+            return f"its files are older than those of run {current.id}"
     return None
+
+
+def _has_older_files(run: RunRecord, current: RunRecord) -> bool:
+    """Files that were dated after their own snapshot had a wrong clock."""
+    theirs = current.spec.snapshot.written
+    is_believed = theirs <= current.snapshot_cost.ended + _SAME_DELIVERY_SECONDS
+    return is_believed and 0 < run.spec.snapshot.written < theirs - _SAME_DELIVERY_SECONDS
+
+
+def _line(ledger: Ledger, current: RunRecord) -> list[checks.Figures]:
+    """The nights that led to the current one with no fresh start and no concern, oldest first."""
+    nights = ledger.nights()
+    line = []
+    run_id: str | None = current.id
+    while run_id and (facts := nights.pop(run_id, None)):
+        line.append(checks.Figures.of(facts))
+        run_id = facts.follows
+    return line[::-1]
 
 
 def first_submitted(ledger: Ledger, new: RunRecord) -> RecordChanges:
@@ -122,7 +159,7 @@ def first_submitted(ledger: Ledger, new: RunRecord) -> RecordChanges:
 
     Old data must not pass for new because it is submitted under another ID, or again after a correction.
     """
-    earlier = [*ledger.past().items(), *((run.id, PastRun.of(run)) for run, _ in ledger.all_stored())]
+    earlier = _submitted(ledger)
     marks = new.marks()
     same_data = [past for _, past in earlier if marks & past.marks()]
     same = same_data + [past for past_id, past in earlier if past_id == new.id]

@@ -117,6 +117,7 @@ class PastRun(Frozen):
     """Whether its ID may be used again, as it may if it was stopped by bad input or was never queued."""
     data_order: int | None = None
     content: str = ""
+    rows: str = ""
     source: str = ""
     published: bool = False
     cancelled: bool = False
@@ -134,12 +135,13 @@ class PastRun(Frozen):
             id_is_free=id_is_free,
             data_order=run.data_order,
             content=run.spec.snapshot.content,
+            rows=run.rows,
             source=run.place,
             published=run.state == "published",
         )
 
     def marks(self) -> set[str]:
-        return {self.fingerprint, self.content} - {""}
+        return {self.fingerprint, self.content, self.rows} - {""}
 
 
 class RunOutline(Frozen):
@@ -230,9 +232,15 @@ class RunRecord(Frozen):
     def place(self) -> str:
         return normalised(self.spec.snapshot.place or self.spec.snapshot.source)
 
+    @property
+    def rows(self) -> str:
+        """A hash of its input that no format or order changes. It is empty until the run is complete."""
+        checksum = self.facts.census.checksum if self.facts and self.facts.census else ""
+        return checksum and checksum + self.spec.snapshot.notes
+
     def marks(self) -> set[str]:
         """Hashes of its input. Two runs with one in common have the same data. Older ones have only one."""
-        return {self.spec.snapshot.fingerprint, self.spec.snapshot.content} - {""}
+        return {self.spec.snapshot.fingerprint, self.spec.snapshot.content, self.rows} - {""}
 
     @property
     def builds_on(self) -> str | None:

@@ -36,6 +36,7 @@ from graphquilt.pipeline.cut.assignment import Members, Touched
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.graph_sample import GraphSample
 from graphquilt.pipeline.history import History, Night
+from graphquilt.pipeline.imprints import Sample
 from graphquilt.pipeline.incremental.adrift import Moored, Whereabouts
 from graphquilt.pipeline.incremental.stale_cut import Load
 from graphquilt.pipeline.index.parse import Labels
@@ -153,6 +154,7 @@ def publish(
     keys: Keys,
     degrees: Degrees,
     signed: Signed,
+    imprints: Sample,
     history: History,
     returning: Returning,
     last_night: Vectors,
@@ -171,4 +173,4 @@ def publish(
     codes[moored.rows.ranks] = moored.rows.codes
     biases[moored.rows.ranks] = moored.rows.base_bias
     nodes = NodeRows(keys, at.partitions, codes, biases, degrees)
-    return publish_shard(task, nodes, signed, history, returning, labels)
+    return publish_shard(task, nodes, signed, imprints, history, returning, labels)

@@ -12,7 +12,7 @@ from typing import TypeAlias
 import numpy as np
 
 from graphquilt.dataflow.tasks import RunSpec
-from graphquilt.kernels.columns import I32, I64
+from graphquilt.kernels.columns import F64, I32, I64
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.pipeline.facts import DistinctEdges
 
@@ -22,6 +22,9 @@ Fingerprints: TypeAlias = dict[str, list[int]]
 _SAMPLED_ROWS = 50_000
 """A relation with a fiftieth of the rows is then counted to within 3%."""
 _SKETCH_LENGTH = 256
+_LONG_SKETCH_LENGTH = 2048
+_BITS_BEYOND_FLOAT32 = 29
+"""A weight that is written again as text, or as another type, may differ in these."""
 
 
 def _sampled_share(spec: RunSpec) -> float:
@@ -37,20 +40,42 @@ def sample_fingerprints(spec: RunSpec, ends: I64, relations: I32, names: list[st
     return {name: np.unique(fingerprints[relations == code]).tolist() for code, name in enumerate(names)}
 
 
+def sum_rows(keys: I64, relations: I32, names: list[str], weights: F64, times: I64) -> int:
+    """Add up a hash of each row, so that neither the order of the rows nor their files matter.
+
+    `keys` has the hash of every source, then of every target, and then of every listed node.
+    `times` is empty if the graph has none.
+    """
+    edges = len(weights)
+    rows = np.array([derive(name) for name in names], np.int64)[relations]
+    rounded = (weights.view(np.int64) + (1 << _BITS_BEYOND_FLOAT32 - 1)) >> _BITS_BEYOND_FLOAT32
+    for column in (keys[:edges], keys[edges : 2 * edges], rounded, times):
+        if len(column):
+            rows ^= column
+            rows = hashes(0, rows)
+    return (int(rows.sum()) + int(keys[2 * edges :].sum())) % 2**64
+
+
 def count_distinct(spec: RunSpec, splits: Iterable[Fingerprints]) -> DistinctEdges:
     """Merge the samples of all the splits."""
     by_relation = defaultdict[str, set[int]](set)
     for split in splits:
         for name, fingerprints in split.items():
             by_relation[name].update(fingerprints)
-    # The lowest fingerprint in each bin is written last, and leaves one of its bytes there.
-    sketch = bytearray(_SKETCH_LENGTH)
-    for fingerprint in sorted(chain.from_iterable(by_relation.values()), reverse=True):
-        rest, position = divmod(fingerprint, _SKETCH_LENGTH)
-        sketch[position] = rest % 256
+    descending = sorted(chain.from_iterable(by_relation.values()), reverse=True)
     share = _sampled_share(spec)
     return DistinctEdges(
         by_relation={name: round(len(sample) / share) for name, sample in sorted(by_relation.items())},
         sampled_share=share,
-        sketch=sketch.hex(),
+        sketch=_sketch(descending, _SKETCH_LENGTH),
+        long_sketch=_sketch(descending, _LONG_SKETCH_LENGTH),
     )
+
+
+def _sketch(descending: list[int], length: int) -> str:
+    """The lowest fingerprint in each bin is written last, and leaves one of its bytes there."""
+    sketch = bytearray(length)
+    for fingerprint in descending:
+        rest, position = divmod(fingerprint, length)
+        sketch[position] = rest % 256
+    return sketch.hex()

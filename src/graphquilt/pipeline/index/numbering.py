@@ -17,9 +17,11 @@ from graphquilt.method import handles, landmarks, signatures, tuning
 from graphquilt.method.arcs import neighbourhoods
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import UNDATED, ages_of
+from graphquilt.pipeline import imprints
 from graphquilt.pipeline.common import Adjacency, Nodes, ShardSize, Signed, is_landmark, locate
 from graphquilt.pipeline.facts import Census, Survivors
 from graphquilt.pipeline.history import Changes, History, compare_with_last_run, last_run
+from graphquilt.pipeline.imprints import Imprints, Sample
 from graphquilt.pipeline.index.holdout import spared_edges
 from graphquilt.pipeline.index.parse import LabelCodes, Labels, SplitKeys
 from graphquilt.pipeline.index.route import Replies, RoutedArcs
@@ -52,6 +54,8 @@ class Numbered(Outputs):
     degrees: Degrees
     signed: Signed
     history: History
+    imprints: Sample
+    last_imprints: Imprints
     for_drift: Returning
     for_turning: Returning
     replies: Shuffle[Replies]
@@ -69,7 +73,7 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
     groups = len(keys) // _CACHED_KEYS + 1
     shards = layout(task.spec).shards
     keys, _, node_of_key = keys.distinct_by(hash_ranges(_rank_hashes(keys), groups), groups)
-    by_relation = _add_degrees(sent, codes, node_of_key, len(keys))
+    by_relation, sampled_imprints = _add_up(task, sent, labels, codes, keys, node_of_key)
     degrees = by_relation.of()
     sampled = np.flatnonzero(sent.rows.sampled_degrees)
     ends = node_of_key[sampled].repeat(sent.rows.sampled_degrees[sampled])
@@ -111,6 +115,8 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
         degrees=by_relation,
         signed=signed,
         history=history,
+        imprints=sampled_imprints,
+        last_imprints=Imprints.from_bytes(survey.last_imprints),
         for_drift=sample_by_type(task, history, has_edges, keys.types),
         for_turning=sample_of_all(task, history, has_edges),
         replies=Shuffle(replies, sent.bounds),
@@ -130,12 +136,20 @@ def _recode(positions: I32, bounds: I64, codes: I32, code_counts: I64) -> I32:
     return take(codes, starts.repeat(np.diff(bounds)) + positions)
 
 
-def _add_degrees(sent: Shuffle[SplitKeys], codes: LabelCodes, node_of_key: I32, nodes: int) -> Degrees:
-    """Each node's degrees in the whole graph, from those that the splits counted."""
+def _add_up(
+    task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCodes, keys: Keys, node_of_key: I32
+) -> tuple[Degrees, Sample]:
+    """Each node's degrees in the whole graph, and a sample of the imprints, from those of the splits."""
     counts = sent.rows.relation_counts
     entry_bounds = bounds_of(counts)[sent.bounds]
     relations = _recode(sent.rows.relations, entry_bounds, codes.relations, codes.relation_counts)
-    return Degrees.count(node_of_key.repeat(counts)[None], relations, sent.rows.edge_counts, nodes)
+    nodes = node_of_key.repeat(counts)
+    degrees = Degrees.count(nodes[None], relations, sent.rows.edge_counts, len(keys))
+    sums = imprints.merge(degrees, sent.rows.imprints, nodes, relations)
+    surveyed = np.array([labels.relations_with_edges.index(name) for name in _surveyed(labels)], np.int64)
+    return degrees, Sample.of_shard(
+        sums, degrees, keys, list(labels.types), surveyed, layout(task.spec).shards
+    )
 
 
 def _surveyed(labels: Labels) -> list[str]:
@@ -169,7 +183,9 @@ def _count(types: I32, degrees: Degrees, labels: Labels, changes: Changes, surve
 
 
 @step("index", per="run")
-def census(task: Task, labels: Labels, counts: NodeCounts) -> Census | Replan:
+def census(
+    task: Task, labels: Labels, counts: NodeCounts, tonight: Sample, last_night: Imprints
+) -> Census | Replan:
     """Report the size of the graph, so that the driver knows early if tonight's looks wrong.
 
     The layout was chosen before the nodes were counted. If they need more tasks, the run starts again.
@@ -194,7 +210,9 @@ def census(task: Task, labels: Labels, counts: NodeCounts) -> Census | Replan:
         stray_times=labels.period.strays,
         end=None if labels.period.end == UNDATED else labels.period.end,
         lenient_end=labels.period.lenient_end if labels.period.lenient_end > labels.period.end else None,
+        checksum=labels.checksum,
         survivors=counts.survivors,
+        renamed=tonight.compare(last_night, labels.relations_with_edges, list(labels.types)),
         other_kind_of_id=_types_with_other_ids(task, labels),
     ).fitting()
 

@@ -20,9 +20,10 @@ from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import UNDATED
 from graphquilt.method.signatures import Signatures, checksums, sign
 from graphquilt.method.weights import Moments, lifted, moments
+from graphquilt.pipeline import imprints
 from graphquilt.pipeline.facts import DistinctEdges
 from graphquilt.pipeline.history import Night
-from graphquilt.pipeline.index.distinct import Fingerprints, count_distinct, sample_fingerprints
+from graphquilt.pipeline.index.distinct import Fingerprints, count_distinct, sample_fingerprints, sum_rows
 from graphquilt.pipeline.index.holdout import EdgeSample, Period, Unseen, sample_edges
 from graphquilt.pipeline.index.stray_times import Marks
 from graphquilt.pipeline.layout import layout
@@ -56,6 +57,7 @@ class SplitLabels(Frozen):
     types: list[TypeUse]
     relations: dict[str, Moments]
     fingerprints: Fingerprints
+    sum_of_rows: int
     tables: list[Tally]
     dated_relations: list[str]
     marks: Marks
@@ -68,6 +70,7 @@ class SplitKeys(Keys):
     relation_counts: I64
     relations: Annotated[I32, RaggedBy("relation_counts")]
     edge_counts: Annotated[I64, RaggedBy("relation_counts")]
+    imprints: Annotated[I64, RaggedBy("relation_counts")]
     sampled_degrees: I64
     """How many of those edges are in the `EdgeSample` that may be held out."""
     first_times: I64
@@ -121,6 +124,10 @@ def parse(task: Task) -> Parsed:
     _check_count("relations", len(relation_names), MOST_RELATIONS)
     relations = _concatenated([_positions(relation_names, each["relation"]) for each in edges], np.int32)
     given = _concatenated([_numbers(each, "weight", default=1) for each in edges], np.float64)
+    times = sampled_times = np.empty(0, np.int64)
+    if task.spec.snapshot.has_times:
+        times = _concatenated([_numbers(each, "time", default=UNDATED) for each in edges], np.int64)
+    sum_of_rows = sum_rows(hashes, relations, relation_names, given, times)
     pairs = key_of_end[: 2 * len(given)].reshape(2, -1)
     hashes = hashes[: 2 * len(given)].reshape(2, -1)
 
@@ -136,10 +143,9 @@ def parse(task: Task) -> Parsed:
     del given
     sample = sample_edges(task.spec, hashes)
 
-    times = sampled_times = np.empty(0, np.int64)
     first_times = np.zeros(len(keys), np.int64)
     if task.spec.snapshot.has_times:
-        times = _concatenated([_numbers(each, "time", default=UNDATED) for each in edges], np.int64)[useful]
+        times = times[useful]
         sampled_times = times[sample.edge_rows]
         first_times = _first_times(pairs, times, sample, len(keys))
 
@@ -148,9 +154,11 @@ def parse(task: Task) -> Parsed:
         derive(name, settings.weights, factor) for name, factor in zip(relation_names, factors, strict=True)
     ]
     # The degrees travel with the keys, so counting them needs no exchange of its own.
+    degrees = Degrees.count(pairs, relations, None, len(keys))
     sent = SplitKeys(
         **vars(keys.without_hashes()),
-        **vars(Degrees.count(pairs, relations, None, len(keys))),
+        **vars(degrees),
+        imprints=imprints.of_edges(degrees, pairs, hashes, relations, relation_names),
         sampled_degrees=np.bincount(pairs[:, sample.edge_rows].ravel(), minlength=len(keys)),
         first_times=first_times,
         signatures=sign(
@@ -177,6 +185,7 @@ def parse(task: Task) -> Parsed:
             types=types,
             relations=dict(zip(relation_names, sums, strict=True)),
             fingerprints=sample_fingerprints(task.spec, hashes, relations, relation_names),
+            sum_of_rows=sum_of_rows,
             tables=by_table(rows.tally for rows in split),
             dated_relations=_relation_names(each for each in edges if "time" in each),
             marks=Marks.of(times),
@@ -216,6 +225,7 @@ class Labels(Frozen):
     """For each type, whether its ids are strings."""
     relations: dict[str, Moments]
     distinct: DistinctEdges
+    checksum: str
     tables: list[Tally]
     dated_relations: list[str]
     """Those that have edges with times."""
@@ -260,6 +270,7 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
         types={use.name: use.textual for use in types},
         relations=dict(sorted(edges.items())),
         distinct=count_distinct(task.spec, [split.fingerprints for split in splits]),
+        checksum=f"{sum(split.sum_of_rows for split in splits) % 2**64:016x}",
         tables=tables,
         dated_relations=sorted({name for split in splits for name in split.dated_relations}),
         period=Period.of(

@@ -19,6 +19,7 @@ from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Addresses, Embedding, Signed, Vectors, locate
 from graphquilt.pipeline.facts import Census, Holdout, Moved, PartitionFacts, RunFacts, fitting_names
 from graphquilt.pipeline.history import History, Night
+from graphquilt.pipeline.imprints import Sample
 from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.inspection import ProbeCounts
@@ -90,6 +91,7 @@ def publish(
     keys: Keys,
     degrees: Degrees,
     signed: Signed,
+    imprints: Sample,
     history: History,
     returning: Returning,
     labels: Labels,
@@ -100,11 +102,17 @@ def publish(
     at = addresses.read()
     gathered = finished.gather(at.partitions, at.rows)
     nodes = NodeRows(keys, at.partitions, gathered.codes, gathered.base_bias, degrees)
-    return publish_shard(task, nodes, signed, history, returning, labels)
+    return publish_shard(task, nodes, signed, imprints, history, returning, labels)
 
 
 def publish_shard(
-    task: Task, nodes: NodeRows, signed: Signed, history: History, returning: Returning, labels: Labels
+    task: Task,
+    nodes: NodeRows,
+    signed: Signed,
+    imprints: Sample,
+    history: History,
+    returning: Returning,
+    labels: Labels,
 ) -> Published:
     """Check that each node has a sound vector, and write them all. Everything is in order of rank."""
     keys = nodes.keys
@@ -120,7 +128,9 @@ def publish_shard(
         keys=shard.keys,
         vectors=shard.vectors,
         degrees=shard.degrees,
-        signatures=task.blobs.put_sections(task.space, [in_order.signatures, in_order.checksums], task.index),
+        signatures=task.blobs.put_sections(
+            task.space, [in_order.signatures, in_order.checksums, imprints.to_bytes()], task.index
+        ),
         summary=_compare_with_last_night(task, nodes, history, returning, labels),
         listing=Listing(
             types=keys.types, partitions=nodes.partitions, buckets=buckets, base_bias=nodes.base_bias

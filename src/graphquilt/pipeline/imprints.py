@@ -1,0 +1,132 @@
+"""Finding the nodes that have exactly the neighbours which another id had last night.
+
+A node's *imprint* in a relation is the sum of the hashes of its neighbours there. Its own id has no part in
+that. However many edges come and go, an imprint hardly ever passes to another node, unless ids are replaced
+or swapped. Each shard keeps its lowest imprints, so one that is sampled on one night is on the next too.
+"""
+
+from collections.abc import Sequence
+from typing import Final, Self
+
+import numpy as np
+
+from graphquilt.kernels.columns import I32, I64, Columns
+from graphquilt.kernels.compiling import inline, kernel
+from graphquilt.kernels.grouping import bounds_of, take
+from graphquilt.kernels.keys import Keys
+from graphquilt.kernels.randomness import derive, hashes
+from graphquilt.method.degrees import Degrees
+from graphquilt.pipeline.facts import Renamed
+
+_FEWEST_EDGES: Final = 2
+_SAMPLED: Final = 4096
+"""For each relation and type, over all the shards."""
+_FEWEST_IN_A_SHARD: Final = 4
+_SEVERAL: Final = -1
+
+
+def of_edges(degrees: Degrees, ends: I32, key_hashes: I64, relations: I32, names: Sequence[str]) -> I64:
+    """An imprint for each entry of `degrees`, which counts these edges. They are given as to `sign`."""
+    seeds = np.array([[derive(name, side) for name in names] for side in range(2)], np.int64)
+    sums = np.zeros(len(degrees.relations), np.int64)
+    bounds = bounds_of(degrees.relation_counts)
+    for side in range(2):
+        parts = hashes(0, take(seeds[side], relations) ^ key_hashes[1 - side])
+        _add(sums, bounds, degrees.relations, ends[side], relations, parts)
+    return sums
+
+
+def merge(degrees: Degrees, parts: I64, nodes: I32, relations: I32) -> I64:
+    """The same, from the imprints of parts of the nodes' edges."""
+    sums = np.zeros(len(degrees.relations), np.int64)
+    _add(sums, bounds_of(degrees.relation_counts), degrees.relations, nodes, relations, parts)
+    return sums
+
+
+@inline
+def _search(values: I32, first: int, last: int, wanted: int) -> int:
+    while last - first > 1:
+        middle = (first + last) >> 1
+        if values[middle] > wanted:
+            last = middle
+        else:
+            first = middle
+    return first
+
+
+@kernel("void(i8[::1], i8[::1], i4[::1], i4[:], i4[::1], i8[::1])")
+def _add(sums: I64, bounds: I64, listed: I32, nodes: I32, relations: I32, parts: I64) -> None:
+    wrapping = sums.view(np.uint64)
+    for at, node in enumerate(nodes):
+        wrapping[_search(listed, bounds[node], bounds[node + 1], relations[at])] += np.uint64(parts[at])
+
+
+class Imprints(Columns):
+    """A sample of the imprints of one night."""
+
+    values: I64
+    owners: I64
+    """The hash of the key of the node that has it, unless several do."""
+
+    @classmethod
+    def from_bytes(cls, sections: Sequence[memoryview]) -> Self:
+        rows = np.frombuffer(b"".join(sections), np.int64).reshape(-1, 2)
+        return cls(rows[:, 0].copy(), rows[:, 1].copy())
+
+    def to_bytes(self) -> bytes:
+        return np.column_stack([self.values, self.owners]).tobytes()
+
+    def merged(self) -> tuple[Self, I64]:
+        """Each imprint once, in ascending order, and a row in which it was."""
+        values, rows, counts = np.unique(self.values, return_index=True, return_counts=True)
+        return type(self)(values, np.where(counts > 1, _SEVERAL, self.owners[rows])), rows
+
+
+class Sample(Imprints):
+    relations: I32
+    types: I32
+
+    @classmethod
+    def of_shard(
+        cls, imprints: I64, degrees: Degrees, keys: Keys, types: Sequence[str], surveyed: I64, shards: int
+    ) -> Self:
+        """`surveyed` has the codes of the relations to sample."""
+        entries = np.flatnonzero(
+            (degrees.edge_counts >= _FEWEST_EDGES) & np.isin(degrees.relations, surveyed)
+        )
+        nodes = np.searchsorted(bounds_of(degrees.relation_counts), entries, side="right") - 1
+        seeds = np.array([derive(name) for name in types], np.int64)
+        values = hashes(0, imprints[entries] ^ seeds[keys.types[nodes]])
+        found, rows = Imprints(values, keys.hashes(types)[nodes]).merged()
+        relations = degrees.relations[entries[rows]]
+        kinds = keys.types[nodes[rows]]
+        pairs = relations * len(types) + kinds
+        order = np.argsort(pairs, kind="stable")
+        places = np.arange(len(order)) - np.searchsorted(pairs[order], pairs[order])
+        kept = order[places < max(_SAMPLED // shards, _FEWEST_IN_A_SHARD)]
+        return cls(found.values[kept], found.owners[kept], relations[kept], kinds[kept])
+
+    def compare(
+        self, last_night: Imprints, relations: Sequence[str], types: Sequence[str]
+    ) -> dict[str, dict[str, Renamed]]:
+        """By relation and by type. Both samples are those of all the shards."""
+        before, _ = last_night.merged()
+        if not len(before.values):
+            return {}
+        now, rows = Imprints(self.values, self.owners).merged()
+        places = np.searchsorted(before.values, now.values).clip(max=len(before.values) - 1)
+        owners = np.where(before.values[places] == now.values, before.owners[places], _SEVERAL)
+        is_shared = now.owners == _SEVERAL
+        is_known = ~is_shared & (owners != _SEVERAL)
+        pairs = self.relations[rows] * len(types) + self.types[rows]
+        sampled = np.bincount(pairs)
+        shared, kept, passed = (
+            np.bincount(pairs[chosen], minlength=len(sampled))
+            for chosen in (is_shared, is_known & (owners == now.owners), is_known & (owners != now.owners))
+        )
+        found: dict[str, dict[str, Renamed]] = {}
+        for pair in np.flatnonzero(sampled):
+            relation, kind = divmod(int(pair), len(types))
+            counts = Renamed(sampled=sampled[pair], shared=shared[pair], kept=kept[pair], passed=passed[pair])
+            found.setdefault(relations[relation], {})[types[kind]] = counts
+        return found
