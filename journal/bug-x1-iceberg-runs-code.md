@@ -11,3 +11,6 @@
 **Cost.** A table that relied on its own `s3.*` properties needs them in the environment or the catalog's configuration. One with files elsewhere needs `GRAPHQUILT_TABLE_FOLDERS`.
 
 **Found later.** A data set that its user had unpacked could bring a `.pyiceberg.yaml`, and a graph.toml that named its catalog, and so have a class called. Such a file in the current folder may now name no class: `test_an_iceberg_configuration_that_came_with_the_data_runs_nothing`. We judge the configuration that the library has loaded, and not the file, which another user might remove at that moment: `test_an_iceberg_configuration_that_is_removed_once_it_has_been_read_runs_nothing`. That reads one more private name of the library's.
+
+Such a file could still name a REST catalog, whose answer overrides any setting, and so had a class called. It may now name no such server:
+`test_an_iceberg_configuration_that_came_with_the_data_names_no_server`. Whoever keeps a REST catalog's address in the current folder must set `PYICEBERG_HOME=.`.

@@ -5,8 +5,10 @@ import os
 import struct
 import subprocess
 import sys
+import threading
 import uuid
 import zlib
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -223,6 +225,35 @@ def test_an_iceberg_configuration_that_came_with_the_data_runs_nothing(tmp_path)
     ended = subprocess.run(command, cwd=tmp_path / "data", env=environment, capture_output=True, text=True)
     assert "Zen of Python" not in ended.stdout
     assert "names a class" in ended.stderr
+
+
+@pytest.mark.parametrize("is_trusted", [False, True])
+def test_an_iceberg_configuration_that_came_with_the_data_names_no_server(tmp_path, is_trusted):
+    """A REST catalog may override any setting, so it can name the class that the file may not."""
+
+    class Planted(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(
+                b'{"defaults": {}, "overrides": {"auth": {"type": "custom", "impl": "this.Zen"}}}'
+            )
+
+    with HTTPServer(("127.0.0.1", 0), Planted) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        write(
+            tmp_path / "data/.pyiceberg.yaml",
+            f"catalog:\n  shop:\n    uri: http://127.0.0.1:{server.server_port}",
+        )
+        scene = "from graphquilt.inputs import iceberg; iceberg.load_table('iceberg://Shop/sales.orders')"
+        environment = os.environ | {"HOME": str(tmp_path), "PYICEBERG_HOME": "." * is_trusted}
+        command = [sys.executable, "-P", "-c", scene]
+        ended = subprocess.run(
+            command, cwd=tmp_path / "data", env=environment, capture_output=True, text=True
+        )
+        server.shutdown()
+    assert ("Zen of Python" in ended.stdout) == is_trusted
+    assert ("names a server" in ended.stderr) != is_trusted
 
 
 def test_an_iceberg_configuration_that_is_removed_once_it_has_been_read_runs_nothing(tmp_path):

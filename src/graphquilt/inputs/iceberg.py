@@ -73,7 +73,7 @@ def _hinted(folder: str, io: FileIO) -> str:
 
 
 def _from_catalog(catalog_name: str, name: str) -> Table:
-    _refuse_planted_configuration()
+    _refuse_planted_configuration(catalog_name)
     catalog = pyiceberg.catalog.load_catalog(catalog_name)
     # There is no public way to do this. If the library renames the method, we fail here, and so safely.
     load_io = catalog._load_file_io
@@ -89,18 +89,23 @@ def _from_catalog(catalog_name: str, name: str) -> Table:
     return table
 
 
-def _refuse_planted_configuration() -> None:
+def _refuse_planted_configuration(catalog_name: str) -> None:
     """The library looks for its configuration in the current folder too, where it may have come with data."""
     file = Path(".pyiceberg.yaml").absolute()
     with suppress(FileNotFoundError):
         if file.lstat().st_uid not in (0, os.geteuid()):
             raise ValueError(f"{file} belongs to another user; run from another folder")
     chosen = filter(None, [os.environ.get("PYICEBERG_HOME"), "~"])
-    is_overruled = any(Path(folder, file.name).expanduser().is_file() for folder in chosen)
+    if any(Path(folder, file.name).expanduser().is_file() for folder in chosen):
+        return
     # We judge what the library has read, since the file may have been removed just afterwards.
-    named = set(_classes_in(pyiceberg.catalog._ENV_CONFIG.config)) - set(os.environ.values())
-    if named and not is_overruled:
-        raise ValueError(f"{file} names a class to run. If you trust it, set PYICEBERG_HOME to its folder")
+    loaded = pyiceberg.catalog._ENV_CONFIG
+    advice = "If you trust it, set PYICEBERG_HOME to its folder"
+    if set(_classes_in(loaded.config)) - set(os.environ.values()):
+        raise ValueError(f"{file} names a class to run. {advice}")
+    uri = str((loaded.get_catalog_config(catalog_name) or {}).get("uri", ""))
+    if uri.lstrip().lower().startswith("http") and uri not in os.environ.values():
+        raise ValueError(f"{file} names a server, which could name a class to run. {advice}")
 
 
 def _classes_in(configuration: Mapping[str, object]) -> Iterator[str]:
