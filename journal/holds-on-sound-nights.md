@@ -37,3 +37,28 @@ for later ones. Given each of those nights in the wrong order, it took one for l
 
 After the method's fixes, and with the stricter excuse and test of the sketch, we ran all the chains and wrecks again. As before, the old rules held 16 nights, and the new ones no other. All twenty wrecks were held.
 The sketch knew 256 of the 259 sound nights for later ones, and took none in the wrong order for later.
+
+## Imprints, and backfills without times
+
+We ran the same chains again with [the imprints](bug-r8-replaced-ids-were-published.md) and [the test for a backfill](bug-r24-a-backfill-became-current.md), and eight more: Online Retail with windows of 3 and 90 days,
+both shops with a node for each order, the new products and the new market without times, and the outside recorder's market. **Of 379 nights, none was held that had passed before.** The imprints held none even with no usual share to go by.
+Dates were ignored in the test for a backfill.
+
+| Given to the test for a backfill | Held |
+|---|---|
+| The next night, or the one after a gap of one or three | 0 of 976 |
+| The night after one that followed a gap of one, three or six | 0 of 841 |
+| A missed night, once one, two or five later ones have run | 914 of 920 |
+| A night one or four before the first of three | 533 of 577 |
+
+The last two leave out the window of one day, whose nights share too little to tell. The table below says which wrecks of the items' ids were held.
+
+| Graph | Replaced: 20% | 5% | 3% | 1% | Permuted: 8% | 4% | 2% |
+|---|---|---|---|---|---|---|---|
+| The market, 50,000 and 200,000 edges | held | held | held | | held | held | |
+| Amazon Beauty, 28 days and all history | held | held | held | | held | held | |
+| Online Retail, 28 days | held | held | | | held | held | |
+| Online Retail, 7 days | held | | | | | | |
+
+In a week of Online Retail few items keep their buyers overnight, and many have the same ones, so the allowance for chance is large. With 5% of the shoppers replaced, or 8% permuted, every graph was held.
+None was when 5% of the rows got another row's target. We made each of these 66 wrecks current, held or not, and the sound night after it always passed.
