@@ -29,7 +29,7 @@ and the night passes if those fill the gap (`test_other_shoppers_may_search_toni
 But a node that leaves takes its edges with it, whereas one that gets a wrong id leaves them to that id. So each shard now keeps a sample of *imprints*, the hashes of a node's neighbours in one relation
 (`pipeline/imprints.py`). A night is held if over 2% of those that are found again have passed to another node, beyond chance and beyond twice what is usual. That needs no earlier night to go by.
 `test_a_night_in_which_only_some_ids_are_wrong_is_held` and `test_searches_that_are_given_to_other_known_shoppers_are_held` show it, and [the sound nights](holds-on-sound-nights.md) have the counts.
-It costs eight bytes of scratch for each key and relation of a split, a third section in `signatures`, and two more blobs for each shard. A planned change of over 2% of the ids needs one `promote`.
+With the checksum of the rows, it took 2% of the processor time of a run of 5 M edges. It costs eight bytes of scratch for each key and relation of a split, a third section in `signatures`, and two more blobs for each shard. A planned change of over 2% of the ids needs one `promote`.
 
 **Open.** `test_a_wreck_that_is_like_an_ordinary_change_is_held` is expected to fail. If 1% of the products have another id, the edges are those of a night on which a shop merged or relisted as many.
 If one row in twenty has a wrong target, no imprint passes on, and fewer edges change than on one sound night of a week's window. Nodes with one edge have no imprint that is their own.
