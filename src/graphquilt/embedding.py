@@ -29,6 +29,7 @@ from graphquilt.runs.records import RunRecord
 from graphquilt.runs.retention import INTERRUPTED
 from graphquilt.runs.submission import REMINDER_SECONDS, Submission, Submitter
 from graphquilt.storage.catalog import CatalogDamagedError
+from graphquilt.storage.folder_catalog import FolderCatalog
 
 T = TypeVar("T")
 
@@ -114,13 +115,20 @@ def carried_out(
 
 
 def _refuse_to_strand(ledger: Ledger, run_id: str) -> None:
-    """Our first write would shut the earlier version out of a folder, and only it can finish its run."""
-    if not getattr(ledger.catalog, "is_unmoved", False) or not (stored := ledger.stored(run_id)):
+    """Our writes shut the earlier version out of a folder, and only it can finish a run that it began."""
+    catalog = ledger.catalog
+    if not isinstance(catalog, FolderCatalog) or not (stored := ledger.stored(run_id)):
         return
-    if (run := stored.record).is_resumable and ledger.keeps_its_version(run):
+    run = stored.record
+    if run.space not in catalog.old_runs() or not ledger.keeps_its_version(run):
+        return
+    if run.code_version != str(load_pipeline().CODE_VERSION):
+        how = "Finish it with that version before this one writes to the home again"
+        if not catalog.give_back(run.space):
+            how = "Repeat this once no other run is under way, which lets that version finish it"
         raise GraphquiltError(
-            f"run {run_id} has saved partitions of code version {run.code_version}. Finish it with that "
-            "version before this one writes to the home, or give it up with `graphquilt cancel`"
+            f"run {run_id} has saved partitions of code version {run.code_version}. "
+            f"{how}, or give it up with `graphquilt cancel`"
         )
 
 

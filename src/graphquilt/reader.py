@@ -40,6 +40,7 @@ from graphquilt.runs.records import RunRecord
 from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.catalog import CatalogReplacedError, Lease
+from graphquilt.storage.commit_log import NotWrittenError
 
 log = logging.getLogger(__name__)
 
@@ -176,7 +177,7 @@ class Pin:
                         self._hold = None
                         vars(self._connections).pop("ledger", None)
                         continue
-                    except AccessDeniedError:
+                    except (AccessDeniedError, NotWrittenError):
                         self._mark = self._mark or self.ledger.holds.mark(self.record.space)
                         continue
                     self._leave_forebears()

@@ -23,12 +23,14 @@ import graphquilt
 from graphquilt.cli import app
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home
+from graphquilt.paths import PYTHON
 from graphquilt.runs.ledger import Ledger
-from graphquilt.storage import folder_files, sqlite
+from graphquilt.storage import bucket_catalog, folder_files, sqlite
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import Entry
 from graphquilt.storage.folder_catalog import FolderCatalog
 from graphquilt.storage.folder_files import FolderFiles
+from support.services import eventually
 
 
 @pytest.fixture
@@ -45,6 +47,13 @@ def old_client(home):
         yield db
 
 
+@pytest.fixture
+def no_unfinished_run(home):
+    """Then the old file goes as soon as the catalog has moved."""
+    with closing(sqlite3.connect(home / "catalog.sqlite", isolation_level=None)) as db:
+        db.execute("DELETE FROM entries WHERE key GLOB '*/killed'")
+
+
 def entries(db):
     return {key: Entry(*entry) for key, *entry in db.execute("SELECT key, value, revision FROM entries")}
 
@@ -57,7 +66,12 @@ def test_a_folders_runs_are_read_and_continued(home):
         assert (new.vectors("shopper", ["s0"]) * old.vectors("shopper", ["s0"])).sum() > 0.5
 
 
-def test_racing_processes_keep_every_entry_and_revision_and_shut_the_old_version_out(home, old_client):
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_racing_processes_keep_every_entry_and_revision_and_shut_the_old_version_out(
+    home, old_client, is_finished
+):
+    if is_finished:
+        old_client.execute("DELETE FROM entries WHERE key GLOB '*/killed'")
     old_client.execute("UPDATE leases SET ends = 1e9 + 100 WHERE seconds > 100")
     before = entries(old_client)
     del before["leader"]
@@ -69,10 +83,11 @@ def test_racing_processes_keep_every_entry_and_revision_and_shut_the_old_version
     with pytest.raises(sqlite3.DatabaseError):
         old_client.execute("DELETE FROM leases WHERE ends < 0")
     with closing(sqlite3.connect(home / "catalog.sqlite")) as db, pytest.raises(sqlite3.DatabaseError):
-        db.execute("PRAGMA journal_mode = WAL")
+        db.execute("PRAGMA journal_mode = WAL" if is_finished else "SELECT * FROM leases")
 
 
 @pytest.mark.parametrize("step", ["create", "replace", "delete"])
+@pytest.mark.usefixtures("no_unfinished_run")
 def test_a_move_that_is_interrupted_is_finished_by_the_next_process(home, monkeypatch, step):
     with monkeypatch.context() as patch:
         patch.setattr(FolderFiles, step, Mock(side_effect=KeyboardInterrupt))
@@ -87,8 +102,8 @@ def test_a_move_that_is_interrupted_once_the_old_file_is_frozen_loses_nothing(ho
     before = entries(old_client)
     freeze = sqlite.freeze
 
-    def die_once_frozen(file):
-        assert freeze(file)
+    def die_once_frozen(file, now):
+        assert freeze(file, now)
         raise KeyboardInterrupt
 
     with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
@@ -140,10 +155,81 @@ def test_a_reader_moves_the_catalog_only_once_the_old_version_has_taken_its_snap
         assert Ledger(Home(home).catalog()).holds.spaces()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
+def repeat_the_old_run(home, match="before this one writes"):
+    with pytest.raises(GraphquiltError, match=match):
+        graphquilt.embed(home / "later.csv", home, run_id="killed", progress=False)
+
+
+def write_as_the_old_version(home, key):
+    with closing(sqlite3.connect(home / "catalog.sqlite", isolation_level=None)) as db:
+        [(lease,)] = db.execute("INSERT INTO leases (seconds, ends) VALUES (5, 0) RETURNING id")
+        [(revision,)] = db.execute("UPDATE clock SET revision = revision + 1 RETURNING revision")
+        db.execute("INSERT INTO entries VALUES (?, x'31', ?, NULL)", [key, revision])
+    return lease, revision
+
+
 def test_the_old_version_can_finish_its_run_after_another_command_has_written(home):
-    Home(home).catalog().commit(expect={}, put={"callers/later/1": b""})
+    graphquilt.embed(home / "later.csv", home, run_id="later", progress=False).close()
+    assert not old_version_can_write(home)
+    before = Home(home).catalog().scan("")
+    repeat_the_old_run(home)
     assert old_version_can_write(home)
+    with closing(sqlite3.connect(home / "catalog.sqlite")) as db:
+        assert entries(db) == before
+    with graphquilt.open(home) as run:
+        assert run.id == "later"
+    ledger = Ledger(Home(home).catalog())
+    assert ledger.keeps_its_version(ledger.run("killed")) and old_version_can_write(home)
+
+
+def test_the_two_versions_can_take_turns_and_lose_nothing(home, monkeypatch):
+    monkeypatch.setattr(bucket_catalog, "COMMITS_PER_CHECKPOINT", 4)
+    idle, lagging, last, keys = Home(home).catalog(), Home(home).catalog(), 0, set()
+    for turn in range(3):
+        with closing(Home(home).catalog()) as new:
+            for key in (f"test/new-{turn}-{number}" for number in range(1 + 5 * turn)):
+                revision = new.commit(expect={}, put={key: b"1"})
+                assert revision > last
+                last = revision
+                keys.add(key)
+        assert lagging.scan("test/").keys() == keys
+        repeat_the_old_run(home)
+        numbers = write_as_the_old_version(home, f"test/old-{turn}")
+        assert last < min(numbers)
+        last = max(numbers)
+        keys.add(f"test/old-{turn}")
+        assert idle.scan("test/").keys() == keys
+    assert lagging.grant(5) > last and idle.scan("test/").keys() == keys
+
+
+def test_the_catalog_is_not_given_back_during_another_run(home):
+    catalog = Home(home).catalog()
+    catalog.commit(expect={}, put={"leader": b"new"}, lease=catalog.grant(600))
+    repeat_the_old_run(home, match="once no other run is under way")
+    assert not old_version_can_write(home)
+
+
+def test_a_catalog_that_was_half_given_back_is_read_and_then_given_back_only_once(home, monkeypatch):
+    Home(home).catalog().commit(expect={}, put={"new": b"1"})
+    late = []
+    with monkeypatch.context() as patch:
+        patch.setattr(sqlite, "thaw", lambda *given: late.append(given) or Mock(side_effect=SystemExit)())
+        with pytest.raises(SystemExit):
+            repeat_the_old_run(home)
+        patch.setattr(os, "access", lambda *_, **__: False)
+        assert Home(home).catalog().get("new") and not old_version_can_write(home)
+    assert Home(home).catalog().get("new")
+    write_as_the_old_version(home, "old")
+    sqlite.thaw(*late[0])
+    assert Home(home).catalog().grant(5)
+    sqlite.thaw(*late[0])
+    assert Home(home).catalog().get("old") and not old_version_can_write(home)
+
+
+def test_the_old_file_goes_once_its_run_is_cancelled(home):
+    assert CliRunner().invoke(app, ["cancel", "killed", "--home", str(home)]).exit_code == 0
+    Home(home).catalog()
+    assert b"The catalog is in catalog/" in (home / "catalog.sqlite").read_bytes()
 
 
 def test_a_reader_that_left_the_catalog_where_it_was_keeps_its_run_after_the_move(home):
@@ -166,8 +252,41 @@ def test_a_home_that_went_back_to_the_old_version_is_not_read_from_its_stale_log
     assert Home(home).catalog().grant(5)
 
 
+STOPS_WITH_THE_LOCK = """
+import os, runpy, signal, sqlite3, sys
+
+def connect(*given, connect=sqlite3.connect, **options):
+    def stop(statement):
+        if statement.startswith("ALTER") and not os.path.exists(sys.argv[2]):
+            os.mkdir(sys.argv[2])
+            os.kill(os.getpid(), signal.SIGSTOP)
+    db = connect(*given, **options)
+    db.set_trace_callback(stop)
+    return db
+
+sqlite3.connect = connect
+runpy.run_path(sys.argv[1], run_name="__main__")
+"""
+
+
+def test_a_process_that_is_paused_as_it_freezes_the_old_file_keeps_nobody_out(home, monkeypatch):
+    stopped = home.parent / "stopped"
+    monkeypatch.setattr(
+        sqlite, "_PROGRAM", (*PYTHON, "-c", STOPS_WITH_THE_LOCK, sqlite._PROGRAM[-1], stopped)
+    )
+    with ThreadPoolExecutor(1) as pool:
+        paused = pool.submit(lambda: Home(home).catalog().grant(600))
+        eventually(stopped.exists)
+        assert Home(home).catalog().grant(600) != paused.result()
+
+
+def test_a_catalog_is_moved_even_where_no_python_can_be_started(home, monkeypatch):
+    monkeypatch.setattr(sqlite, "_PROGRAM", ["false"])
+    assert Home(home).catalog().grant(5) and not old_version_can_write(home)
+
+
 @pytest.mark.xfail(raises=UnavailableError, strict=True, reason="a known issue in README.md")
-def test_a_process_that_is_paused_as_it_freezes_the_old_file_keeps_nobody_out(home, old_client, monkeypatch):
+def test_the_old_version_keeps_nobody_out_if_it_is_paused_in_a_write(home, old_client, monkeypatch):
     monkeypatch.setattr(sqlite, "_BUSY_SECONDS", 0)
     old_client.execute("BEGIN IMMEDIATE")
     catalog = Home(home).catalog()
@@ -182,6 +301,7 @@ def test_all_who_move_a_catalog_begin_the_same_log(home, old_client):
     assert sqlite.read(home / "catalog.sqlite", 0).revision == first.revision
 
 
+@pytest.mark.usefixtures("no_unfinished_run")
 def test_the_old_file_goes_only_once_the_log_would_outlast_a_power_cut(home, monkeypatch):
     def die_before_syncing_the_checkpoint(folder):
         if any(folder.glob("*.checkpoint")):

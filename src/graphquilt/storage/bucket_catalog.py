@@ -120,9 +120,12 @@ class BucketCatalog:
         self._compactor: threading.Thread | None = None
 
     def exists(self) -> bool:
+        return self.latest().revision != ABSENT
+
+    def latest(self) -> State:
         with self._lock.held():
             self._catch_up()
-            return self._state.revision != ABSENT
+            return self._state
 
     def get(self, key: str) -> Entry | None:
         asked = time.monotonic()
@@ -272,14 +275,15 @@ class BucketCatalog:
         commit.uptime = self._uptime()
         data = commit.encode()
         for _ in range(_CATCH_UP_TRIES):
+            created = None
             try:
                 created = self._files.create(path_of(revision), data)
                 applied = self._catch_up({name_of(revision): data} if created else {})
                 if time.monotonic() - self._listed_at > self._pause_seconds:
                     self._catch_up()  # The copy came so long after that listing that it may be void.
-            except NotWrittenError:
-                raise
             except UnavailableError as error:
+                if created is None and isinstance(error, NotWrittenError):
+                    raise
                 raise OutcomeUnknownError(str(error)) from error
             if (found := applied.get(revision)) and not _is_void(revision, self._checkpoint):
                 if not found.step or found.step.is_stray or found.step.commit.nonce != commit.nonce:

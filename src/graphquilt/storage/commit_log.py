@@ -97,6 +97,8 @@ class Commit(Document):
     revoke: Sequence[int] = ()
     uptime: Uptime | None = None
     """When it was decided, if the store's clock may be nothing but each writer's wall clock."""
+    gives_back: bool = False
+    """Whether the catalog now returns to a folder's old file. Only a checkpoint can follow that."""
 
 
 class Term(NamedTuple):
@@ -122,6 +124,9 @@ class State(Document):
     lease_of: dict[str, int] = {}
     uptimes: dict[int, tuple[Uptime, ...]] = {}
     """For each lease, that of its last renewal, and of each other machine's first commit since."""
+    old_runs: Sequence[str] = ()
+    """The spaces of the runs that were unfinished in a folder's old file."""
+    is_given_back: bool = False
 
     def is_parent_of(self, commit: Commit) -> bool:
         return not (commit.parent and self.nonce) or commit.parent == self.nonce
@@ -142,6 +147,7 @@ class State(Document):
     def apply(self, commit: Commit, written: float) -> None:
         self.follow(self.revision + 1, commit)
         self.written = written
+        self.is_given_back = commit.gives_back
         expired = [key for key, lease in self.lease_of.items() if lease in commit.revoke]
         for key in [*expired, *commit.delete, *commit.put]:
             self.entries.pop(key, None)

@@ -5,7 +5,8 @@ log's first checkpoint, and leaves a note in its place, which keeps earlier vers
 catalog. Each step may be interrupted or raced. Until the move, the old file is only read.
 
 Only the earlier version can finish a run that it began. So while there is one, nobody moves the catalog
-merely to read it.
+merely to read it, and whoever must write leaves the frozen file in place. The catalog can then be
+*given back*: a commit ends the log, the file is thawed with that state, and the next move continues the log.
 """
 
 import math
@@ -21,6 +22,7 @@ from typing import Final, TypeVar
 
 from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
 from graphquilt.storage.bucket_catalog import Anchor, BucketCatalog
+from graphquilt.storage.catalog import ABSENT, CatalogDamagedError
 from graphquilt.storage.commit_log import (
     CHECKPOINT,
     FOLDER,
@@ -42,6 +44,7 @@ OLD_FILE: Final = "catalog.sqlite"
 _NOTE: Final = b"The catalog is in catalog/. This file keeps graphquilt 0.3, and earlier, out of this home.\n"
 _MARKS: Final = f"{FOLDER}/readers"
 _IDLE_SECONDS: Final = 1.0
+_MOST_MOVES: Final = 5
 
 
 class FolderCatalog(BucketCatalog):
@@ -63,6 +66,22 @@ class FolderCatalog(BucketCatalog):
     def is_unmoved(self) -> bool:
         """Whether an earlier version could still use the home when we last read it."""
         return self._why_unmoved is not None
+
+    def give_back(self, space: str) -> bool:
+        """Let the earlier version finish the run that has this space. Returns whether it now can."""
+
+        def decide() -> Commit | None:
+            is_idle = all(key.startswith("holds/") for key in self._state.lease_of)
+            may_go = is_idle and not self.is_unmoved and self._is_old()
+            return Commit(gives_back=True) if may_go and space in self.old_runs() else None
+
+        self._must_write = False
+        super()._transact(decide)
+        return self.is_unmoved
+
+    def old_runs(self) -> set[str]:
+        """The spaces of the old file's runs that could still be resumed when we last read the catalog."""
+        return _old_runs(self._state)
 
     def prepare(self) -> None:
         """Make the folders of a new catalog."""
@@ -111,20 +130,29 @@ class FolderCatalog(BucketCatalog):
         return super()._append(commit)
 
     def _catch_up(self, known: Mapping[str, bytes] | None = None) -> dict[int, Anchor]:
-        began = time.monotonic()
-        if self._anchor is None and self._is_old() and (old := self._move()):
-            self._use(old)
-            self._listed_at = began
-            return {}
-        if self._why_unmoved:
-            self._why_unmoved = None
+        applied: dict[int, Anchor] = {}
+        for _ in range(_MOST_MOVES):
+            began = time.monotonic()
+            if self._anchor is None and self._is_old() and (old := self._move()):
+                self._use(old)
+                self._listed_at = began
+                return applied
+            if self._why_unmoved:
+                self._why_unmoved = None
+                self._use(State())
+            was_idle = began - self._listed_at > _IDLE_SECONDS
+            applied |= super()._catch_up(known)
+            if not self._state.is_given_back:
+                if was_idle and self._state.leases:  # Or a short command could not tell that one has run out.
+                    with suppress(UnavailableError, AccessDeniedError):
+                        self._store_time = self._folder.now()
+                return applied
             self._use(State())
-        was_idle = began - self._listed_at > _IDLE_SECONDS
-        applied = super()._catch_up(known)
-        if was_idle and self._state.leases:  # Otherwise a short command could not tell that one has run out.
-            with suppress(UnavailableError, AccessDeniedError):
-                self._store_time = self._folder.now()
-        return applied
+            self._why_unmoved = NotWrittenError(f"waiting for {self._old_file}")
+        advice = "put it back, or start over with `graphquilt adopt`"
+        raise CatalogDamagedError(
+            f"the catalog was given back to {self._old_file}, which has lost it: {advice}"
+        )
 
     def _is_old(self) -> bool:
         try:
@@ -137,39 +165,33 @@ class FolderCatalog(BucketCatalog):
         except OSError as error:
             raise UnavailableError(f"waiting for {self._old_file}: {error.strerror}") from error
 
-    def _has_log(self) -> bool:
-        listing = Listing(self._files)
-        return bool(listing.commits or listing.checkpoints)
+    def _end_of_log(self) -> State:
+        return BucketCatalog(self._files).latest()
 
     def _move(self) -> State | None:
         """Move the old file's catalog to the log. If that cannot be done now, return what it holds."""
         from graphquilt.storage import sqlite
 
-        try:
-            if not self._has_log():
-                try:
-                    self._write_first_checkpoint()
-                except (UnavailableError, UsageError) as error:
-                    old = sqlite.read(self._old_file, now=time.time())
-                    if not self._has_log():
-                        kind = AccessDeniedError if isinstance(error, UsageError) else NotWrittenError
-                        self._why_unmoved = kind(str(error))
-                        return old
-        except UnavailableError:
-            if not self._has_log():  # Otherwise another process has taken the file from under us.
-                raise
-        with suppress(UnavailableError, AccessDeniedError):
-            if sqlite.is_frozen(self._old_file):
-                self._folder.replace(OLD_FILE, _NOTE)
-                self._folder.delete([f"{OLD_FILE}-{part}" for part in ("wal", "shm", "open", "ballast")])
-            elif self._is_old():  # Someone has put it back, and an earlier version may have gone on with it.
-                raise UsageError(
-                    f"{self._files.url} has two catalogs, {OLD_FILE} of an earlier version and {FOLDER}/: "
-                    "move away the one that is out of date"
-                )
+        log = self._end_of_log()
+        if log.revision == ABSENT or log.is_given_back:
+            old = None
+            try:
+                old = sqlite.read(self._old_file, now=time.time())
+                self._write_checkpoint(old, log)
+            except (UnavailableError, UsageError) as error:
+                if self._end_of_log().revision == log.revision:  # Otherwise another process has moved it.
+                    if old is None:
+                        raise
+                    kind = AccessDeniedError if isinstance(error, UsageError) else NotWrittenError
+                    self._why_unmoved = kind(str(error))
+                    return old if old.revision > log.revision else log
+            log = self._end_of_log()
+        if log.revision != ABSENT and not log.is_given_back:
+            with suppress(UnavailableError, AccessDeniedError):
+                self._retire_old_file(log)
         return None
 
-    def _write_first_checkpoint(self) -> None:
+    def _write_checkpoint(self, old: State, log: State) -> None:
         from graphquilt.storage import sqlite
 
         if not all(
@@ -179,12 +201,39 @@ class FolderCatalog(BucketCatalog):
         self._folder.make_folder(FOLDER, like=self._old_file)
         self._folder.create(_MARKS, b"")
         now = self._folder.now()
-        can_wait = not self._must_write and sqlite.has_unfinished_run(self._old_file)
-        if can_wait or not sqlite.freeze(self._old_file):
+        if old.revision <= log.revision:
+            sqlite.thaw(self._old_file, log)
+            old = log
+        can_wait = not self._must_write and (old.old_runs or sqlite.is_taking_a_snapshot(old))
+        must_wait = (can_wait or "leader" in old.entries) and not sqlite.is_frozen(self._old_file)
+        if must_wait or not (state := sqlite.freeze(self._old_file, now)):
             raise NotWrittenError(f"waiting for an earlier version's run in {self._files.url} to end")
-        state = sqlite.read(self._old_file, now)
-        if not self._has_log():
+        state.log = log.log or state.log
+        if state.revision > log.revision == self._end_of_log().revision:
             self._files.create(path_of(state.revision, CHECKPOINT), state.encode())
+
+    def _retire_old_file(self, log: State) -> None:
+        """Once none of its runs can be resumed, nobody will give it the catalog back."""
+        from graphquilt.storage import sqlite
+
+        if sqlite.is_frozen(self._old_file):
+            if not _old_runs(log):
+                self._folder.replace(OLD_FILE, _NOTE)
+                self._folder.delete([f"{OLD_FILE}-{part}" for part in ("wal", "shm", "open", "ballast")])
+        elif self._is_old() and self._end_of_log().revision == log.revision:
+            # Someone has put it back, and an earlier version may have gone on with it.
+            raise UsageError(
+                f"{self._files.url} has two catalogs, {OLD_FILE} of an earlier version and {FOLDER}/: "
+                "move away the one that is out of date"
+            )
+
+
+def _old_runs(state: State) -> set[str]:
+    if not state.old_runs:
+        return set()
+    from graphquilt.storage import sqlite
+
+    return sqlite.unfinished_runs(state).intersection(state.old_runs)
 
 
 @cache

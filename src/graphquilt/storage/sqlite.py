@@ -1,111 +1,125 @@
-"""Reads the catalog that a folder home had up to version 0.3, which was one SQLite file."""
+"""The catalog that a folder home had up to version 0.3, which was one SQLite file."""
 
+import json
+import marshal
 import secrets
-import sqlite3
+import signal
+import subprocess
 import time
-from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
-from typing import Final
+from typing import Any, Final
 
 from graphquilt.errors import FirstVersionError, UnavailableError
+from graphquilt.paths import PYTHON
+from graphquilt.storage import sqlite_jobs
 from graphquilt.storage.catalog import CatalogDamagedError, Entry
 from graphquilt.storage.commit_log import State, Term
+from graphquilt.storage.ownership import IDENTITY_KEY
+from graphquilt.storage.sqlite_jobs import Outcome, Rows
 
 _BUSY_SECONDS: Final = 10
-_FROZEN: Final = "leases_when_frozen"
-_IS_LIVE: Final = "ends - ? BETWEEN 0 AND seconds + 1"
-"""As those versions judged it, by the monotonic clock."""
-_HAS_LEADER: Final = (
-    f"SELECT 1 FROM entries JOIN leases ON lease = leases.id WHERE key = 'leader' AND {_IS_LIVE}"
-)
-
-
-def freeze(file: Path) -> bool:
-    """Make every later call of an earlier version fail, unless one is driving a run on this machine.
-
-    Returns whether the file is frozen. Each of those calls uses the table `leases`.
-    """
-    with _errors(file), closing(_connect(file, "mode=rw")) as db:
-        db.execute("PRAGMA synchronous = FULL")
-        db.execute("BEGIN IMMEDIATE")
-        if "leases" in _tables(db):
-            _refuse_first_version(db)
-            if db.execute(_HAS_LEADER, [time.monotonic()]).fetchone():
-                return False
-            db.execute(f"ALTER TABLE leases RENAME TO {_FROZEN}")
-            db.execute('CREATE VIEW leases AS SELECT * FROM "a newer graphquilt has taken this home over"')
-        db.execute("COMMIT")
-    return True
+_LIMITS_SECONDS: Final = (5, 20, 80, 320)
+"""How long each try at a job may take. The later ones are for a slow disk."""
+_PROGRAM: Final = (*PYTHON, "-I", "-S", sqlite_jobs.__file__)
 
 
 def read(file: Path, now: float) -> State:
     """The catalog, with each lease that has not run out renewed `now`."""
-    state = State(revision=1, written=now, log=secrets.token_hex(8), nonce=secrets.token_hex(8))
-    with _errors(file), closing(_connect_to_read(file)) as db:
-        db.execute("BEGIN")
-        if "clock" not in (tables := _tables(db)):
-            return state
-        _refuse_first_version(db)
-        leases = _FROZEN if _FROZEN in tables else "leases"
-        for lease, seconds in db.execute(
-            f"SELECT id, seconds FROM {leases} WHERE {_IS_LIVE}", [time.monotonic()]
-        ):
-            state.leases[lease] = Term(seconds, now)
-        for key, value, revision, lease in db.execute("SELECT key, value, revision, lease FROM entries"):
-            if lease is None or lease in state.leases:
-                state.entries[key] = Entry(value, revision)
-            if lease in state.leases:
-                state.lease_of[key] = lease
-        # A new lease takes its ID from the revision, and fences must go on growing.
-        # This must not depend on the time, or two who move the catalog could begin two logs.
-        numbers = db.execute(f"SELECT revision FROM clock UNION SELECT id FROM {leases}")
-        state.revision = max([1, *(number for (number,) in numbers)])
-    return state
+    return _state(*_look(sqlite_jobs.read, file, time.monotonic()), now=now)
 
 
-def has_unfinished_run(file: Path) -> bool:
-    """Whether an earlier version could still resume a run, or is taking the snapshot of one."""
-    if is_frozen(file):
-        return False
-    entries = read(file, now=0).entries
-    records = b"".join(entry.value for key, entry in entries.items() if key.startswith("runs/"))
-    held = (key.split("/")[1].encode() for key in entries if key.startswith("holds/"))
-    is_resumable = b'"state":"running"' in records or b'"state":"failed"' in records
-    return is_resumable or any(space not in records for space in held)
+def freeze(file: Path, now: float) -> State | None:
+    """Shut earlier versions out and read the catalog, unless one is driving a run on this machine."""
+    found = _result(file, _apart(sqlite_jobs.freeze, file, "mode=rw", time.monotonic()))
+    return _state(*found, now=now) if found else None
+
+
+def thaw(file: Path, state: State) -> None:
+    """Give earlier versions the catalog back. Its revision is then later than the log's."""
+    leases = [(lease, seconds, time.monotonic() + seconds) for lease, (seconds, _) in state.leases.items()]
+    entries = [(key, *entry, state.lease_of.get(key)) for key, entry in state.entries.items()]
+    _result(file, _apart(sqlite_jobs.thaw, file, "mode=rw", state.revision + 1, leases, entries))
 
 
 def is_frozen(file: Path) -> bool:
-    with _errors(file), closing(_connect_to_read(file)) as db:
-        return "leases" not in _tables(db)
+    return bool(_look(sqlite_jobs.is_frozen, file))
 
 
-def _refuse_first_version(db: sqlite3.Connection) -> None:
-    """Such a home is left as it is, so that its own version can still export from it."""
-    for (record,) in db.execute("SELECT value FROM entries WHERE key GLOB 'runs/*'"):
-        if b'"snapshot_cost"' in record and b'"terms"' not in record:
+def unfinished_runs(state: State) -> set[str]:
+    """The spaces of the runs that can be resumed. No run returns to those, and no space is used twice."""
+    spaces = set()
+    for key, entry in state.entries.items():
+        with suppress(ValueError, LookupError, TypeError):
+            if key.startswith("runs/") and (record := json.loads(entry.value))["state"] in (
+                "running",
+                "failed",
+            ):
+                spaces.add(record["space"])
+    return spaces
+
+
+def is_taking_a_snapshot(state: State) -> bool:
+    records = b"".join(entry.value for key, entry in state.entries.items() if key.startswith("runs/"))
+    held = (key.split("/")[1].encode() for key in state.entries if key.startswith("holds/"))
+    return any(space not in records for space in held)
+
+
+def _state(revision: int, leases: Rows, entries: Rows, *, now: float) -> State:
+    state = State(revision=revision, written=now, nonce=secrets.token_hex(8))
+    state.leases = {lease: Term(seconds, now) for lease, seconds in leases}
+    for key, value, written_at, lease in entries:
+        # Such a home is left as it is, so that its own version can still export from it.
+        if key.startswith("runs/") and b'"snapshot_cost"' in value and b'"terms"' not in value:
             raise FirstVersionError
+        if lease is None or lease in state.leases:
+            state.entries[key] = Entry(value, written_at)
+        if lease in state.leases:
+            state.lease_of[key] = lease
+    # All who move the catalog must give its log one name.
+    state.log = state.entries.get(IDENTITY_KEY, Entry(b"unnamed", 0)).value.decode(errors="replace")
+    state.old_runs = sorted(unfinished_runs(state))
+    return state
 
 
-def _connect_to_read(file: Path) -> sqlite3.Connection:
-    """With no log beside it, nobody has the file open. Without `immutable`, SQLite would want to make one."""
-    return _connect(file, "mode=ro" if Path(f"{file}-wal").exists() else "immutable=1")
+def _look(job: Callable[..., object], file: Path, *arguments: object) -> Any:
+    """With no log beside it, nobody has the file open. Then we need no lock, and no right to write."""
+
+    def version() -> int | None:
+        with suppress(OSError):
+            return None if Path(f"{file}-wal").exists() else file.stat().st_mtime_ns
+        return None
+
+    if before := version():
+        outcome = sqlite_jobs.do(job.__name__, f"{file.as_uri()}?immutable=1", 0, arguments)
+        if version() == before:
+            return _result(file, outcome)
+    return _result(file, _apart(job, file, "mode=ro", *arguments))
 
 
-def _connect(file: Path, how: str) -> sqlite3.Connection:
-    return sqlite3.connect(f"{file.as_uri()}?{how}", uri=True, timeout=_BUSY_SECONDS, isolation_level=None)
+def _apart(job: Callable[..., object], file: Path, how: str, *arguments: Any) -> Outcome:
+    """Do the job in a process that is killed if it is paused, so that its locks end."""
+    order = (job.__name__, f"{file.as_uri()}?{how}", _BUSY_SECONDS, arguments)
+    with suppress(OSError):
+        for limit in _LIMITS_SECONDS:
+            given = marshal.dumps((limit, order))
+            ended = subprocess.run(_PROGRAM, input=given, capture_output=True, start_new_session=True)
+            if ended.returncode != -signal.SIGKILL:
+                break
+        else:
+            return "unavailable", "it does not answer"
+        with suppress(EOFError, ValueError, TypeError):
+            kind, result = marshal.loads(ended.stdout)
+            return kind, result
+    return sqlite_jobs.do(*order)  # No Python can be started, as in some servers that embed it.
 
 
-def _tables(db: sqlite3.Connection) -> set[str]:
-    return {name for (name,) in db.execute("SELECT name FROM sqlite_master WHERE type = 'table'")}
-
-
-@contextmanager
-def _errors(file: Path) -> Iterator[None]:
-    try:
-        yield
-    except sqlite3.OperationalError as error:
-        raise UnavailableError(f"waiting for the catalog at {file}: {error}") from error
-    except sqlite3.DatabaseError as error:
+def _result(file: Path, outcome: Outcome) -> Any:
+    kind, result = outcome
+    if kind == "unavailable":
+        raise UnavailableError(f"waiting for the catalog at {file}: {result}")
+    if kind == "damaged":
         advice = "put it back, or start over with `graphquilt adopt`"
-        raise CatalogDamagedError(f"{file} is damaged ({error}): {advice}") from error
+        raise CatalogDamagedError(f"{file} is damaged ({result}): {advice}")
+    return result
