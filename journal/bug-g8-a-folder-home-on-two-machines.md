@@ -30,4 +30,4 @@ While an earlier version drives a run on this machine, or if the process may not
 | Leases outlived a reboot by their whole length | One ends at once if it was last renewed under this host name, before this boot. A namesake that goes on renewing keeps its own |
 
 The move could also [strand a run](bug-g8b-the-move-strands-a-run.md). A mover was killed, and then paused, after each of its 100 calls to the system, beside a writer of 0.3 and a second mover. No confirmed commit was lost.
-One that is paused in the few calls that freeze the old file keeps writers out until it wakes or is killed, but not readers.
+One that is paused as it freezes the old file [is killed](bug-g7-a-paused-writer-locks-the-folder.md), and tries again.

@@ -8,9 +8,17 @@ A reader likewise shut out a night that was taking its snapshot, or was driven f
 **Fix.** While the old catalog has a run that can be resumed, or a snapshot under way, only a command that must write moves it. Readers keep their runs by marks, and `verify` does without its hold.
 Repeating such a run with the new version exits 1 before it writes, and says how to finish it.
 
-**Test.** `test_a_run_that_only_the_old_version_can_finish_is_not_stranded_by_a_look_or_a_retry` and `test_a_reader_moves_the_catalog_only_once_the_old_version_has_taken_its_snapshot`.
+A command that does write moves the catalog, but leaves the old file there, frozen, for as long as one of its runs can be resumed. Repeating such a run with the new version then *gives the catalog back*:
 
-**Cost.** Until the move, each read goes through the whole old file, and 0.3's retention does not see the new version's readers.
+1. One commit ends the log. It is refused while another run is under way.
+2. Whoever sees that commit writes the log's state into the old file and thaws it, in one transaction. The file's revision tells whether that was done already, so anyone may try, however late.
+3. The next move writes a checkpoint with a later revision, and the same log goes on.
 
-**Open.** Another run, or any other write, still moves the catalog, and the old run can then only be cancelled. Refusing would let one forgotten failure stop every later night.
-`test_the_old_version_can_finish_its_run_after_another_command_has_written` is expected to fail.
+Version 0.3's error on a frozen file says to do this. With the real 0.3, a night was killed with saved partitions, the new version published the next, and 0.3 then finished the first.
+
+**Test.** `test_the_old_version_can_finish_its_run_after_another_command_has_written` and the four after it; `test_a_run_that_only_the_old_version_can_finish_is_not_stranded_by_a_look_or_a_retry`; and `test_a_reader_moves_the_catalog_only_once_the_old_version_has_taken_its_snapshot`.
+
+**Cost.** One more command for the user. Until the move, and again once the catalog is given back, each read goes through the whole old file, and 0.3's retention does not see the new version's readers.
+While the frozen file stays, a new client replays the log twice.
+
+**Not chosen.** Refusing every write would let one forgotten failure stop every later night. Giving the catalog back after each command, unasked, would put a shared folder back on SQLite's locks every night.
