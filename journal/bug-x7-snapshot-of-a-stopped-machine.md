@@ -31,14 +31,22 @@ Take three machines with no other witness, all stopped at once, of which A and C
 A and C have the same bytes in both cases, and hear the same silence. So any rule either loses the run in the second, or waits in the first. We wait, until
 B returns or someone gives `cluster resume`. A store on a fourth machine tells the two apart.
 
-Nor could one chosen pair, say A and B, be allowed to go on. Their disks after a common stop are the same as if B alone had died, just as A's snapshot was taken.
-In that case A and C, a sound quorum that has met a single fault, have gone on and published. So a scene that restarts two of three machines after a common stop
-must give `cluster resume`, as `test_a_snapshot_of_a_stopped_machine_loses_nothing_when_the_late_member_boots` does.
+Nor can two disks go on because they prove that they were in step up to the same last moment. These are the histories that end with such disks:
 
-The same choice comes up when C is cut off, B is then lost, and C returns. We wait there too: see [x7b](bug-x7b-the-only-listener-is-lost.md).
+| The rule | It loses a confirmed commit if | That takes |
+|---|---|---|
+| Any pair in step goes on | A's snapshot is from a common stop, A and B go on, A is rolled back, and C boots before B | One old disk, and no coincidence |
+| Only one chosen pair does, say A and B | B dies, A and C go on, A is rolled back to the moment of B's death, and B boots before C | One old disk, taken within a second or two of that death |
+| The same | After a common stop, A and C are given `cluster resume`. A is rolled back to that stop, and B boots before C | One old disk, and no coincidence |
+
+None needs two old disks. In the second, A and C must go on, since they have met a single fault, and nothing that they do reaches B's disk or the snapshot.
+The chosen pair was tried in code, with counts that had to match to one heartbeat in both directions. It got through the first history unaided, and in the second it lost a
+published run. It would also have helped in only one power cut of three. `test_a_snapshot_from_the_moment_of_anothers_death_does_not_vote_with_that_one` keeps it out.
+So a scene that restarts two of three machines after a common stop must give `cluster resume`, as `test_a_snapshot_of_a_stopped_machine_loses_nothing_when_the_late_member_boots` does.
+
+The same choice comes up when C is away, B is then lost, and C returns. Either A may go on with C, or A may restart with B alone, and if both may, a snapshot of A
+does the second after the first. We allow the restart: see [x7b](bug-x7b-the-only-listener-is-lost.md). With that, no coincidence lets one old disk vote.
 
 **Open.** `test_two_machines_of_three_go_on_unaided_after_a_power_cut` is expected to fail, for that reason.
 
-**Open.** A snapshot that includes the machine's memory is still not seen, since every check is made before etcd starts. Its etcd and a lagging member's form a quorum, and a confirmed commit is gone:
-`test_a_member_that_is_resumed_with_its_memory_forms_no_quorum_with_one_that_lags` is expected to fail. It starts etcd from the copied disk, and takes no real snapshot of memory.
-No fix was tried. The supervisor could only notice after its etcd had been free to vote, so every client would have to ask the witnesses before it believed a read.
+A snapshot that includes the machine's memory is [x7d](bug-x7d-a-snapshot-with-memory.md).

@@ -246,6 +246,28 @@ def test_a_snapshot_of_a_stopped_machine_loses_nothing_when_the_late_member_boot
             assert catalog.get("runs/two")
 
 
+def test_a_snapshot_from_the_moment_of_anothers_death_does_not_vote_with_that_one(
+    three: LocalCluster, tmp_path: Path
+) -> None:
+    """Their disks are in step, just as after a power cut. That is why no pair may go on after one."""
+    three.pause(A)
+    three.kill(B)
+    shutil.copytree(slot_of(three, A), tmp_path / "snapshot")
+    three.resume(A)
+    with closing(three.home.catalog()) as catalog:
+        assert patiently(lambda: catalog.commit(expect={}, put={"runs/two": b"{}"}), 120)
+    three.kill(A, C)
+    roll_back(slot_of(three, A), tmp_path / "snapshot")
+    three.start(A, B)
+    for name in (A, B):
+        await_reason(three, name, f"{C}, since its own disk may be an old copy")
+
+    three.start(C)
+    three.wait_until_ready(*MEMBERS)
+    with closing(three.home.catalog()) as catalog:
+        assert catalog.get("runs/two")
+
+
 def test_a_snapshot_from_just_before_a_commit_is_known_to_be_old(members: LocalCluster) -> None:
     """Each of many commits leaves a later count with the witnesses, which no timer could do."""
     members.kill(C)

@@ -11,7 +11,7 @@ import pytest
 
 from graphquilt.cluster import processes
 from graphquilt.cluster.membership import starting
-from graphquilt.cluster.membership.etcd import Admin, Identity, etcd_command
+from graphquilt.cluster.membership.etcd import Admin, Identity
 from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.cluster.membership.starting import Age, Start, age_of_disk, start_without_quorum
 from graphquilt.cluster.membership.witnesses import Panel
@@ -398,30 +398,6 @@ def test_an_old_disk_votes_only_on_request_and_after_every_other_copy() -> None:
 def test_a_disk_of_unknown_age_resumes_only_if_every_member_answers() -> None:
     assert start_without_quorum(A, {A: "sound", B: "sound", C: None}, Age.UNKNOWN) is Start.WAIT
     assert start_without_quorum(A, {A: "sound", B: "sound", C: "empty"}, Age.UNKNOWN) is Start.RESUME
-
-
-@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="a known issue in README.md")
-def test_a_member_that_is_resumed_with_its_memory_forms_no_quorum_with_one_that_lags(
-    members: LocalCluster, tmp_path: Path
-) -> None:
-    """Such a machine's etcd is already running. Here it is started from the snapshot, past its supervisor."""
-    disk = disk_of(members, A)
-    slot = disk.slot()
-    members.pause(A)
-    shutil.copytree(disk.folder, tmp_path / "snapshot")
-    members.resume(A)
-    members.kill(C)
-    write(members, "known to A and B alone", through=B)
-    members.kill(A, B)
-    members.wipe(A)
-    members.start(A, C)
-    await_reason(members, C, "a quorum")
-    node = members.description.node(A)
-    command = etcd_command(members.home, node, tmp_path / "snapshot", slot=slot, peers={}, found=False)
-    members.kill(A)
-    with processes.child(command, env={}):
-        if not keys(members, C):
-            raise KnownIssueError("a confirmed commit is gone")
 
 
 @pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="a known issue in README.md")

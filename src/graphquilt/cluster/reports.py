@@ -60,6 +60,8 @@ class NodeReport(Frozen):
     catalog_disk: DiskState | None = None
     catalog_disk_is_old: bool = False
     """Whether a suspect disk is known to be an old copy, or to be damaged."""
+    catalog_count: int | None = None
+    """The count of heartbeats on its disk."""
     catalog_peer_url: str | None = None
     """That of the identity whose data is on its disk."""
     catalog_voters: list[str] = Field(default_factory=list)

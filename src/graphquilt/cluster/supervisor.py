@@ -114,10 +114,13 @@ class Supervisor:
         reasons = {role: self._obstacles.get(role) or state.waiting_for for role, state in states.items()}
         heartbeats = {}
         owner = None
+        count = None
+        member = self._member
         with suppress(OSError):  # A node whose disk has failed still reports.
             heartbeats = self._witness.counts()
             owner = self._stamp.owner()
-        member = self._member
+            if member and (slot := member.disk.slot()):
+                count = member.disk.count(slot).heartbeats
         return NodeReport(
             name=self._node.name,
             pgid=os.getpgrp(),
@@ -127,6 +130,7 @@ class Supervisor:
             waiting={role: reason for role, reason in reasons.items() if reason},
             catalog_disk=self._member.disk.state() if self._member else None,
             catalog_disk_is_old=bool(member and member.disk.is_condemned()),
+            catalog_count=count,
             catalog_peer_url=self._node.url(SLOTS[slot]) if member and (slot := member.disk.slot()) else None,
             catalog_voters=member.voters if member else [],
             catalog_set_aside=member.disk.folders_set_aside() if member else [],

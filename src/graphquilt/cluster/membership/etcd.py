@@ -94,6 +94,7 @@ class Identity(BaseModel):
 
 class Status(NamedTuple):
     is_leader: bool
+    has_leader: bool
     is_learner: bool
     committed: int
     applied: int
@@ -147,6 +148,7 @@ class Admin:
         status = self._call("maintenance/status")
         return Status(
             is_leader=status.get("leader") == status["header"]["member_id"],
+            has_leader="leader" in status,
             is_learner=status.get("isLearner", False),
             committed=int(status.get("raftIndex", 0)),
             applied=int(status.get("raftAppliedIndex", 0)),

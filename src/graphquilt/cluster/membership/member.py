@@ -12,7 +12,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from graphquilt.cluster import processes, reports
 from graphquilt.cluster.membership import copies, lost_voters
-from graphquilt.cluster.membership.checkup import QUORUM, Checkup
+from graphquilt.cluster.membership.checkup import QUORUM, REPORT_SECONDS, Checkup
 from graphquilt.cluster.membership.etcd import Admin, Identity, etcd_command, find_etcd
 from graphquilt.cluster.membership.idle_callers import dropping_idle_callers
 from graphquilt.cluster.membership.member_disk import SLOTS, Count, MemberDisk
@@ -245,6 +245,12 @@ class Member:
         with suppress(OSError):  # In a read-only home the token stays, but the witnesses stop its use.
             self._home.founding_token.unlink()
             sync_folder(self._home.path)
+
+        def went_back() -> None:
+            etcd.kill()
+            log.error("this machine was resumed from a snapshot, so its catalog member must catch up")
+            self.disk.condemn()
+
         heartbeats = self._heartbeats = Heartbeats(
             self._home.require_cluster(),
             self._node,
@@ -252,6 +258,7 @@ class Member:
             slot,
             self._http,
             goes_on=lambda: self.starter.permission == "resume",
+            went_back=went_back,
         )
         with heartbeats.beating(self._me):
             self._await_quorum(etcd)
@@ -259,12 +266,24 @@ class Member:
 
     def _await_quorum(self, etcd: Process) -> None:
         self.state.waiting_for = QUORUM
+        began = time.monotonic()
         for _ in self._while_sound(etcd, _POLL_SECONDS):
             if self._is_a_learner():
                 raise UnavailableError("it crashed just short of its promotion, and was resumed")
             with suppress(UnavailableError):
                 self._me.confirm()
                 return
+            if time.monotonic() - began > REPORT_SECONDS:
+                self._stop_if_alone()
+
+    def _stop_if_alone(self) -> None:
+        """An etcd that is left waiting would follow a member that is resumed from a snapshot."""
+        try:
+            has_leader = self._me.status().has_leader
+        except UnavailableError:
+            return  # The fault may be our own, and then we would not hear the others either.
+        if not has_leader and self.starter.is_alone():
+            raise UnavailableError("too few members are there for a quorum")
 
     def _serve(self, etcd: Process, slot: str, heartbeats: Heartbeats) -> None:
         log.info("the catalog member has a quorum")
@@ -274,6 +293,8 @@ class Member:
         for second, _ in enumerate(self._while_sound(etcd, pause=1)):
             if second % _ALARM_SECONDS == 0 or self.state.waiting_for:
                 trouble = checkup.look() or _for_listeners(heartbeats.awaited)
+                if trouble == QUORUM:
+                    self._stop_if_alone()
                 self.voters = checkup.voters
                 with suppress(UnavailableError):
                     has_room = self._me.make_room(quota)

@@ -14,6 +14,7 @@ from typing import Final
 import httpx
 
 from graphquilt.cluster import reports
+from graphquilt.cluster.membership.checkup import QUORUM
 from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.cluster.membership.witnesses import Panel, majority_of
 from graphquilt.cluster.reports import DiskState, NodeReport
@@ -131,14 +132,22 @@ class Starter:
         if is_permitted:
             disks = {name: state or "empty" for name, state in disks.items()}
         start = start_without_quorum(self._name, disks, age, old=old, is_permitted=is_permitted)
+        if start is Start.RESUME and not is_permitted and self._lacks_company(answers):
+            return Start.WAIT, QUORUM
         if start is Start.WAIT and not silent and self._name in old:
             return start, f"{OTHERS}, since its own disk is an old copy; {_ADVICE} with what the disks have"
         if start is not Start.WAIT or not silent:
             return start, OTHERS
-        if own == "empty" or (own == "sound" and age is Age.CURRENT):
+        is_too_few = sum(state is not None for state in disks.values()) < majority_of(len(disks))
+        if own == "sound" and is_too_few:
+            return start, f"{QUORUM}: no answer from {silent}"
+        if own == "empty":
             return start, f"{OTHERS}: no answer from {silent}"
         doubt = "is an old copy" if own == "suspect" else "may be an old copy"
         return start, f"{silent}, since its own disk {doubt}; {_ADVICE} without {silent}"
+
+    def is_alone(self) -> bool:
+        return self._lacks_company(reports.ask(self._home, self._witnesses))
 
     def highest_count(self) -> int:
         """The highest count of heartbeats that this member's disk, or any witness that answers, has."""
@@ -146,18 +155,28 @@ class Starter:
         own = self._disk.count(slot).heartbeats if slot else 0
         return max([own, *self._remembered(reports.ask(self._home, self._witnesses)).values()])
 
+    def _lacks_company(self, answers: Mapping[str, NodeReport]) -> bool:
+        """Whether a member is silent, and too few of the others could vote. Then no etcd may run and wait.
+
+        What it met might be a machine that is resumed with its memory, whose etcd runs before any check.
+        """
+        others = [answers[member.name] for member in self._members if member.name in answers]
+        able = [each for each in others if each.catalog_disk == "sound" and not _is_behind(each, answers)]
+        return len(others) + 1 < len(self._members) and len(able) + 1 < majority_of(len(self._members))
+
     def _check_age(self, answers: Mapping[str, NodeReport]) -> Age:
         """An old disk loses its seal, so that it stays suspect even if the witness goes away."""
         if (slot := self._disk.slot()) is None:
             return Age.UNKNOWN
         own = self._disk.count(slot).heartbeats
-        age = age_of_disk(
-            own, self._panel.listeners(self._disk, slot), self._remembered(answers), self._panel
-        )
+        listeners = self._panel.listeners(self._disk, slot)
+        age = age_of_disk(own, listeners, self._remembered(answers), self._panel)
         if age is Age.OLD and not self._disk.is_condemned():
             log.warning("this catalog disk is older than the one that its witnesses last heard from")
             self._disk.condemn()
-        return Age.CURRENT if age is Age.UNKNOWN and self._disk.is_as_we_left_it(slot) else age
+        # This process may itself be from a snapshot, which only a listener would know.
+        is_trusted = self._disk.is_as_we_left_it(slot) and (not listeners or listeners & answers.keys())
+        return Age.CURRENT if age is Age.UNKNOWN and is_trusted else age
 
     def _remembered(self, answers: Mapping[str, NodeReport]) -> dict[str, int]:
         counts = {name: report.heartbeats.get(self._name) for name, report in answers.items()}
@@ -173,6 +192,12 @@ class Starter:
         if silent and len(stores) - len(silent) < majority_of(len(stores)):
             return f"{', '.join(silent)} to confirm that this cluster is new"
         return None
+
+
+def _is_behind(member: NodeReport, answers: Mapping[str, NodeReport]) -> bool:
+    """Whether a witness knows that this member's disk is old. The member itself may not know it yet."""
+    remembered = max(each.heartbeats.get(member.name, 0) for each in answers.values())
+    return member.catalog_count is not None and member.catalog_count < remembered
 
 
 def found(home: Home) -> None:

@@ -7,6 +7,9 @@ members and the first few stores.
 
 That would miss a snapshot from the last second. So a client that commits something lasting has most members
 count once more, before and after, and waits until their witnesses have heard it.
+
+A snapshot with the machine's memory goes on running. It learns what it is when a witness answers with a count
+that it has never sent.
 """
 
 import logging
@@ -121,7 +124,8 @@ class Heartbeats:
     """Writes each count to the member's own disk, and then tells it to the witnesses.
 
     When the listeners change, a snapshot may still name the *former* ones. So nothing is confirmed until
-    those have heard a later count, or an operator `goes_on` without them.
+    those have heard a later count, or an operator `goes_on` without them. `went_back` is called if this very
+    process turns out to be an old copy.
     """
 
     def __init__(
@@ -133,8 +137,10 @@ class Heartbeats:
         http: httpx.Client,
         *,
         goes_on: Callable[[], bool],
+        went_back: Callable[[], None],
     ) -> None:
         self._goes_on = goes_on
+        self._went_back = went_back
         self._name = member.name
         self._panel = Panel.of(cluster, member)
         self._witnesses = [cluster.node(name) for name in self._panel.names]
@@ -166,9 +172,7 @@ class Heartbeats:
             try:
                 yield
             finally:
-                with self._changed:
-                    self._stop.set()
-                    self._changed.notify_all()
+                self._end()
                 for job in jobs:
                     job.result()
 
@@ -184,12 +188,17 @@ class Heartbeats:
             def is_confirmed() -> bool:
                 reached = self._reached(count)
                 exposes = all(self._panel.would_expose(reached, each) for each in named)
-                return exposes and self._panel.are_enough(reached)
+                return exposes and self._panel.are_enough(reached) and not self._stop.is_set()
 
             named = (self._listeners, self._former)
             if not self._changed.wait_for(is_confirmed, _CONFIRM_SECONDS):
                 silent = ", ".join(name for name in self._panel.names if name not in self._reached(count))
                 raise UnavailableError(f"{self._name} has no answer from its witnesses {silent}")
+
+    def _end(self) -> None:
+        with self._changed:
+            self._stop.set()
+            self._changed.notify_all()
 
     def _keep_answering(self, etcd: Admin) -> None:
         """A client that cannot reach the supervisors asks by writing a key. Reading that takes a quorum."""
@@ -246,20 +255,38 @@ class Heartbeats:
         self._changed.notify_all()
 
     def _keep_telling(self, node: Node, told: int) -> None:
-        url = f"{node.url(Port.SUPERVISOR)}{HEARTBEAT_PATH}/{node.name}"
+        """A count is repeated until it is answered, or an old copy could count past what a witness knows."""
+        tried_at = told
+        is_answered = True
         while True:
             with self._changed:
-                while self._count == told and not self._stop.is_set():
+                while self._count == tried_at and not self._stop.is_set():
                     self._changed.wait()
-                told = self._count
+                tried_at = self._count
+            if is_answered:
+                told = tried_at
             if self._stop.is_set():
                 return
-            with suppress(httpx.HTTPError, OSError, ValueError):
-                reply = self._http.post(
-                    url, content=Heartbeat(member=self._name, count=told).model_dump_json()
-                )
-                heard = Heartbeat.model_validate_json(reply.raise_for_status().content).count
-                with self._changed:
-                    self._heard[node.name] = heard
-                    self._missed[node.name] = 0
-                    self._changed.notify_all()
+            heard = self._tell(node, told)
+            is_answered = heard is not None
+            if heard is None:
+                continue
+            tried_at = told
+            # Only a witness's first answer may be about a disk that this member had before.
+            if heard > max(told, self._heard.get(node.name, heard)):
+                self._end()
+                self._went_back()
+                return
+            with self._changed:
+                self._heard[node.name] = heard
+                self._missed[node.name] = 0
+                self._changed.notify_all()
+
+    def _tell(self, node: Node, count: int) -> int | None:
+        """The highest count that this witness has heard, if it answers."""
+        url = f"{node.url(Port.SUPERVISOR)}{HEARTBEAT_PATH}/{node.name}"
+        try:
+            reply = self._http.post(url, content=Heartbeat(member=self._name, count=count).model_dump_json())
+            return Heartbeat.model_validate_json(reply.raise_for_status().content).count
+        except (httpx.HTTPError, OSError, ValueError):
+            return None

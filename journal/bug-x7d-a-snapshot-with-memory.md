@@ -1,0 +1,26 @@
+# x7d: a member that was resumed with its memory voted
+
+**How it showed.** C was away, A and B confirmed a commit, B was lost, and A went back to a snapshot of its running machine. A and C formed a quorum without the commit,
+however much later C came.
+
+**The cause.** Every check was made before etcd started. C's etcd ran and waited for anyone. And A took on the higher count that its witnesses answered with, so that its
+old disk even looked current afterwards.
+
+**The fix.** A's etcd cannot be kept from running, so it must find nobody.
+
+- A running member whose witness answers with a count that it has never sent kills its etcd, confirms nothing more, and condemns its disk. That takes one heartbeat.
+  A count is repeated until it is answered, so that an old copy cannot count past a witness that it could not reach at first.
+- While a member is silent, another starts its etcd only if a majority have sound disks that no witness knows to be behind. One that has had no quorum for 10 s
+  stops its etcd on the same condition.
+- A supervisor trusts the count that it wrote itself only if one of its listeners answers.
+
+**Tests.** `tests/cluster/test_memory_snapshots.py`. A paused node is the snapshot, and a copy of it on other ports lives the life that is undone. No hypervisor was used.
+
+**The cost.** A member that is cut off from most others for over 10 s rejoins afterwards, as after a restart, which takes a few seconds. A report has one more field.
+
+**Open.** The lagging member's etcd may still be running: if it lost its quorum, or woke from a pause, at most some 15 s before A is resumed. The two then have a quorum until
+A's next heartbeat is answered. Nothing lasting is confirmed in that second, but an election in it can make their log win over B's.
+Checking each new connection between members would close that. But etcd makes one for every renewal that it passes to its leader, and each check would have to wait for the witnesses.
+
+On three machines alone there may be no witness to answer: C is paused, A's snapshot is taken before its next heartbeat, and later both wake without B. Their memories and disks are then the same as if
+they had been paused while B died, and a resumed machine's clocks need not jump. `test_a_member_that_wakes_together_with_one_that_lags_is_found_out_by_no_witness` shows that, and is expected to fail.

@@ -1,0 +1,131 @@
+"""A catalog machine that is resumed from a snapshot with its memory.
+
+A paused node is such a snapshot. What the machine did after it was taken is done by a copy, on other ports.
+"""
+
+import shutil
+from pathlib import Path
+
+import psutil
+import pytest
+
+from graphquilt.cluster import processes, reports
+from graphquilt.cluster.membership.etcd import Admin, etcd_command
+from graphquilt.cluster.membership.member_disk import MemberDisk
+from graphquilt.cluster.membership.witnesses import Heartbeats
+from graphquilt.errors import UnavailableError
+from tests.cluster.test_catalog_safety import members, three
+from tests.cluster.test_membership import (
+    A,
+    B,
+    C,
+    KnownIssueError,
+    assert_whole,
+    await_reason,
+    disk_of,
+    keys,
+    write,
+)
+from tests.local_cluster import LocalCluster, eventually
+
+__all__ = ["members", "three"]
+KEY = "known to A and B alone"
+
+
+def etcd_of(cluster: LocalCluster, name: str) -> list[psutil.Process]:
+    return [child for child in psutil.Process(cluster.pgid(name)).children() if child.name() == "etcd"]
+
+
+def commit_after_the_snapshot(cluster: LocalCluster, folder: Path) -> None:
+    """B's etcd cannot call the copy of A, but the copy calls B, which is enough."""
+    shutil.copytree(disk_of(cluster, A).folder, folder)
+    disk = MemberDisk(folder)
+    slot = disk.slot()
+    copy = cluster.description.node(A).model_copy(
+        update={"port": cluster.description.node("coordinator-0").port}
+    )
+    command = etcd_command(cluster.home, copy, folder, slot=slot, peers={}, found=False)
+    with processes.child(command, env={}), reports.client(cluster.home, 2) as http:
+        node = cluster.description.node(A)
+        heartbeats = Heartbeats(cluster.description, node, disk, slot, http, goes_on=bool, went_back=bool)
+        with heartbeats.beating(Admin(http, copy)):
+            write(cluster, KEY, through=B)
+            eventually(lambda: C not in disk.listeners(slot) | disk.former_listeners(slot))
+            heartbeats.confirm()
+            counted = disk.count(slot).heartbeats
+            eventually(lambda: cluster.report(B).heartbeats[A] > counted + 1)
+
+
+@pytest.mark.parametrize("lagging", ["restarted", "woken"])
+def test_a_member_that_is_resumed_with_its_memory_forms_no_quorum_with_one_that_lags(
+    members: LocalCluster, tmp_path: Path, lagging: str
+) -> None:
+    members.kill(C) if lagging == "restarted" else members.pause(C)
+    members.pause(A)
+    commit_after_the_snapshot(members, tmp_path / "later")
+    members.kill(B)
+    members.start(C) if lagging == "restarted" else members.resume(C)
+    await_reason(members, C, f"no answer from {A}, {B}")
+    assert not etcd_of(members, C)
+
+    members.resume(A)
+    await_reason(members, A, f"{B}, since its own disk is an old copy")
+    await_reason(members, C, "a quorum")
+    assert not etcd_of(members, A) + etcd_of(members, C)
+
+    members.start(B)
+    assert_whole(members, {KEY})
+
+
+def test_a_member_that_is_resumed_with_its_memory_stops_its_etcd(
+    members: LocalCluster, tmp_path: Path
+) -> None:
+    """Nor does it take on the count that its witnesses tell it, which would make its old disk look new."""
+    members.kill(C)
+    members.pause(A)
+    commit_after_the_snapshot(members, tmp_path / "later")
+    members.kill(B)
+    members.resume(A)
+    eventually(lambda: members.report(A).catalog_disk_is_old, 60)
+    assert not etcd_of(members, A)
+
+    members.start(B, C)
+    assert_whole(members, {KEY})
+
+
+def test_no_etcd_is_left_waiting_for_an_old_member_to_find(members: LocalCluster, tmp_path: Path) -> None:
+    """Its etcd is started from the snapshot, past its supervisor."""
+    disk = disk_of(members, A)
+    slot = disk.slot()
+    members.pause(A)
+    shutil.copytree(disk.folder, tmp_path / "snapshot")
+    members.resume(A)
+    members.kill(C)
+    write(members, KEY, through=B)
+    members.kill(A, B)
+    members.wipe(A)
+    members.start(A, C)
+    await_reason(members, C, "a quorum")
+    node = members.description.node(A)
+    command = etcd_command(members.home, node, tmp_path / "snapshot", slot=slot, peers={}, found=False)
+    members.kill(A)
+    with processes.child(command, env={}), pytest.raises(UnavailableError):
+        keys(members, C, patience=10)
+
+    members.start(A, B)
+    assert_whole(members, {KEY})
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="a known issue in README.md")
+def test_a_member_that_wakes_together_with_one_that_lags_is_found_out_by_no_witness(
+    three: LocalCluster, tmp_path: Path
+) -> None:
+    """Only B knows. To the others, it is as if B had just died."""
+    three.pause(C)
+    three.pause(A)
+    commit_after_the_snapshot(three, tmp_path / "later")
+    three.kill(B)
+    three.resume(A)
+    three.resume(C)
+    if not keys(three, C):
+        raise KnownIssueError("a confirmed commit is gone")
