@@ -1,57 +1,114 @@
-"""Dropping another process's idle callers. Here this process stands for etcd."""
+"""Strangers crowd the ports of a real etcd member, whose processes have few descriptors."""
 
-import os
+import selectors
 import socket
+import ssl
+import threading
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 
+import httpx
+import psutil
 import pytest
 
-from graphquilt.cluster.membership import idle_callers
+from graphquilt.cluster import reports
+from graphquilt.cluster.membership.member_disk import SLOTS
+from graphquilt.home import Port
+from graphquilt.storage import wire
+from tests.cluster.test_membership import A, assert_whole, disk_of, members, write
+from tests.local_cluster import LocalCluster, eventually
+
+__all__ = ["members"]
+DESCRIPTORS = 256
+CROWD = 400
 
 
-def may_borrow_descriptors() -> bool:
-    try:
-        with os.fdopen(os.pidfd_open(os.getpid()), "rb", buffering=0) as process:
-            idle_callers._drop_if_idle(process.fileno(), process.fileno(), port=0)
-    except OSError:
-        return False
-    return True
+def client_hello() -> bytes:
+    sent = ssl.MemoryBIO()
+    with suppress(ssl.SSLWantReadError):
+        ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), sent, server_hostname="etcd").do_handshake()
+    return sent.read()
 
 
-pytestmark = NEEDS_PIDFD = pytest.mark.skipif(not may_borrow_descriptors(), reason="pidfd_getfd is forbidden")
-FORBIDDEN = pytest.mark.xfail(
-    strict=True, raises=OSError, reason="x10: without pidfd_getfd, only a firewall keeps idle callers out"
+@contextmanager
+def crowding(port: int, words: bytes) -> Iterator[list[int]]:
+    """Each stranger says `words`, and calls again as soon as it is dropped. Yields a list of those calls."""
+    calls: list[int] = []
+    ended = threading.Event()
+
+    def call() -> None:
+        with suppress(OSError):
+            stranger = socket.create_connection(("127.0.0.1", port), 60)
+            waiting.register(stranger, selectors.EVENT_READ)
+            stranger.sendall(words)
+
+    def keep_calling() -> None:
+        while not ended.is_set():
+            for key, _ in waiting.select(0.1):
+                with suppress(OSError):
+                    if key.fileobj.recv(1 << 16):
+                        continue
+                waiting.unregister(key.fileobj).fileobj.close()
+                calls.append(port)
+                call()
+
+    wire.allow_many_sockets()
+    with selectors.DefaultSelector() as waiting:
+        for _ in range(CROWD):
+            call()
+        (thread := threading.Thread(target=keep_calling)).start()
+        try:
+            yield calls
+        finally:
+            ended.set()
+            thread.join()
+            for key in waiting.get_map().values():
+                key.fileobj.close()
+
+
+@pytest.mark.parametrize(
+    ("whose", "words"),
+    [("clients", b""), ("clients", client_hello()), ("peers", b"\x16")],
+    ids=["silent", "greeting", "at the peers"],
 )
+def test_a_crowd_that_keeps_reconnecting_keeps_nobody_out(
+    members: LocalCluster, whose: str, words: bytes
+) -> None:
+    node = members.description.node(A)
+    service = Port.CATALOG if whose == "clients" else SLOTS[disk_of(members, A).slot()]
+    children = psutil.Process(members.pgid(A)).children()
+    for child in children:
+        child.rlimit(psutil.RLIMIT_NOFILE, (DESCRIPTORS, DESCRIPTORS))
+    with ExitStack() as stack:
+        tls = members.home.credentials.client_context()
+        known = stack.enter_context(
+            tls.wrap_socket(socket.create_connection((node.host, node.port_of(service))))
+        )
+        known.sendall(b"GET /version HTTP/1.1\r\nHost: etcd\r\n\r\n")
+        assert b"200 OK" in known.recv(1 << 16)
+
+        calls = stack.enter_context(crowding(node.port_of(service), words))
+        eventually(lambda: len(calls) > CROWD, 60)
+        with reports.client(members.home, 60) as http:
+            eventually(lambda: answers(http, node.url(service)), 60)
+        write(members, "meanwhile", through=A)
+        if whose == "clients":  # etcd itself drops a peer that is idle.
+            known.sendall(b"GET /version HTTP/1.1\r\nHost: etcd\r\n\r\n")
+            assert b"200 OK" in known.recv(1 << 16)
+    assert all(child.is_running() for child in children)
 
 
-@pytest.mark.parametrize("system_call", [idle_callers._PIDFD_GETFD, pytest.param(-1, marks=FORBIDDEN)])
-def test_only_the_callers_of_the_clients_port_are_dropped(monkeypatch, system_call):
-    monkeypatch.setattr(idle_callers, "_PIDFD_GETFD", system_call)
-    monkeypatch.setattr(idle_callers, "_CROWD", 0)
-    monkeypatch.setattr(idle_callers, "IDLE_SECONDS", -1)
-    with (
-        socket.create_server(("127.0.0.1", 0)) as clients,
-        socket.create_server(("127.0.0.1", 0)) as peers,
-        socket.create_connection(clients.getsockname(), 60) as stranger,
-        socket.create_connection(peers.getsockname(), 60) as peer,
-        clients.accept()[0],
-        peers.accept()[0] as from_peer,
-    ):
-        idle_callers._drop_if_crowded(os.getpid(), clients.getsockname()[1])
-        assert stranger.recv(1) == b""
-        from_peer.sendall(b"x")
-        assert peer.recv(1) == b"x"
-        socket.create_connection(clients.getsockname()).close()
+def answers(http: httpx.Client, url: str) -> bool:
+    with suppress(httpx.HTTPError):
+        return http.get(f"{url}/version").is_success
+    return False
 
 
-@pytest.mark.xfail(strict=True, raises=BlockingIOError, reason="a known issue in README.md")
-def test_a_crowd_that_keeps_reconnecting_is_dropped_too(monkeypatch):
-    monkeypatch.setattr(idle_callers, "_CROWD", 0)
-    monkeypatch.setattr(idle_callers, "IDLE_SECONDS", 3600)  # It always reconnects sooner than that.
-    with (
-        socket.create_server(("127.0.0.1", 0)) as clients,
-        socket.create_connection(clients.getsockname(), 60) as stranger,
-        clients.accept()[0],
-    ):
-        idle_callers._drop_if_crowded(os.getpid(), clients.getsockname()[1])
-        stranger.setblocking(False)
-        assert stranger.recv(1) == b""
+def test_a_member_whose_door_dies_starts_again(members: LocalCluster) -> None:
+    children = {child.name(): child for child in psutil.Process(members.pgid(A)).children()}
+    etcd = children.pop("etcd")
+    (door,) = children.values()
+    door.kill()
+    eventually(lambda: not etcd.is_running())
+    write(members, "afterwards", through=A)
+    assert_whole(members, {"afterwards"})

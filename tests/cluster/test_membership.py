@@ -319,7 +319,7 @@ def test_losing_another_disk_during_a_rejoin_falls_back_on_the_old_identity(
 
 def test_a_disk_wiped_under_a_running_member_is_noticed(members: LocalCluster) -> None:
     write(members, "kept", through=B)
-    (etcd,) = psutil.Process(members.pgid(B)).children()
+    (etcd,) = (child for child in psutil.Process(members.pgid(B)).children() if child.name() == "etcd")
     members.pause(B)
     members.wipe(B)
     members.resume(B)

@@ -9,8 +9,8 @@ from pathlib import Path
 import psutil
 import pytest
 
-from graphquilt.cluster import processes, reports
-from graphquilt.cluster.membership.etcd import Admin, etcd_command
+from graphquilt.cluster import reports
+from graphquilt.cluster.membership.etcd import Admin, running_etcd
 from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.cluster.membership.witnesses import Heartbeats
 from graphquilt.errors import UnavailableError
@@ -44,8 +44,8 @@ def commit_after_the_snapshot(cluster: LocalCluster, folder: Path) -> None:
     copy = cluster.description.node(A).model_copy(
         update={"port": cluster.description.node("coordinator-0").port}
     )
-    command = etcd_command(cluster.home, copy, folder, slot=slot, peers={}, found=False)
-    with processes.child(command, env={}), reports.client(cluster.home, 2) as http:
+    its_etcd = running_etcd(cluster.home, copy, folder, slot=slot, peers={})
+    with its_etcd, reports.client(cluster.home, 2) as http:
         node = cluster.description.node(A)
         heartbeats = Heartbeats(cluster.description, node, disk, slot, http, goes_on=bool, went_back=bool)
         with heartbeats.beating(Admin(http, copy)):
@@ -105,11 +105,14 @@ def test_no_etcd_is_left_waiting_for_an_old_member_to_find(members: LocalCluster
     members.kill(A, B)
     members.wipe(A)
     members.start(A, C)
-    await_reason(members, C, "a quorum")
+    await_reason(members, A, f"no answer from {B}")
+    eventually(lambda: (report := members.report(C)) and report.waiting == {"catalog": "a quorum"})
     node = members.description.node(A)
-    command = etcd_command(members.home, node, tmp_path / "snapshot", slot=slot, peers={}, found=False)
     members.kill(A)
-    with processes.child(command, env={}), pytest.raises(UnavailableError):
+    with (
+        running_etcd(members.home, node, tmp_path / "snapshot", slot=slot, peers={}),
+        pytest.raises(UnavailableError),
+    ):
         keys(members, C, patience=10)
 
     members.start(A, B)

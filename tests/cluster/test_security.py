@@ -26,7 +26,6 @@ from graphquilt.home.setup import create_reader
 from graphquilt.storage import handshakes, wire
 from graphquilt.storage.handshakes import HANDSHAKE_SECONDS
 from support.services import eventually
-from tests.cluster.test_idle_callers import NEEDS_PIDFD
 from tests.local_cluster import LocalCluster
 
 
@@ -267,22 +266,6 @@ def is_open(connection: ssl.SSLSocket) -> bool:
         return bool(connection.recv(1))
     except ssl.SSLWantReadError:
         return True
-
-
-@NEEDS_PIDFD
-def test_a_crowd_of_idle_callers_is_dropped_from_etcds_port(cluster: LocalCluster) -> None:
-    wire.allow_many_sockets()
-    address = ("127.0.0.1", cluster.description.node("catalog-0").port_of(Port.CATALOG))
-    eventually(lambda: address in listeners(cluster))
-    [etcd] = [each for each in psutil.Process(cluster.pgid("catalog-0")).children() if each.name() == "etcd"]
-    limits = etcd.rlimit(psutil.RLIMIT_NOFILE)
-    with ExitStack() as stack:
-        stack.callback(etcd.rlimit, psutil.RLIMIT_NOFILE, limits)
-        etcd.rlimit(psutil.RLIMIT_NOFILE, (600, limits[1]))
-        idle = [stack.enter_context(socket.create_connection(address, 60)) for _ in range(350)]
-        idle[0].sendall(b"\x16")  # The start of a handshake does not earn it a place.
-        assert idle[0].recv(1) == b""
-    assert etcd.is_running()
 
 
 def test_a_caller_who_leaves_abruptly_does_not_slow_the_supervisor(cluster: LocalCluster) -> None:

@@ -1,18 +1,23 @@
-"""Builds the command that starts an etcd member, and administers one through its JSON API."""
+"""Starts an etcd member, and administers one through its JSON API."""
 
 import logging
 import re
 import secrets
 import shutil
+import socket
+import subprocess
+import threading
 from base64 import b64encode
-from collections.abc import Mapping
-from contextlib import suppress
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, Final, NamedTuple
 
 import httpx
 from pydantic import AliasChoices, AliasPath, BaseModel, Field
 
+from graphquilt.cluster import processes
+from graphquilt.cluster.membership import door
 from graphquilt.cluster.membership.member_disk import SLOTS
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home, Node, Port
@@ -48,10 +53,47 @@ def find_etcd() -> str:
     raise UsageError("a catalog node needs etcd on its PATH: on Debian, install etcd-server")
 
 
-def etcd_command(
+@contextmanager
+def running_etcd(
+    home: Home, node: Node, folder: Path, *, slot: str, peers: Mapping[str, str], found: bool = False
+) -> Iterator[subprocess.Popen[bytes]]:
+    """etcd, behind its door. `peers` has the other members' URLs.
+
+    Both that and `found` matter only if the slot is empty.
+    """
+    with _spare_port() as for_clients, _spare_port() as for_peers:
+        ports = {node.port_of(Port.CATALOG): for_clients, node.port_of(SLOTS[slot]): for_peers}
+        command = _command(home, node, folder, slot=slot, peers=peers, found=found)
+        command += [
+            f"--listen-client-urls=https://{door.LOOPBACK}:{for_clients}",
+            f"--listen-peer-urls=https://{door.LOOPBACK}:{for_peers}",
+        ]
+        # etcd also takes settings, and a proxy, from the environment. Ours must be the only ones.
+        with (
+            processes.child(door.command(node.listen, ports)) as its_door,
+            processes.child(command, env={}) as etcd,
+        ):
+
+            def end_with_the_door() -> None:
+                its_door.wait()
+                etcd.kill()
+
+            threading.Thread(target=end_with_the_door, name="door", daemon=True).start()
+            yield etcd
+
+
+@contextmanager
+def _spare_port() -> Iterator[int]:
+    """etcd can listen on it, and meanwhile it is given to nobody else."""
+    with socket.socket() as holder:
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind((door.LOOPBACK, 0))
+        yield holder.getsockname()[1]
+
+
+def _command(
     home: Home, node: Node, folder: Path, *, slot: str, peers: Mapping[str, str], found: bool
 ) -> list[str]:
-    """`peers` has the other members' URLs. Both it and `found` matter only if the slot is empty."""
     credentials = home.credentials
     folder.mkdir(parents=True, exist_ok=True)
     certificate = folder / "host.pem"
@@ -61,9 +103,7 @@ def etcd_command(
     flags = {
         "name": node.name,
         "data-dir": folder / slot,
-        "listen-client-urls": f"https://{node.listen}:{node.port_of(Port.CATALOG)}",
         "advertise-client-urls": node.url(Port.CATALOG),
-        "listen-peer-urls": f"https://{node.listen}:{node.port_of(SLOTS[slot])}",
         "initial-advertise-peer-urls": members[node.name],
         "initial-cluster": ",".join(f"{name}={url}" for name, url in members.items()),
         "initial-cluster-state": "new" if found else "existing",

@@ -4,24 +4,23 @@ import logging
 import subprocess
 import time
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 
 from prometheus_client import Metric
 from prometheus_client.parser import text_string_to_metric_families
 
-from graphquilt.cluster import processes, reports
+from graphquilt.cluster import reports
 from graphquilt.cluster.membership import copies, lost_voters
 from graphquilt.cluster.membership.checkup import QUORUM, REPORT_SECONDS, Checkup
-from graphquilt.cluster.membership.etcd import Admin, Identity, etcd_command, find_etcd
-from graphquilt.cluster.membership.idle_callers import dropping_idle_callers
+from graphquilt.cluster.membership.etcd import Admin, Identity, find_etcd, running_etcd
 from graphquilt.cluster.membership.member_disk import SLOTS, Count, MemberDisk
 from graphquilt.cluster.membership.starting import OTHERS, Start, Starter
 from graphquilt.cluster.membership.witnesses import Heartbeats
 from graphquilt.cluster.reports import RoleState
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UnavailableError
-from graphquilt.home import Home, Node, Port
+from graphquilt.home import Home, Node
 from graphquilt.storage.durable import sync_folder
 from graphquilt.storage.etcd import FORMING
 
@@ -356,15 +355,10 @@ class Member:
     def _is_mine(self, identity: Identity) -> bool:
         return identity.node == self._node.name or identity.peer_url in _peer_urls(self._node)
 
-    @contextmanager
-    def _etcd(self, slot: str, peers: Mapping[str, str], *, found: bool = False) -> Iterator[Process]:
-        command = etcd_command(self._home, self._node, self.disk.folder, slot=slot, peers=peers, found=found)
-        # etcd also takes settings, and a proxy, from the environment. Ours must be the only ones.
-        with (
-            processes.child(command, env={}) as etcd,
-            dropping_idle_callers(etcd.pid, self._node.port_of(Port.CATALOG)),
-        ):
-            yield etcd
+    def _etcd(
+        self, slot: str, peers: Mapping[str, str], *, found: bool = False
+    ) -> AbstractContextManager[Process]:
+        return running_etcd(self._home, self._node, self.disk.folder, slot=slot, peers=peers, found=found)
 
 
 def _for_listeners(awaited: list[str]) -> str | None:
