@@ -1,7 +1,6 @@
 """The catalog that a folder home had up to version 0.3, which was one SQLite file."""
 
 import json
-import marshal
 import secrets
 import signal
 import subprocess
@@ -98,19 +97,19 @@ def _look(job: Callable[..., object], file: Path, *arguments: object) -> Any:
     return _result(file, _apart(job, file, "mode=ro", *arguments))
 
 
-def _apart(job: Callable[..., object], file: Path, how: str, *arguments: Any) -> Outcome:
+def _apart(job: Callable[..., object], file: Path, how: str, *arguments: object) -> Outcome:
     """Do the job in a process that is killed if it is paused, so that its locks end."""
     order = (job.__name__, f"{file.as_uri()}?{how}", _BUSY_SECONDS, arguments)
     with suppress(OSError):
         for limit in _LIMITS_SECONDS:
-            given = marshal.dumps((limit, order))
+            given = sqlite_jobs.encode((limit, order))
             ended = subprocess.run(_PROGRAM, input=given, capture_output=True, start_new_session=True)
             if ended.returncode != -signal.SIGKILL:
                 break
         else:
             return "unavailable", "it does not answer"
-        with suppress(EOFError, ValueError, TypeError):
-            kind, result = marshal.loads(ended.stdout)
+        with suppress(ValueError):
+            kind, result = sqlite_jobs.decode(ended.stdout)
             return kind, result
     return sqlite_jobs.do(*order)  # No Python can be started, as in some servers that embed it.
 

@@ -4,8 +4,9 @@ A process that is paused keeps its locks. So this file is also a program, which 
 kernel kill it if that takes too long. It imports only the standard library, so that it starts quickly.
 """
 
+import base64
 import ctypes
-import marshal
+import json
 import signal
 import sqlite3
 import struct
@@ -87,6 +88,14 @@ def do(job: str, uri: str, busy_seconds: float, arguments: Sequence[object]) -> 
         return "damaged", str(error)
 
 
+def encode(message: object) -> bytes:
+    return json.dumps(message, default=lambda data: {"bytes": base64.b64encode(data).decode()}).encode()
+
+
+def decode(data: bytes) -> Any:
+    return json.loads(data, object_hook=lambda wrapped: base64.b64decode(wrapped["bytes"]))
+
+
 def die_after(seconds: int) -> None:
     """Only SIGKILL ends a process that is stopped, and only a timer of this kind can send it."""
     with suppress(OSError, AttributeError):
@@ -104,6 +113,6 @@ def _has_table(db: sqlite3.Connection, name: str) -> bool:
 
 
 if __name__ == "__main__":
-    limit, order = marshal.loads(sys.stdin.buffer.read())
+    limit, order = decode(sys.stdin.buffer.read())
     die_after(limit)
-    sys.stdout.buffer.write(marshal.dumps(do(*order)))
+    sys.stdout.buffer.write(encode(do(*order)))
