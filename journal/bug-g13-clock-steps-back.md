@@ -11,3 +11,6 @@ That was not enough: on a busy machine the script stalled again. Dask's batched 
 **Test.** `test_a_worker_whose_heartbeats_have_stopped_is_kept_while_it_answers`, `test_a_driver_connects_anew_if_events_no_longer_reach_it`, `test_a_stream_that_a_stepped_clock_stalled_is_woken`.
 
 **Cost.** One call to each silent worker, one to the scheduler when a worker falls silent, and an event every six looks.
+
+**With another Dask.** Nothing public ends that wait, short of restarting the worker. Every use of those names now tolerates any error, where one in the driver would have had it reconnect and restart every worker's tasks.
+The worst that a change can do is bring the stall back (`test_a_dask_whose_streams_are_not_as_we_know_them_is_left_alone`).

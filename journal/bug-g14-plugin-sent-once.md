@@ -11,3 +11,9 @@
 **Cost.** It calls `Worker.plugin_add`, which Dask does not promise to keep.
 
 **Found later.** Registering the plugins apart left an error uncaught: a woken driver printed a traceback if a rival's greeting came just after it had disconnected. It now installs nothing then (`test_a_rivals_greeting_after_closing_starts_nothing`).
+
+**Found later still.** A driver forgets all greetings when it connects anew, and sends its plugin again. A worker that missed that second sending had the right plugin, so its reminders did nothing, and it was lost to the run.
+A reminder now has it greet again (`test_a_worker_that_has_the_plugin_but_missed_its_renewal_greets_again`).
+
+**Why not Dask's public API.** `Client.register_plugin` goes to every worker, and each tears the old plugin down, with its tasks. One worker out of reach would then stall all the others.
+If `plugin_add` goes, only the reminder fails, after its sign of life, and that one worker stays unused until it joins again.

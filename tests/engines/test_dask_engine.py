@@ -6,6 +6,7 @@ import time
 from contextlib import ExitStack, closing
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import distributed
 import pytest
@@ -314,3 +315,41 @@ def test_an_adaptive_cluster_is_asked_for_a_worker_and_to_keep_it(dask, elect):
         assert wanted() == 1
         driver.engine.close()
         eventually(lambda: not wanted())
+
+
+def test_a_worker_that_has_the_plugin_but_missed_its_renewal_greets_again(dask, elect, monkeypatch):
+    """After a broken connection or a rival's plugin, the driver forgets all greetings."""
+    driver = elect()
+    monkeypatch.setattr(distributed.Client, "register_plugin", Mock(side_effect=OSError("no route")))
+    driver.engine._install()
+    eventually(lambda: driver.engine._greetings)
+    eventually(lambda: driver.sees("a").code_version)
+    driver.ask("again")
+    assert driver.answer() == "again"
+    assert diary(dask) == ["started"]
+
+
+def test_a_worker_that_could_not_load_graphquilt_at_first_tries_again(dask, elect, monkeypatch):
+    monkeypatch.setattr(adapter, "UNGREETED_LOOKS", 4)
+    driver = elect()
+    (shadow := dask.folder / "shadow").mkdir()
+    (shadow / "graphquilt.py").write_text("raise ImportError('stale file handle')")
+    dask.start_worker("b", PYTHONPATH=os.pathsep.join([str(shadow), toy_environment()["PYTHONPATH"]]))
+    eventually(lambda: "stale file handle" in driver.sees("b").problem)
+    (shadow / "graphquilt.py").unlink()
+    eventually(lambda: driver.sees("b").code_version)
+
+
+def test_a_dask_whose_streams_are_not_as_we_know_them_is_left_alone():
+    class Changed:
+        def __getattr__(self, name):
+            raise RuntimeError(f"{name} has gone")
+
+    for unknown in (
+        Changed(),
+        object(),
+        SimpleNamespace(stream_comms=[], batched_stream=Changed(), loop=None),
+    ):
+        for where in ("dask_scheduler", "dask_worker", "client"):
+            adapter._waker()(**{where: unknown})
+        adapter._wake_through(unknown)

@@ -8,13 +8,17 @@ import subprocess
 import sys
 import sysconfig
 import tempfile
-from contextlib import suppress
+from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 
 import psutil
 import pytest
 
+from graphquilt.engines.task_processes import TaskProcesses
 from graphquilt.home import DATA_DIR_VARIABLE, Home
+from graphquilt.home.guest import invite
 from tests.local_cluster import eventually
 from tests.runs.calm_run import DIGEST, PARTITIONS, train_starts
 from tests.runs.commands import Commands, toy_environment
@@ -38,10 +42,10 @@ class StockRay:
         with socket.create_server((HOST, 0)) as probe:
             self.head = f"{HOST}:{probe.getsockname()[1]}"
 
-    def start(self, *options):
+    def start(self, *options, **variables):
         common = [f"--node-ip-address={HOST}", "--num-cpus=2", "--object-store-memory=100000000", "--block"]
         command = [Path(sysconfig.get_path("scripts"), "ray"), "start", *common, *options]
-        environment = self._environment | {"TMPDIR": str(self._folder), "PYTHONUNBUFFERED": "1"}
+        environment = self._environment | {"TMPDIR": str(self._folder), "PYTHONUNBUFFERED": "1"} | variables
         log = self._folder / f"log-{len(self.nodes)}"
         with log.open("w") as file:
             node = subprocess.Popen(
@@ -173,3 +177,18 @@ def test_a_cluster_that_has_scaled_to_zero_is_asked_for_a_node(cli, ray, tmp_pat
     ray.start(f"--address={ray.head}")
     cli.finish(driver)
     assert cli.status()["digest"] == DIGEST
+
+
+@pytest.mark.parametrize("through", ["a node", "Ray Client"])
+def test_a_node_whose_actor_could_not_start_is_named_and_tried_again(cli, ray, tmp_path, through):
+    from graphquilt.engines.ray_process import RayProcess  # Ray may not be installed.
+
+    (shadow := tmp_path / "shadow").mkdir()
+    (shadow / "graphquilt.py").write_text("raise ImportError('stale file handle')")
+    ray.start(f"--address={ray.head}", PYTHONPATH=os.pathsep.join([str(shadow), *sys.path]))
+    address = f"ray://{ray.head}" if through == "a node" else f"ray://{HOST}:10001"
+    setup = partial(TaskProcesses.as_guest, invite(cli.home).model_dump_json())
+    with closing(RayProcess(address, setup, name="ours", term=SimpleNamespace(alive=True))) as engine:
+        eventually(lambda: any("stale file handle" in each.problem for each in engine.machines().values()))
+        (shadow / "graphquilt.py").unlink()
+        eventually(lambda: sum(bool(each.code_version) for each in engine.machines().values()) == 4)

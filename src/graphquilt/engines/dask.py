@@ -6,6 +6,7 @@ would hold up the results of all the others.
 """
 
 import asyncio
+import importlib
 import itertools
 import logging
 import secrets
@@ -81,6 +82,11 @@ class Plugin(distributed.WorkerPlugin):
             report = self.processes.perform(call, request)
         self._send(worker, report=report._asdict())
 
+    def greet_again(self, worker: distributed.Worker) -> None:
+        """The driver forgets all greetings when it connects anew. One that is not ready yet greets anyway."""
+        if self.processes and self.machine:
+            self._greet(worker, self.processes.name, self.machine)
+
     def _start(self, worker: distributed.Worker) -> None:
         name = str(worker.name)
         setup = partial(self.set_up_processes, name=name, host=worker.ip, folder=Path(worker.local_directory))
@@ -116,12 +122,12 @@ def _wrapped(plugin: Plugin) -> distributed.WorkerPlugin:
         problem = ""
 
         def setup(self, worker: distributed.Worker) -> None:
-            self.token = token
-            machine = {"problem": self.problem}
-            worker.log_event(topic, {"token": token, "name": str(worker.name), "machine": machine})
+            greeting = {"name": str(worker.name), "machine": {"problem": self.problem}}
+            worker.log_event(topic, {"token": token, "is_excuse": True, **greeting})
 
     def unwrap() -> object:
         try:
+            importlib.invalidate_caches()  # An earlier try may have found a folder missing.
             plugin_class = resolve_name("graphquilt.engines.dask:Plugin")
             return plugin_class(topic, token, partial(resolve_name(setup_name), *texts))
         except Exception as error:
@@ -164,14 +170,14 @@ def _waker() -> Callable[..., None]:
     """
 
     def wake(dask_scheduler: Any = None, dask_worker: Any = None, client: Any = None) -> None:
-        streams: list[Any] = [
-            getattr(client, "scheduler_comm", None),
-            getattr(dask_worker, "batched_stream", None),
-            *getattr(dask_scheduler, "stream_comms", {}).values(),
-            *getattr(dask_scheduler, "client_comms", {}).values(),
-        ]
+        streams: list[Any] = []
+        with suppress(Exception):
+            if dask_scheduler:
+                streams = [*dask_scheduler.stream_comms.values(), *dask_scheduler.client_comms.values()]
+            else:
+                streams = [dask_worker.batched_stream if dask_worker else client.scheduler_comm]
         for stream in streams:
-            with suppress(AttributeError, TypeError):
+            with suppress(Exception):
                 if stream.next_deadline > time.time() + 1:
                     stream.next_deadline = None
                     stream.waker.set()
@@ -179,10 +185,19 @@ def _waker() -> Callable[..., None]:
     return wake
 
 
+def _wake_through(client: Any) -> None:
+    """Wake the streams of the client, and those of its scheduler, which may forbid that."""
+    with suppress(Exception):
+        client.loop.add_callback(_waker(), client=client)
+    with suppress(Exception):
+        client.run_on_scheduler(_waker())
+
+
 def _reminder(plugin: Plugin) -> Callable[[Any], Awaitable[None]]:
     """Another local function. It has a worker give a sign of life, and gives it the plugin if it lacks it.
 
-    Dask sends a plugin once. It times its heartbeats by the wall clock, so they stop when that steps back.
+    Dask times its heartbeats by the wall clock, so they stop when that steps back. It sends a plugin once,
+    and could send it again only to all the workers, which would end their tasks.
     """
     name = plugin.name
     token = plugin.token
@@ -190,10 +205,13 @@ def _reminder(plugin: Plugin) -> Callable[[Any], Awaitable[None]]:
     wake = _waker()
 
     async def remind(dask_worker: Any) -> None:
-        if getattr(dask_worker.plugins.get(name), "token", None) != token:
-            await dask_worker.plugin_add(plugin=wrapped, name=name)
-        wake(dask_worker=dask_worker)
         dask_worker.log_event(name, {"token": token, "alive": True})
+        wake(dask_worker=dask_worker)
+        present = dask_worker.plugins.get(name)
+        if getattr(present, "token", None) == token:
+            present.greet_again(dask_worker)
+        else:
+            await dask_worker.plugin_add(plugin=wrapped, name=name)
 
     return remind
 
@@ -318,7 +336,8 @@ class DaskEngine:
         elif "machine" in message:
             # The scheduler adds the address under which it lists the worker, and that has any name resolved.
             self._greetings[message["worker"]] = (message["name"], Machine(**message["machine"]))
-            self._reached.add(message["worker"])
+            if "is_excuse" not in message:
+                self._reached.add(message["worker"])
         elif "starting" in message:
             self._reached.add(message["worker"])
             self._greetings.pop(message["worker"], None)
@@ -389,10 +408,7 @@ class DaskEngine:
             raise ConnectionError("it passes on no events")
         if self._may_have_stepped or self._unheard % (2 * SILENT_LOOKS) == 0:
             self._may_have_stepped = False
-            assert client.loop
-            client.loop.add_callback(_waker(), client=client)
-            with suppress(Exception):  # A scheduler may forbid this.
-                client.run_on_scheduler(_waker())
+            _wake_through(client)
         if self._unheard % SILENT_LOOKS == 0:
             client.log_event(self._plugin.name, {"token": self._plugin.token})
 

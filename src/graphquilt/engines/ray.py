@@ -8,6 +8,7 @@ import logging
 import secrets
 import tempfile
 import threading
+import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, wait
 from contextlib import suppress
@@ -17,17 +18,20 @@ from pathlib import Path
 from typing import Any, Final
 
 import ray
+from ray.exceptions import ActorDiedError
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 from graphquilt.engines import STARTING, Call, Machine, Report, Term
 from graphquilt.engines.task_processes import Setup, TaskProcesses, keep_trying
-from graphquilt.errors import describe
+from graphquilt.errors import brief, describe
 
 CLIENT_PORT: Final = 10001
 LOOK_SECONDS: Final = 0.5
 SILENT_SECONDS: Final = 4.0
 """A node is taken for gone while its actor takes this long to answer."""
 CLOSE_SECONDS: Final = 15
+START_AGAIN_SECONDS: Final = 20.0
+"""The least time between two actors on a node. Each try starts a process there."""
 
 
 class _Host:
@@ -126,6 +130,7 @@ class RayEngine:
         self._on_look = on_look
         self._prefix = f"{name}-{secrets.token_hex(4)}-"
         self._hosts: dict[str, Any] = {}
+        self._started_at: dict[str, float] = {}
         self._machines: dict[str, Machine] = {}
         self._submitted: dict[int, _Submitted] = {}
         self._demand: Any = None
@@ -201,10 +206,15 @@ class RayEngine:
         wait(asked.values(), SILENT_SECONDS)
         machines = {}
         for name, answer in asked.items():
+            slots = int(nodes[name]["Resources"]["CPU"])
             if answer.done() and not answer.exception():
                 machine, running = answer.result()
-                machines[name] = machine._replace(slots=int(nodes[name]["Resources"]["CPU"]))
+                machines[name] = machine._replace(slots=slots)
                 self._note_running(name, running)
+            elif answer.done() and isinstance(error := answer.exception(), ActorDiedError):
+                *_, cause = str(error).strip().splitlines()
+                machines[name] = Machine(slots, problem=brief(f"our actor there has ended: {cause}"))
+                self._replace_host(name, nodes[name])
         self._machines = machines
         self._on_look(machines)
 
@@ -226,9 +236,16 @@ class RayEngine:
                 submitted.has_started = True
                 submitted.listener(Report(call, "started", name))
 
+    def _replace_host(self, name: str, node: dict[str, Any]) -> None:
+        """Ray never restarts an actor that could not be made, or that someone has killed."""
+        if time.monotonic() > self._started_at[name] + START_AGAIN_SECONDS and self._term.alive:
+            ray.kill(self._hosts[name])
+            self._hosts[name] = self._start_host(name, node)
+
     def _start_host(self, name: str, node: dict[str, Any]) -> Any:
+        self._started_at[name] = time.monotonic()
         host = ray.remote(_Host).options(
-            name=self._prefix + name,
+            name=f"{self._prefix}{name}-{secrets.token_hex(2)}",
             num_cpus=0,
             max_restarts=-1,
             max_concurrency=2 * int(node["Resources"]["CPU"]) + 4,  # Cancelled calls may linger.
