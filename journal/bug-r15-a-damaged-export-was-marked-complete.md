@@ -13,3 +13,5 @@ changed.
 
 **Cost.** Resuming or repeating an export reads and remakes the files that are there, so it takes about as long as a new one. A client that cannot
 list the place still trusts the record.
+
+**Found later.** A repeat without `--export` compared only sizes, so it reported its export in a place that had since been emptied and given another night of the same size. It now reads the claim too (`test_a_place_that_now_has_another_run_of_the_same_size_is_not_reported_as_written`).

@@ -9,3 +9,5 @@
 **Test.** `test_an_unknown_relation_is_refused_before_the_run_is_published_and_can_be_corrected`, which now repeats the mistake.
 
 **Cost.** None.
+
+**Found later.** Whoever rejoined a run that was past its census could still give it such an export, in place of a sound one. The client now checks that itself (`test_a_run_under_way_cannot_be_given_an_export_of_a_relation_that_it_lacks`).

@@ -12,3 +12,5 @@ fails that export alone, as it does on a fleet.
 `test_an_export_that_crashes_keeps_no_later_one_from_being_written`.
 
 **Cost.** None.
+
+**Found later.** A manifest that this version cannot parse still ended every later command in a traceback. It now fails only its own export (`test_a_manifest_that_cannot_be_read_keeps_no_later_export_from_being_written`).

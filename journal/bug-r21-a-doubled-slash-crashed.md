@@ -9,3 +9,5 @@
 **Test.** `test_doubled_slashes_in_a_url_count_as_one_and_dots_are_refused`, in `tests/export/test_places.py`.
 
 **Cost.** None.
+
+**Found later.** A home's URL had the same fault (`test_doubled_slashes_in_a_homes_url_count_as_one`). An export to `~unknown/` or through a loop of links gave a traceback too, and one whose name was too long was taken for a place that is down (`test_a_path_that_cannot_exist_is_refused`).

@@ -10,3 +10,5 @@ that may not be read is passed over.
 **Test.** `test_no_export_is_made_inside_another`, in `tests/export/test_places.py`.
 
 **Cost.** Three requests for each level of the path, once in an export.
+
+**Found later.** Anything named `_EXPORT` counted. So a folder of that name refused every export beside it, and any user could refuse all those under `/tmp`. It must now be a file, and in a sticky folder it must be ours or the folder's owner's. `test_a_folder_that_is_named_like_a_claim_makes_no_export_of_its_parent` and `test_a_strangers_claim_in_a_shared_temporary_folder_stops_no_export` show both.

@@ -399,3 +399,22 @@ def test_the_fleet_stops_trying_to_mark_an_export_once_its_run_is_rolled_back(fl
     workers = Mock(engine=engine, ledger=fleet.ledger, code_version="toy", catalog="", directions="")
     end_due(fleet.ledger, fleet.blobs, partial(chores.export_while_due, workers), fleet.elect())
     assert fleet.exports.latest(export).state == "waiting"
+
+
+def test_a_place_that_now_has_another_run_of_the_same_size_is_not_reported_as_written(fleet, tmp_path):
+    with fleet.leading():
+        fleet.client.wait(fleet.request("mon", tmp_path / "place"))
+        claim = tmp_path / "place" / "_EXPORT"
+        claim.write_text(claim.read_text().replace("mon", "tue"))
+        again = fleet.client.wait(fleet.client.request_with(fleet.ledger.run("mon"), None))
+    assert again.state == "refused" and "holds the export of run tue" in again.reason
+
+
+def test_a_manifest_that_cannot_be_read_keeps_no_later_export_from_being_written(fleet, tmp_path):
+    old = fleet.request("old", tmp_path / "old")
+    stored = fleet.ledger.find("old")
+    unknown = fleet.blobs.put_sections(stored.record.manifest.space, [b'{"format": "a later one"}'])
+    fleet.ledger.change(stored, expect={}, manifest=unknown)
+    fleet.request("new", tmp_path / "place")
+    fleet.end_due()
+    assert (fleet.exports.latest(old).state, exported_run(tmp_path / "place")) == ("failed", "new")

@@ -140,3 +140,24 @@ def test_without_hard_links_a_claim_that_was_broken_off_is_finished_by_its_own_e
         run.export(tmp_path / "out", precision="float16")
     assert run.export(tmp_path / "out") == 300
     assert exported_run(tmp_path / "out") == "night"
+
+
+def test_a_folder_that_is_named_like_a_claim_makes_no_export_of_its_parent(run, tmp_path):
+    assert run.export(tmp_path / "_EXPORT" / "night") == 300
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file to another user")
+def test_a_strangers_claim_in_a_shared_temporary_folder_stops_no_export(run, tmp_path):
+    (shared := tmp_path / "tmp").mkdir()
+    shared.chmod(0o1777)
+    (shared / "_EXPORT").touch()
+    os.chown(shared / "_EXPORT", 65534, 65534)
+    assert run.export(shared / "night") == 300
+
+
+@pytest.mark.parametrize("name", ["x" * 300, "loop", "~nobody-at-all/out"], ids=["long", "loop", "user"])
+def test_a_path_that_cannot_exist_is_refused(run, tmp_path, monkeypatch, name):
+    monkeypatch.chdir(tmp_path)
+    Path("loop").symlink_to("loop")
+    with pytest.raises(UsageError, match="cannot export"):
+        run.export(name)

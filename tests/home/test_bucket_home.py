@@ -113,3 +113,8 @@ def test_a_place_in_which_no_folder_is_private_is_refused(s3_url, tmp_path, monk
     monkeypatch.setattr("os.geteuid", lambda: tmp_path.stat().st_uid + 1)
     with pytest.raises(UsageError, match="other users"):
         Home(s3_url)
+
+
+def test_doubled_slashes_in_a_homes_url_count_as_one(s3_url):
+    Bucket(f"{s3_url}/home").put("graphquilt.toml", b"keep_runs = 7")
+    assert Home(f"{s3_url}//home").config.keep_runs == 7

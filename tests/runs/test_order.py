@@ -7,11 +7,13 @@ import pytest
 from graphquilt.driver.recorder import Deadlines, End
 from graphquilt.embedding import raise_unless_usable
 from graphquilt.errors import HeldError, OutcomeUnknownError, UnavailableError, UsageError
-from graphquilt.home import Home
+from graphquilt.home import Config, Home
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.pipeline.facts import Census, Holdout, Recall
+from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs.metrics import RunMetrics
 from graphquilt.runs.status import status
+from graphquilt.runs.submission import Submission, Submitter
 from graphquilt.storage.holds import space_key
 from tests.runs.nights import FULL, HALF
 from tests.runs.test_catalog_races import before_next_commit
@@ -366,6 +368,27 @@ def test_a_graph_is_stored_and_removed_whichever_answer_is_lost(nights, monkeypa
     lost.clear()
     removal = nights.command("graphs", "--remove", "store://g")
     assert lost and (removal.exit_code, removal.output) == (0, "")
+
+
+def test_a_queued_run_is_not_judged_by_a_current_one_that_is_about_to_be_replaced(nights, tmp_path):
+    (tmp_path / "large.csv").write_text("src,dst\n" + "a,b\n" * 100)
+    submitter = Submitter(nights.ledger, nights.blobs, Config(), print)
+    with submitter.submitted(Submission(str(tmp_path / "large.csv"), "sun")) as sun:
+        nights.complete(sun)
+    nights.submit("mon", fresh=True)
+    nights.submit("tue")
+    assert status(nights.ledger, "tue").concerns == ()
+    nights.ledger.cancel("mon")
+    assert "rows of edges fell" in status(nights.ledger, "tue").concerns[0]
+
+
+def test_a_run_under_way_cannot_be_given_an_export_of_a_relation_that_it_lacks(nights, tmp_path):
+    nights.report(nights.submit("mon"), "census", {"nodes": {"node": 2}, "edges": {"edge": 1}})
+    export = ExportOptions(place=str(tmp_path / "out"), relation="sold")
+    submitter = Submitter(nights.ledger, nights.blobs, Config(), print)
+    request = Submission(str(tmp_path / "mon.csv"), "mon", export=export)
+    with pytest.raises(UsageError, match="no edges of the relation 'sold'"), submitter.submitted(request):
+        pass
 
 
 def test_a_queued_run_that_will_continue_a_fresh_one_is_not_said_to_be_unrelated(nights):

@@ -32,7 +32,7 @@ from graphquilt.paths import local_path, private_folder, refuse_secrets
 from graphquilt.settings import parse_toml, read_toml
 from graphquilt.storage import ownership
 from graphquilt.storage.catalog import Catalog, CatalogDamagedError, CatalogReplacedError
-from graphquilt.storage.object_stores import is_object_url
+from graphquilt.storage.object_stores import is_object_url, tidy_url
 from graphquilt.storage.volume import Volume
 
 if TYPE_CHECKING:
@@ -67,7 +67,7 @@ class Home:
 
             if not location.split("/")[2]:
                 raise UsageError(f"{location} names no bucket")
-            self._bucket = bucket.Bucket(location)
+            self._bucket = bucket.Bucket(tidy_url(location))
             self.path = _local_folder(Path(os.environ.get("TMPDIR") or "/tmp"), self._bucket.url)
             """The home itself if it is a folder, and otherwise what this machine keeps for it."""
         else:

@@ -158,7 +158,14 @@ def seconds_left(progress: Progress, earlier: Progress) -> float | None:
 
 
 def concerns(ledger: Ledger, run: RunRecord) -> tuple[str, ...]:
-    return promotion.concerns(ledger, run, ledger.current()) if run.state == "running" else run.concerns
+    """A run that has yet to begin may be compared with one ahead of it, and not with the current one."""
+    if run.state != "running":
+        return run.concerns
+    found = promotion.concerns(ledger, run, ledger.current())
+    ahead = (other for other in ledger.queue() if other.order < run.order) if found else ()
+    if any(other.terms.promote and other.order > ledger.last_rollback() for other in ahead):
+        return found if ledger.receipts(run) else ()
+    return found
 
 
 def why_queued(ledger: Ledger, run: RunRecord) -> str | None:

@@ -24,7 +24,7 @@ from graphquilt.inputs.stored import is_stored
 from graphquilt.inputs.tables import Graph, canonical, name_of
 from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs import promotion
-from graphquilt.runs.exporting.records import ExportRecord
+from graphquilt.runs.exporting.records import ExportRecord, require_relation
 from graphquilt.runs.ledger import LEADER, Ledger, Stored, clock_key, past_key, run_key
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
@@ -297,6 +297,8 @@ class Submitter:
             raise UsageError(
                 f"{name_of(request.source)} has changed since run {record.id} began: use a new run ID"
             )
+        if request.export and (census := promotion.census(self._ledger, record)):
+            require_relation(request.export, census.edges)  # A driver that is under way does not ask again.
         self._ledger.note_old_rollback(request.run_id)
         while (stored := self._ledger.find(request.run_id)).record.is_resumable:
             stored = stored._replace(record=self._with_whole_snapshot(stored.record, request.source))

@@ -30,7 +30,10 @@ def place_named(given: str | os.PathLike[str], run_id: str) -> str:
     if not text or not text.isprintable():
         raise UsageError(f"{text!r} is not a usable name for an export")
     if not is_object_url(text):
-        return str(local_path(text, "an export goes to a folder or a bucket").expanduser().resolve())
+        try:
+            return str(local_path(text, "an export goes to a folder or a bucket").expanduser().resolve())
+        except RuntimeError as error:  # The path names an unknown user, or its links make a loop.
+            raise UsageError(f"cannot export to {text}: {error}") from error
     bucket = text.split("/")[2]
     if not bucket:
         raise UsageError(f"{text} names no bucket")

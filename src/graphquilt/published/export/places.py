@@ -11,6 +11,7 @@ file with a name of its own, in one step that fails if the draft is gone. A roll
 import errno
 import os
 import re
+import stat
 import tempfile
 import uuid
 from collections.abc import Iterable, Iterator
@@ -34,7 +35,15 @@ _PARTIAL: Final = ".graphquilt-partial-"
 _DRAFT: Final = f"{_PARTIAL}mark-"
 _WHOLE_CLAIM: Final = f"{_PARTIAL}claim-"
 """Without hard links, a claim is written in place. A copy has such a name until that has been done."""
-_LASTING_ERRORS: Final = {errno.EACCES, errno.EPERM, errno.EROFS, errno.ENOTDIR, errno.EEXIST, errno.ENOENT}
+_LASTING_ERRORS: Final = {
+    errno.EACCES,
+    errno.EPERM,
+    errno.EROFS,
+    errno.ENOTDIR,
+    errno.EEXIST,
+    errno.ENOENT,
+    errno.ENAMETOOLONG,
+}
 _NO_LINKS: Final = {errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS, errno.EMLINK}
 """How s3fs, gcsfuse and many SMB shares refuse a hard link."""
 _PART_BYTES: Final = 16 << 20
@@ -87,6 +96,14 @@ class Folder:
         with self._our_errors():
             return (self._path / name).exists()
 
+    def is_claimed(self) -> bool:
+        """In a folder like /tmp, a stranger's file must not keep everyone from exporting."""
+        with self._our_errors():
+            if not (claim := self._path / CLAIM).is_file():
+                return False
+            folder = self._path.stat()
+            return not folder.st_mode & stat.S_ISVTX or claim.lstat().st_uid in (folder.st_uid, os.geteuid())
+
     def read(self, name: str) -> bytes | None:
         with self._our_errors(), suppress(FileNotFoundError):
             return (self._path / name).read_bytes()
@@ -117,7 +134,7 @@ class Folder:
                 _put_in_place(partial, path)
             except (FileExistsError, FileNotFoundError):
                 # Another writer of the same export was first, and may have tidied our file away.
-                if not (path.exists() or self.has(SUCCESS)):
+                if not (path.exists() or name.startswith(_DRAFT)):
                     raise
             finally:
                 partial.unlink(missing_ok=True)
@@ -203,6 +220,9 @@ class Bucket:
         with self._our_errors(), suppress(FileNotFoundError):
             return bool(self._store.head(self._prefix + name))
         return False
+
+    def is_claimed(self) -> bool:
+        return self.has(CLAIM)
 
     def read(self, name: str) -> bytes | None:
         with self._our_errors(), suppress(FileNotFoundError):
@@ -324,7 +344,7 @@ def refuse_nesting(place: Place) -> None:
     """Whoever loads the outer export would read the inner one's files too."""
     for parent in place.parents():
         try:
-            is_export = open_place(parent).has(CLAIM)
+            is_export = open_place(parent).is_claimed()
         except OutOfReachError:  # We may have no rights outside our own place.
             continue
         if is_export:

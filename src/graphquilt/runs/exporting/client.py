@@ -182,11 +182,17 @@ def require_complete(export: ExportStatus, otherwise: str) -> None:
 
 
 def _has_changed(export: ExportRecord) -> bool:
-    """Whether files of a complete export have since been deleted or cut short, as far as we can see."""
+    """Whether a complete export has since been deleted, cut short or replaced, as far as we can see."""
+    place = places.open_place(export.options.place)
     try:
-        sizes = places.open_place(export.options.place).sizes()
+        sizes = place.sizes()
+        claim = places.read_claim(place)
     except (UnavailableError, places.OutOfReachError):
         return False
+    except UsageError:
+        return True
+    if claim is None or claim.run_id != export.run_id:
+        return True
     return places.SUCCESS not in sizes or sum(sizes.values()) - sizes.get(places.CLAIM, 0) != export.bytes
 
 

@@ -9,6 +9,8 @@ from collections.abc import Sequence
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
+from pydantic import ValidationError
+
 from graphquilt.errors import BlobLostError, GraphquiltError, UnavailableError, UsageError, describe
 from graphquilt.published.export.places import OutOfReachError
 from graphquilt.runs.exporting.records import OPEN, ExportRecord, Exports, NotDueError
@@ -79,6 +81,8 @@ def write(blobs: Blobs, export: ExportRecord, run: RunRecord, perform_all: "Perf
             if error.unreached:
                 raise UnavailableError(str(error)) from error
             raise
+        except ValidationError as error:
+            raise GraphquiltError(f"this version cannot read the manifest of run {run.id}") from error
 
     assert run.facts, "only a run that has vectors is exported"
     began = time.monotonic()

@@ -80,6 +80,13 @@ class ExportRecord(ExportStatus):
         return ExportStatus.model_validate(fields, extra="ignore")
 
 
+def require_relation(options: ExportOptions, edges: Mapping[str, int]) -> None:
+    relation = options.relation
+    if relation is not None and not (edges.get(relation) or edges.get(short_name(relation))):
+        known = [name for name in edges if edges[name]]
+        raise UsageError(f"the graph has no edges of the relation {relation!r} to export; it has {known}")
+
+
 class Exports:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
@@ -96,11 +103,8 @@ class Exports:
 
     def check_relation(self, run: RunRecord, edges: Mapping[str, int]) -> None:
         """Raise if the run's own export is for a relation that has none of the `edges` in its census."""
-        export = self.own(run)
-        relation = export.options.relation if export else None
-        if relation is not None and not (edges.get(relation) or edges.get(short_name(relation))):
-            known = [name for name in edges if edges[name]]
-            raise UsageError(f"the graph has no edges of the relation {relation!r} to export; it has {known}")
+        if export := self.own(run):
+            require_relation(export.options, edges)
 
     def require_due(self, export: ExportRecord) -> None:
         run = self._ledger.run(export.run_id)
