@@ -8,6 +8,8 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
+from obstore.exceptions import GenericError
+from obstore.store import S3Store
 
 import graphquilt
 from graphquilt import UnavailableError, UsageError
@@ -161,3 +163,14 @@ def test_a_path_that_cannot_exist_is_refused(run, tmp_path, monkeypatch, name):
     Path("loop").symlink_to("loop")
     with pytest.raises(UsageError, match="cannot export"):
         run.export(name)
+
+
+@pytest.mark.parametrize("answer", ["403 Forbidden", "501 Not Implemented"])
+@pytest.mark.parametrize("method", ["copy", "delete"])
+def test_a_bucket_need_neither_copy_nor_delete(run, s3_url, monkeypatch, method, answer):
+    def refuse(*_):
+        raise GenericError(f"Server returned non-2xx status code: {answer}")
+
+    monkeypatch.setattr(S3Store, method, refuse)
+    assert run.export(s3_url) == 300
+    assert "_SUCCESS" in contents(s3_url)

@@ -262,9 +262,12 @@ class Bucket:
         try:
             with self._our_errors():
                 self._store.copy(self._prefix + draft, self._prefix + SUCCESS)
-        except GraphquiltError:
-            if self.has(draft):  # Stores differ in how they say that it is gone.
+        except GraphquiltError as error:
+            if not self.has(draft):  # Stores differ in how they say that it is gone.
+                return
+            if isinstance(error, UnavailableError) and "501 Not Implemented" not in str(error):
                 raise
+            self.write(SUCCESS, [])  # A store that will not copy gets a mark that no rollback can stop.
 
     def finish_claim(self) -> None:
         """An object is never half written."""

@@ -14,7 +14,7 @@ import xxhash
 
 from graphquilt.cores import usable_cores
 from graphquilt.crashpoints import crash_point
-from graphquilt.errors import GraphquiltError, UsageError
+from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.published.export import formats, places
 from graphquilt.published.export.formats import File
 from graphquilt.published.export.options import ExportOptions
@@ -160,5 +160,6 @@ def _mark(place: Place, claim: Claim, names: set[str], draft: str) -> Written:
 
 
 def _tidy(place: Place) -> None:
-    with suppress(OutOfReachError):  # An export needs no right to delete, and loaders skip what is left.
+    """An export needs no right to delete, whose lack may look like an outage. Loaders skip what is left."""
+    with suppress(OutOfReachError, UnavailableError):
         place.tidy()
