@@ -16,7 +16,8 @@ case. Drift is excused in the same way.
 **Found later.** One promoted wreck among sound nights excused the same wreck two nights later, because the sound night in between passed for the spell. The nights like tonight must now
 outnumber those like last night that came before them (`test_one_wreck_among_sound_nights_does_not_excuse_the_same_two_nights_later`).
 
-**The second night.** A relation that came by mistake for one night, and a feed that fails on its second, give the same inputs in the same order, so no rule gets both right. We used to pass both, and now hold both:
-a wreck that is published is a wrong answer, and a sound night that is held is only late. The cost is one `promote` after a night that had a relation by mistake, unless that night is rolled back.
-A relation that was only misnamed for a night is still excused, since another returns in its place. `test_a_relation_that_fails_on_its_second_night_is_missed` and
-`test_a_relation_that_was_misnamed_for_one_night_does_not_hold_the_next` show both.
+**Still open.** `test_a_relation_that_fails_on_its_second_night_is_missed` is expected to fail. A relation that came by mistake for one night, and a feed that fails on its second, give the
+same inputs in the same order. One must pass and the other be held, so no rule can get both right.
+
+We tried holding both, and undid that. Every night after one junk relation was then held until an operator came, which breaks the promise that a bad night does not hold the good ones after it.
+Passing both does less harm: it only returns users to the graph that they had two nights ago.

@@ -118,6 +118,7 @@ def test_only_an_earlier_night_that_is_like_tonight_excuses_it():
 def test_a_relation_that_was_there_for_two_nights_is_missed_though_the_week_before_lacked_it():
     without = night(edges={"bought": 900})
     assert concerns(without, night(), CheckSettings(), [without] * 6 + [night()])
+    assert not concerns(without, night(), CheckSettings(), [without] * 7)
 
 
 def test_a_wreck_that_was_once_current_does_not_excuse_the_same_wreck():
@@ -165,6 +166,7 @@ def test_running_the_same_edges_twice_says_nothing_of_how_many_nodes_usually_go(
     assert concerns(having("03", 0.1), having("02", 1), CheckSettings(), earlier)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks just like the end of one bad night")
 def test_a_relation_that_fails_on_its_second_night_is_missed():
     without = night(edges={"bought": 900})
     assert concerns(without, night(), CheckSettings(), [without] * 7)

@@ -121,16 +121,11 @@ def _longest_spell(tonight: Figures, last_night: Figures, limits: CheckSettings,
     """A feed that fails looks like the end of a flood. So the more is lost, the less is taken on trust."""
     if not (tonight.census and last_night.census):
         return alike
-    if _lacks_a_relation(tonight.census, last_night.census):
-        # Unless a relation was misnamed last night, this may be a new feed that has failed at once.
-        return int(_lacks_a_relation(last_night.census, tonight.census))
+    if any(count and not tonight.census.edges.get(name) for name, count in last_night.census.edges.items()):
+        return 1
     if _worse_edges(tonight.census, last_night.census, limits):
         return alike
     return max(alike, _LONG_WEEKEND)
-
-
-def _lacks_a_relation(census: Census, other: Census) -> bool:
-    return any(count and not census.edges.get(name) for name, count in other.edges.items())
 
 
 def _changes(tonight: Figures, before: Figures, limits: CheckSettings) -> list[str]:
