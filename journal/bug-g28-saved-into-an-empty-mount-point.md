@@ -9,3 +9,6 @@
 **The test.** `test_nothing_is_saved_or_lost_in_an_empty_mount_point`, `test_a_put_is_not_confirmed_if_the_home_went_while_it_was_written`. Beside them, `test_the_folders_above_a_new_home_are_synced`: the parents of a new home were never synced, and now are when it is stamped.
 
 **The cost.** Up to three `stat` calls for each put in a folder.
+
+**Found later.** The bug itself had left a stamp under the mount point, where the mount hid it. At the next loss of that mount, the folder passed for the home, and partitions were saved there again.
+A put, and a blob that counts as missing, now need the catalog's folder as well as the stamp. That is two more `stat` calls for each put (`test_a_mount_point_that_an_earlier_mishap_stamped_is_not_the_home`).

@@ -49,6 +49,20 @@ def test_a_put_is_not_confirmed_if_the_home_went_while_it_was_written(home, monk
         blobs.put_sections("run", [b"not saved"])
 
 
+def test_a_mount_point_that_an_earlier_mishap_stamped_is_not_the_home(home):
+    """Version 0.3 left that stamp whenever a worker lost its mount, and the mount then hid it."""
+    blobs = task_blobs(home)
+    ref = blobs.put_sections("run", [b"saved"])
+    stamp = (home.path / "blobs/.owner").read_bytes()
+    unmount(home)
+    (home.path / "blobs").mkdir()
+    (home.path / "blobs/.owner").write_bytes(stamp)
+    with pytest.raises(UnavailableError, match="mount"):
+        blobs.put_sections("run", [b"not saved"])
+    with pytest.raises(UnavailableError, match="mount"):
+        blobs.surely_lost([ref], overdue=True)
+
+
 def test_whoever_may_use_the_folder_may_read_its_stamp(home):
     def mode(path):
         return stat.S_IMODE(path.stat().st_mode)

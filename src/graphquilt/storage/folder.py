@@ -59,16 +59,19 @@ class FolderBlobs(Blobs):
                 except OSError as error:
                     errors.add(f"{self._disk.root} ({error.strerror})")
         if (reading.missing or not self._has_seen_stamp) and not errors:
-            self._require_home()
+            self._require_home(with_catalog=bool(reading.missing))
         reading.check_complete(unreached=errors)
 
-    def _require_home(self) -> None:
-        """A machine that lacks the mount sees an empty folder, in which nothing is saved and nothing lost."""
+    def _require_home(self, *, with_catalog: bool = True) -> None:
+        """A machine that lacks the mount sees an empty folder, in which nothing is saved and nothing lost.
+
+        Someone may once have stamped that folder, but it has no catalog.
+        """
         if not self._has_catalog:
             return
         home = self._disk.root.parent
         try:
-            if self._disk.stamp.exists():
+            if self._disk.stamp.exists() and (not with_catalog or self._has_catalog()):
                 if not self._has_seen_stamp:
                     self._disk.stamp.share()  # Version 0.3 kept it from other users.
                 self._has_seen_stamp = True
