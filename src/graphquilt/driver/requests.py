@@ -123,6 +123,8 @@ def read_outcome(report: Report) -> Outcome:
     """The outcome of a call that has ended."""
     if report.kind == "crashed":
         return TaskFailure(kind="crash", message=report.text)
+    if report.kind == "unstarted":
+        return TaskFailure(kind="unavailable", message=f"waiting for {report.machine}: {report.text}")
     if report.kind == "dropped":
         return TaskFailure(kind="unavailable", message=f"waiting for the engine: {report.text}")
     try:

@@ -59,8 +59,11 @@ class Report(NamedTuple):
     """News of a call. It may start more than once, since an engine may rerun the calls of a dead machine."""
 
     call: int
-    kind: Literal["started", "answered", "crashed", "dropped"]
-    """It has *crashed* if its process died or hung, and is *dropped* if the engine will never run it."""
+    kind: Literal["started", "answered", "crashed", "unstarted", "dropped"]
+    """It has *crashed* if its process died or hung, and is *dropped* if the engine will never run it.
+
+    It is *unstarted* if its machine could give it no process, which says nothing about the task.
+    """
     machine: str = ""
     text: str = ""
     """The answer, or the reason that there is none."""

@@ -15,7 +15,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from multiprocessing.connection import Connection, Pipe
 from pathlib import Path
-from typing import Final, NamedTuple, TypeAlias
+from typing import Final, Literal, NamedTuple, TypeAlias
 
 from graphquilt.engines import STARTING, Machine, Report
 from graphquilt.engines.hangs import HangDetector, HungError
@@ -119,10 +119,13 @@ class TaskProcesses:
     def perform(self, call: int, request: str) -> Report:
         """Have an idle process answer the request. It is killed if it hangs or the call is cancelled."""
         cancelled = self.running[call] = threading.Event()
+        failure: Literal["unstarted", "crashed"] = "unstarted"
         try:
-            return Report(call, "answered", self.name, self._ask(request, cancelled))
+            process = self._take_idle() or self._fork(cancelled)
+            failure = "crashed"
+            return Report(call, "answered", self.name, self._ask(process, request, cancelled))
         except (TaskProcessError, OSError) as error:
-            return Report(call, "dropped" if self._closed.is_set() else "crashed", self.name, describe(error))
+            return Report(call, "dropped" if self._closed.is_set() else failure, self.name, describe(error))
         finally:
             del self.running[call]
 
@@ -144,8 +147,7 @@ class TaskProcesses:
         if self._store:
             self._store.close(remove=remove_scratch)
 
-    def _ask(self, request: str, cancelled: threading.Event) -> str:
-        process = self._take_idle() or self._fork(cancelled)
+    def _ask(self, process: _TaskProcess, request: str, cancelled: threading.Event) -> str:
         try:
             process.line.send_bytes(request.encode())
             answer = _receive(process.line, HangDetector(process.pid), cancelled)
