@@ -22,7 +22,7 @@ Without that, a standby whose own machine lost large packets, and had so stopped
 **In an outage** of the workers, or of the stores while the driver itself needs them, each coordinator tries once. One that was relieved tries again after five minutes, then ten, and so on,
 since the last to try may be the sick one. By arithmetic, two coordinators change the leader four times before the run gives up. The lost time is added up in the catalog, so that takes an hour as before.
 
-It also relieves a leader that [lacks most workers](bug-p1b-leader-with-few-workers.md), and is quicker with one that [lacks the stores or its scheduler](bug-p1d-waits-in-series.md).
+It also relieves a leader that [lacks most workers](bug-p1b-leader-with-few-workers.md) or [loses packets](bug-p1e-lossy-machine.md), and is quicker with one that [lacks the stores or its scheduler](bug-p1d-waits-in-series.md).
 
 ## What we ran
 
@@ -34,6 +34,7 @@ All on a machine with three to four times as many busy processes as cores, and w
 | All the workers down for four minutes, with two coordinators | One change of leader, and the run was published |
 | No fault, but every node except the catalog's ran for a quarter of the time, and three tasks took 70 s | No change of leader, and the run was published in 252 s |
 | The same, for a twelfth of the time | The 5 s lease ended twice. The workers then needed over 45 s to start again, which cost one relief. The run was published in 539 s |
+| A quarter of the time again, with the rules for few workers and for lost stores, and two runs | No change of leader, no worker lost and no task failed. They took 84 s and 57 s |
 
 ## What it costs
 

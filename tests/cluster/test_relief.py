@@ -10,11 +10,12 @@ from unittest.mock import Mock
 
 import pytest
 
-from graphquilt.cluster import coordinator, dask_setup, relief
+from graphquilt.cluster import coordinator, dask_setup, handicaps, relief
+from graphquilt.cluster.handicaps import LOSS_METRIC, Handicaps
 from graphquilt.cluster.health import cluster_status
-from graphquilt.cluster.relief import RELIEVE_SECONDS, Announcer, Reliefs, Standby, WorkerWatch
+from graphquilt.cluster.relief import RELIEVE_SECONDS, Announcer, Reliefs, Standby
 from graphquilt.dataflow.tasks import Output, Result
-from graphquilt.driver import chores, driver, election, loop, schedule
+from graphquilt.driver import blame, chores, driver, election, loop, schedule
 from graphquilt.driver.blame import Health
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.pulse import Pulse
@@ -66,13 +67,14 @@ class Coordinators:
         self.has_scheduler = True
         self.cut_off = set()
         """Those that cannot reach the stores."""
+        self.loss = dict.fromkeys(names, 0.001)
         self.workers_up = 100
         self.workers = dict.fromkeys(names, 100)
         """How many workers can join each."""
         self._has_pulse = has_pulse
-        self._watches = {name: WorkerWatch(100, lambda: self.workers_up) for name in names}
+        self._handicaps = {name: Handicaps(100, lambda: self.workers_up) for name in names}
         self._standbys = {
-            name: Standby(ledger.catalog, name, lambda: self.now, workers=self._watches[name])
+            name: Standby(ledger.catalog, name, lambda: self.now, handicaps=self._handicaps[name])
             for name in names
         }
         self.wait(2)
@@ -83,7 +85,8 @@ class Coordinators:
             for name in self._standbys:
                 if name not in self.leaders[-1:]:
                     self._campaign(name)
-                self._watches[name].count()
+                self._handicaps[name].count_workers()
+                self._handicaps[name].own_loss.share = self.loss[name]
             work(self.pulse)
             leader = self.leaders[-1]
             self.pulse.is_cut_off = leader in self.cut_off
@@ -91,6 +94,7 @@ class Coordinators:
                 has_scheduler=self.has_scheduler,
                 unreachable=self.unreachable[leader],
                 workers=self.workers[leader],
+                loss=None if self.pulse.has_long_task else self.loss[leader],
             )
 
     def _campaign(self, name):
@@ -559,3 +563,55 @@ def test_the_pulse_beats_between_the_jobs_with_which_a_driver_takes_over_and_wit
         driving._recorder().write([Receipt(task=task, result=Result(), worker="a", cost=COST)], [], None)
     driving._patiently(partial(driving._recorder().retract, tasks[0], tasks[1:]))
     assert fleet.pulse.beat.call_count > len(tasks)
+
+
+@pytest.mark.parametrize(
+    ("loss", "leaders"), [((0.1, 0.02, 0.02), "ab"), ((0.04, 0, 0), "a"), ((0.2, 0.15, 0.15), "a")]
+)
+def test_a_leader_that_loses_many_packets_gives_way_to_a_standby_that_does_not(coordinators, loss, leaders):
+    coordinators.loss = dict(zip("abc", loss, strict=True))
+    coordinators.wait(12, Pulse.advance)
+    assert coordinators.leaders == list(leaders)
+
+
+def test_it_stays_while_a_long_task_runs(coordinators):
+    bench = Bench(step("x", 1))
+    bench.wait(schedule.MUCH_WORK_SECONDS + 1)
+    coordinators.pulse.has_long_task = bench.schedule._fleet.pulse.has_long_task
+    coordinators.loss["a"] = 0.2
+    coordinators.wait(100, Pulse.advance)
+    assert coordinators.leaders == ["a"]
+
+
+def test_if_whoever_leads_comes_to_lose_packets_the_coordinators_try_ever_more_rarely(ledger):
+    with closing(Coordinators(ledger, "ab")) as coordinators:
+        for _ in range(50):
+            coordinators.loss = {"a": 0, "b": 0}
+            coordinators.wait(4, Pulse.advance)
+            coordinators.loss[coordinators.leaders[-1]] = 0.2
+            coordinators.wait(16, Pulse.advance)
+        assert coordinators.leaders == list("aba")
+
+
+def test_loss_is_the_share_of_segments_that_were_lately_sent_again(tmp_path, monkeypatch):
+    monkeypatch.setattr(handicaps, "_TCP_COUNTERS", counters := tmp_path / "snmp")
+    meter = handicaps.LossMeter()
+    meter.measure()
+    shares = [meter.share]
+    for sent, resent in ((9000, 4000), (9010, 4005), (11000, 4200)):
+        counters.write_text(f"Ip: Forwarding\nIp: 1\nTcp: OutSegs RetransSegs\nTcp: {sent} {resent}\n")
+        meter.measure()
+        shares.append(meter.share)
+    assert shares == [0, 0, 0.01, 0.1]
+
+
+@pytest.mark.parametrize(("others", "workers"), [(0.02, "bc"), (0.1, "abc")])
+def test_a_worker_that_loses_far_more_packets_than_most_is_rested_until_that_has_passed(others, workers):
+    shares = {"a": 0.15, "b": others, "c": others}
+    health = Health(3)
+    coordinator._rest_lossy_workers(Mock(metric={LOSS_METRIC: shares}.get), health)
+    bench = Bench(step("x", 9), workers=[(name, 3) for name in "abc"], health=health)
+    assert {start.worker for start in bench.starts} == set(workers)
+    assert set(bench.starts[-1].request.avoid) == set(health.failing()) == set("abc") - set(workers)
+    health.note_lossy([], time.monotonic() + blame.FIRST_REST_SECONDS)
+    assert not health.failing()

@@ -12,7 +12,8 @@ from typing import TYPE_CHECKING, Final, NoReturn
 from prometheus_client import REGISTRY, Counter, Gauge
 
 from graphquilt.cluster import dask_setup, processes, reports
-from graphquilt.cluster.relief import PULSE_SECONDS, Announcer, Reliefs, Standby, WorkerWatch
+from graphquilt.cluster.handicaps import LOSS_METRIC, METER_SECONDS, Handicaps, LossMeter, lossy_workers
+from graphquilt.cluster.relief import PULSE_SECONDS, Announcer, Reliefs, Standby
 from graphquilt.cluster.reports import RoleState
 from graphquilt.cluster.scheduler import Scheduler
 from graphquilt.driver import chores, election
@@ -40,6 +41,7 @@ from graphquilt.storage.catalog import value_of
 from graphquilt.storage.surplus import WARRANT_SECONDS
 
 if TYPE_CHECKING:
+    from graphquilt.engines.dask import DaskEngine
     from graphquilt.published.export.tasks import ExportTask, Written
 
 log = logging.getLogger(__name__)
@@ -91,11 +93,12 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
     address = node.url(Port.SCHEDULER, "tls")
     tls = dask_setup.mutual_tls(home.credentials)
     has_standby = len(home.require_cluster().having("coordinator")) > 1
-    workers = WorkerWatch(len(home.require_cluster().having("worker")), partial(_count_workers_up, home))
-    Jobs().repeat(workers.count, COUNT_WORKERS_SECONDS)
+    handicaps = Handicaps(len(home.require_cluster().having("worker")), partial(_count_workers_up, home))
+    Jobs().repeat(handicaps.count_workers, COUNT_WORKERS_SECONDS)
+    Jobs().repeat(handicaps.own_loss.measure, METER_SECONDS)
     left_run = None
     while True:
-        term, reliefs = _win_election(ledger, node.name, address, scheduler, state, left_run, workers)
+        term, reliefs = _win_election(ledger, node.name, address, scheduler, state, left_run, handicaps)
         engine = DaskEngine(
             address, TaskProcesses.on_node, name=dask_setup.ENGINE_NAME, term=term, security=tls
         )
@@ -105,7 +108,9 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
         pulse = reliefs.pulse_for(node.name, has_standby=has_standby)
         fleet = Fleet(engine, ledger, blobs, Permits(home), term, health, pulse)
         leader = Leader(home, fleet)
-        _take_term(leader, fleet, reliefs, scheduler, state)
+        with closing(Jobs()) as jobs:
+            jobs.repeat(partial(_rest_lossy_workers, engine, health), METER_SECONDS / 2)
+            _take_term(leader, fleet, reliefs, scheduler, state, handicaps.own_loss)
         left_run = leader.left_run
         state.waiting_for = _end_of(left_run) if left_run else None
         gc.collect()
@@ -113,7 +118,12 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
 
 
 def _take_term(
-    leader: "Leader", fleet: Fleet, reliefs: Reliefs, scheduler: Scheduler, state: RoleState
+    leader: "Leader",
+    fleet: Fleet,
+    reliefs: Reliefs,
+    scheduler: Scheduler,
+    state: RoleState,
+    own_loss: LossMeter,
 ) -> None:
     """Lead until the term ends."""
     announcer = Announcer(fleet.ledger, fleet.term, fleet.pulse, reliefs)
@@ -122,7 +132,10 @@ def _take_term(
         unreachable = len(state.seconds_unreachable()) if leader.is_idle else 0
         fleet.pulse.is_cut_off = state.is_cut_off
         workers = count_reached(fleet.engine.machines())
-        announcer.announce(has_scheduler=scheduler.answers, unreachable=unreachable, workers=workers)
+        loss = None if fleet.pulse.has_long_task and not leader.is_idle else own_loss.share
+        announcer.announce(
+            has_scheduler=scheduler.answers, unreachable=unreachable, workers=workers, loss=loss
+        )
 
     def end_if_blocked() -> None:
         """A standby has long since taken over, if there is one. A new process can at least stand by."""
@@ -151,6 +164,10 @@ def _ping_stores(blobs: Blobs, state: RoleState) -> None:
         UNREACHABLE.labels(store).set(seconds)
 
 
+def _rest_lossy_workers(engine: "DaskEngine", health: Health) -> None:
+    health.note_lossy(lossy_workers(engine.metric(LOSS_METRIC)), time.monotonic())
+
+
 def _count_workers_up(home: Home) -> int:
     """The workers that answer us, and that need nothing but a leader."""
     answers = reports.ask(home, home.require_cluster().having("worker")).values()
@@ -164,10 +181,10 @@ def _win_election(
     scheduler: Scheduler,
     state: RoleState,
     left_run: RunRecord | None,
-    workers: WorkerWatch | None = None,
+    handicaps: Handicaps | None = None,
 ) -> tuple[Term, Reliefs]:
     catalog = ledger.catalog
-    standby = Standby(catalog, name, workers=workers)
+    standby = Standby(catalog, name, handicaps=handicaps)
 
     def must_go(leader: election.Leader) -> bool:
         # The supervisor runs one coordinator, so a leader with our name is an earlier process, now dead.

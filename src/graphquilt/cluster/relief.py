@@ -8,7 +8,7 @@ A standby cannot tell a sick leader from an outage that would hold up any leader
 those that were relieved since the run last advanced, and they wait far longer before they try again. It also
 adds up the time that was lost, so that the run still gives up after its hour.
 
-A leader that lacks most of the workers makes progress, but far too little. `WorkerWatch` judges that.
+`handicaps` judges the leaders that make progress, but too little.
 """
 
 import logging
@@ -18,6 +18,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Final
 
+from graphquilt.cluster.handicaps import Handicaps
 from graphquilt.driver.election import DeposedError, Leader, Term
 from graphquilt.driver.ordered_key import OrderedKey
 from graphquilt.driver.pulse import Pulse
@@ -61,6 +62,8 @@ class _Beat(Frozen):
     is_cut_off: bool = False
     workers: int | None = None
     """How many workers it has reached."""
+    loss: float | None = None
+    """The share of its machine's segments that are sent again, unless a long task is running."""
 
 
 class Reliefs(Frozen):
@@ -85,48 +88,6 @@ class Reliefs(Frozen):
         )
 
 
-class WorkerWatch:
-    """Tells when a leader has long lacked most of the workers that are up. A standby keeps it for life.
-
-    Those may be unable to join any leader. So each relief that does no good doubles the wait for the next.
-    """
-
-    def __init__(self, workers: int = 0, count_up: Callable[[], int] = int) -> None:
-        """The cluster has so many `workers`. `count_up` asks them all, and may take seconds."""
-        self._workers = workers
-        self._count_up = count_up
-        self._up = 0
-        self._is_wanted = False
-        self._best = (ABSENT, 0)
-        """The leader's fence, and the most workers that it has had since it began to lack them."""
-        self._seconds = 0.0
-        self._tries = 0
-
-    def count(self) -> None:
-        """Call this now and then, in another thread. It asks nobody while the leader has enough workers."""
-        is_wanted, self._is_wanted = self._is_wanted, False
-        self._up = self._count_up() if is_wanted else 0
-
-    def look(self, fence: int, reached: int, passed: float) -> None:
-        self._is_wanted = 2 * reached < self._workers
-        if not self._is_wanted:
-            self._tries = 0
-        if 2 * reached >= self._up or (fence, reached) > self._best:  # Then they may still be joining it.
-            self._best = (fence, reached)
-            self._seconds = 0
-        else:
-            self._seconds += passed
-
-    @property
-    def is_overdue(self) -> bool:
-        patience = RELIEVE_AGAIN_SECONDS * 2.0 ** (self._tries - 1) if self._tries else RELIEVE_SECONDS
-        return self._seconds >= patience
-
-    def note_relief(self) -> None:
-        self._tries += 1
-        self._seconds = 0
-
-
 class Standby:
     """Watches the leader's pulse."""
 
@@ -136,9 +97,9 @@ class Standby:
         name: str,
         clock: Callable[[], float] = time.monotonic,
         *,
-        workers: WorkerWatch | None = None,
+        handicaps: Handicaps | None = None,
     ) -> None:
-        self._workers = workers or WorkerWatch()
+        self._handicaps = handicaps or Handicaps()
         self._catalog = catalog
         self._name = name
         self._clock = clock
@@ -167,14 +128,17 @@ class Standby:
         is_well = not beat.is_stuck and beat.unreachable <= unreachable
         if seen[0] != self._seen[0]:
             self._seconds = 0
+            self._handicaps.note_new_leader()
         elif seen != self._seen and is_well:
             self._seconds = min(self._seconds, beat.age)
         self._seen = seen
         if beat.workers is not None:
-            self._workers.look(leader.fence, beat.workers, passed)
-        if beat.workers and self._workers.is_overdue and self._can_commit():
-            self._workers.note_relief()
-            log.warning("relieving the leader", extra={"leader": leader.name, "reason": "too few workers"})
+            self._handicaps.note_workers(beat.workers, passed)
+        self._handicaps.note_loss(beat.loss, passed)
+        if (handicap := self._handicaps.overdue()) and self._can_commit():
+            if not self._record(leader, Reliefs.read(self._catalog), handicap, has_erred=False):
+                return False
+            self._handicaps.note_relief()
             return True
         is_overdue = self._seconds > 2 * PULSE_SECONDS or beat.error or beat.is_stuck
         if not (is_overdue and self._can_commit()):
@@ -189,16 +153,19 @@ class Standby:
         is_asked = (beat.error and self._name not in reliefs.erred) or (beat.is_stuck and not has_tried)
         if self._seconds < patience and not is_asked:
             return False
+        return self._record(leader, reliefs, beat.error or "no pulse", has_erred=bool(beat.error))
+
+    def _record(self, leader: Leader, reliefs: Reliefs, reason: str, *, has_erred: bool) -> bool:
         if reliefs.fence == leader.fence:
             return True
         reliefs = Reliefs(
             names=(*reliefs.names, leader.name),
-            erred=(*reliefs.erred, leader.name) if beat.error else reliefs.erred,
+            erred=(*reliefs.erred, leader.name) if has_erred else reliefs.erred,
             seconds=reliefs.seconds + self._seconds,
             fence=leader.fence,
         )
-        expect = {LEADER: leader.fence, PULSE: seen[1]}
-        log.warning("relieving the leader", extra={"leader": leader.name, "reason": beat.error or "no pulse"})
+        expect = {LEADER: leader.fence, PULSE: self._seen[1]}
+        log.warning("relieving the leader", extra={"leader": leader.name, "reason": reason})
         return bool(self._catalog.commit(expect=expect, put={RELIEFS: reliefs.model_dump_json().encode()}))
 
     def _can_commit(self) -> bool:
@@ -226,7 +193,9 @@ class Announcer:
         self._moved_at = self._began
         self._announced: tuple[float | None, str, bool, bool] = (None, "", False, False)
 
-    def announce(self, *, has_scheduler: bool, unreachable: int, workers: int | None = None) -> None:
+    def announce(
+        self, *, has_scheduler: bool, unreachable: int, workers: int | None = None, loss: float | None = None
+    ) -> None:
         pulse = self._pulse
         fence = self._term.fence
         now = time.monotonic()
@@ -252,6 +221,7 @@ class Announcer:
                 unreachable=unreachable,
                 is_cut_off=pulse.is_cut_off,
                 workers=workers,
+                loss=loss,
             )
             has_advanced = pulse.has_advanced
             put = {PULSE: beat.model_dump_json().encode()}

@@ -14,9 +14,11 @@ from contextlib import suppress
 from typing import Final, NoReturn
 
 from graphquilt.cluster import dask_setup, processes
+from graphquilt.cluster.handicaps import LOSS_METRIC, METER_SECONDS, LossMeter
 from graphquilt.cluster.reports import NO_LEADER, RoleState
 from graphquilt.cores import usable_cores
 from graphquilt.driver import election
+from graphquilt.driver.loop import Jobs
 from graphquilt.engines.task_processes import HOME_VARIABLE
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port
@@ -80,6 +82,8 @@ async def _work(home: Home, node: Node, scheduler: str, state: RoleState) -> Non
         state.waiting_for = f"the leader to reach it on a spare port, since another program has taken {port}"
         with wire.listen(node.listen, 0) as spare:
             _, port = spare.getsockname()
+    loss = LossMeter()
+    Jobs().repeat(loss.measure, METER_SECONDS)
     give_up = threading.Timer(JOIN_SECONDS, os._exit, [0])
     give_up.start()
     worker = await Worker(
@@ -88,6 +92,7 @@ async def _work(home: Home, node: Node, scheduler: str, state: RoleState) -> Non
         port=port,
         nthreads=node.slots or usable_cores(),
         contact_address=f"tls://{node.host}:{port}",
+        metrics={LOSS_METRIC: lambda _: loss.share},
         memory_limit=0,  # The tasks' memory is in other processes.
         **dask_setup.server_options(home, node),
     )

@@ -7,6 +7,7 @@ with several strikes is *rested*: it gets no tasks for a while, and others use i
 
 import math
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Final
 
@@ -47,6 +48,8 @@ class Health:
         self.strikes: dict[str, _Strikes] = {}
         self.doubted: dict[str, str] = {}
         """The machines that have given a wrong result, with the latest. Success does not clear this."""
+        self._lossy: dict[str, float] = {}
+        """The machines that rest because their links lose packets, and until when."""
 
     def strike(self, machine: str, step: str | None, reason: str, now: float) -> None:
         strikes = self.strikes.setdefault(machine, _Strikes())
@@ -61,6 +64,11 @@ class Health:
         self.doubted[machine] = reason
         self.strike(machine, None, reason, now)
 
+    def note_lossy(self, machines: Iterable[str], now: float) -> None:
+        """Call this again and again, from any one thread."""
+        still = {machine: until for machine, until in self._lossy.items() if until > now}
+        self._lossy = still | dict.fromkeys(machines, now + FIRST_REST_SECONDS)
+
     def clear(self, machine: str, step: str) -> None:
         if strikes := self.strikes.get(machine):
             strikes.steps = [other for other in strikes.steps if other not in (step, None)]
@@ -72,13 +80,14 @@ class Health:
         return machine in self.strikes and None in self.strikes[machine].steps
 
     def resting(self, now: float) -> list[str]:
-        return [machine for machine, strikes in self.strikes.items() if strikes.rest_ends > now]
+        struck = [machine for machine, strikes in self.strikes.items() if strikes.rest_ends > now]
+        return struck + [machine for machine in self._lossy if machine not in struck]
 
     def failing(self) -> dict[str, str]:
         """Each machine that was rested and has not yet recovered, or is doubted, with its latest failure."""
         # It is copied first, because a background job calls this from another thread.
         rested = {name: strikes.reason for name, strikes in self.strikes.copy().items() if strikes.rests}
-        return self.doubted.copy() | rested
+        return dict.fromkeys(self._lossy, "its network loses many packets") | self.doubted.copy() | rested
 
 
 @dataclass

@@ -225,6 +225,11 @@ class Dispatcher:
                 return trouble.waiting_for
         return None
 
+    @property
+    def oldest_seconds(self) -> float:
+        """For how long the earliest attempt that has started has been running."""
+        return next((self._seconds_running(a) for a in self._attempts.values() if a.has_started), 0)
+
     def long_task(self) -> str | None:
         oldest = next(iter(self._attempts.values()), None)
         if oldest and (minutes := self._seconds_running(oldest) // 60) >= LONG_TASK_MINUTES:

@@ -16,6 +16,8 @@ class Pulse:
         """When its work last moved, or waited for nothing that could be the fault of this machine."""
         self.is_stuck = False
         """Whether it knows what it is waiting for, and no task runs meanwhile."""
+        self.has_long_task = False
+        """Whether a change of leader would throw away much work."""
         self.is_cut_off = False
         """Whether its machine can reach too few of the stores. The coordinator sets this."""
         self.has_advanced = False

@@ -61,6 +61,7 @@ A saved partition and the previous run are waited for beyond that, as long as an
 """
 LOOK_AGAIN_SECONDS: Final = 3.0
 """How often to look for the blobs that are being made again."""
+MUCH_WORK_SECONDS: Final = 60.0
 LONGEST_JOB_SECONDS: Final = 900.0
 """Until then, a job that has met no error is taken to be slow, and not blocked. It may copy a whole disk."""
 
@@ -223,6 +224,7 @@ class Schedule:
         obstacle = self._loop.waiting_for or self._short_of_copies or for_copies or for_tasks
         self.waiting_for = obstacle or self.dispatcher.long_task()
         self._fleet.pulse.is_stuck = bool(obstacle) and not self.dispatcher.is_working
+        self._fleet.pulse.has_long_task = self.dispatcher.oldest_seconds > MUCH_WORK_SECONDS
         if not obstacle:
             self._unhindered_at = now
         # A retry that merely looks well must not restart the clock, or slow failures could go on for ever.

@@ -279,6 +279,7 @@ class DaskEngine:
         self._unheard = 0
         """How many looks there have been since the scheduler last passed an event of our own back to us."""
         self._machines: dict[str, Machine] = {}
+        self._metrics: dict[str, dict[str, Any]] = {}
         self._looked = time.monotonic()
         self._rivals: set[str] = set()
         """The tokens of the other drivers whose plugins we have had to replace."""
@@ -292,6 +293,10 @@ class DaskEngine:
         if time.monotonic() - self._looked > SILENT_SCHEDULER_SECONDS:
             return {"the scheduler": Machine(problem="it does not answer")}
         return self._machines
+
+    def metric(self, key: str) -> dict[str, float]:
+        """Its value for each worker whose heartbeats carry it."""
+        return {name: metrics[key] for name, metrics in self._metrics.items() if key in metrics}
 
     def submit(self, calls: Sequence[Call], listener: Callable[[Report], None]) -> None:
         self._listeners |= {call.id: listener for call in calls}
@@ -467,6 +472,7 @@ class DaskEngine:
             if looks < SILENT_LOOKS and worker.get("status", "running") == "running":
                 machines[name] = machine._replace(slots=worker["nthreads"], address=address)
         self._heartbeats = heartbeats
+        self._metrics = {name: workers[each.address].get("metrics", {}) for name, each in machines.items()}
         self._machines = machines
         self._looked = time.monotonic()
 
