@@ -18,6 +18,7 @@ _ROLES = {
     b"role_process\0worker": "worker",
     b"role_process\0coordinator": "coordinator",
     b"graphquilt\0node": "supervisor",
+    b"membership/door.py": "etcd",
 }
 
 

@@ -17,4 +17,5 @@ With the same crowd, on a busy machine, no commit failed and no etcd ended. A ne
 **The tests.** `tests/cluster/test_idle_callers.py`.
 
 **The cost.** One more process on a member's machine. A commit and a read took 22 ms and not 17, and 105 ms and not 96 if it was a lasting one, on that busy machine.
-A connection takes two descriptors there. etcd's log names loopback as every caller's address.
+Sixteen writers made 310 commits a second and not 350. A rejoin with 120 MB took 4 s either way. A connection takes two descriptors there. etcd's log names loopback as every caller's address.
+A user on the member's own machine can still crowd etcd's ports on loopback. Unix sockets would prevent that, but a data folder that holds one cannot be copied by every tool.

@@ -11,6 +11,9 @@ Meanwhile it says whom it waits for, and `cluster resume` ends the wait. With a 
 
 **The test.** `test_a_member_whose_only_listener_is_lost_confirms_nothing_with_one_that_returns`.
 
+**Tried since.** In 69 random rounds, on three and five machines, members were killed and paused, and one went back to a snapshot of its slot and of what it had witnessed.
+No confirmed commit was lost or unread, and the catalog always returned unaided once every machine had.
+
 **The cost.** On three machines alone: if one is lost while another is away, or within two seconds of its return, the remaining two serve reads, but record no run
 until the lost one returns, is replaced by an empty one, or `cluster resume` is given. The other safe choice was to refuse every restart while one machine is down, which is far more common.
 A slot has one more small file, which version 0.3 ignores.
