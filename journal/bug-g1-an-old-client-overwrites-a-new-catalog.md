@@ -15,10 +15,13 @@ A client lists between any two writes that could do harm together, so only one o
 | A deletion of copies | The originals stay. And no other log has those names, so an emptied home outlasts any number of deletions |
 
 An emptying may also miss the commits that a driver makes meanwhile. That driver then went on, and its next checkpoint took the new home over. A checkpoint is now written only if the log still has its own start.
+In a folder, a pruner deletes through a descriptor that it opened before its listing. So no deletion reaches a `catalog/` that was removed and put back.
+
+Retention had a twin. It checked the catalog's identity before each sweep, but a restored catalog has the same one, so a pass that began before a restore went on deleting after it. It now also reads through the client that decided, which fails.
 
 **Test.** `tests/storage/test_late_requests.py` lets each request of a history arrive late, in a new home and in one restored to each earlier moment. `test_replaced_and_damaged_logs.py` has a real bucket and folder.
 
-**Cost.** That of g18, and two more listings for each checkpoint.
+**Cost.** That of g18, two more listings for each checkpoint, and one more read for each space that is swept.
 
 **Open: two late requests in a restored home.** `test_two_late_deletions_do_no_harm_to_a_restored_catalog` is expected to fail. It takes two paused processes, or a request that the network holds while its repeat gets through.
 
@@ -26,6 +29,8 @@ An emptying may also miss the commits that a driver makes meanwhile. That driver
   No client can keep them all from being late, since a request that timed out may still arrive, and a paused pruner must not stop the others. More copies would only raise the number. Only a log that never deletes, or a restore that renames, is safe.
 - *Writes.* A late commit with its late copy or child leaves just what a log leaves that has lost both copies of an earlier commit. We report that as damage, since passing over it could hide a loss.
   A late checkpoint beside a late copy of its own commit is believed, which undoes the restore.
+
+A blob has only one object, so by the first argument one late sweep is enough to take it again: `test_a_sweep_that_is_on_its_way_takes_no_blob_from_a_restored_home` is expected to fail too. An emptied home is safe, since spaces have random names.
 
 The backup itself is unharmed, and can be restored again. What 0.3 wrote or sends has one copy and no parent, so there one request is still enough.
 

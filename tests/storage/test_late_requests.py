@@ -202,6 +202,15 @@ def test_no_late_request_harms_the_next_home_nor_do_all_late_deletions_together(
         assert_holds_and_goes_on(objects, keys, running)
 
 
+def test_a_late_checkpoint_beside_a_stray_stops_no_commit():
+    Client(old := {}).write(*some("old", 12))
+    Client(other := {}).write(*some("other", 12))
+    keys = Client(objects := {}).write("new")
+    for log, name in ((old, "catalog/000000000012.checkpoint"), (other, "catalog/000000000012")):
+        objects[name] = log[name]
+    assert_holds_and_goes_on(objects, keys)
+
+
 @pytest.mark.parametrize("new_commits", [1, 5])
 def test_no_late_request_harms_a_home_that_was_restored_to_any_earlier_moment(new_commits):
     writes = history(9)

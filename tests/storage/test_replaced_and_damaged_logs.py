@@ -1,6 +1,9 @@
 """A log that is emptied, restored or damaged, in a bucket and in a folder."""
 
+import os
+import shutil
 import threading
+from pathlib import Path
 
 import pytest
 from typer.testing import CliRunner
@@ -8,8 +11,11 @@ from typer.testing import CliRunner
 from graphquilt.cli import app
 from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Home
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.retention import sweeper
 from graphquilt.storage import bucket_catalog
 from graphquilt.storage.bucket import Bucket
+from graphquilt.storage.catalog import CatalogReplacedError
 from graphquilt.storage.commit_log import Listing
 from graphquilt.storage.ownership import catalog_identity
 
@@ -181,3 +187,52 @@ def test_the_last_commit_outlasts_the_loss_of_either_copy_and_then_of_the_other(
         place.files.delete([name]) if how == "is gone" else place.damage(name)
         assert place.client().get("key").value == b"last"
         assert place.objects() == sound
+
+
+def decide_to_sweep(place):
+    """Returns a sweep that is decided on after a backup, and that backup."""
+    home = Home(place.location)
+    catalog = place.client()
+    home.precious_blobs(home.catalog_identity).put_sections("run-1", [b"precious"])
+    saved = place.objects()
+    write(catalog, b"the run is retired", 1)
+    blobs = home.precious_blobs(home.catalog_identity)
+    return sweeper(Ledger(catalog), blobs), blobs, saved
+
+
+def test_what_retention_decided_before_a_restore_is_not_deleted_after_it(place):
+    sweep, blobs, saved = decide_to_sweep(place)
+    place.restore(saved)
+    with pytest.raises(CatalogReplacedError):
+        sweep("run-1", ())
+    assert blobs.spaces() == {"run-1"}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
+def test_a_sweep_that_is_on_its_way_takes_no_blob_from_a_restored_home(place, monkeypatch):
+    sweep, blobs, saved = decide_to_sweep(place)
+    delete = blobs.sweep
+    monkeypatch.setattr(blobs, "sweep", lambda *given, **more: place.restore(saved) or delete(*given, **more))
+    sweep("run-1", ())
+    assert blobs.spaces() == {"run-1"}
+
+
+def test_no_late_deletion_reaches_a_folder_that_has_taken_the_place_of_the_catalogs(tmp_path, monkeypatch):
+    monkeypatch.setattr(bucket_catalog, "COMMITS_PER_CHECKPOINT", SHORT_LOG)
+    place = Place(str(tmp_path))
+    old = place.client()
+    write(old, b"saved", SHORT_LOG + 1)
+    saved = place.objects()
+    shutil.copytree(tmp_path / "catalog", tmp_path / "backup")
+    unlink = os.unlink
+
+    def restore_first(path, **options):
+        if Path(path).name[0].isdigit():
+            monkeypatch.setattr(os, "unlink", unlink)
+            shutil.rmtree(tmp_path / "catalog")
+            (tmp_path / "backup").rename(tmp_path / "catalog")
+        unlink(path, **options)
+
+    monkeypatch.setattr(os, "unlink", restore_first)
+    write(old, b"later", 2)
+    assert not (tmp_path / "backup").exists() and place.objects() == saved

@@ -10,7 +10,6 @@ even when a leader that has been deposed does it.
 
 import logging
 from collections.abc import Callable, Collection, Sequence
-from functools import partial
 from typing import Final, TypeAlias
 
 from pydantic import ValidationError
@@ -44,7 +43,14 @@ Sweep: TypeAlias = Callable[[str, Sequence[BlobRef]], None]
 
 def sweeper(ledger: Ledger, blobs: Blobs) -> Sweep:
     """Call this before deciding what to delete. If the catalog is then swapped, nothing is deleted."""
-    return partial(blobs.sweep, decided_by=value_of(ledger.catalog, IDENTITY_KEY).decode())
+    decided_by = value_of(ledger.catalog, IDENTITY_KEY).decode()
+
+    def sweep(space: str, keep: Sequence[BlobRef]) -> None:
+        # A restored catalog has the same identity. But a client of its log fails if it knew a later one.
+        ledger.catalog.get(IDENTITY_KEY)
+        blobs.sweep(space, keep, decided_by=decided_by)
+
+    return sweep
 
 
 def clean_up(

@@ -5,7 +5,7 @@ import secrets
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import closing, contextmanager, suppress
+from contextlib import AbstractContextManager, closing, contextmanager, nullcontext, suppress
 from itertools import compress
 from typing import Final, NamedTuple, Self, TypeVar
 
@@ -16,6 +16,7 @@ from graphquilt.storage.commit_log import (
     CHECKPOINT,
     FOLDER,
     Commit,
+    Delete,
     Files,
     Listing,
     Names,
@@ -333,12 +334,13 @@ class BucketCatalog:
             if self._state.revision != ABSENT:
                 reading = Reading(self._files, self._each, known)
             self._start_from(reading, may_mend=may_mend)
-        self._checkpoint = max(self._checkpoint, reading.newest_checkpoint)
         steps = reading.steps_after(self._state)
         have_copies = self._mend([step.pair for step in steps], may_mend=may_mend)
         for step, has_copy in zip(steps, have_copies, strict=True):
             self._apply(step)
             self._anchor = applied[step.revision] = Anchor.at(step.pair, step, has_copy=has_copy)
+        if reading.newest_checkpoint <= self._state.revision:  # Otherwise it is a stray.
+            self._checkpoint = max(self._checkpoint, reading.newest_checkpoint)
 
     def _each(self, request: Callable[[Item], T], items: Sequence[Item]) -> list[T]:
         return in_parallel(request, items)
@@ -452,18 +454,26 @@ class BucketCatalog:
             if not self._files.create(f"{FOLDER}/{names.original}", data):
                 return
             self._files.create(f"{FOLDER}/{names.copy}", data)
-            # A deletion may arrive after the home was restored. So each takes only one object of a pair.
-            for takes_copies in (False, True):
-                reading = Reading(self._files, self._each, {})
-                if not reading.commit_with(state.nonce, state.revision):
-                    self._files.delete([f"{FOLDER}/{name}" for name in names])
-                    return
-                if not reading.names.keys() >= set(names):
-                    return
-                spare = max((n for n in reading.checkpoints if _is_void(n, state.revision)), default=ABSENT)
-                unneeded = [name for name in reading.before(spare) if is_copy(name) == takes_copies]
-                if paths := [f"{FOLDER}/{name}" for name in unneeded if name != _FIRST_COPY]:
-                    self._files.delete(paths)
+            with self._deleter() as delete:
+                self._prune(state, delete)
+
+    def _deleter(self) -> AbstractContextManager[Delete]:
+        return nullcontext(self._files.delete)
+
+    def _prune(self, state: State, delete: Delete) -> None:
+        """A deletion may arrive after the home was restored. So each takes only one object of a pair."""
+        names = Names.of_checkpoint(state)
+        for takes_copies in (False, True):
+            reading = Reading(self._files, self._each, {})
+            if not reading.commit_with(state.nonce, state.revision):
+                self._files.delete([f"{FOLDER}/{name}" for name in names])
+                return
+            if not reading.names.keys() >= set(names):
+                return
+            spare = max((n for n in reading.checkpoints if _is_void(n, state.revision)), default=ABSENT)
+            unneeded = [name for name in reading.before(spare) if is_copy(name) == takes_copies]
+            if paths := [f"{FOLDER}/{name}" for name in unneeded if name != _FIRST_COPY]:
+                delete(paths)
 
     def _is_still_there(self, state: State, anchor: Anchor) -> bool:
         """Our last copy may have come late, or our last commits have escaped whoever emptied the home."""

@@ -20,8 +20,8 @@ next log, where it does not follow its parent and changes nothing. And no reques
 import re
 import secrets
 import zlib
-from collections.abc import Mapping, Sequence
-from typing import TYPE_CHECKING, Final, NamedTuple, Protocol, Self
+from collections.abc import Callable, Mapping, Sequence
+from typing import TYPE_CHECKING, Final, NamedTuple, Protocol, Self, TypeAlias
 
 from pydantic import BaseModel, ConfigDict, Field
 
@@ -36,6 +36,8 @@ if TYPE_CHECKING:
 FOLDER: Final = "catalog"
 CHECKPOINT: Final = ".checkpoint"
 _NAME: Final = re.compile(r"([0-9]{12})(_[0-9]{10})?(\.checkpoint)?")
+
+Delete: TypeAlias = Callable[[Sequence[str]], None]
 
 
 class NotWrittenError(UnavailableError):

@@ -15,7 +15,7 @@ import secrets
 import socket
 import time
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from functools import cache
 from pathlib import Path
 from typing import Final, TypeVar
@@ -27,6 +27,7 @@ from graphquilt.storage.commit_log import (
     CHECKPOINT,
     FOLDER,
     Commit,
+    Delete,
     Listing,
     NotWrittenError,
     State,
@@ -116,6 +117,9 @@ class FolderCatalog(BucketCatalog):
 
     def _each(self, request: Callable[[Item], T], items: Sequence[Item]) -> list[T]:
         return list(map(request, items))
+
+    def _deleter(self) -> AbstractContextManager[Delete]:
+        return self._folder.deleter()
 
     def _transact(self, decide: Callable[[], Commit | None], *, due_in: float | None = None) -> int | None:
         self._must_write = not self._is_reader  # A reader can keep its run by a mark.

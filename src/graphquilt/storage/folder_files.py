@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Final
 
 from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
 from graphquilt.storage.bucket import Listed
-from graphquilt.storage.commit_log import CHECKPOINT, FOLDER, NotWrittenError, name_of
+from graphquilt.storage.commit_log import CHECKPOINT, FOLDER, Delete, NotWrittenError, name_of
 from graphquilt.storage.durable import sync_folder
 
 if TYPE_CHECKING:
@@ -80,6 +80,23 @@ class FolderFiles:
         with self._errors():
             for name in names:
                 (self._root / name).unlink(missing_ok=True)
+
+    @contextmanager
+    def deleter(self) -> Iterator[Delete]:
+        """Deletes from the log's present folder, and never from one that has since taken its place."""
+
+        def delete(names: Sequence[str]) -> None:
+            with self._errors():
+                for name in names:
+                    with suppress(FileNotFoundError):
+                        os.unlink(Path(name).relative_to(FOLDER), dir_fd=folder)
+
+        with self._errors():
+            folder = os.open(self._root / FOLDER, os.O_DIRECTORY)
+        try:
+            yield delete
+        finally:
+            os.close(folder)
 
     def now(self) -> float:
         """The time by the clock that stamps the files, which on a shared folder is its server's."""
