@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import pytest
 
@@ -598,20 +598,29 @@ def test_loss_is_the_share_of_segments_that_were_lately_sent_again(tmp_path, mon
     meter = handicaps.LossMeter()
     meter.measure()
     shares = [meter.share]
-    for sent, resent in ((9000, 4000), (9010, 4005), (11000, 4200)):
+    for sent, resent in ((9000, 4000), (9010, 4003), (11000, 4200)):
         counters.write_text(f"Ip: Forwarding\nIp: 1\nTcp: OutSegs RetransSegs\nTcp: {sent} {resent}\n")
         meter.measure()
         shares.append(meter.share)
-    assert shares == [0, 0, 0.01, 0.1]
+    assert shares == [0, 0, 0.02, 0.1]
 
 
 @pytest.mark.parametrize(("others", "workers"), [(0.02, "bc"), (0.1, "abc")])
 def test_a_worker_that_loses_far_more_packets_than_most_is_rested_until_that_has_passed(others, workers):
     shares = {"a": 0.15, "b": others, "c": others}
     health = Health(3)
-    coordinator._rest_lossy_workers(Mock(metric={LOSS_METRIC: shares}.get), health)
+    coordinator._rest_lossy_machines(MagicMock(), Mock(metric={LOSS_METRIC: shares}.get), health)
     bench = Bench(step("x", 9), workers=[(name, 3) for name in "abc"], health=health)
     assert {start.worker for start in bench.starts} == set(workers)
     assert set(bench.starts[-1].request.avoid) == set(health.failing()) == set("abc") - set(workers)
     health.note_lossy([], time.monotonic() + blame.FIRST_REST_SECONDS)
     assert not health.failing()
+
+
+def test_a_store_that_loses_packets_is_used_last_though_it_is_no_worker(monkeypatch):
+    home = Mock()
+    home.require_cluster().having.return_value = [Mock(roles=["store"])]
+    monkeypatch.setattr(coordinator.reports, "ask", lambda _, nodes: {"s": Mock(loss=0.2)} if nodes else {})
+    health = Health(2)
+    coordinator._rest_lossy_machines(home, Mock(metric=lambda _: {"a": 0, "b": 0}), health)
+    assert Bench(step("x", 1), health=health).starts[0].request.avoid == ("s",)

@@ -2,6 +2,7 @@
 
 import gc
 import logging
+import random
 import time
 from collections import Counter as Tally
 from collections.abc import Sequence
@@ -12,7 +13,7 @@ from typing import TYPE_CHECKING, Final, NoReturn
 from prometheus_client import REGISTRY, Counter, Gauge
 
 from graphquilt.cluster import dask_setup, processes, reports
-from graphquilt.cluster.handicaps import LOSS_METRIC, METER_SECONDS, Handicaps, LossMeter, lossy_workers
+from graphquilt.cluster.handicaps import LOSS_METRIC, METER_SECONDS, Handicaps, LossMeter, lossy_machines
 from graphquilt.cluster.relief import PULSE_SECONDS, Announcer, Reliefs, Standby
 from graphquilt.cluster.reports import RoleState
 from graphquilt.cluster.scheduler import Scheduler
@@ -50,6 +51,7 @@ LEASE_SECONDS: Final = 5
 POLL_SECONDS: Final = 0.1
 PING_SECONDS: Final = 5.0
 COUNT_WORKERS_SECONDS: Final = 10.0
+STORES_ASKED: Final = 8
 SCRUB_SECONDS: Final = 30.0
 SCRUB_OVERDUE_SECONDS: Final = 4 * 3600.0
 SCRUB_BYTES_PER_SECOND: Final = 4e6
@@ -95,7 +97,7 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
     has_standby = len(home.require_cluster().having("coordinator")) > 1
     handicaps = Handicaps(len(home.require_cluster().having("worker")), partial(_count_workers_up, home))
     Jobs().repeat(handicaps.count_workers, COUNT_WORKERS_SECONDS)
-    Jobs().repeat(handicaps.own_loss.measure, METER_SECONDS)
+    handicaps.own_loss.start()
     left_run = None
     while True:
         term, reliefs = _win_election(ledger, node.name, address, scheduler, state, left_run, handicaps)
@@ -109,7 +111,7 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
         fleet = Fleet(engine, ledger, blobs, Permits(home), term, health, pulse)
         leader = Leader(home, fleet)
         with closing(Jobs()) as jobs:
-            jobs.repeat(partial(_rest_lossy_workers, engine, health), METER_SECONDS / 2)
+            jobs.repeat(partial(_rest_lossy_machines, home, engine, health), METER_SECONDS)
             _take_term(leader, fleet, reliefs, scheduler, state, handicaps.own_loss)
         left_run = leader.left_run
         state.waiting_for = _end_of(left_run) if left_run else None
@@ -164,8 +166,12 @@ def _ping_stores(blobs: Blobs, state: RoleState) -> None:
         UNREACHABLE.labels(store).set(seconds)
 
 
-def _rest_lossy_workers(engine: "DaskEngine", health: Health) -> None:
-    health.note_lossy(lossy_workers(engine.metric(LOSS_METRIC)), time.monotonic())
+def _rest_lossy_machines(home: Home, engine: "DaskEngine", health: Health) -> None:
+    """A store that is no worker has no heartbeats, so a few of those are asked each time."""
+    stores = [node for node in home.require_cluster().having("store") if "worker" not in node.roles]
+    answers = reports.ask(home, random.sample(stores, min(len(stores), STORES_ASKED)))
+    shares = {name: report.loss for name, report in answers.items()} | engine.metric(LOSS_METRIC)
+    health.note_lossy(lossy_machines(shares), time.monotonic())
 
 
 def _count_workers_up(home: Home) -> int:

@@ -1,10 +1,12 @@
 """A leader that lacks most workers, or whose link loses packets, makes progress, but far too little.
 
 The next leader may have the same *handicap*. So each relief that does no good doubles the wait for another.
-A worker whose link loses packets slows every step, but fails no task. So the leader rests it.
+A worker or a store whose link loses packets slows every step, but fails no task. So the leader rests it.
 """
 
 import statistics
+import threading
+import time
 from collections import deque
 from collections.abc import Callable, Mapping
 from contextlib import suppress
@@ -21,7 +23,8 @@ LOSSY_SHARE: Final = 0.06
 """A sound machine sends about one segment in a thousand again, and one with a lossy peer up to one in 20."""
 CLEANER_RATIO: Final = 2
 AGAIN_SECONDS: Final = 300.0
-_FEWEST_SEGMENTS: Final = 500
+_FEWEST_SEGMENTS: Final = 150
+"""An idle worker sends about so many while the meter looks."""
 _TCP_COUNTERS: Final = Path("/proc/self/net/snmp")
 
 
@@ -31,6 +34,14 @@ class LossMeter:
     def __init__(self) -> None:
         self.share = 0.0
         self._counts = deque[tuple[int, int]](maxlen=4)
+
+    def start(self) -> None:
+        threading.Thread(target=self._keep_measuring, name="loss", daemon=True).start()
+
+    def _keep_measuring(self) -> None:
+        while True:
+            self.measure()
+            time.sleep(METER_SECONDS)
 
     def measure(self) -> None:
         with suppress(OSError, ValueError, KeyError):  # Some sandboxes keep no counts.
@@ -44,7 +55,7 @@ class LossMeter:
             self.share = resent / max(sent, _FEWEST_SEGMENTS)
 
 
-def lossy_workers(shares: Mapping[str, float]) -> list[str]:
+def lossy_machines(shares: Mapping[str, float]) -> list[str]:
     """Those that lose many packets, and far more than most. Congestion everywhere is nobody's fault."""
     usual = statistics.median_low(shares.values()) if shares else 0
     return [name for name, share in shares.items() if _is_lossy(share, usual)]

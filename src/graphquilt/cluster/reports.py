@@ -75,6 +75,8 @@ class NodeReport(Frozen):
     credentials_expire: datetime | None = None
     unreachable: dict[Role, dict[str, float]] = Field(default_factory=dict)
     """For how many seconds its catalog member has not reached each peer, and its coordinator each store."""
+    loss: float = 0
+    """The share of its TCP segments that were lately sent again."""
 
 
 def ask(home: Home, nodes: Sequence[Node]) -> dict[str, NodeReport]:

@@ -23,6 +23,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
 from graphquilt.cluster import processes
 from graphquilt.cluster.gateway import Gateway
+from graphquilt.cluster.handicaps import LossMeter
 from graphquilt.cluster.membership.member import Member
 from graphquilt.cluster.membership.member_disk import SLOTS
 from graphquilt.cluster.membership.starting import PERMIT_PATH
@@ -71,11 +72,13 @@ def supervise(home: Home, name: str, data_dir: Path) -> None:
     for role in node.services:
         threading.Thread(target=supervisor.keep_running, args=[role], name=role, daemon=True).start()
     threading.Thread(target=processes.reap_orphans, name="reaper", daemon=True).start()
+    supervisor.loss.start()
     endpoint.serve_forever(poll_interval=3600)
 
 
 class Supervisor:
     def __init__(self, home: Home, node: Node, data_dir: Path) -> None:
+        self.loss = LossMeter()
         self._node = node
         self._data_dir = data_dir
         self._stamp = Stamp(data_dir / "store", node.name)
@@ -135,6 +138,7 @@ class Supervisor:
             catalog_voters=member.voters if member else [],
             catalog_set_aside=member.disk.folders_set_aside() if member else [],
             heartbeats=heartbeats,
+            loss=self.loss.share,
             store_catalog=owner.catalog if owner else "",
             credentials_expire=self._credentials_expire,
             unreachable={role: state.seconds_unreachable() for role, state in states.items()},

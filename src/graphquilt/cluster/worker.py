@@ -14,11 +14,10 @@ from contextlib import suppress
 from typing import Final, NoReturn
 
 from graphquilt.cluster import dask_setup, processes
-from graphquilt.cluster.handicaps import LOSS_METRIC, METER_SECONDS, LossMeter
+from graphquilt.cluster.handicaps import LOSS_METRIC, LossMeter
 from graphquilt.cluster.reports import NO_LEADER, RoleState
 from graphquilt.cores import usable_cores
 from graphquilt.driver import election
-from graphquilt.driver.loop import Jobs
 from graphquilt.engines.task_processes import HOME_VARIABLE
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port
@@ -83,7 +82,7 @@ async def _work(home: Home, node: Node, scheduler: str, state: RoleState) -> Non
         with wire.listen(node.listen, 0) as spare:
             _, port = spare.getsockname()
     loss = LossMeter()
-    Jobs().repeat(loss.measure, METER_SECONDS)
+    loss.start()
     give_up = threading.Timer(JOIN_SECONDS, os._exit, [0])
     give_up.start()
     worker = await Worker(

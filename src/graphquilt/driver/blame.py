@@ -48,7 +48,7 @@ class Health:
         self.strikes: dict[str, _Strikes] = {}
         self.doubted: dict[str, str] = {}
         """The machines that have given a wrong result, with the latest. Success does not clear this."""
-        self._lossy: dict[str, float] = {}
+        self.lossy: dict[str, float] = {}
         """The machines that rest because their links lose packets, and until when."""
 
     def strike(self, machine: str, step: str | None, reason: str, now: float) -> None:
@@ -66,8 +66,8 @@ class Health:
 
     def note_lossy(self, machines: Iterable[str], now: float) -> None:
         """Call this again and again, from any one thread."""
-        still = {machine: until for machine, until in self._lossy.items() if until > now}
-        self._lossy = still | dict.fromkeys(machines, now + FIRST_REST_SECONDS)
+        still = {machine: until for machine, until in self.lossy.items() if until > now}
+        self.lossy = still | dict.fromkeys(machines, now + FIRST_REST_SECONDS)
 
     def clear(self, machine: str, step: str) -> None:
         if strikes := self.strikes.get(machine):
@@ -81,13 +81,13 @@ class Health:
 
     def resting(self, now: float) -> list[str]:
         struck = [machine for machine, strikes in self.strikes.items() if strikes.rest_ends > now]
-        return struck + [machine for machine in self._lossy if machine not in struck]
+        return struck + [machine for machine in self.lossy if machine not in struck]
 
     def failing(self) -> dict[str, str]:
         """Each machine that was rested and has not yet recovered, or is doubted, with its latest failure."""
         # It is copied first, because a background job calls this from another thread.
         rested = {name: strikes.reason for name, strikes in self.strikes.copy().items() if strikes.rests}
-        return dict.fromkeys(self._lossy, "its network loses many packets") | self.doubted.copy() | rested
+        return dict.fromkeys(self.lossy, "its network loses many packets") | self.doubted.copy() | rested
 
 
 @dataclass

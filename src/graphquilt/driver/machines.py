@@ -67,7 +67,8 @@ class Machines:
         # At most half of the machines rest, since a failing machine is better than none.
         resting = [name for name in self._health.resting(now) if name in fit][: len(fit) // 2]
         self.usable = dict.fromkeys(name for name in fit if name not in resting)
-        self.avoided = (*resting, *self._gone)[:MOST_AVOIDED]
+        stores = [name for name in self._health.lossy if name not in fit]
+        self.avoided = (*resting, *self._gone, *stores)[:MOST_AVOIDED]
 
     @property
     def are_all_usable(self) -> bool:
