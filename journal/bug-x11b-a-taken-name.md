@@ -10,4 +10,7 @@ just before it raised an error, which was taken for a reader without a disk.
 
 **Test.** `test_a_local_folder_that_someone_else_could_have_prepared_is_passed_over` and `test_whoever_takes_that_folders_name_does_not_make_every_process_compile`.
 
+**Found later.** If the parent was a link to a disk that is not mounted, every number looked taken, and the search never ended. The parent is now made first:
+`test_a_link_to_a_disk_that_is_not_mounted_makes_no_reader_hang`.
+
 **Cost.** One listing of the temporary folder.

@@ -101,7 +101,7 @@ def carried_out(
             if caller:
                 caller.carry_out(record)
             record = submitter.wait(record.id)
-            while caller and record.state == "failed" and record.reason == INTERRUPTED:
+            while caller and record.state == "failed" and (record.reason or "").startswith(INTERRUPTED):
                 say("this process was paused or cut off, and was taken for gone; it resumes its run")
                 record = submitter.resume(request)
                 exported = exports.request_with(record, export)

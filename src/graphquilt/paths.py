@@ -52,10 +52,11 @@ def private_folder(parent: Path, name: str, *, must_last: bool = False) -> Path:
     for folder in [parent / name, *sorted(parent.glob(f"{name}+*"))]:
         if _is_private(folder):
             return folder
+    parent.mkdir(parents=True, exist_ok=True)
     for number in itertools.count():
         folder = parent / (f"{name}+{number}" if number else name)
         with suppress(FileExistsError):
-            folder.mkdir(mode=0o700, parents=True)
+            folder.mkdir(mode=0o700)
             if must_last and not _is_private(folder):
                 folder.rmdir()
                 raise UsageError(f"a folder in {parent} cannot be closed to other users: use another place")

@@ -4,6 +4,8 @@ import json
 import os
 import shutil
 import signal
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -106,6 +108,13 @@ def test_a_local_folder_that_someone_else_could_have_prepared_is_passed_over(
     assert cli.home.path.lstat().st_mode & 0o777 == 0o700
     taken.rename(tmp_path / "gone")
     assert Home(s3_url).path == cli.home.path
+
+
+def test_a_link_to_a_disk_that_is_not_mounted_makes_no_reader_hang(tmp_path, monkeypatch):
+    (tmp_path / "link").symlink_to(tmp_path / "not mounted")
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "link"))
+    program = "from graphquilt.home import Home; Home('s3://bucket/home')"
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=60)
 
 
 def test_a_place_in_which_no_folder_is_private_is_refused(s3_url, tmp_path, monkeypatch):

@@ -18,11 +18,13 @@ from graphquilt.driver.election import DeposedError
 from graphquilt.embedding import carried_out
 from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Config, Home
+from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs.ledger import Ledger, clock_key
 from graphquilt.runs.retention import make_room
 from graphquilt.runs.submission import Submission, Submitter
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.disk import Disk
+from tests.export.looking import exported_run
 from tests.local_cluster import eventually
 from tests.runs.commands import Commands, toy_environment
 
@@ -100,6 +102,24 @@ def test_a_night_that_stays_paused_is_driven_by_the_next(cli, ledger, queue, toy
     cli.finish(paused)
 
 
+def test_a_paused_night_that_its_stand_in_cannot_do_is_resumed_by_its_own_command(
+    cli, ledger, queue, toy, monkeypatch
+):
+    """The stand-in may lack the memory, or the keys to that night's input."""
+    monkeypatch.setattr("graphquilt.driver.turns.GRACE_SECONDS", 0)
+    paused = queue.start("b")
+    paused.send_signal(signal.SIGSTOP)
+    end_holds(ledger, "b")
+    queue.finish_first()
+    with monkeypatch.context() as here:
+        here.setenv("TOY_FAULT", "bad input")
+        next_night(cli)
+    assert ledger.run("b").state == "failed" and "has nulls" in ledger.run("b").reason
+    paused.send_signal(signal.SIGCONT)
+    cli.finish(paused)
+    assert cli.current() == "b"
+
+
 def test_a_night_whose_hold_has_lapsed_is_not_failed_by_the_one_before(cli, ledger, queue):
     waiting = queue.start("b")
     waiting.send_signal(signal.SIGSTOP)
@@ -167,12 +187,12 @@ def distant(nights, cli, toy, monkeypatch):
     nights.terms[0].lease.release()
     monkeypatch.setattr(turns, "GRACE_SECONDS", 0)
 
-    def submit(hours_ago=0, **request):
+    def submit(run_id="old", hours_ago=0, **request):
         with monkeypatch.context() as there:
             there.setattr(turns, "pid_namespace", lambda: "another machine")
             there.setattr(turns, "time", SimpleNamespace(time=lambda: time.time() - hours_ago * 3600))
-            turns.Turns(nights.ledger, "old").announce()
-        return nights.submit("old", **request)
+            turns.Turns(nights.ledger, run_id).announce()
+        return nights.submit(run_id, **request)
 
     return submit
 
@@ -211,6 +231,42 @@ def test_a_silent_night_that_kills_its_drivers_does_not_kill_every_later_one(
             next_night(cli, run_id)
     assert next_night(cli).state == "published"
     assert not ledger.queue()
+
+
+def test_a_backlog_of_nights_that_kill_their_drivers_kills_only_two_more(cli, ledger, distant, monkeypatch):
+    drive = caller.Caller._drive
+    monkeypatch.setattr(
+        caller.Caller,
+        "_drive",
+        lambda self, run, fleet: sys.exit() if run.id.startswith("old") else drive(self, run, fleet),
+    )
+    for night in range(3):
+        distant(f"old-{night}")
+    for run_id in "ab":
+        with pytest.raises(SystemExit):
+            next_night(cli, run_id)
+    assert next_night(cli).state == "published"
+
+
+def test_a_silent_night_leaves_the_place_of_its_export_to_a_later_one_that_names_it(
+    cli, ledger, tmp_path, monkeypatch
+):
+    """A job system repeats a killed container's command, which makes up a new run ID."""
+    from graphquilt.driver import turns
+
+    monkeypatch.setattr(turns, "GRACE_SECONDS", 0)
+    (tmp_path / "out").mkdir()
+    export = ExportOptions(place=str(tmp_path / "out"))
+    with monkeypatch.context() as there:
+        there.setattr(turns, "pid_namespace", lambda: "another machine")
+        turns.Turns(ledger, "killed").announce()
+    submitter = Submitter(ledger, cli.home.blobs(), Config(), print)
+    with submitter.submitted(Submission(str(cli.graph), "killed", export=export)):
+        pass
+    with carried_out(Submission(str(cli.graph), "retry"), cli.home, export=export, progress=False) as outcome:
+        assert (outcome.record.continues, outcome.record.state) == ("killed", "published")
+        assert outcome.wait_for_export().state == "complete"
+    assert exported_run(tmp_path / "out") == "retry"
 
 
 def test_a_command_that_drives_anothers_run_still_ends_at_its_own_deadline(cli, ledger, distant, monkeypatch):

@@ -284,6 +284,8 @@ class Caller:
         if stored.record.state == "running":
             if run.id == self._run_id:
                 patiently(partial(self._keep_time, stored))
+            else:
+                patiently(partial(Exports(ledger).give_way, stored.record, fence))
             fleet.check_term()
             patiently(partial(retention.make_room, ledger, fleet.blobs))
             # Commands that fail for their deadline free nothing, and every night's may.
@@ -331,7 +333,7 @@ class Caller:
             if self._scheduler:
                 repairer = Repairer(fleet, lasting=lambda: [], passing=scratch)
                 jobs.repeat(repairer.repair, REPAIR_SECONDS, share=0.5)
-            driver.drive()
+            driver.drive(as_stand_in=run.id != self._run_id)
 
     def _name_unfit_workers(self, fleet: Fleet) -> None:
         """On someone else's cluster, the user has no `cluster status` to ask."""

@@ -21,6 +21,7 @@ from graphquilt.runs.fitting import check_fit
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import HistoryEntry, Progress, RunRecord, State
+from graphquilt.runs.retention import INTERRUPTED
 from graphquilt.storage.blobs import BlobRef
 
 T = TypeVar("T")
@@ -56,12 +57,19 @@ class Driver:
         """The blobs that the run still needs. This and `progress` may be used from any thread."""
         return self._schedule.backlog.stored() if self._schedule else []
 
-    def drive(self) -> State:
-        """Returns the state in which the run ended. Raises `DeposedError` if the term ends first."""
+    def drive(self, *, as_stand_in: bool = False) -> State:
+        """Returns the state in which the run ended. Raises `DeposedError` if the term ends first.
+
+        A stand-in may lack the memory, or the input's keys. So if it fails, the run's own command goes on.
+        """
         with logs.context(run=self._run.id):
             log.info("driving")
             try:
                 end = self._find_end_despite_errors()
+                if as_stand_in and end.state == "failed":
+                    end = end._replace(
+                        reason=f"{INTERRUPTED}. Another command tried, and found: {end.reason}"
+                    )
                 state = self._patiently(partial(self._recorder().conclude, end))
             except EndedError as ended:
                 end = End(ended.state)

@@ -128,6 +128,7 @@ class Turns:
         if count >= MOST_STAND_INS:
             if (stored := self._ledger.find(run.id)).record.state == "running":
                 self._ledger.stop(stored, "failed", retention.INTERRUPTED, expect=expect)
+            self.fail_abandoned(spare_distant=False)  # Or each of those that it killed might kill two more.
             return False
         put = {}
         for key, command in commands.items():

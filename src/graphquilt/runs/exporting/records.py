@@ -13,7 +13,7 @@ from typing import Any, Final, Literal, Self, TypeAlias
 from graphquilt.errors import RefusedError, UnreadableRecordError, UsageError
 from graphquilt.pipeline.facts import short_name
 from graphquilt.published.export.options import ExportOptions
-from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.records import RunRecord
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import readable_values
@@ -159,6 +159,14 @@ class Exports:
             if self._catalog.commit(expect={export.key: entry.revision, **fence}, put=put):
                 return
             tried = entry
+
+    def give_way(self, run: RunRecord, fence: int) -> None:
+        """This run's command may be dead. So leave its export to it, if a later run wants the same place."""
+        later = (self.own(other) for other in self._ledger.queue() if other.order > run.order)
+        places = {export.options.place for export in later if export}
+        if (export := self.own(run)) and export.options.place in places:
+            fields = {"state": "left to the client", "reason": "a later run is to be exported there"}
+            self.change(export, fields, states=OPEN, fence={LEADER: fence})
 
     def erase(self, run: RunRecord) -> None:
         self._catalog.delete_prefix(f"{_PREFIX}{run.space}/")
