@@ -218,6 +218,13 @@ def test_nodes_that_are_often_alike_may_have_the_neighbours_of_others_by_chance(
     assert concerns(renaming(500, shared=200), night(), CheckSettings())
 
 
+def test_a_relation_that_has_shrunk_is_not_said_to_have_wrong_ids():
+    halved = night(edges=EDGES | {"bought": EDGES["bought"] // 2}, renamed=renaming(500).census.renamed)
+    [concern] = concerns(halved, night(), CheckSettings())
+    assert "fell by" in concern
+    assert not concerns(halved, night(), CheckSettings(max_shrink=0.6))
+
+
 @pytest.mark.parametrize(("shares", "is_held"), [([0.99], False), ([0.99, 0], False), ([0.99, 0.99], True)])
 def test_other_known_shoppers_may_take_over_a_relation_unless_its_own_usually_stay(shares, is_held):
     def searching(share):

@@ -1,6 +1,9 @@
 import json
+import os
 import shutil
 import signal
+import subprocess
+import sys
 from contextlib import closing
 
 import psutil
@@ -10,7 +13,7 @@ from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.status import concerns
 from tests.local_cluster import eventually
 from tests.runs.calm_run import DIGEST, PARTITIONS
-from tests.runs.commands import Commands
+from tests.runs.commands import Commands, toy_environment
 
 KILLED = -signal.SIGKILL
 
@@ -184,6 +187,24 @@ def test_an_older_snapshot_does_not_replace_a_newer_one(cli):
     cli.run("new")
     assert "not made current" in cli.run("old", expect=3)
     assert cli.current() == "new"
+
+
+def test_a_held_run_gives_its_reasons_before_its_outcome_so_that_the_end_of_a_log_has_that(cli):
+    cli.run("a", "--no-promote")
+    command = [
+        sys.executable,
+        "-m",
+        "graphquilt",
+        "run",
+        cli.graph,
+        "--run-id=a",
+        "--home",
+        cli.home.location,
+    ]
+    said = subprocess.check_output(
+        [*command, "--no-promote"], stderr=subprocess.STDOUT, env=os.environ | toy_environment(), text=True
+    )
+    assert [line.split()[0] for line in said.splitlines()[-3:]] == ["run", "held", "To"]
 
 
 def test_retention_spares_what_is_held_and_rollback_returns_to_it(cli):

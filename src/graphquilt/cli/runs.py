@@ -270,6 +270,8 @@ def _announce(record: "RunRecord", current: "RunRecord | None", home: Home) -> N
         echo(f"error: run {record.id} {record.state}: {record.reason}", err=True)
         return
     facts = record.facts
+    if record.state == "held":  # The reasons may be many, and must not push the outcome off the end of a log.
+        echo(f"run {record.id} was {record.reason}", err=True)
     echo(f"{record.state} run {record.id}: {facts.nodes:,} nodes, digest {facts.digest[:16]}")
     if record.rolled_back:
         echo(f"run {record.id} was rolled back", err=True)
@@ -280,7 +282,6 @@ def _announce(record: "RunRecord", current: "RunRecord | None", home: Home) -> N
         echo(f"run {record.id} was {record.restarted}")
     if record.state == "held":
         echo(f"To make it current: graphquilt promote {record.id} --home {home.location}", err=True)
-        echo(f"run {record.id} was {record.reason}", err=True)
 
 
 def adopt(

@@ -35,6 +35,8 @@ _MOVED_PER_DRIFT: Final = 0.25
 """The share of a type's settled nodes that may move far, for each unit of `max_drift`."""
 _RENAMED_PER_DRIFT: Final = 0.04
 """Likewise, the share that may have another id. Shops do merge a few accounts and products on any night."""
+_LEAST_COMPARABLE: Final = 0.75
+"""With a smaller share of last night's edges, tonight's no longer show how many imprints match by chance."""
 _ODD_FOR_EACH_STRAY: Final = 4
 """A night that lies between two others may still differ from both here and there, since edges recur."""
 
@@ -271,7 +273,10 @@ def _renamed_nodes(tonight: Figures, nights: Sequence[Figures], limits: CheckSet
     """If only a few ids are wrong, no more nodes are lost or drift than on a sound night."""
     if tonight.census is None or limits.max_drift >= 1:
         return
+    before = nights[-1].census.edges if nights[-1].census else {}
     for relation, by_type in tonight.census.renamed.items():
+        if tonight.census.edges.get(relation, 0) < _LEAST_COMPARABLE * before.get(relation, 0):
+            continue
         for kind, renamed in by_type.items():
             allowed = _RENAMED_PER_DRIFT * limits.max_drift + 2 * _usual_renaming(relation, kind, nights)
             if _is_beyond_chance(renamed, limits) and renamed.share > allowed:
