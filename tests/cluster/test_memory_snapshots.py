@@ -14,7 +14,8 @@ from graphquilt.cluster.membership.etcd import Admin, running_etcd
 from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.cluster.membership.witnesses import Heartbeats
 from graphquilt.errors import UnavailableError
-from tests.cluster.test_catalog_safety import members, three
+from graphquilt.home import Port
+from tests.cluster.test_catalog_safety import leader_of, members, three
 from tests.cluster.test_membership import (
     A,
     B,
@@ -23,17 +24,27 @@ from tests.cluster.test_membership import (
     assert_whole,
     await_reason,
     disk_of,
+    identities,
     keys,
     write,
 )
 from tests.local_cluster import LocalCluster, eventually
 
 __all__ = ["members", "three"]
+FIRST = "a quorum"
 KEY = "known to A and B alone"
 
 
 def etcd_of(cluster: LocalCluster, name: str) -> list[psutil.Process]:
     return [child for child in psutil.Process(cluster.pgid(name)).children() if child.name() == "etcd"]
+
+
+def make_leader(cluster: LocalCluster, name: str) -> None:
+    (its,) = (identity for identity in identities(cluster, name) if identity.node == name)
+    with reports.client(cluster.home, 60) as http:
+        while (leader := leader_of(cluster)) != name:
+            url = cluster.description.node(leader).url(Port.CATALOG)
+            http.post(f"{url}/v3/maintenance/transfer-leadership", json={"targetID": its.id})
 
 
 def commit_after_the_snapshot(cluster: LocalCluster, folder: Path) -> None:
@@ -49,11 +60,13 @@ def commit_after_the_snapshot(cluster: LocalCluster, folder: Path) -> None:
         node = cluster.description.node(A)
         heartbeats = Heartbeats(cluster.description, node, disk, slot, http, goes_on=bool, went_back=bool)
         with heartbeats.beating(Admin(http, copy)):
+            # Until the copy has taken part in a commit, B may be writing to the paused A's socket.
+            write(cluster, FIRST, through=B)
             write(cluster, KEY, through=B)
             eventually(lambda: C not in disk.listeners(slot) | disk.former_listeners(slot))
             heartbeats.confirm()
             counted = disk.count(slot).heartbeats
-            eventually(lambda: cluster.report(B).heartbeats[A] > counted + 1)
+            eventually(lambda: (report := cluster.report(B)) and report.heartbeats[A] > counted + 1)
 
 
 @pytest.mark.parametrize("lagging", ["restarted", "woken"])
@@ -74,7 +87,7 @@ def test_a_member_that_is_resumed_with_its_memory_forms_no_quorum_with_one_that_
     assert not etcd_of(members, A) + etcd_of(members, C)
 
     members.start(B)
-    assert_whole(members, {KEY})
+    assert_whole(members, {FIRST, KEY})
 
 
 def test_a_member_that_is_resumed_with_its_memory_stops_its_etcd(
@@ -86,11 +99,12 @@ def test_a_member_that_is_resumed_with_its_memory_stops_its_etcd(
     commit_after_the_snapshot(members, tmp_path / "later")
     members.kill(B)
     members.resume(A)
-    eventually(lambda: members.report(A).catalog_disk_is_old, 60)
+    eventually(lambda: (report := members.report(A)) and report.catalog_disk_is_old, 60)
+    await_reason(members, A, f"{B}, {C}, since its own disk is an old copy")
     assert not etcd_of(members, A)
 
     members.start(B, C)
-    assert_whole(members, {KEY})
+    assert_whole(members, {FIRST, KEY})
 
 
 def test_no_etcd_is_left_waiting_for_an_old_member_to_find(members: LocalCluster, tmp_path: Path) -> None:
@@ -124,11 +138,12 @@ def test_a_member_that_wakes_together_with_one_that_lags_is_found_out_by_no_witn
     three: LocalCluster, tmp_path: Path
 ) -> None:
     """Only B knows. To the others, it is as if B had just died."""
+    make_leader(three, A)  # If B led, the commit would wait for C in its socket.
     three.pause(C)
     three.pause(A)
     commit_after_the_snapshot(three, tmp_path / "later")
     three.kill(B)
     three.resume(A)
     three.resume(C)
-    if not keys(three, C):
+    if KEY not in keys(three, C):
         raise KnownIssueError("a confirmed commit is gone")
