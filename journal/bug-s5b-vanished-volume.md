@@ -29,5 +29,10 @@ A new disk is mounted at the same place, and a new machine has no note or anothe
 **The cost.** Each precious copy costs a reading of the mounts, fstab and the note. A machine whose dead disk is neither replaced nor taken out of fstab gives no store and no worker.
 To move a store from a volume to the root disk under the same path, the operator must delete the note, as `cluster status` says.
 
+**The fix kept healthy stores out.** Cloud images carry lines such as `/dev/sdb /mnt auto nofail` for disks that many machines never have. A store that had always lived under such a point, on the root disk,
+did not start after the upgrade, and machines from one image would all have stopped alike. So fstab no longer counts against a folder that has a precious copy, since none is written while a volume is awaited. The note still does.
+An empty store under such a line still waits, and says why. A fstab, machine ID or note that could not be read also failed every start and every put, and is now no evidence.
+`test_a_store_that_has_always_done_without_a_volume_of_fstabs_goes_on` and `test_evidence_that_cannot_be_read_keeps_no_store_out` show both.
+
 **What has no fix.** A store that has no line in fstab and gets a new home at each start. All that it can read is then the same as on a machine that was replaced, which must join and say that it has nothing.
 The catalog could keep the note, but could not tell the two apart either. `test_stores_that_start_with_no_trace_of_their_volumes_have_lost_nothing` shows it, and is expected to fail.

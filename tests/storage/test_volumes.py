@@ -101,6 +101,43 @@ def test_a_volume_that_fstab_names_is_awaited_with_no_note(machine, line, is_awa
     assert machine.volume.awaited() is None
 
 
+def test_a_store_that_has_always_done_without_a_volume_of_fstabs_goes_on(machine):
+    """A cloud image may name a disk that this kind of machine never has."""
+    disk = Disk(machine.folder, volume=machine.volume)
+    disk.write("run", DIGEST, [memoryview(b"from before the upgrade")])
+    volume.FSTAB.write_text(f"/dev/sdb {machine.escaped} auto defaults,nofail,comment=cloudconfig 0 2\n")
+    assert machine.volume.awaited() is None
+    disk.write("next", DIGEST, [memoryview(b"a")])
+
+
+def test_neither_scratch_nor_a_stamp_nor_a_refused_copy_makes_a_bare_mount_point_pass(machine):
+    volume.FSTAB.write_text(f"/dev/sdb {machine.escaped} xfs defaults,nofail 0 2\n")
+    disk = Disk(machine.folder, volume=machine.volume)
+    disk.stamp.claim("catalog")
+    disk.write("run.scratch", DIGEST, [memoryview(b"a")])
+    with disk.locked(DIGEST), pytest.raises(OSError, match="its volume"):
+        disk.write("run", DIGEST, [memoryview(b"a")])
+    assert machine.volume.awaited()
+
+
+def test_old_copies_under_a_mount_point_do_not_pass_for_the_volume_that_was_noted(machine):
+    Disk(machine.folder).write("run", DIGEST, [memoryview(b"from before the volume was added")])
+    machine.mount()
+    machine.volume.remember()
+    machine.unmount()
+    assert machine.volume.awaited()
+
+
+@pytest.mark.parametrize("name", ["FSTAB", "MACHINE_ID", "note"])
+def test_evidence_that_cannot_be_read_keeps_no_store_out(machine, tmp_path, name):
+    """Docker makes a folder where a file that it is told to bind is missing."""
+    machine.mount()
+    machine.volume.remember()
+    (tmp_path / name).unlink(missing_ok=True)
+    (tmp_path / name).mkdir()
+    Disk(machine.folder, volume=machine.volume).write("run", DIGEST, [memoryview(b"a")])
+
+
 def test_only_scratch_is_written_to_a_bare_mount_point(machine):
     machine.mount()
     machine.volume.remember()

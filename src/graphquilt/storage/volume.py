@@ -35,9 +35,9 @@ class Volume:
         if not (mounts := _mounts_above(folder)):
             return None
         for point in _fstab_points():
-            if point in (folder, *folder.parents[:-1]) and point not in mounts:
+            if point in (folder, *folder.parents[:-1]) and point not in mounts and not _is_lived_in(folder):
                 return f"its volume at {point}, which {FSTAB} names"
-        with suppress(PermissionError):
+        with suppress(OSError):
             if note := read_checked(self._note):
                 machine, noted, source = json.loads(note)
                 is_ours = machine == _text(MACHINE_ID) and folder.is_relative_to(noted)
@@ -55,6 +55,16 @@ class Volume:
             note = json.dumps([_text(MACHINE_ID), str(point), mount.source])
             if note != read_checked(self._note):
                 write_checked(self._note, note)
+
+
+def _is_lived_in(folder: Path) -> bool:
+    """Whether it has a precious copy. None is written while a volume is awaited, so fstab's line is stale."""
+    from graphquilt.storage.formats import is_scratch  # It would bring NumPy into every supervisor.
+
+    with suppress(OSError):
+        spaces = (space for space in folder.glob("[!.]*/") if not is_scratch(space.name))
+        return any(any(space.glob("?" * 64)) for space in spaces)
+    return False
 
 
 def _is_bare(mount: _Mount | None, noted_source: str) -> bool:
@@ -84,6 +94,6 @@ def _unescaped(field: str) -> str:
 
 
 def _text(path: Path) -> str:
-    with suppress(FileNotFoundError, PermissionError):
+    with suppress(OSError):
         return path.read_text(errors="surrogateescape")
     return ""
