@@ -17,6 +17,8 @@ old disk even looked current afterwards.
 **Tests.** `tests/cluster/test_memory_snapshots.py`. A paused node is the snapshot, and a copy of it on other ports lives the life that is undone. No hypervisor was used.
 
 **The cost.** A member that is cut off from most others for over 10 s rejoins afterwards, as after a restart, which takes a few seconds. A report has one more field.
+On three machines alone, if one is lost while another stays away for 10 s more, the two that are left no longer serve even reads until the lost one is back, or `cluster resume` is given.
+The member that stayed up sees exactly what a resumed snapshot of it would see. The fix also caused [x7e](bug-x7e-a-witness-from-another-cluster.md).
 
 **Open.** The lagging member's etcd may still be running: if it lost its quorum, or woke from a pause, at most some 15 s before A is resumed. The two then have a quorum until
 A's next heartbeat is answered. Nothing lasting is confirmed in that second, but an election in it can make their log win over B's.

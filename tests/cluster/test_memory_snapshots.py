@@ -12,7 +12,7 @@ import pytest
 from graphquilt.cluster import reports
 from graphquilt.cluster.membership.etcd import Admin, running_etcd
 from graphquilt.cluster.membership.member_disk import MemberDisk
-from graphquilt.cluster.membership.witnesses import Heartbeats
+from graphquilt.cluster.membership.witnesses import Heartbeat, Heartbeats, Witness
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Port
 from tests.cluster.test_catalog_safety import leader_of, members, three
@@ -131,6 +131,26 @@ def test_no_etcd_is_left_waiting_for_an_old_member_to_find(members: LocalCluster
 
     members.start(A, B)
     assert_whole(members, {KEY})
+
+
+@pytest.mark.parametrize("is_marked", [True, False], ids=["of this version", "of 0.3"])
+def test_a_witness_with_the_disk_of_another_cluster_stops_no_member(
+    members: LocalCluster, tmp_path: Path, is_marked: bool
+) -> None:
+    running = [etcd_of(members, name) for name in (A, B, C)]
+    members.kill("store-0")
+    members.wipe("store-0")
+    folder = members.home.data_dir("store-0")
+    other = LocalCluster(tmp_path / "other")
+    witness = Witness(other.description, folder, other.home.credentials.fingerprint())
+    for name in (A, B, C):
+        witness.hear(Heartbeat(member=name, count=10**6))
+    if not is_marked:
+        for mark in folder.glob("heartbeats/.*"):
+            mark.unlink()
+    members.start("store-0")
+    eventually(lambda: min(witness.counts().values()) > 10**6 + 1)
+    assert [etcd_of(members, name) for name in (A, B, C)] == running
 
 
 @pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="a known issue in README.md")

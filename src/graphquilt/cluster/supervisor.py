@@ -83,7 +83,7 @@ class Supervisor:
         self._data_dir = data_dir
         self._stamp = Stamp(data_dir / "store", node.name)
         self._volume = home.volume(node.name, data_dir)
-        self._witness = Witness(home.require_cluster(), data_dir)
+        self._witness = Witness(home.require_cluster(), data_dir, home.credentials.fingerprint())
         self._credentials_expire = home.credentials.expiry()  # The roles are about to load these credentials.
         self._version = version("graphquilt")
         self._starts = dict.fromkeys(node.services, 0)

@@ -44,6 +44,8 @@ _STORE_WITNESSES: Final = 3
 class Heartbeat(Frozen):
     member: str
     count: int
+    may_be_foreign: bool = False
+    """In an answer, that the count may have come from another cluster, together with the witness's disk."""
 
 
 def majority_of(voters: int) -> int:
@@ -100,8 +102,10 @@ class Panel(NamedTuple):
 class Witness:
     """One machine's memory of the highest count that it has heard from each member."""
 
-    def __init__(self, cluster: ClusterDescription, data_dir: Path) -> None:
+    def __init__(self, cluster: ClusterDescription, data_dir: Path, fingerprint: str) -> None:
+        """Each count is marked with the `fingerprint` of the credentials under which it was heard."""
         self._folder = data_dir / "heartbeats"
+        self._fingerprint = fingerprint
         self._members = [node.name for node in cluster.having("catalog")]
         self._writing = threading.Lock()
 
@@ -113,11 +117,15 @@ class Witness:
         """Record a heartbeat durably, and return the highest count that this member has ever sent."""
         if heartbeat.member not in self._members:
             raise ValueError(f"{heartbeat.member!r} is no catalog member")
+        mark = self._folder / f".{heartbeat.member}"
         with self._writing:
             count = max(heartbeat.count, self.counts().get(heartbeat.member, 0))
             make_folder(self._folder)
             overwrite_checked(self._folder / heartbeat.member, str(count))
-        return Heartbeat(member=heartbeat.member, count=count)
+            is_marked = read_checked(mark) == self._fingerprint
+            if not is_marked and count == heartbeat.count:
+                overwrite_checked(mark, self._fingerprint)
+        return Heartbeat(member=heartbeat.member, count=count, may_be_foreign=not is_marked)
 
 
 class Heartbeats:
@@ -267,13 +275,14 @@ class Heartbeats:
                 told = tried_at
             if self._stop.is_set():
                 return
-            heard = self._tell(node, told)
-            is_answered = heard is not None
-            if heard is None:
+            answer = self._tell(node, told)
+            is_answered = answer is not None
+            if answer is None:
                 continue
             tried_at = told
+            heard = answer.count
             # Only a witness's first answer may be about a disk that this member had before.
-            if heard > max(told, self._heard.get(node.name, heard)):
+            if heard > max(told, self._heard.get(node.name, heard)) and not answer.may_be_foreign:
                 self._end()
                 self._went_back()
                 return
@@ -282,11 +291,11 @@ class Heartbeats:
                 self._missed[node.name] = 0
                 self._changed.notify_all()
 
-    def _tell(self, node: Node, count: int) -> int | None:
+    def _tell(self, node: Node, count: int) -> Heartbeat | None:
         """The highest count that this witness has heard, if it answers."""
         url = f"{node.url(Port.SUPERVISOR)}{HEARTBEAT_PATH}/{node.name}"
         try:
             reply = self._http.post(url, content=Heartbeat(member=self._name, count=count).model_dump_json())
-            return Heartbeat.model_validate_json(reply.raise_for_status().content).count
+            return Heartbeat.model_validate_json(reply.raise_for_status().content)
         except (httpx.HTTPError, OSError, ValueError):
             return None
