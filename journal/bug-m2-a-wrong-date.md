@@ -24,5 +24,15 @@ until it has grown, unless `as_of` vouches for it. A split is summarised by a fe
   A log that goes on from a flood is now judged by itself once it has 100 rows, and times up to 0 are not counted.
 - A placeholder such as 2099 in over 1% of the rows was believed. Up to a quarter of the rows are now strays if they follow five years of silence.
 
-The last two are cases in `test_stray_times.py`. Over 1% of the rows, dated under five years ahead, are still believed: a log that resumes after a pause looks the same.
-So `test_a_fiftieth_of_the_rows_may_have_the_wrong_year` is expected to fail.
+The last two are cases in `test_stray_times.py`.
+
+**Rows after a pause.** Over 1% of the rows were still believed if they were under five years ahead, and so was one wrong row in a tiny log. A log that resumes after a pause was thought to look the same, but it differs in two ways:
+it goes on, which a placeholder does not, and at about its usual rate, which one wrong clock does not. So a minority after a pause of a week or more is now on probation, as [reading.md](../docs/reading.md#time) says. This replaces the rule of five years.
+The tests are `test_a_minority_after_a_pause_is_not_believed`, and one more case in `test_time.py`.
+
+It costs a log that really resumes some nights in which its new rows count as undated, with a warning. With a pause of 10, 20, 60 and 180 days put into Online Retail, those were 0, 1, 4 and 11 nights, where they had been 0, 0, 1 and 1.
+Without one, none of its nights was affected. Of random sound logs, 2% to 14% lose their last date if they have 5 rows, and none with 20 rows or more unless they are very bursty (1% to 7%).
+
+**Open.** Wrong dates are believed if they follow the true ones with no pause at over 3% of the rate, or go on for weeks at the usual rate. Those are, row for row, the times of a sound log that has lost most of its traffic, and of one that has resumed.
+No function of the input can serve both. The time of the snapshot would tell them apart, but the same input would then give other bits on another day, against promise 4. `--as-of` gives that time as a setting.
+`test_a_twentieth_of_a_years_rows_may_have_the_wrong_year` is expected to fail.

@@ -19,6 +19,8 @@ SOUND = {
     "nearly all placeholders": np.append(YEAR[:5000] + 50 * 365 * DAY, np.zeros(2_000_000, np.int64)),
     "going on from an import": np.append(np.full(1_000_000, DAY), DAY + YEAR[:6000] // 6),
     "with a backfill stamped on one day": np.append(np.full(3_000_000, 362 * DAY), YEAR),
+    "by the month": YEAR // (30 * DAY) * 30 * DAY,
+    "sparse": YEAR[:20],
     "tiny": np.array([0, 5, 900 * DAY]),
 }
 WRONG = {
@@ -61,8 +63,37 @@ def test_a_log_that_is_all_of_one_moment_is_not_continued_by_wrong_dates(wrong):
     assert end_of(np.append(np.full(100_000, DAY), wrong)).time == DAY
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a log that resumes after a pause looks the same"
-)
 def test_a_fiftieth_of_the_rows_may_have_the_wrong_year():
     assert end_of(np.append(YEAR, np.full(20_000, 700 * DAY))).time == YEAR.max()
+
+
+@pytest.mark.parametrize("splits", [1, 7])
+@pytest.mark.parametrize("rows", [20, 200, 200_000])
+@pytest.mark.parametrize("wrong", ["one", "a placeholder", "a wrong year", "two wrong years"])
+def test_a_minority_after_a_pause_is_not_believed(wrong, rows, splits):
+    log = (YEAR[:rows] // 6) + 1000 * DAY
+    later = {
+        "one": log[:1] + 365 * DAY,
+        "a placeholder": np.full(rows // 5, 1100 * DAY),
+        "a wrong year": log[: rows // 10] + 365 * DAY,
+        "two wrong years": np.append(log[: rows // 20] + 365 * DAY, log[: rows // 20] + 730 * DAY),
+    }[wrong]
+    assert end_of(np.append(log, later), splits).time == log.max()
+
+
+@pytest.mark.parametrize(("pause", "rate"), [(10, 1), (10, 0.1), (60, 1), (60, 0.1), (300, 0.5), (300, 3)])
+def test_a_log_that_resumes_is_soon_believed_and_never_taken_for_an_older_night(pause, rate):
+    resumed = (365 + pause) * DAY + (YEAR[:100_000] / rate).astype(np.int64)
+    log = np.append(YEAR[:100_000], resumed)
+    soon = min(pause / 16, 14) if rate > 0.3 else pause
+    latest = UNDATED
+    for night in range(1, 70):
+        so_far = log[log < (365 + pause + night) * DAY]
+        assert end_of(so_far, lenient=True).time >= latest
+        latest = max(latest, end_of(so_far).time)
+        assert latest == so_far.max() or night < 1.1 * soon
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a log that loses most traffic looks the same")
+def test_a_twentieth_of_a_years_rows_may_have_the_wrong_year():
+    assert end_of(np.append(YEAR, YEAR[:50_000] + 365 * DAY)).time < YEAR.max() + DAY

@@ -201,7 +201,7 @@ def test_a_night_with_a_wrong_date_does_not_end_the_scoring_of_the_newest_edges(
     assert holdout(nights.next(dated(events))).newest.edges > 20
 
 
-@pytest.mark.parametrize("days", [[41], [45], [405], [2_932_896] * 500, 41 + 9 * np.arange(30)])
+@pytest.mark.parametrize("days", [[41], [45], [405], [405] * 600, [2_932_896] * 500, 41 + 9 * np.arange(30)])
 def test_a_few_wrong_dates_change_no_bias_and_leave_no_night_unscored(tmp_path, days):
     nights, events = Nights(tmp_path), log(days=42, size=12_000)
     sound = events[:, events[2] <= 40]

@@ -4,6 +4,8 @@ A task must not look at a clock, so only the other rows can show such a date up.
 at which it has not *died down*. It has died down if, for some span of an hour or more, the last span holds
 under a hundredth of the rows that the three before it held. So a sound log ends with its latest row.
 Anything looks dead beside a flood of imported rows, so a log that goes on from one is judged by itself.
+
+It also ends before a *pause*, unless the rows after that are many, or go on as a log does that has resumed.
 """
 
 from collections.abc import Sequence
@@ -21,8 +23,14 @@ _DIED_DOWN = 100
 _LENIENCY = 3
 _YEAR_2200 = 7_258_118_400
 """Later dates are placeholders, however many rows have them."""
-_YEARS_OF_SILENCE = 5 * 365 * DAY
+_SHORTEST_PAUSE = 7 * DAY
+_UNUSUAL = 4
+"""A pause is so many times as long as any recent silence. A log that is dated by the month has none."""
 _MINORITY = 4
+_SLOWEST_RESUMPTION = 1 / 4
+_PROBATION = 1 / 16
+_LONGEST_PROBATION = 14 * DAY
+"""A log that resumes must go on for that share of its pause, or for so long."""
 _FLOOD = 10
 _FEWEST_ROWS_AFTER_A_FLOOD = 100
 _ROWS_FOR_EACH_MARK = 8
@@ -34,6 +42,8 @@ class Marks(Frozen):
     times: list[int]
     rows: list[int]
     """How many rows each stands for: its own, and those back to the next mark."""
+    since: list[int]
+    """The time of the earliest of those."""
 
     @classmethod
     def of(cls, times: I64) -> Self:
@@ -45,7 +55,12 @@ class Marks(Frozen):
             silences = -np.diff(some, prepend=some[0])
             places += sorted({first, first + int(silences.argmax())})
             first += len(some)
-        return cls(times=latest_first[places].tolist(), rows=np.diff([*places, first]).tolist())
+        bounds = np.array([*places, first])
+        return cls(
+            times=latest_first[places].tolist(),
+            rows=np.diff(bounds).tolist(),
+            since=latest_first[bounds[1:] - 1].tolist(),
+        )
 
 
 class End(NamedTuple):
@@ -63,10 +78,12 @@ def end_of_log(splits: Sequence[Marks], trusted_until: int = UNDATED, *, lenient
     if not len(times):
         return End(UNDATED, 0)
     order = np.argsort(times, kind="stable")
-    log = _Log(times[order], np.append(0, np.concatenate([marks.rows for marks in splits])[order].cumsum()))
+    rows = np.array([count for marks in splits for count in marks.rows], np.int64)
+    since = np.array([time for marks in splits for time in marks.since], np.int64)
+    log = _Log(times[order], since[order], np.append(0, rows[order].cumsum()))
     if ((times > 0) & (times < _YEAR_2200)).any():
         log = log.after(0)  # However many rows have a placeholder from the past, the others go on from it.
-    end = log.end(_DIED_DOWN * (_LENIENCY if lenient else 1))
+    end = log.before_a_pause(lenient=lenient).end(_DIED_DOWN * (_LENIENCY if lenient else 1))
     end = int(times[times <= trusted_until].max(initial=end))
     return End(end, strays=log.after(end).rows)
 
@@ -74,6 +91,7 @@ def end_of_log(splits: Sequence[Marks], trusted_until: int = UNDATED, *, lenient
 class _Log(NamedTuple):
     times: I64
     """Those of the marks, in order."""
+    since: I64
     running: I64
     """The rows before each mark, and then all of them."""
 
@@ -86,10 +104,25 @@ class _Log(NamedTuple):
 
     def after(self, moment: int) -> "_Log":
         first = np.searchsorted(self.times, moment, side="right")
-        return _Log(self.times[first:], self.running[first:] - self.running[first])
+        return _Log(self.times[first:], self.since[first:], self.running[first:] - self.running[first])
+
+    def until(self, moment: int) -> "_Log":
+        count = np.searchsorted(self.times, moment, side="right")
+        return _Log(self.times[:count], self.since[:count], self.running[: count + 1])
+
+    @property
+    def span(self) -> int:
+        """For how long it has gone on, by the middle half of its rows. A log may be dated by the day."""
+        first, last = self.times[np.searchsorted(self.running[1:], [self.rows / 4, 3 * self.rows / 4])]
+        return int(2 * (last - first) + DAY)
+
+    @property
+    def silences(self) -> I64:
+        """For how long after each mark but the last there is surely no row."""
+        return np.asarray(np.minimum.accumulate(self.since[::-1])[::-1][1:] - self.times[:-1])
 
     def end(self, died_down: int) -> int:
-        is_end = self.times < self._first_placeholder()
+        is_end = self.times < _YEAR_2200
         rows = self.rows_until(self.times)
         for span in _SPANS:
             before = self.rows_until(self.times - span)
@@ -103,13 +136,28 @@ class _Log(NamedTuple):
                 return last
         return end
 
-    def _first_placeholder(self) -> int:
-        """Where the rows begin that are a small minority, and come after years of silence."""
-        for place in np.flatnonzero(np.diff(self.times) > _YEARS_OF_SILENCE) + 1:
-            is_minority = _MINORITY * (self.rows - self.running[place]) < self.rows
-            if is_minority and not self._floods_at(int(self.times[place - 1])):
-                return min(int(self.times[place]), _YEAR_2200)
-        return _YEAR_2200
+    def before_a_pause(self, *, lenient: bool) -> "_Log":
+        """Without the rows that follow a pause, if they are a minority and the log has not resumed."""
+        silences = self.silences
+        is_late = _MINORITY * (self.rows - self.running[1:-1]) < self.rows
+        for place in np.flatnonzero(is_late & (silences >= _SHORTEST_PAUSE)):
+            halfway = np.searchsorted(self.running, self.running[place + 1] / 2) - 1
+            is_pause = silences[place] > _UNUSUAL * silences[halfway:place].max(initial=0)
+            if is_pause and not self._resumes(int(self.times[place]), int(silences[place]), lenient=lenient):
+                return self.until(int(self.times[place]))
+        return self
+
+    def _resumes(self, moment: int, pause: int, *, lenient: bool) -> bool:
+        """A placeholder does not go on, and a wrong clock dates only a small share of the rows."""
+        before = self.until(moment)
+        after = self.after(moment)
+        is_busy = after.rows / after.span >= _SLOWEST_RESUMPTION * before.rows / before.span
+        probation = min(_PROBATION * pause, _LONGEST_PROBATION)
+        if lenient:
+            return _LENIENCY * after.span >= probation
+        gaps = after.silences[_UNUSUAL * after.silences > pause]
+        has_outlasted = after.times[-1] - after.times[0] - gaps.sum() >= pause
+        return bool(has_outlasted or (after.span >= probation and (is_busy or self._floods_at(moment))))
 
     def _floods_at(self, moment: int) -> bool:
         """Whether the last few hours dwarf the week before them, as when old rows are stamped on import."""
