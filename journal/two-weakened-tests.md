@@ -5,5 +5,6 @@ agree on a partition by copying the highest of their random draws, and two hops 
 Four seeds gave .70, .83, .70 and .86 before, and .96 to .98 after. The test now asks 0.9 of every seed, where it first asked 0.7 of one.
 
 **A few purchases among many views** had its margin lowered from .05 to .03. Here the old test was wrong. A relation's share *s* counts as *s*^¾, which for 3 purchases among 12 views raises the log odds by ln(4) / 4.
-The loss turns that into a difference of cosines by the temperature, which gives at most .049 at the warmest. Four seeds measured .043 to .051. The test keeps .03, and now also compares with views that are
-literally 4^¼ times as heavy: purchases must count for at least as much, and for under .02 more. That holds the promised share from both sides, at any temperature.
+The loss turns that into a difference of cosines by the temperature. That is .049 at the warmest, and this graph trains at .102, which gives .036. Views that are literally 4^¼ times as heavy measured .034 to .041 in six seeds,
+and the purchases .043 to .051. So .05 asked for 1.4 times what is promised, and passed only while the trainer overshot. The test now asks for the formula's figure and at least .04, of each of three seeds. It also compares with those heavier views:
+purchases must count for at least as much, and for under .02 more. That holds the promised share from both sides, which the old test did not.

@@ -7,8 +7,9 @@ import pytest
 
 from graphquilt.pipeline.train import alone
 from support.damages import after_training
+from support.inprocess import prepare, run
 from support.recommending import biases
-from support.shapes import communities, edge_table
+from support.shapes import communities, edge_table, write_graph
 from tests.pipeline.embedding import by_id, embed
 
 
@@ -36,8 +37,12 @@ def pull(communities_of, count, **columns):
 
 
 def leaning_left(folder, left, right, **settings):
+    return leaning_of(embed(folder, edge_table(*communities(2000)), left, right, partitions=3, **settings))
+
+
+def leaning_of(done):
     """A difference of cosines. By the trainer's loss, odds of ten to one are worth 0.3 at the most."""
-    vectors, _ = by_id(embed(folder, edge_table(*communities(2000)), left, right, partitions=3, **settings))
+    vectors, _ = by_id(done)
     centres = vectors[:2000].reshape(20, 100, -1).mean(axis=1)
     return (vectors[TORN] * (centres[LEFT] - centres[RIGHT])).sum(axis=1).mean()
 
@@ -53,16 +58,30 @@ def test_a_node_leans_towards_the_relation_that_the_settings_favour(tmp_path, he
     assert sign * leaning_left(tmp_path, *edges, relation_weights={heavy: 10}) > 0.12
 
 
-def test_a_few_purchases_among_many_views_count_for_more_than_as_many_views_would(tmp_path):
+@pytest.mark.parametrize("seed", range(3))
+def test_a_few_purchases_among_many_views_count_for_more_than_as_many_views_would(tmp_path, seed):
+    """A share s counts as s^3/4, so a fourth as many purchases count like views 4^1/4 times as heavy.
+
+    By the loss, that is worth the temperature times ln(4^1/4) in cosines. They count a little more, because
+    they are rare at their other ends too.
+    """
     views = pull(RIGHT, 12, relation="views")
-    told_apart = leaning_left(tmp_path / "two", pull(LEFT, 3, relation="buys"), views)
-    assert told_apart > leaning_left(tmp_path / "one", pull(LEFT, 3, relation="views"), views) + 0.03
-    # By how much the cosines differ depends on the temperature. What is promised is a share of s^3/4, so
-    # a fourth as many purchases must count like views that are each 4^1/4 times as heavy. They count a little
-    # more, because they are rare at their other ends too.
+    tables = edge_table(*communities(2000)), pull(LEFT, 3, relation="buys"), views
+    done = embed(tmp_path / "two", *tables, partitions=3, seed=seed)
+    told_apart = leaning_of(done)
+    alike = leaning_left(tmp_path / "one", pull(LEFT, 3, relation="views"), views, seed=seed)
+    assert told_apart > alike + max(done.published().manifest.training_temperature * np.log(4) / 4, 0.04)
     heavier = pull(LEFT, 3, relation="views", weight=4**0.25)
-    as_promised = leaning_left(tmp_path / "heavier", heavier, views, weights="literal")
+    as_promised = leaning_left(tmp_path / "heavier", heavier, views, weights="literal", seed=seed)
     assert as_promised < told_apart < as_promised + 0.02
+
+
+def test_a_node_follows_its_new_weights_on_the_next_night(tmp_path):
+    """Its edges are last night's, so it must not be taken for one that has only wandered."""
+    tables = edge_table(*communities(2000)), pull(RIGHT, 4)
+    last = embed(tmp_path, *tables, pull(LEFT, 4), partitions=3)
+    graph = write_graph(tmp_path / "tonight", *tables, pull(LEFT, 4, weight=10.0))
+    assert leaning_of(run(*prepare(graph, tmp_path / "blobs", last.manifest, partitions=3))) > 0.15
 
 
 def test_of_equally_popular_nodes_those_in_a_crowd_have_the_lower_bias(tmp_path):
