@@ -22,7 +22,7 @@ MAX_ALIGNMENT_ERROR = 0.85
 DAMPING_EXPONENT = -0.27
 ECHO = 0.7
 MASS_EXPONENT = 0.8
-ECHO_EXPONENT_OF_MASS = 3
+MASS_OF_A_LEAF = 0.03
 BEARABLE_EXCESS_OF_PUSH = 0.1
 DEGREE_OF_HALF_CONFIDENCE = 3
 CROWDING = 0.9
@@ -190,7 +190,7 @@ def train(graph: Graph, vectors: ndarray, speeds: ndarray, rates: list[float], t
     """
     weights = attention(graph)
     confidence = graph.degrees / (graph.degrees + DEGREE_OF_HALF_CONFIDENCE)
-    masses = graph.degrees**MASS_EXPONENT * (1 - ECHO / graph.degrees) ** ECHO_EXPONENT_OF_MASS
+    masses = np.where(graph.degrees > 1, graph.degrees**MASS_EXPONENT, np.float32(MASS_OF_A_LEAF))
     kinds = [graph.types == kind for kind in np.unique(graph.types)]
     crowding = np.zeros(len(vectors), np.float32)
     for rate in rates:

@@ -15,5 +15,9 @@ That happens from half of the threshold on, to catch partial damage. Then it is 
 the run, and has the errors (`test_status_counts_the_attempts_of_the_stitch`). And an incremental run that inherited a spoiled partition was refused without an attempt. It now probes last night's vectors
 first, in `inspect_last_night`, and becomes a full night (`test_an_incremental_run_becomes_a_full_night_to_mend_a_spoiled_partition`). That costs one small step.
 
-**Limits.** `inspect` still refuses without another attempt, for damage that comes after the last round has passed. A retry would have to take back that round's receipt and all that was made from it,
-which a step cannot ask for, and was not tried. `test_a_partition_that_is_spoiled_after_the_last_stitch_is_tried_again` is expected to fail.
+**Damage after the last round** was still refused with no attempt, since `inspect` sees it only when every round has a receipt. Now `write_manifest` answers with a replan that keeps the saved partitions.
+The driver takes back the receipts of every later step, and then notes the failure in the run's spec, so a crash between the two skips no attempt. By that note the partition's last round is first repeated to the bit, then retrained, and then re-cut.
+An incremental run has no later round, so it gets a step `retrain`, in which only such a partition does anything.
+
+Its tests are `test_each_further_attempt_is_another_and_can_be_published` and `test_an_incremental_run_tries_again_too`, and with the real driver and a crash, `tests/runs/test_refusal_in_the_stitch.py`.
+A sound run pays nothing. Each further attempt costs nearly a night, less `train`, since the scratch that it needs has been freed and is made again. So damage that stays is refused after four times as long as before. The spec has one more field.

@@ -1,8 +1,9 @@
 """Ways to break a partition on purpose, and what the gate then says of it."""
 
+import itertools
 from collections.abc import Callable
 from contextlib import AbstractContextManager
-from typing import Any
+from typing import Any, cast
 from unittest import mock
 
 import numpy as np
@@ -17,7 +18,7 @@ from graphquilt.method import gate, starts, training
 from graphquilt.method.model import Model
 from graphquilt.method.subgraph import Anchors, Subgraph
 from graphquilt.pipeline.common import CoarseVectors, Embedding
-from graphquilt.pipeline.train import attempts
+from graphquilt.pipeline.train import attempts, stitch
 from graphquilt.settings import DIMENSION
 from support.inprocess import Run
 
@@ -27,13 +28,13 @@ Damage = Callable[[], AbstractContextManager[Any]]
 def after_training(spoil: Callable[[Subgraph, F32], None]) -> Damage:
     align = gate.align
 
-    def spoiled(piece: Subgraph, model: Model, *rest: Any) -> gate.Alignment:
+    def spoiling(piece: Subgraph, model: Model, *rest: Any) -> gate.Alignment:
         rows = np.arange(piece.size, dtype=np.int32)
         spoil(piece, vectors := model.vectors(rows))
         model.set(rows, vectors)
         return align(piece, model, *rest)
 
-    return lambda: mock.patch.object(gate, "align", spoiled)
+    return lambda: mock.patch.object(gate, "align", spoiling)
 
 
 def _skip_training() -> AbstractContextManager[Any]:
@@ -79,10 +80,10 @@ def _scramble() -> AbstractContextManager[Any]:
 def _from_spoiled_last_night(spoil: Callable[[F32], F32]) -> Damage:
     start = starts.from_frame
 
-    def spoiled(piece: Subgraph, last_night: U8, seed: int, **rest: Any) -> starts.Trainee:
+    def spoiling(piece: Subgraph, last_night: U8, seed: int, **rest: Any) -> starts.Trainee:
         return start(piece, quantization.encode(spoil(quantization.decode(last_night))), seed, **rest)
 
-    return lambda: mock.patch.object(starts, "from_frame", spoiled)
+    return lambda: mock.patch.object(starts, "from_frame", spoiling)
 
 
 DAMAGES: dict[str, Damage] = {
@@ -111,16 +112,21 @@ SPOILS: dict[str, Callable[[F32], F32]] = {
 }
 
 
-def spoiled_at_the_end(sound: Run, partition: int, spoil: Callable[[F32], F32], **settings: Any) -> Run:
-    """The same run, with one partition's vectors spoiled as they leave the last stitch."""
+def spoiled(rows: Embedding, spoil: Callable[[F32], F32]) -> Embedding:
+    return Embedding(quantization.encode(spoil(quantization.decode(rows.codes))), rows.base_bias)
 
-    def last_stitch(task: Task, *_: Any) -> Lookup[Embedding]:
-        finished = Lookup(task.blobs, [sound.results["last_stitch"][task.index].blobs["result"]], Embedding)
-        if task.index != partition:
+
+def spoiled_at_the_end(
+    sound: Run, partition: int, spoil: Callable[[F32], F32], times: float = np.inf, **settings: Any
+) -> Run:
+    """The same run, with one partition's vectors spoiled so many times as they leave the last stitch."""
+    turns = itertools.count()
+
+    def last_stitch(task: Task, *given: Any) -> Lookup[Embedding]:
+        finished = cast("Lookup[Embedding]", stitch.last_stitch.function(task, *given))
+        if task.index != partition or next(turns) >= times:
             return finished
-        rows = finished.read()
-        codes = quantization.encode(spoil(quantization.decode(rows.codes)))
-        return Lookup.write(task, Embedding(codes, rows.base_bias))
+        return Lookup.write(task, spoiled(finished.read(), spoil))
 
     return sound.again("last_stitch", {"last_stitch": last_stitch}, **settings)
 

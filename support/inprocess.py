@@ -20,7 +20,7 @@ import numpy as np
 
 from graphquilt.dataflow import Lookup, outputs
 from graphquilt.dataflow.planning import StepCall
-from graphquilt.dataflow.tasks import Continuation, Output, Result, RunSpec, Step, Task
+from graphquilt.dataflow.tasks import PARTITION_STEP, Continuation, Output, Result, RunSpec, Step, Task
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.kernels.columns import F32, I32, I64
 from graphquilt.kernels.grouping import bounds_of
@@ -108,7 +108,10 @@ class Run:
                 columns = map(list, zip(*outcomes, strict=True))
                 self.results[step.name], self.seconds[step.name], self.peaks[step.name] = columns
             if replan := self.results[step.name][0].replan:
-                self.spec, self.results, self.seconds, self.peaks = replan.spec, {}, {}, {}
+                names = list(self.steps)
+                kept = names[: names.index(PARTITION_STEP) + 1] if replan.keeps_saved else []
+                results = {name: self.results[name] for name in kept}
+                self.spec, self.results, self.seconds, self.peaks = replan.spec, results, {}, {}
                 vars(self).pop("steps", None)
                 return self.finish(replace, until)
             if step.name == until or self.refusal:

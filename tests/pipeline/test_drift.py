@@ -130,9 +130,8 @@ def cosine_of_ring_members(graph, first, last):
     return cosines.mean()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
 def test_rings_stay_where_they_were_learnt_though_every_weight_changes_each_night(tmp_path):
-    """As when weights fade with age. No node is then quiet, so nothing shows where a group has wandered."""
+    """As when weights fade with age."""
     write_graph(tmp_path / "graph-0", Recipe(edges=200_000, rings=20), threads=1)
     nights = []
     for _ in range(6):

@@ -1,14 +1,20 @@
 """Promise 5 is about what is published: damage after the stitch, or in last night's run, is not."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
+from graphquilt.dataflow import Lookup
+from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.method import gate, handles
 from graphquilt.pipeline import graph_sample
+from graphquilt.pipeline.incremental import adrift
 from graphquilt.pipeline.publish.inspection import ProbeCounts
+from graphquilt.settings import InputSettings
 from support.damages import SPOILS, spoiled_at_the_end
 from support.inprocess import run
-from support.shapes import communities, edge_table
+from support.shapes import communities, edge_table, write_graph
 from tests.pipeline.embedding import by_id, cosines, embed
 
 EDGES = communities(6000, degree=10, mixing=0.2)
@@ -54,10 +60,57 @@ def test_an_incremental_run_does_not_pass_on_a_spoiled_partition(sound, spoil):
     assert refused.refusal.startswith(f"partition {DAMAGED} ")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`inspect` can only refuse")
 def test_a_partition_that_is_spoiled_after_the_last_stitch_is_tried_again(sound):
     refusal = spoiled_at_the_end(sound, DAMAGED, SPOILS["noise"]).refusal
-    assert refusal is None or "after retraining" in refusal
+    assert "after retraining" in refusal
+    assert "after re-cutting" in refusal
+
+
+@pytest.mark.parametrize("times", [1, 2, 3])
+def test_each_further_attempt_is_another_and_can_be_published(sound, times):
+    mended = spoiled_at_the_end(sound, DAMAGED, SPOILS["noise"], times)
+    assert_mended(mended, sound, is_to_the_bit=times == 1)
+
+
+def assert_mended(mended, sound, *, is_to_the_bit):
+    vectors, owners = by_id(sound)
+    again, _ = by_id(mended)
+    assert (mended.manifest == sound.manifest) == is_to_the_bit
+    assert np.array_equal(again[owners != DAMAGED], vectors[owners != DAMAGED])
+    assert np.sum(again * vectors, axis=1)[owners == DAMAGED].mean() > 0.9
+
+
+@pytest.fixture(scope="module")
+def refreshed(sound, tmp_path_factory):
+    """An incremental run in which every node is trained, since a weight has changed."""
+    graph = write_graph(tmp_path_factory.mktemp("graph"), edge_table(*EDGES, weight=1.01))
+    snapshot = take_snapshot(str(graph), sound.blobs, "input", InputSettings())
+    changes = {"snapshot": snapshot, "previous": sound.manifest, "continuation": "incremental"}
+    done = run(sound.spec.model_copy(update=changes), sound.blobs)
+    assert done.spec.is_incremental
+    return done
+
+
+def spoiled_on_the_way_back(refreshed, times):
+    def take_back(task, owners, history, *rest):
+        returned = adrift.take_back.function(task, owners, history, *rest)
+        if len(task.spec.failed_inspections.get(DAMAGED, ())) >= times:
+            return returned
+        rows = returned.vectors.read()
+        theirs = np.sort(owners.partitions[history.stale]) == DAMAGED
+        rows.codes[theirs] = np.random.default_rng(task.index).permutation(rows.codes[theirs])
+        return replace(returned, vectors=Lookup.write(task, rows))
+
+    return refreshed.again("take_back", {"take_back": take_back})
+
+
+@pytest.mark.parametrize("times", [1, 2, 3])
+def test_an_incremental_run_tries_again_too(refreshed, times):
+    assert_mended(spoiled_on_the_way_back(refreshed, times), refreshed, is_to_the_bit=times == 1)
+
+
+def test_an_incremental_run_is_refused_only_after_a_recut(refreshed):
+    assert "after re-cutting" in spoiled_on_the_way_back(refreshed, times=4).refusal
 
 
 @pytest.mark.parametrize("spoil", SPOILS)

@@ -28,7 +28,7 @@ A task gets the output of the task with its own index, or the only one if that s
 unless `own` asks for one part of a lookup.
 
 In place of its output, a step may return `Refused` to stop the run, or `Replan` to start it again under
-another plan.
+another plan, or to repeat what follows the saved partitions.
 """
 
 from importlib import import_module

@@ -40,6 +40,8 @@ class RunSpec(Frozen):
     """The digests of the previous run's blobs that are lost, and that this run does without."""
     nodes: int | None = None
     """How many nodes the graph has, if a step has counted them and found that they change the layout."""
+    failed_inspections: dict[int, tuple[float, ...]] = Field(default_factory=dict)
+    """By partition, its error each time that it failed as it would be published. It then tries harder."""
 
     @property
     def continues(self) -> bool:
@@ -67,6 +69,8 @@ class Replan:
     spec: RunSpec
     reason: str
     """Completes the sentence "the run was started again because ..."."""
+    keeps_saved: bool = False
+    """Whether only the steps after the saved one are done again. `spec` must then change no other's bytes."""
 
 
 class Facts(Frozen):

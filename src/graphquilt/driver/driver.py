@@ -1,5 +1,6 @@
 """Takes one run to its end: it follows the plan, records the results, and publishes."""
 
+import itertools
 import logging
 import time
 from collections.abc import Callable
@@ -20,7 +21,7 @@ from graphquilt.runs import promotion
 from graphquilt.runs.fitting import check_fit
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
-from graphquilt.runs.records import HistoryEntry, Progress, RunRecord, State
+from graphquilt.runs.records import HistoryEntry, Progress, RunRecord, State, TaskId
 from graphquilt.runs.retention import INTERRUPTED
 from graphquilt.storage.blobs import BlobRef
 
@@ -115,6 +116,9 @@ class Driver:
                 log.warning("a result was contradicted, and is made again", extra={"task": str(ending.task)})
                 self._patiently(partial(self._recorder().retract, *ending))
                 continue
+            if ending.keeps_saved:
+                self._retry(ending)
+                continue
             why = f"because {ending.reason}"
             if self._patiently(partial(self._fleet.ledger.keeps_its_version, self._run)):
                 # Only scratch that was lost too can have led a task back to the previous run.
@@ -155,6 +159,16 @@ class Driver:
         abandoned = self.stored()
         self._schedule = None
         self._patiently(partial(self._fleet.blobs.delete, abandoned))
+
+    def _retry(self, replan: Replan) -> None:
+        """Do all that follows the saved partitions again. The receipts go first, or a new driver would count
+        the attempt as made."""
+        log.warning("the steps after training are done again", extra={"reason": replan.reason})
+        steps = itertools.dropwhile(lambda step: not step.saved, load_pipeline().plan(self._run.spec))
+        _saved, *later = steps
+        first, *others = (TaskId(step.name, number) for step in later for number in range(step.tasks))
+        self._patiently(partial(self._recorder().retract, first, others))
+        self._run = self._patiently(partial(self._recorder().revise, replan.spec))
 
     def _follow_plan(self) -> End | Replan | Retraction:
         """Run one schedule, resuming from the receipts in the catalog."""

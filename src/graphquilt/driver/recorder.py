@@ -142,6 +142,14 @@ class Recorder:
                 raise DeposedError
             self._beat()
 
+    def revise(self, spec: RunSpec) -> RunRecord:
+        """Change the run's spec, and keep its work."""
+        while (stored := self.running_on_our_snapshot()).record.spec != spec:
+            crash_point("before-revision")
+            if not self._ledger.change(stored, expect={LEADER: self._fence}, spec=spec):
+                self._check_leading()
+        return stored.record
+
     def restart(self, spec: RunSpec, code_version: str, why: str) -> RunRecord:
         """Abandon the run's work and keep its snapshot, in one commit."""
         while (stored := self.running_on_our_snapshot()).record.restarts == self._run.restarts:

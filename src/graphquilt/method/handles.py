@@ -23,7 +23,7 @@ DEGREES = np.sqrt((1 << np.arange(64, dtype=np.uint64)).astype(np.float32))
 """The least degree of each grade."""
 
 _DAMPING: F32 = elementary.power(DEGREES, tuning.DAMPING_EXPONENT).astype(np.float32)
-_WITHOUT_ECHO = elementary.power(1 - tuning.ECHO / DEGREES, tuning.ECHO_EXPONENT_OF_MASS)
+_WITHOUT_ECHO = np.where(DEGREES > 1, 1, tuning.MASS_OF_A_LEAF)
 MASSES = (elementary.power(DEGREES, tuning.MASS_EXPONENT) * _WITHOUT_ECHO).astype(np.float32)
 
 

@@ -6,7 +6,7 @@ Each lane of two signatures agrees with a probability that is the share of edges
 common. So the more of its edges a node has changed, the likelier it is to be noticed tonight.
 
 A signature says how much has changed. Whether anything has is told by a node's *checksum*, which is the sum
-of its edges' hashes.
+of its edges' hashes. Its lowest bits ignore the weights, and so tell whether only those have changed.
 """
 
 from typing import Annotated, TypeAlias
@@ -32,6 +32,7 @@ _DROPPED_BITS = 20
 _NO_EDGES = 255
 _GROWTH = 1 / 8
 """A degree that moves by more than this share is a change, whatever the signature says."""
+_BITS_WITHOUT_WEIGHTS = (1 << 24) - 1
 
 
 @inline
@@ -97,14 +98,25 @@ def checksums(
     return _sum_edges(ends, hashes[0], hashes[1], take(seeds, relations), exact, nodes)
 
 
+@inline
+def _spliced(upper: int, lower: int) -> int:
+    return upper & ~_BITS_WITHOUT_WEIGHTS | lower & _BITS_WITHOUT_WEIGHTS
+
+
 @kernel("i8[::1](i4[:, :], i8[::1], i8[::1], i8[::1], i8[::1], i8)")
 def _sum_edges(ends: I32, sources: I64, targets: I64, seeds: I64, weights: I64, nodes: int) -> I64:
     sums = np.zeros(nodes, np.uint64)
     for edge in range(len(seeds)):
-        bits = mix(mix(mix(seeds[edge], weights[edge]), sources[edge]), targets[edge])
-        sums[ends[0, edge]] += np.uint64(bits)
-        sums[ends[1, edge]] += np.uint64(mix(bits, 1))
+        plain = mix(mix(seeds[edge], sources[edge]), targets[edge])
+        weighed = mix(plain, weights[edge])
+        sums[ends[0, edge]] += np.uint64(_spliced(weighed, plain))
+        sums[ends[1, edge]] += np.uint64(_spliced(mix(weighed, 1), mix(plain, -1)))
     return sums.view(np.int64)
+
+
+def have_other_edges(checksums_before: I64, checksums: I64) -> Mask:
+    """Whether each node has gained or lost any edge. Its weights do not count."""
+    return np.asarray((checksums_before ^ checksums) & _BITS_WITHOUT_WEIGHTS != 0)
 
 
 def agreeing_lanes(before: U8, after: U8) -> I64:

@@ -2,7 +2,7 @@
 
 The loss depends only on cosines, and in 128 dimensions a group of nodes can go far without changing any that
 matter. So each group wanders, in its own way, and a tight one such as a ring wanders fastest. No rotation of
-the whole space undoes that. But nodes whose edges are exactly last night's show where their surroundings have
+the whole space undoes that. But nodes that have last night's edges show where their surroundings have
 wandered to, and moving everything there back by as much changes little within the group.
 """
 
@@ -16,8 +16,22 @@ from graphquilt.method.arcs import Arcs
 from graphquilt.method.model import in_blocks
 
 
-def steady(codes: U8, last_night: U8, touched: Mask, nodes: I64, arcs: Arcs) -> None:
-    """Change the `codes` of one partition's own nodes in place. `last_night` is zero for a changed node."""
+def steady(codes: U8, last_night: U8, touched: Mask, rewired: Mask, nodes: I64, arcs: Arcs) -> None:
+    """Change the `codes` of one partition's own nodes in place. `last_night` is zero for a changed node.
+
+    A node whose weights alone are new is `touched`, but not `rewired`. It keeps its own movement in full.
+    """
+    inner = arcs.where(arcs.heads < arcs.nodes)
+    has_stayed = np.zeros(arcs.nodes, np.bool_)
+    for _ in range(tuning.TAKINGS_BACK):
+        has_stayed = _take_back(codes, last_night, rewired, nodes, inner)
+    for rows in in_blocks(np.flatnonzero(has_stayed & ~touched).astype(np.int32)):
+        memory = np.float32(tuning.MEMORY_OF_A_QUIET_NODE) * _vectors(last_night, rows)
+        codes[rows] = quantization.encode(unit(_vectors(codes, rows) + memory))
+
+
+def _take_back(codes: U8, last_night: U8, rewired: Mask, nodes: I64, arcs: Arcs) -> Mask:
+    """Returns the nodes that were moved back, which are those that have stayed near their old vectors."""
     moves = fixed_point.empty_table(arcs.nodes)
     has_stayed = np.empty(arcs.nodes, np.bool_)
     for rows in in_blocks(np.arange(arcs.nodes, dtype=np.int32)):
@@ -25,19 +39,17 @@ def steady(codes: U8, last_night: U8, touched: Mask, nodes: I64, arcs: Arcs) -> 
         before = _vectors(last_night, rows)
         has_stayed[rows] = row_dots(tonight, before) > tuning.LEAST_COSINE_OF_A_QUIET_NODE
         fixed_point.set_rows(moves, rows, tonight - before)
-    is_quiet = has_stayed & ~touched
+    is_quiet = has_stayed & ~rewired
 
     # Both one hop and two, since a node's neighbours may all be of another type, and move otherwise.
-    inner = arcs.where(arcs.heads < arcs.nodes)
-    near, has_near = _means(inner, nodes, moves, among=is_quiet)
-    far, has_far = _means(inner, nodes, near, among=has_near)
-    shares = np.float32(tuning.SHARE_TAKEN_BACK) / np.maximum(has_near.astype(np.float32) + has_far, 1)
+    near, has_near = _means(arcs, nodes, moves, among=is_quiet)
+    far, has_far = _means(arcs, nodes, near, among=has_near)
+    shares = 1 / np.maximum(has_near.astype(np.float32) + has_far, 1)
     # A node that has changed stays as it was trained, or an account that is taken over would be pulled back.
     for rows in in_blocks(np.flatnonzero(has_stayed).astype(np.int32)):
         wandered = fixed_point.as_floats(near[rows]) + fixed_point.as_floats(far[rows])
-        vectors = unit(_vectors(codes, rows) - shares[rows, None] * wandered)
-        memory = np.float32(tuning.MEMORY_OF_A_QUIET_NODE) * is_quiet[rows, None]
-        codes[rows] = quantization.encode(unit(vectors + memory * _vectors(last_night, rows)))
+        codes[rows] = quantization.encode(unit(_vectors(codes, rows) - shares[rows, None] * wandered))
+    return has_stayed
 
 
 def _vectors(codes: U8, rows: I32) -> F32:

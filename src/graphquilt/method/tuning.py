@@ -16,8 +16,9 @@ ECHO = 0.7
 also multiplied by 1 - ECHO / its degree."""
 MASS_EXPONENT = 0.8
 """A node counts as a negative by its degree to this power, so that cosines need not encode popularity."""
-ECHO_EXPONENT_OF_MASS = 3
-"""It is also multiplied by 1 - ECHO / its degree, to this power. An echo must push less than it pulls."""
+MASS_OF_A_LEAF = 0.03
+"""A node with one edge is a mere echo, and must push less than it pulls. Lightening those with two or three
+edges as well blurs communities."""
 DEGREE_OF_HALF_CONFIDENCE = 3
 """A node with few edges is pushed less, since they cannot say what sets it apart from others like it."""
 BEARABLE_EXCESS_OF_PUSH = 0.1
@@ -117,10 +118,13 @@ DEGREE_OF_HALF_RELIABILITY = 20
 and one with very many an unspecific one."""
 NODES_TO_TURN_BACK_BY = 65_536
 """At most so many fit the last rotation of a continued night. Its error is then a thousandth of the drift."""
+LEAST_FIT_OF_A_SETTLED_NODE = 0.75
+"""Its cosine with the mean of its neighbours. With less, it does not sit out the first round."""
 LEAST_COSINE_OF_A_QUIET_NODE = 0.9
 """With last night. A node that has moved farther had a reason, such as a spoiled vector, and is let go."""
-SHARE_TAKEN_BACK = 1.0
-"""Of the movement that the quiet nodes around a node have in common: see `steadying`."""
+TAKINGS_BACK = 2
+"""Of the movement that the quiet nodes around a node have in common: see `steadying`. The first leaves some,
+since not all of them are of its group."""
 MEMORY_OF_A_QUIET_NODE = 1.0
 """The weight of its vector of last night, against 1 for tonight's. It averages out the noise of training."""
 
@@ -130,6 +134,9 @@ NODES_PER_LANDMARK = 200
 """More landmarks give a little more recall, and make the frame dearer."""
 LANDMARKS_OF_A_SMALL_GRAPH = 16_000
 """So many cost little. A graph gets them if that is no more than about a quarter of its nodes."""
+FEWEST_LANDMARKS = 256
+"""Two for each dimension. With under one, some rotation fits any order of the anchors, and none can be spared
+to test it."""
 MOST_COOCCURRENCES = 1024
 """About how many co-occurrences are sampled for a landmark. Its links are chosen from those."""
 PARTNERS = 3

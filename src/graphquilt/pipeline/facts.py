@@ -68,10 +68,12 @@ class PartitionFacts(Facts):
 
 
 class StitchFacts(Facts):
-    """The facts of a round of the stitch that refuses the run."""
+    """The facts of a round of the stitch, or of the inspection, that refuses the run."""
 
     stitch_errors: tuple[float, ...]
     """The error of each attempt."""
+    partition: int | None = None
+    """Which one failed, if the task is not its own."""
 
 
 class DistinctEdges(Frozen):

@@ -47,6 +47,8 @@ class History(Columns):
     """Whether the node is new, or its edges are noticeably other than they were."""
     touched: Mask
     """Whether it is new, or its edges differ at all."""
+    rewired: Mask
+    """Whether it is new, or they differ in more than their weights."""
     displaced: Mask
     """Whether it is new, or has changed so much that last night's vector is no guide to its neighbours."""
     shrunken: Mask
@@ -153,7 +155,11 @@ def compare_with_last_run(
     """For the nodes of one shard, which have these degrees and signatures tonight."""
     before = _find(task, keys, types, survey)
     new = before.rows == NEW
+    rewired = new | (degrees != before.degrees)
+    rewired |= signatures.have_other_edges(before.checksums, signed.checksums)
     agreeing = signatures.agreeing_lanes(before.signatures, signed.signatures) * ~new
+    # Weights that fade or jitter keep crossing powers of two, which the signatures take for other edges.
+    agreeing[~rewired & (degrees > 0)] = signatures.LANES
     changed = signatures.have_changed(agreeing, before.degrees, degrees)
     touched = changed | (signed.checksums != before.checksums)
     stale = np.ones(len(keys), np.bool_)
@@ -176,6 +182,7 @@ def compare_with_last_run(
         base_bias=before.base_bias,
         changed=changed,
         touched=touched,
+        rewired=rewired,
         displaced=changed & ~signatures.have_kept_their_place(agreeing, before.degrees, degrees),
         shrunken=2 * degrees < before.degrees,
         settled=before.degrees >= SEVERAL_EDGES,

@@ -208,8 +208,11 @@ def _busy_seconds(steps: Sequence[StepProgress]) -> float:
 def _partitions(ledger: Ledger, run: RunRecord) -> list[PartitionStatus]:
     trained = {receipt.task.number: _partition(receipt) for receipt in ledger.receipts(run, PARTITION_STEP)}
     for refusal in ledger.refusals(run):
-        if "stitch_errors" in refusal.result.facts and refusal.task.number in trained:
-            trained[refusal.task.number] = _refused_in_stitch(trained[refusal.task.number], refusal)
+        if "stitch_errors" in refusal.result.facts:
+            facts = StitchFacts.model_validate(refusal.result.facts)
+            number = refusal.task.number if facts.partition is None else facts.partition
+            if number in trained:
+                trained[number] = _refused_in_stitch(trained[number], facts)
     return [trained.get(number) or PartitionStatus(id=number) for number in range(run.partitions)]
 
 
@@ -225,7 +228,7 @@ def _partition(receipt: Receipt) -> PartitionStatus:
     )
 
 
-def _refused_in_stitch(trained: PartitionStatus, refusal: Receipt) -> PartitionStatus:
-    errors = (*trained.errors, *StitchFacts.model_validate(refusal.result.facts).stitch_errors)
+def _refused_in_stitch(trained: PartitionStatus, facts: StitchFacts) -> PartitionStatus:
+    errors = (*trained.errors, *facts.stitch_errors)
     changes = {"alignment_error": errors[-1], "errors": errors, "attempts": len(errors), "saved": False}
     return trained.model_copy(update=changes)

@@ -57,9 +57,14 @@ class Touched(Columns):
     """For each member, as in `History`. In an incremental run, the others are the controls."""
 
 
+class Rewired(Touched):
+    rewired: Mask
+    """For each member, as in `History`."""
+
+
 class Assigned(Outputs):
     members: Shuffle[Members]
-    touched: Shuffle[Touched]
+    rewired: Shuffle[Rewired]
     owners: Owners
     probes: Probes
 
@@ -73,7 +78,7 @@ def assign(
     order, bounds = in_order_of_owner(task, owners, history)
     return Assigned(
         members=send_members(task, nodes.handles, adjacency.arcs, history, owners),
-        touched=Shuffle(Touched(history.touched[order]), bounds),
+        rewired=Shuffle(Rewired(history.touched[order], history.rewired[order]), bounds),
         owners=Owners(owners),
         probes=Probes.of(task, nodes.handles, adjacency.arcs),
     )

@@ -32,18 +32,29 @@ class Returned(Outputs):
 
 @step("stitch", per="shard")
 def take_back(
-    task: Task, owners: Owners, history: History, adrift: Members, refreshed: Shuffle[Embedding]
+    task: Task,
+    owners: Owners,
+    history: History,
+    adrift: Members,
+    refreshed: Shuffle[Embedding],
+    retrained: Shuffle[Embedding] | None,
 ) -> Returned:
     """Receive the vectors of the shard's stale nodes from the partitions that trained them."""
     stale, bounds = in_order_of_owner(task, owners.partitions, history)
     if not np.array_equal(bounds, refreshed.bounds):
         raise BrokenPromiseError(f"shard {task.index} did not get back one vector for each node that it sent")
+    vectors = refreshed.rows
+    if retrained:
+        is_replaced = (np.diff(retrained.bounds) > 0).repeat(np.diff(bounds))
+        vectors = Embedding(vectors.codes.copy(), vectors.base_bias.copy())
+        vectors.codes[is_replaced] = retrained.rows.codes
+        vectors.base_bias[is_replaced] = retrained.rows.base_bias
     rows = np.full(len(history.stale), NEW, np.int32)
     rows[stale] = np.arange(len(stale))
     is_adrift = np.zeros_like(rows)
     is_adrift[_ranks(task, adrift.handles)] = 1
     return Returned(
-        vectors=Lookup.write(task, refreshed.rows),
+        vectors=Lookup.write(task, vectors),
         addresses=Lookup.write(task, Whereabouts(owners.partitions, rows, is_adrift)),
     )
 

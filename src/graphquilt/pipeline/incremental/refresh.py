@@ -33,7 +33,7 @@ from graphquilt.pipeline.common import (
     look_up,
 )
 from graphquilt.pipeline.cut.assignment import Members, Touched
-from graphquilt.pipeline.facts import PartitionFacts
+from graphquilt.pipeline.facts import PartitionFacts, StitchFacts
 from graphquilt.pipeline.graph_sample import GraphSample
 from graphquilt.pipeline.history import History, Night
 from graphquilt.pipeline.imprints import Sample
@@ -65,6 +65,45 @@ def train(
     night: Night,
 ) -> Refreshed | Refused:
     """Train the partition's stale nodes, rotate them onto the frame, and save them if they pass the gate."""
+    return _train(task, sent, own, flags, loads, last_night, offered, sizes, night, spent=())
+
+
+@step("stitch", per="partition", threaded=True)
+def retrain(
+    task: Task,
+    sent: Shuffle[Members],
+    own: Shuffle[Vectors],
+    flags: Shuffle[Touched],
+    loads: Shuffle[Load],
+    last_night: Lookup[CoarseVectors],
+    offered: Lookup[Nodes],
+    sizes: Sequence[ShardSize],
+    night: Night,
+) -> Shuffle[Embedding] | Refused:
+    """Make the next attempt at a partition that has failed its inspection twice. Any other sends nothing."""
+    spent = task.spec.failed_inspections.get(task.index, ())[1:]
+    if not spent:
+        nothing = Embedding(np.empty((0, quantization.WIDTH_8), np.uint8), np.empty(0, np.float32))
+        return Shuffle(nothing, np.zeros_like(sent.bounds))
+    outcome = _train(task, sent, own, flags, loads, last_night, offered, sizes, night, spent)
+    if isinstance(outcome, Refused):
+        errors = tuple(error or 0 for error in PartitionFacts.model_validate(outcome.facts).errors)
+        return Refused(StitchFacts(stitch_errors=errors), outcome.reason)
+    return outcome.vectors
+
+
+def _train(
+    task: Task,
+    sent: Shuffle[Members],
+    own: Shuffle[Vectors],
+    flags: Shuffle[Touched],
+    loads: Shuffle[Load],
+    last_night: Lookup[CoarseVectors],
+    offered: Lookup[Nodes],
+    sizes: Sequence[ShardSize],
+    night: Night,
+    spent: tuple[float, ...],
+) -> Refreshed | Refused:
     members = sent.rows
     touched = flags.rows.touched
     whole, table = _subgraph(task, members, own.rows, touched, last_night, offered, sizes, night)
@@ -80,7 +119,7 @@ def train(
     nodes = loads.rows.nodes.sum()
     edges = loads.rows.arcs.sum() // 2
     outcome = train_until_passed(
-        task, night, whole, start, finish, tuning.INCREMENTAL, nodes=nodes, edges=edges
+        task, night, whole, start, finish, tuning.INCREMENTAL, nodes=nodes, edges=edges, spent=spent
     )
     if isinstance(outcome, Refused):
         return outcome

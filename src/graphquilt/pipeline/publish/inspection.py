@@ -1,7 +1,8 @@
 """Judging every partition once more, by a sample of its arcs and the vectors that are about to be published.
 
 Each partition has judged its own vectors, and has tried again if they failed. But it cannot see what befalls
-them on their way to the shards, or the vectors that an incremental run keeps.
+them on their way to the shards, or the vectors that an incremental run keeps. If it fails here, all that
+follows the saved partitions is done again: to the bit, then with that one retrained, and then with it re-cut.
 """
 
 from collections.abc import Sequence
@@ -9,14 +10,17 @@ from typing import Self
 
 import numpy as np
 
-from graphquilt.dataflow import Lookup, Task, step
+from graphquilt.dataflow import Lookup, Refused, Replan, Task, step
 from graphquilt.kernels.columns import I32, U8
 from graphquilt.method import gate, handles
 from graphquilt.pipeline.common import Addresses, Vectors, locate, look_up
 from graphquilt.pipeline.cut.assignment import Probes
+from graphquilt.pipeline.facts import StitchFacts
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
+
+_ATTEMPTS = ("training", "repeating that", "retraining", "re-cutting")
 
 
 class ProbeCounts(Frozen):
@@ -45,19 +49,29 @@ class ProbeCounts(Frozen):
         errors = gate.published_errors(np.array(self.probes), np.array(self.misses), np.array(self.tails))
         return {partition: round(error, 4) for partition, error in enumerate(errors) if error is not None}
 
-    def reason_to_refuse(self, task: Task) -> str | None:
+    def failures(self, task: Task) -> dict[int, float]:
         threshold = gate.limit_after_training(task.spec.settings.max_alignment_error)
-        errors = self.errors()
-        if max(errors.values(), default=0) <= threshold:
+        return {partition: error for partition, error in self.errors().items() if error > threshold}
+
+    def objection(self, task: Task) -> Replan | Refused | None:
+        """Another attempt for each partition that has failed, unless one has had them all."""
+        before = task.spec.failed_inspections
+        failed = {number: (*before.get(number, ()), error) for number, error in self.failures(task).items()}
+        if not failed:
             return None
-        partition = max(errors, key=errors.__getitem__)
+        partition = max(failed, key=lambda number: (len(failed[number]), failed[number][-1]))
+        errors = failed[partition]
+        tried = ", ".join(f"{error:.2f} after {name}" for name, error in zip(_ATTEMPTS, errors, strict=False))
         reason = (
-            f"partition {partition} does not align as it would be published: its error is "
-            f"{errors[partition]:.2f}, and the threshold is {threshold}"
+            f"partition {partition} does not align as it would be published: its error was {tried}, "
+            f"and the threshold is {gate.limit_after_training(task.spec.settings.max_alignment_error)}"
         )
+        if len(errors) < len(_ATTEMPTS):
+            spec = task.spec.model_copy(update={"failed_inspections": before | failed})
+            return Replan(spec, reason, keeps_saved=True)
         if task.spec.is_incremental:
             reason += ". If last night's vectors are to blame, a full night mends them"
-        return reason
+        return Refused(StitchFacts(stitch_errors=errors, partition=partition), reason)
 
 
 @step("publish", per="shard")

@@ -18,6 +18,7 @@ from graphquilt.pipeline.common import Embedding
 from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.shards import Listing
+from graphquilt.pipeline.publish.turning import Turn
 from graphquilt.published.cells import CellNodes, Directory, write_cells
 from graphquilt.storage.blobs import BlobRef
 
@@ -48,13 +49,15 @@ def divide(
     task: Task,
     sent: Shuffle[CellNodes],
     finished: Lookup[Embedding] | None,
+    turn: Turn | None,
     ranking: Ranking,
     labels: Labels,
 ) -> Divided:
     """Write the partition's nodes in cells. Like `finished`, they arrive in order of shard and rank."""
     nodes = sent.rows
     if finished:
-        nodes = replace(nodes, codes=finished.read().codes)
+        codes = finished.read().codes
+        nodes = replace(nodes, codes=turn.applied(codes, nodes.relation_counts > 0) if turn else codes)
         quantization.normalise(nodes.codes)
     relations = labels.relations_with_edges
     cells, directory = write_cells(task.blobs, task.space, task.index, nodes, ranking, relations)

@@ -7,7 +7,7 @@ from collections.abc import Collection, Sequence
 import numpy as np
 from pydantic import Field
 
-from graphquilt.dataflow import Facts, Kept, Lookup, Outputs, Refused, Task, step
+from graphquilt.dataflow import Kept, Lookup, Outputs, Refused, Replan, Task, step
 from graphquilt.errors import BrokenPromiseError
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import F32, I32, U8, Columns
@@ -23,6 +23,7 @@ from graphquilt.pipeline.imprints import Sample
 from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.inspection import ProbeCounts
+from graphquilt.pipeline.publish.turning import Turn
 from graphquilt.pipeline.returning import Returning, can_drift
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
 from graphquilt.published.cells import Directory, write_directory
@@ -97,11 +98,13 @@ def publish(
     labels: Labels,
     addresses: Lookup[Addresses],
     finished: Lookup[Embedding],
+    turn: Turn | None,
 ) -> Published:
     """Gather the vectors of the shard's nodes, check them, and write them in the published format."""
     at = addresses.read()
     gathered = finished.gather(at.partitions, at.rows)
-    nodes = NodeRows(keys, at.partitions, gathered.codes, gathered.base_bias, degrees)
+    codes = turn.applied(gathered.codes, degrees.relation_counts > 0) if turn else gathered.codes
+    nodes = NodeRows(keys, at.partitions, codes, gathered.base_bias, degrees)
     return publish_shard(task, nodes, signed, imprints, history, returning, labels)
 
 
@@ -187,14 +190,14 @@ def write_manifest(
     inspected: ProbeCounts,
     proposals: Proposals | None,
     night: Night,
-) -> Concluded | Refused:
+) -> Concluded | Refused | Replan:
     """Write the one blob that names all the others. To publish the run is then to point at that blob."""
     nodes = sum(census.nodes.values())
     counts = {"in partitions": trained.nodes, "published": sum(table.count for table in vectors)}
     if set(counts.values()) != {nodes}:
         raise BrokenPromiseError(f"the graph has {nodes} nodes, but the counts of vectors are {counts}")
-    if reason := inspected.reason_to_refuse(task):
-        return Refused(Facts(), reason)
+    if objection := inspected.objection(task):
+        return objection
     listed = write_directory(task.blobs, task.space, directory, type_count=len(labels.types))
     manifest = Manifest(
         types=tuple(

@@ -1,4 +1,4 @@
-"""Turning tonight's vectors back onto last night's, by one rigid rotation, and then group by group.
+"""Turning tonight's vectors back onto last night's, by one rigid rotation.
 
 Nothing holds the space still during the stitch, and it turns by a few degrees. It turns the same way every
 night, so within weeks no vector would be like its first.
@@ -8,20 +8,28 @@ from typing import Annotated
 
 import numpy as np
 
-from graphquilt.dataflow import Lookup, Shuffle, Task, step
+from graphquilt.dataflow import Lookup, Task, step
 from graphquilt.kernels import quantization
-from graphquilt.kernels.columns import F32, Columns, Width
+from graphquilt.kernels.columns import F32, U8, Columns, Mask, Width
 from graphquilt.kernels.linalg import multiply
-from graphquilt.method import procrustes, steadying
+from graphquilt.method import procrustes
 from graphquilt.method.model import in_blocks
-from graphquilt.pipeline.common import Addresses, Embedding, Graph, Vectors, locate
-from graphquilt.pipeline.cut.assignment import Touched
+from graphquilt.pipeline.common import Addresses, Embedding, locate
 from graphquilt.pipeline.returning import Returning
 from graphquilt.settings import DIMENSION
 
 
 class Turn(Columns):
     rotation: Annotated[F32, Width(DIMENSION)]
+
+    def applied(self, codes: U8, has_edges: Mask) -> U8:
+        """A node without edges was not trained, and so has not turned with the others."""
+        codes = codes.copy()
+        is_sound = quantization.normalise(codes)
+        codes[~is_sound] = 0  # For `publish` to report.
+        for rows in in_blocks(np.flatnonzero(has_edges & is_sound).astype(np.int32)):
+            codes[rows] = quantization.encode(multiply(quantization.decode(codes[rows]), self.rotation))
+        return codes
 
 
 @step("publish", per="run")
@@ -35,24 +43,3 @@ def turn_back(
     tonight = quantization.decode(codes[is_sound])
     last_night = quantization.decode(returning.codes[is_sound])
     return Turn(procrustes.fit(tonight, last_night, weights=np.ones(len(tonight), np.float32)).rotation)
-
-
-@step("publish", per="partition")
-def steady(
-    task: Task,
-    finished: Lookup[Embedding],
-    turn: Turn,
-    graph: Graph,
-    last_night: Shuffle[Vectors],
-    flags: Shuffle[Touched],
-) -> Lookup[Embedding]:
-    """Apply the rotation, and then take back what each group of nodes has wandered by itself."""
-    trained = finished.read()
-    codes = trained.codes.copy()
-    is_sound = quantization.normalise(codes)
-    # A node without edges was not trained, and so has not turned with the others.
-    for rows in in_blocks(np.flatnonzero(graph.lengths).astype(np.int32)):
-        codes[rows] = quantization.encode(multiply(quantization.decode(codes[rows]), turn.rotation))
-    steadying.steady(codes, last_night.rows.codes, flags.rows.touched, graph.handles, graph.arcs)
-    codes[~is_sound] = 0
-    return Lookup.write(task, Embedding(codes, trained.base_bias))

@@ -66,11 +66,15 @@ def train_until_passed(
     phase: Phase,
     nodes: int,
     edges: int,
+    spent: tuple[float, ...] = (),
 ) -> Passed | Refused:
-    """`nodes` and `edges` say how many the partition owns, and are only reported."""
+    """`nodes` and `edges` say how many the partition owns, and are only reported.
+
+    `spent` has the errors of attempts that have been made already.
+    """
     settings = task.spec.settings
-    errors: list[float | None] = []
-    for attempt in ATTEMPTS:
+    errors: list[float | None] = list(spent)
+    for attempt in ATTEMPTS[len(spent) :]:
         parts = _make_attempt(task, night, attempt, whole, start, finish, phase)
         error = gate.worst(*(part.error for part in parts))
         errors.append(None if error is None else round(error, 4))

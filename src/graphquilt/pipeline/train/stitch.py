@@ -12,13 +12,14 @@ import numpy as np
 
 from graphquilt.dataflow import Lookup, Outputs, Refused, Shuffle, Task, step
 from graphquilt.kernels import fixed_point
-from graphquilt.kernels.columns import U8
+from graphquilt.kernels.columns import U8, Mask
 from graphquilt.kernels.randomness import derive
-from graphquilt.method import gate, stitching, temperature, training, tuning
+from graphquilt.method import gate, steadying, stitching, temperature, training, tuning
 from graphquilt.method.bias import base_bias
 from graphquilt.method.model import Model, Objective
 from graphquilt.method.witnesses import Witnesses
-from graphquilt.pipeline.common import CoarseVectors, Embedding, Graph
+from graphquilt.pipeline.common import CoarseVectors, Embedding, Graph, Vectors
+from graphquilt.pipeline.cut.assignment import Rewired
 from graphquilt.pipeline.facts import StitchFacts
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.pack.neighbours import Neighbours
@@ -64,11 +65,21 @@ def stitch(
     handed: Shuffle[CoarseVectors] | None,
     proposals: Proposals | None,
     night: Night,
+    flags: Shuffle[Rewired] | None,
 ) -> Stitched | Refused:
-    """Do an early round, and hand the vectors on to the next."""
+    """Do an early round, and hand the vectors on to the next.
+
+    With `flags`, an untouched node that suits its neighbours stands still. It could only wander.
+    """
+
+    def finish(model: Model) -> U8:
+        return fixed_point.as_coarse(model.table[: graph.arcs.nodes])
+
     gather = partial(_gather_model, task, graph, neighbours, vectors, handed)
     objective = _objective(night, graph, sample, proposals)
-    outcome = _train_until_passed(task, turn, graph, gather, objective)
+    outcome = _train_until_passed(
+        task, turn, graph, gather, objective, finish, flags.rows.touched if flags else None
+    )
     if isinstance(outcome, Refused):
         return outcome
     model, codes = outcome
@@ -88,12 +99,27 @@ def last_stitch(
     handed: Shuffle[CoarseVectors] | None,
     proposals: Proposals | None,
     night: Night,
+    last_night: Shuffle[Vectors] | None,
+    flags: Shuffle[Rewired] | None,
 ) -> Lookup[Embedding] | Refused:
-    """Do the last round, and smooth the vectors for publishing."""
+    """Do the last round, smooth the vectors for publishing, and take back what they have only wandered."""
+
+    def finish(model: Model) -> U8:
+        codes = stitching.smoothed(model, graph.handles, graph.arcs)
+        if last_night and flags:
+            steadying.steady(
+                codes,
+                last_night.rows.codes,
+                flags.rows.touched,
+                flags.rows.rewired,
+                graph.handles,
+                graph.arcs,
+            )
+        return codes
+
     gather = partial(_gather_model, task, graph, neighbours, vectors, handed)
-    outcome = _train_until_passed(
-        task, tuning.STITCHES, graph, gather, _objective(night, graph, sample, proposals)
-    )
+    objective = _objective(night, graph, sample, proposals)
+    outcome = _train_until_passed(task, tuning.STITCHES, graph, gather, objective, finish)
     if isinstance(outcome, Refused):
         return outcome
     model, codes = outcome
@@ -121,22 +147,27 @@ def _objective(night: Night, graph: Graph, sample: NodeSample, proposals: Propos
 
 
 def _train_until_passed(
-    task: Task, turn: int, graph: Graph, gather: Callable[[], Model], objective: Objective
+    task: Task,
+    turn: int,
+    graph: Graph,
+    gather: Callable[[], Model],
+    objective: Objective,
+    finish: Callable[[Model], U8],
+    touched: Mask | None = None,
 ) -> tuple[Model, U8] | Refused:
     """The trained model, and the codes to hand on. Those are what is judged."""
     threshold = gate.limit_after_training(task.spec.settings.max_alignment_error)
     arcs = graph.arcs
-    errors = []
-    for attempt in ATTEMPTS:
+    # An attempt whose vectors passed here, and then failed as they would be published, is spent.
+    errors = list(task.spec.failed_inspections.get(task.index, ())) if turn == tuning.STITCHES else []
+    for attempt in ATTEMPTS[len(errors) :]:
         model = gather()
         witnesses = Witnesses.of(model, graph.handles, arcs, among=np.arange(arcs.nodes, dtype=np.int32))
-        _train(task, turn, attempt, model, objective)
-        if turn < tuning.STITCHES:
-            codes = fixed_point.as_coarse(model.table[: arcs.nodes])
-            error = witnesses.error(codes)
-        else:
-            codes = stitching.smoothed(model, graph.handles, arcs)
-            error = max(witnesses.error(codes), gate.probed_error(model, graph.handles, arcs, codes) or 0)
+        _train(task, turn, attempt, model, objective, touched)
+        codes = finish(model)
+        error = witnesses.error(codes)
+        if turn == tuning.STITCHES:
+            error = max(error, gate.probed_error(model, graph.handles, arcs, codes) or 0)
         if error <= attempt.share_of_threshold * threshold:
             return model, codes
         errors.append(round(min(error, _WORST_ERROR), 4))
@@ -149,8 +180,12 @@ def _train_until_passed(
     return Refused(StitchFacts(stitch_errors=tuple(errors)), reason)
 
 
-def _train(task: Task, turn: int, attempt: Attempt, model: Model, objective: Objective) -> None:
+def _train(
+    task: Task, turn: int, attempt: Attempt, model: Model, objective: Objective, touched: Mask | None
+) -> None:
     moving = stitching.moving_rows(objective)
+    if touched is not None and attempt.effort == 1:
+        moving &= touched | stitching.misfits(model, objective)
     if turn == 1 and not attempt.recut:
         stitching.blend(model, objective, moving)
     phase = tuning.EARLY_STITCH if turn < tuning.STITCHES else tuning.LAST_STITCH
