@@ -18,6 +18,9 @@ Version 0.3's error on a frozen file says to do this. With the real 0.3, a night
 
 **Test.** `test_the_old_version_can_finish_its_run_after_another_command_has_written` and the four after it; `test_a_run_that_only_the_old_version_can_finish_is_not_stranded_by_a_look_or_a_retry`; and `test_a_reader_moves_the_catalog_only_once_the_old_version_has_taken_its_snapshot`.
 
+**Found later.** While the frozen file stayed, a lost `catalog/` looked like a move that had been interrupted, so readers were silently given the run that was current before the upgrade.
+A frozen file with no `catalog/readers` beside it is now reported as damage: `test_a_lost_log_is_not_silently_replaced_by_the_frozen_file`.
+
 **Cost.** One more command for the user. Until the move, and again once the catalog is given back, each read goes through the whole old file, and 0.3's retention does not see the new version's readers.
 While the frozen file stays, a new client replays the log twice.
 

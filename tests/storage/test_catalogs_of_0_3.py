@@ -226,6 +226,18 @@ def test_a_catalog_that_was_half_given_back_is_read_and_then_given_back_only_onc
     assert Home(home).catalog().get("old") and not old_version_can_write(home)
 
 
+def test_a_lost_log_is_not_silently_replaced_by_the_frozen_file(home):
+    Home(home).catalog().commit(expect={}, put={"new": b"1"})
+    log = (home / "catalog").rename(home / "elsewhere")
+    with pytest.raises(GraphquiltError, match="catalog is gone.*adopt"):
+        Home(home).catalog()
+    log.rename(home / "catalog")
+    assert Home(home).catalog().get("new")
+    shutil.rmtree(home / "catalog")
+    assert CliRunner().invoke(app, ["adopt", "--home", str(home)]).exit_code == 0
+    assert Home(home).catalog().grant(5)
+
+
 def test_the_old_file_goes_once_its_run_is_cancelled(home):
     assert CliRunner().invoke(app, ["cancel", "killed", "--home", str(home)]).exit_code == 0
     Home(home).catalog()

@@ -180,7 +180,7 @@ class FolderCatalog(BucketCatalog):
         if log.revision == ABSENT or log.is_given_back:
             old = None
             try:
-                old = sqlite.read(self._old_file, now=time.time())
+                old = self._read_old_file()
                 self._write_checkpoint(old, log)
             except (UnavailableError, UsageError) as error:
                 if self._end_of_log().revision == log.revision:  # Otherwise another process has moved it.
@@ -194,6 +194,17 @@ class FolderCatalog(BucketCatalog):
             with suppress(UnavailableError, AccessDeniedError):
                 self._retire_old_file(log)
         return None
+
+    def _read_old_file(self) -> State:
+        """A move makes the marks before it freezes the file. So without them, a later log has been lost."""
+        from graphquilt.storage import sqlite
+
+        old = sqlite.read(self._old_file, now=time.time())
+        marks = self._old_file.parent / _MARKS
+        if old.entries and not marks.exists() and sqlite.is_frozen(self._old_file) and not marks.exists():
+            advice = "put it back, or start over with `graphquilt adopt`"
+            raise CatalogDamagedError(f"{marks.parent} is gone: {advice}")
+        return old
 
     def _write_checkpoint(self, old: State, log: State) -> None:
         from graphquilt.storage import sqlite
