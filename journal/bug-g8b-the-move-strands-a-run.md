@@ -20,6 +20,7 @@ Version 0.3's error on a frozen file says to do this. With the real 0.3, a night
 
 **Found later.** While the frozen file stayed, a lost `catalog/` looked like a move that had been interrupted, so readers were silently given the run that was current before the upgrade.
 A frozen file with no `catalog/readers` beside it is now reported as damage: `test_a_lost_log_is_not_silently_replaced_by_the_frozen_file`.
+And if the frozen file had been damaged meanwhile, giving it the catalog ended a sound log and locked the home. It is now read first: `test_a_sound_log_is_not_given_back_to_a_damaged_file`.
 
 **Cost.** One more command for the user. Until the move, and again once the catalog is given back, each read goes through the whole old file, and 0.3's retention does not see the new version's readers.
 While the frozen file stays, a new client replays the log twice.

@@ -238,6 +238,15 @@ def test_a_lost_log_is_not_silently_replaced_by_the_frozen_file(home):
     assert Home(home).catalog().grant(5)
 
 
+def test_a_sound_log_is_not_given_back_to_a_damaged_file(home):
+    Home(home).catalog().commit(expect={}, put={"new": b"1"})
+    (home / "catalog.sqlite").write_bytes(b"rot" * 4096)
+    with pytest.raises(GraphquiltError) as raised:
+        graphquilt.embed(home / "later.csv", home, run_id="killed", progress=False)
+    assert Home(home).catalog().commit(expect={}, delete=["new"])
+    assert "graphquilt cancel" in str(raised.value)
+
+
 def test_the_old_file_goes_once_its_run_is_cancelled(home):
     assert CliRunner().invoke(app, ["cancel", "killed", "--home", str(home)]).exit_code == 0
     Home(home).catalog()

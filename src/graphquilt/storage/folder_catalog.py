@@ -20,7 +20,7 @@ from functools import cache
 from pathlib import Path
 from typing import Final, TypeVar
 
-from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
+from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.storage.bucket_catalog import Anchor, BucketCatalog
 from graphquilt.storage.catalog import ABSENT, CatalogDamagedError
 from graphquilt.storage.commit_log import (
@@ -76,6 +76,14 @@ class FolderCatalog(BucketCatalog):
             may_go = is_idle and not self.is_unmoved and self._is_old()
             return Commit(gives_back=True) if may_go and space in self.old_runs() else None
 
+        try:
+            if self._is_old():
+                self._read_old_file()  # Once the log has ended, all depends on that file.
+        except CatalogDamagedError as error:
+            raise GraphquiltError(
+                f"only an earlier version could finish this run, and its {self._old_file} is damaged: "
+                "give the run up with `graphquilt cancel`"
+            ) from error
         self._must_write = False
         super()._transact(decide)
         return self.is_unmoved
