@@ -229,7 +229,7 @@ def test_a_catalog_that_was_half_given_back_is_read_and_then_given_back_only_onc
 def test_a_lost_log_is_not_silently_replaced_by_the_frozen_file(home):
     Home(home).catalog().commit(expect={}, put={"new": b"1"})
     log = (home / "catalog").rename(home / "elsewhere")
-    with pytest.raises(GraphquiltError, match="catalog is gone.*adopt"):
+    with pytest.raises(GraphquiltError, match=r"catalog is gone.*adopt"):
         Home(home).catalog()
     log.rename(home / "catalog")
     assert Home(home).catalog().get("new")

@@ -3,6 +3,7 @@
 import os
 import shutil
 import threading
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -164,8 +165,9 @@ def test_a_commit_that_is_on_its_way_does_no_harm_to_a_restored_catalog(place, m
 
 def test_a_deletion_that_is_on_its_way_does_no_harm_to_the_next_home(place, monkeypatch):
     old, on_their_way = place.client(), []
-    monkeypatch.setattr(old._files, "delete", on_their_way.extend)
+    monkeypatch.setattr(old, "_deleter", lambda: nullcontext(on_their_way.extend))
     write(old, b"old", 2 * SHORT_LOG)
+    assert on_their_way
     place.restore({})
     write(place.client(), b"new", 1)
     place.files.delete(on_their_way)

@@ -182,7 +182,6 @@ class FolderCatalog(BucketCatalog):
 
     def _move(self) -> State | None:
         """Move the old file's catalog to the log. If that cannot be done now, return what it holds."""
-        from graphquilt.storage import sqlite
 
         log = self._end_of_log()
         if log.revision == ABSENT or log.is_given_back:
