@@ -16,10 +16,11 @@ On a continued night, held-out hubs now count only if a perfect partition would 
 **Cost.** None was measured.
 
 **What that left.** With 15 landmarks, scrambled anchors passed, and often anchors of rank 8. No test within a partition can see the first: so few whitened vectors are nearly at right angles, and some rotation fits any order of them.
-With a handful of landmarks, sound noise and sound graphs with hubs were also retrained or refused. Only `nodes_per_landmark` could bring that about, and it now leaves at least 256, as the default always did.
+With a handful of landmarks, sound noise and sound graphs with hubs were also retrained or refused. Only `nodes_per_landmark` can bring that about, so we tried a floor of 256 landmarks.
 In 20 graphs of 3,000 or 4,000 nodes at one in 1,000, fresh and continued, no sound partition was then retrained. Scrambled anchors scored .93 or more in 13 of them.
-The tests are `test_a_partition_fails_if_its_few_anchors_are_scrambled` and `test_asking_for_a_handful_of_landmarks_gets_no_sound_graph_refused`. The older tests of few anchors lift the floor, and keep their scenes.
-The cost is that the setting no longer holds exactly on a graph of under 256 times its value.
+That floor was taken out again. The setting exists to force a share on a graph of any size, so that thin overlap can be tried, and a floor only removes the scene.
+
+**Open.** `test_a_partition_fails_if_its_few_anchors_are_scrambled` is expected to fail. By default every graph that has so many nodes gets 256 landmarks or more.
 
 **Limits.** Scrambled anchors still pass where no anchor can be held out, with any number of landmarks: in a star, a clique, separate pairs, or a graph of a few dozen nodes. There the frame says nothing of which anchor is where, and the stitch's tests stand alone.
 If under five of its ordinary nodes touch an anchor, a partition that has turned away from them is not noticed. By arithmetic, about one turned attempt in 80 passes by luck.

@@ -18,9 +18,7 @@ def cut_of(folder, *tables, **settings):
 
 
 @pytest.mark.parametrize("nodes_per_landmark", [None, 200])
-def test_hubs_leave_no_partition_nearly_empty(tmp_path, nodes_per_landmark, request):
-    if nodes_per_landmark:
-        request.getfixturevalue("any_number_of_landmarks")
+def test_hubs_leave_no_partition_nearly_empty(tmp_path, nodes_per_landmark):
     hubs = [star(30_000)[:, hub::2] + np.array([[0], [40_000 + hub]]) for hub in range(6)]
     edges = edge_table(*np.hstack([communities(30_000), *hubs]))
     work, _ = cut_of(tmp_path, edges, partitions=64, nodes_per_landmark=nodes_per_landmark)

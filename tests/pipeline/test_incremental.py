@@ -269,7 +269,6 @@ def test_a_new_region_with_a_small_share_of_the_edges_is_not_flattened(nights, f
     assert cosines(vectors, *region).mean() > cosines(vectors, region[0], strangers).mean() + 0.3
 
 
-@pytest.mark.usefixtures("any_number_of_landmarks")
 def test_a_graph_whose_only_landmark_is_new_is_not_refused(nights):
     chain = SHAPES["chain"](600)
     last = nights.embed(edge_table(*chain), partitions=4, nodes_per_landmark=1000)

@@ -81,7 +81,6 @@ def test_ten_nights_keep_the_space_and_the_quality(folder, first, continuation, 
     assert continued[new].mean() >= afresh[new].mean() - 0.02
 
 
-@pytest.mark.usefixtures("any_number_of_landmarks")
 def test_nodes_stay_put_where_landmarks_are_too_few_to_hold_them(tmp_path):
     edges = shapes.edge_table(*shapes.communities(4000, size=500, mixing=0.2))
     graph = shapes.write_graph(tmp_path / "graph", edges)

@@ -53,15 +53,7 @@ def test_a_sparse_region_and_a_rare_type_beside_a_dense_region_have_landmarks_an
 
 
 @pytest.mark.parametrize("shards", [1, 4])
-@pytest.mark.usefixtures("any_number_of_landmarks")
 def test_the_share_of_landmarks_can_be_forced_on_a_small_graph(tmp_path, shards):
     edges = edge_table(*communities(8000))
     done = embed(tmp_path, edges, shards=shards, until="number", nodes_per_landmark=200)
     assert 40 <= sum(done.facts("number", "landmarks")) < 40 + shards
-
-
-@pytest.mark.parametrize("shards", [1, 4])
-def test_no_setting_leaves_too_few_landmarks_to_determine_a_rotation(tmp_path, shards):
-    edges = edge_table(*communities(8000))
-    done = embed(tmp_path, edges, shards=shards, until="number", nodes_per_landmark=200)
-    assert sum(done.facts("number", "landmarks")) == 256

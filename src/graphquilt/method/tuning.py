@@ -134,9 +134,6 @@ NODES_PER_LANDMARK = 200
 """More landmarks give a little more recall, and make the frame dearer."""
 LANDMARKS_OF_A_SMALL_GRAPH = 16_000
 """So many cost little. A graph gets them if that is no more than about a quarter of its nodes."""
-FEWEST_LANDMARKS = 256
-"""Two for each dimension. With under one, some rotation fits any order of the anchors, and none can be spared
-to test it."""
 MOST_COOCCURRENCES = 1024
 """About how many co-occurrences are sampled for a landmark. Its links are chosen from those."""
 PARTNERS = 3
