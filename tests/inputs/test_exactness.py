@@ -4,6 +4,7 @@ import json
 import os
 from datetime import UTC, date, datetime
 
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
@@ -288,3 +289,20 @@ def test_times_among_pandas_dates_do_not_lose_their_hours(rows_of):
     frame.loc[1, "time"] = datetime(2026, 10, 2, 12, tzinfo=UTC)
     with pytest.raises(BadInputError, match="column 'time': it mixes dates and times"):
         rows_of(frame)
+
+
+@pytest.mark.parametrize("unit", ["M", "D", "h", "s"])
+@pytest.mark.parametrize("gap", [np.datetime64("NaT"), None], ids=str)
+def test_objects_that_are_numpys_times_are_read_in_any_unit(rows_of, unit, gap):
+    times = [np.datetime64("2026-10-01T05:07:09", unit), np.datetime64("2026-11-02T06:07:09", unit), gap]
+    frame = edges().to_pandas()
+    frame["time"] = pd.Series(times, dtype=object)
+    plain = frame.assign(time=np.array(times, "datetime64[s]"))
+    assert rows_of(Table(frame, max_bad_rows=1)) == rows_of(Table(plain, max_bad_rows=1))
+
+
+def test_an_index_with_an_empty_name_is_not_taken_for_a_column_that_is_ignored(rows_of):
+    frame = edges().to_pandas()
+    assert rows_of(Table(frame.rename_axis(""), relation="bought")) == rows_of(
+        Table(frame, relation="bought")
+    )

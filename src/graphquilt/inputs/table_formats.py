@@ -151,7 +151,7 @@ def memory_file(given: Any, name: str, holds: FileKind, settings: InputSettings)
         raise UsageError(f"{name}: a column's name is repeated in {', '.join(map(str, names))}")
     used = [*ENDS[holds], *LABELS[holds], *(("weight", "time") if holds == "edges" else ())]
     for level in given.index.names if is_pandas else ():
-        if level not in names and any(level == settings.columns.get(column, column) for column in used):
+        if level and level not in names and any(level == settings.columns.get(each, each) for each in used):
             raise UsageError(
                 f"{name}: '{level}' is its index, which is not read. Make it a column with .reset_index(), "
                 "or drop it with .reset_index(drop=True)"
@@ -170,6 +170,8 @@ def memory_file(given: Any, name: str, holds: FileKind, settings: InputSettings)
 
 def _from_pandas(series: Any) -> pa.Array:
     """With one value missing, pandas holds integers as floats. We undo that, unless digits may be lost."""
+    if series.dtype == object and isinstance(next(iter(series.dropna()), None), np.datetime64):
+        series = series.infer_objects()  # Arrow knows only some of NumPy's units.
     try:
         values = pa.array(series, from_pandas=True)
     except (pa.ArrowTypeError, pa.ArrowInvalid, OverflowError) as error:
