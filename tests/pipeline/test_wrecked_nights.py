@@ -14,7 +14,7 @@ from graphquilt.settings import CheckSettings
 from graphquilt.tools.synth import Recipe, write_graph
 from support.inprocess import prepare, run
 from support.nights import WRECKS, figures, permuted, rekeyed, shuffled
-from support.shapes import node_table
+from support.shapes import edge_table, node_table
 
 CONCERNS = {
     "every target is 0": "nodes of type 'product' with edges of relation 'bought' fell",
@@ -196,3 +196,18 @@ def test_searches_that_are_given_to_other_known_shoppers_are_held(tmp_path):
 
     monday = night(0)
     assert "type 'shopper' have the very edges of relation 'searched'" in judge(night(200, monday), monday)
+
+
+def test_guests_whose_baskets_are_alike_by_chance_hold_no_night_among_members_who_stay(tmp_path):
+    members = np.arange(3000).repeat(6)
+    items = 30 * (members % 20) + np.random.default_rng(0).integers(0, 30, len(members))
+
+    def night(number, last=None):
+        guests = 10_000 * number + np.arange(700).repeat(2)
+        offers = np.random.default_rng(number).integers(0, 70, len(guests))
+        edges = edge_table(np.append(members, guests), 100_000 + np.append(items, offers))
+        pq.write_table(edges, tmp_path / "edges.parquet")
+        return run(*prepare(tmp_path / "edges.parquet", tmp_path / "blobs", last and last.manifest))
+
+    monday = night(1)
+    assert not judge(night(2, monday), monday)

@@ -17,6 +17,7 @@ from graphquilt.runs.submission import Submission, Submitter
 from graphquilt.settings import InputSettings
 from graphquilt.tools.synth import Recipe, write_graph
 from support.inprocess import prepare, run
+from support.shapes import edge_table
 from tests.runs.nights import FULL, HALF
 
 
@@ -292,6 +293,16 @@ def test_a_correction_in_place_may_remove_the_newest_file(nights):
 def test_a_correction_in_place_may_undo_some_of_last_nights_changes(nights, market):
     for run_id, night in [("mon", 0), ("tue", 2), ("corrected", 1)]:
         assert nights.complete(nights.submit(run_id, path="latest"), market[night]) == "published"
+
+
+def test_a_burst_of_edges_that_fades_is_no_backfill(nights, tmp_path):
+    """The nights after it lie between the one before it and the burst, but each also has its own changes."""
+    edges = np.random.default_rng(5).integers(0, 3000, (2, 30_000))
+    for night, burst in enumerate([0, 0, 0, 2400, 1200, 600, 300]):
+        tonight = np.hstack([edges[:, : 18_000 + 100 * night], edges[:, 30_000 - burst :]])
+        pq.write_table(edge_table(*tonight), tmp_path / "edges.parquet")
+        census = counted(tmp_path / "edges.parquet", tmp_path / "counted")
+        assert nights.complete(nights.submit(f"n{night}"), census) == "published"
 
 
 def test_the_nights_before_a_fresh_run_say_nothing_of_the_order_of_those_after_it(nights, market):

@@ -113,6 +113,8 @@ class Renamed(Frozen):
     sampled: int
     shared: int
     """Those that several nodes have tonight."""
+    newly_shared: int = 0
+    """Those of them that no node had last night."""
     kept: int
     """Those that one node has, and had last night."""
     passed: int

@@ -115,18 +115,22 @@ class Sample(Imprints):
             return {}
         now, rows = Imprints(self.values, self.owners).merged()
         places = np.searchsorted(before.values, now.values).clip(max=len(before.values) - 1)
-        owners = np.where(before.values[places] == now.values, before.owners[places], _SEVERAL)
+        is_old = before.values[places] == now.values
+        owners = np.where(is_old, before.owners[places], _SEVERAL)
         is_shared = now.owners == _SEVERAL
         is_known = ~is_shared & (owners != _SEVERAL)
         pairs = self.relations[rows] * len(types) + self.types[rows]
         sampled = np.bincount(pairs)
-        shared, kept, passed = (
-            np.bincount(pairs[chosen], minlength=len(sampled))
-            for chosen in (is_shared, is_known & (owners == now.owners), is_known & (owners != now.owners))
-        )
+        masks = {
+            "shared": is_shared,
+            "newly_shared": is_shared & ~is_old,
+            "kept": is_known & (owners == now.owners),
+            "passed": is_known & (owners != now.owners),
+        }
+        sums = {name: np.bincount(pairs[mask], minlength=len(sampled)) for name, mask in masks.items()}
         found: dict[str, dict[str, Renamed]] = {}
         for pair in np.flatnonzero(sampled):
             relation, kind = divmod(int(pair), len(types))
-            counts = Renamed(sampled=sampled[pair], shared=shared[pair], kept=kept[pair], passed=passed[pair])
+            counts = Renamed(sampled=sampled[pair], **{name: each[pair] for name, each in sums.items()})
             found.setdefault(relations[relation], {})[types[kind]] = counts
         return found

@@ -10,6 +10,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
 from itertools import pairwise
+from statistics import median_low
 from typing import Final, Self
 
 from graphquilt.pipeline.facts import Census, Moved, Recall, Renamed, RunFacts, Survivors
@@ -287,9 +288,13 @@ def _renamed_nodes(tonight: Figures, nights: Sequence[Figures], limits: CheckSet
 
 
 def _is_beyond_chance(renamed: Renamed, limits: CheckSettings) -> bool:
-    """Where nodes often have the same neighbours, one may have what another has just lost."""
-    by_chance = 2 * renamed.shared * (1 - renamed.kept / renamed.sampled)
-    return renamed.passed > by_chance + max(_STANDARD_ERRORS * math.sqrt(by_chance), limits.ignored_loss)
+    """Where nodes often have the same neighbours, one may have what another has just lost.
+
+    That happens up to twice as often as two nodes gain the same new imprint, however many never change.
+    """
+    by_chance = 2 * max(renamed.shared * (1 - renamed.kept / renamed.sampled), renamed.newly_shared)
+    noise = math.sqrt(by_chance + 4 * renamed.newly_shared)
+    return renamed.passed > by_chance + max(_STANDARD_ERRORS * noise, limits.ignored_loss)
 
 
 def _usual_renaming(relation: str, kind: str, nights: Sequence[Figures]) -> float:
@@ -369,14 +374,15 @@ def _odd_bytes(sketches: Sequence[bytes]) -> tuple[int, int, int]:
     return min(first, last), middle, unlike // _UNLIKE_FOR_EACH_CHANCE
 
 
-def lies_between(night: Figures, one: Figures, other: Figures) -> bool:
-    """Whether it has some of the changes from one to the other, lacks some, and has hardly any others."""
-    counts = [each.census and each.census.distinct for each in (one, night, other)]
-    sketches = [bytes.fromhex(each.long_sketch) for each in counts if each and each.long_sketch]
-    if len(sketches) < len(counts):
+def _lies_between(night: bytes, one: bytes, other: bytes, usual: int) -> bool:
+    """Whether a sketch has some of the changes from one to the other, lacks some, and has hardly any others.
+
+    While a burst of edges fades, the others are few beside those, but as many as is `usual` for a night.
+    """
+    if not (night and one and other):
         return False
-    fewer, strays, by_chance = _odd_bytes(sketches)
-    return fewer > _ODD_FOR_EACH_STRAY * (strays + 1) + by_chance
+    fewer, strays, by_chance = _odd_bytes([one, night, other])
+    return fewer > _ODD_FOR_EACH_STRAY * (strays + 1) + by_chance and strays <= usual / 2 + by_chance
 
 
 def is_backfill(tonight: Figures, line: Sequence[Figures], *, may_correct: bool) -> bool:
@@ -385,11 +391,13 @@ def is_backfill(tonight: Figures, line: Sequence[Figures], *, may_correct: bool)
     If it `may_correct` the last night, then to undo some of that night's changes is no sign of age.
     """
     line = [night for at, night in enumerate(line) if not (at and _has_same_edges(line[at - 1], night))]
-    steps = list(pairwise(line))
-    if any(lies_between(tonight, *step) for step in (steps[:-1] if may_correct else steps)):
+    steps = list(pairwise(map(_long_sketch, line)))
+    usual = median_low([sum(map(operator.ne, *step)) for step in steps if all(step)] or [0])
+    ours = _long_sketch(tonight)
+    if any(_lies_between(ours, *step, usual) for step in (steps[:-1] if may_correct else steps)):
         return True
     # To undo one night's changes is also what a sound night does after a bad one.
-    return len(steps) > 1 and all(lies_between(earlier, tonight, later) for earlier, later in steps[:2])
+    return len(steps) > 1 and all(_lies_between(earlier, ours, later, usual) for earlier, later in steps[:2])
 
 
 def ends_wrong_dates(tonight: Figures, nights: Sequence[Figures]) -> bool:
@@ -418,6 +426,10 @@ def lag(night: Figures, other: Figures) -> timedelta | None:
 
 def _sketch(night: Figures) -> bytes:
     return bytes.fromhex(night.census.distinct.sketch) if night.census and night.census.distinct else b""
+
+
+def _long_sketch(night: Figures) -> bytes:
+    return bytes.fromhex(night.census.distinct.long_sketch) if night.census and night.census.distinct else b""
 
 
 def _has_same_edges(one: Figures, other: Figures) -> bool:
