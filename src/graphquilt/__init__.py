@@ -49,6 +49,7 @@ def embed(
     home: str | os.PathLike[str] | None = None,
     *,
     run_id: str | None = None,
+    # `Submission` says what these two gain, why they are off and when to turn them on.
     fresh: bool = False,
     incremental: bool = False,
     promote: bool = True,

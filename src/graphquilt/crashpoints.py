@@ -19,6 +19,8 @@ _hits: defaultdict[str, "itertools.count[int]"] = defaultdict(lambda: itertools.
 
 def crash_point(name: str) -> None:
     """Kill this process if the environment names this point. Otherwise do nothing."""
+    # For tests alone, which gain a crash at an exact place; nothing was measured, and no journal entry covers
+    # it. Off, because it kills the process.
     wanted, _, nth = os.environ.get("GRAPHQUILT_CRASH_AT", "").partition(":")
     if wanted != name or next(_hits[name]) < int(nth or 1):
         return

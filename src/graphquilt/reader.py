@@ -290,6 +290,9 @@ class Run:
         relation: str | None = None,
         format: Format = "parquet",
         precision: Precision = "float32",
+        # Gives the fleet no work, and waits for no worker; the gain was not measured. Off, because one client
+        # scanned 226,000 vectors a second, which is 2.6 hours for 2.1 B. Turn it on for a folder or
+        # credentials that only this machine has. See journal/the-fleet-exports.md.
         here: bool = False,
         say: Callable[[str], None] = log.info,
     ) -> int:
@@ -328,6 +331,7 @@ class Run:
         exclude: Iterable[Ids] | Mapping[Any, Ids] | None = None,
         only: Ids | None = None,
         relation: str | None = None,
+        # `Search` says what this gains, here and in `similar`, why it is off and when to turn it on.
         exact: bool = False,
     ) -> Rankings:
         """For each source, the k targets that it is most likely to have an edge to next, best first.
@@ -404,6 +408,9 @@ class Run:
         among: str,
         k: int = 10,
         *,
+        # The bias raised Gowalla's Recall@20 from .111 to .166, at 775ae63. Off, because it favours popular
+        # nodes over near ones. Turn it on to recommend. See journal/bias-and-degrees.md. For `exact`, see
+        # `Search`.
         with_bias: bool = False,
         relation: str | None = None,
         exact: bool = False,

@@ -25,10 +25,14 @@ def synth(
     hub_share: Annotated[float, Option(help="The share of all edges that one node has.")] = 0.1,
     hub_type: Annotated[str, Option(help="shopper, product, term or seller.")] = "product",
     hub_end: Annotated[str, Option(help="src or dst.")] = "dst",
+    # `Recipe` says what this and `times` gain, why they are off and when to turn them on.
     hub_distinct: Annotated[bool, Option("--hub-distinct", help="Never repeat a hub's neighbour.")] = False,
     rings: Annotated[int | None, Option(help="Fraud rings. By default, one for 5,000 nodes.")] = None,
     weights: bool = True,
     times: Annotated[bool, Option("--times", help="Give each edge a time. Each night adds a day.")] = False,
+    # Writes no edges, and took 0.65 CPU seconds for 2.5 M; the saving was not measured. Off, because a run
+    # needs the edges. Give it to score a graph that is in the stores. See
+    # journal/plainer-kernels-and-readers.md.
     only_truth: Annotated[
         bool, Option("--only-truth", help="Write truth/ alone, for a stored graph.")
     ] = False,

@@ -19,6 +19,8 @@ _HOME = Option(
 )
 HomeOption = Annotated[Home, _HOME]
 OptionalHome = Annotated[Home | None, _HOME]
+# Gives output that a program can parse; nothing was measured, and no journal entry covers it. Off, because
+# people read tables more easily. Give it in scripts.
 JsonOption = Annotated[bool, Option("--json", help="Print JSON.")]
 PrecisionOption = Annotated[Precision, Option(help="Of the exported vectors.")]
 RunOption = Annotated[str | None, Option("--run", "--run-id", help="By default, the current run.")]

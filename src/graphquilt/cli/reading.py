@@ -35,6 +35,7 @@ IdsArgument = Annotated[
     list[str], Argument(metavar="ID...", help="Their ids. If one is negative, put -- before the type.")
 ]
 CountOption = Annotated[int, Option("-k", min=1, help="How many nodes to list for each.")]
+# `Search` says what this gains, why it is off and when to turn it on.
 ExactOption = Annotated[bool, Option("--exact", help="Scan a large type instead of using the index.")]
 
 
@@ -182,6 +183,7 @@ def export(
     relation: RelationOption = None,
     format: Annotated[Format, Option(help="The kind of files to write.")] = "parquet",
     precision: PrecisionOption = "float32",
+    # `Run.export` says what this gains, why it is off and when to turn it on.
     here: Annotated[bool, Option("--here", help="Write from this machine, not the fleet.")] = False,
 ) -> None:
     """Write a run's vectors, biases and degrees as files."""

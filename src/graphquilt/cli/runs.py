@@ -40,10 +40,13 @@ def run(
     seed: Annotated[int | None, Option(help="Seeds every random choice.")] = None,
     max_alignment_error: Annotated[float | None, Option(help="The gate's threshold.")] = None,
     as_of: Annotated[str | None, Option(help="Reckon the ages of edges from this date.")] = None,
+    # `Submission` says what these two gain, why they are off and when to turn them on.
     fresh: Annotated[bool, Option("--fresh", help="Ignore the previous run.")] = False,
     incremental: Annotated[
         bool, Option("--incremental", help="Train only new and changed nodes, as a quick refresh.")
     ] = False,
+    # Lets someone look at a run before readers get it; the gain was not measured. Off, because each night
+    # would wait for a person. Give it for a trial or a backfill. See journal/which-run-becomes-current.md.
     no_promote: Annotated[bool, Option("--no-promote", help="Hold it until `promote`.")] = False,
     deadline: Annotated[str | None, Option(help="Fail it after so long, such as 6h or 90m.")] = None,
     export: Annotated[
@@ -110,6 +113,8 @@ def status(
     home: HomeOption,
     run_id: RunOption = None,
     as_json: JsonOption = False,
+    # Shows a run's progress as it goes; nothing was measured, and no journal entry covers it. Off, so that
+    # `status` returns at once. Give it to follow a run from another terminal.
     watch: Annotated[bool, Option("--watch", help="Follow the run under way until it ends.")] = False,
 ) -> None:
     """Show how a run stands, by stage."""
@@ -286,6 +291,8 @@ def _announce(record: "RunRecord", current: "RunRecord | None", home: Home) -> N
 
 def adopt(
     home: HomeOption,
+    # Frees the room that a lost catalog's runs take; how much was not measured. Off, because they may be the
+    # last copies. Give it once no backup of that catalog will be restored. See journal/identity.md.
     delete_unknown: Annotated[
         bool, Option("--delete-unknown", help="Also delete, for good, what the catalog does not know.")
     ] = False,

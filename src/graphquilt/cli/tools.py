@@ -25,6 +25,8 @@ PARTITIONS = 8
 
 
 def demo(
+    # Leaves the demo's files to look at; nothing was measured, and no journal entry covers it. Off, so that a
+    # demo leaves nothing behind. Give it to read the report, or to try other commands on the run.
     keep: Annotated[Path | None, Option(help="Keep the graph, home and report in this folder.")] = None,
     edges: Annotated[float, Option(help="About how many edges the graph has.")] = 2e6,
 ) -> None:

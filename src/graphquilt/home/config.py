@@ -38,10 +38,15 @@ class Config(Frozen):
     run: RunSettings = Field(default_factory=RunSettings.model_construct)
     input: InputSettings = Field(default_factory=InputSettings.model_construct)
     keep_runs: int = Field(default=3, ge=1, description="Published runs that retention keeps.")
+    # Keeps a replaced run for a reader that may not write, and so cannot hold it; the gain was not measured.
+    # Off, except in a bucket whose `keep_runs` is not set, because the runs take room. Set it if such readers
+    # outlast `keep_runs`. See journal/bug-g21-a-reader-that-cannot-write.md.
     keep_hours: float | None = Field(default=None, ge=0, description="How long a replaced run stays as well.")
     catalog_quota_mib: int = Field(default=8192, ge=1, description="The most that etcd may hold.")
     checks: CheckSettings = Field(default_factory=CheckSettings.model_construct)
     scratch: ScratchSettings = Field(default_factory=ScratchSettings.model_construct)
+    # Fails a run that is stuck, so that later ones get their turn; the gain was not measured. Off, because no
+    # limit suits every graph and fleet. Set it for a nightly job. See journal/which-run-becomes-current.md.
     deadline: Seconds | None = Field(default=None, description="How long a run may take before it fails.")
 
     _retired: tuple[str, ...] = ()

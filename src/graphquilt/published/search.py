@@ -91,6 +91,9 @@ class Search(NamedTuple):
     k: int
     with_bias: bool = False
     relation: str | None = None
+    # Finds all of the best 20, where the index found at least .958 of them on the graphs that we tried. Off,
+    # because 2,000 queries at 300 M edges took 36.6 s against 8.7. Turn it on to check the index, or if no
+    # neighbour may be missed. See journal/the-search-index.md.
     exact: bool = False
 
     def best(

@@ -58,7 +58,14 @@ class Submission:
     run_id: str = field(default_factory=new_run_id)
     overrides: Mapping[str, object] = field(default_factory=dict)
     """The settings that were given as flags."""
+    # Starts a new space, which owes nothing to earlier nights. On sound nights it gains nothing: ten
+    # continued ones had 1.1% more recall, at 4d30587. Off, because its vectors cannot be compared with last
+    # night's. Turn it on for an unrelated graph. See journal/every-node-every-night.md.
     fresh: bool = False
+    # Took 4 CPU seconds against a fresh run's 15, at 4 M edges on 4d30587. It now trains more, and that
+    # saving was not measured again (journal/bug-m6-incremental-missed-changes.md). Off, because it scored
+    # .004 on accounts that are taken over, and a full night .43. Turn it on for a quick refresh between
+    # nights. See journal/every-node-every-night.md.
     incremental: bool = False
     promote: bool = True
     deadline: float | None = None
