@@ -1,7 +1,11 @@
 """Which leaders a caller may replace without waiting for their leases."""
 
+import shutil
 import subprocess
+import sys
 from pathlib import Path
+
+import pytest
 
 from graphquilt.driver import caller
 from graphquilt.driver.election import Leader
@@ -13,3 +17,31 @@ def test_a_leader_on_another_machine_with_our_host_name_is_not_taken_for_dead(mo
     assert caller._has_exited(leader)
     monkeypatch.setattr(Path, "read_text", lambda _: "another boot")
     assert not caller._has_exited(leader)
+
+
+JUDGE = """
+import os, subprocess
+from graphquilt.driver import caller, turns
+from graphquilt.driver.election import Leader
+
+other = subprocess.Popen(["sleep", "600"])
+stat = open(f"/proc/{other.pid}/stat").read().split()
+command = turns._Command(namespace=turns.pid_namespace(), pid=other.pid, started=stat[21], began=0)
+leader = Leader(f"{other.pid}@{command.namespace}", "", 1)
+os.setgroups([]), os.setegid(65534), os.seteuid(65534)
+print(caller._has_exited(leader), command.lives())
+os.seteuid(0)
+other.kill(), other.wait()
+os.seteuid(65534)
+print(caller._has_exited(leader), command.lives())
+"""
+
+
+@pytest.mark.parametrize("hidepid", [1, 2])
+def test_another_users_command_that_the_machine_hides_is_not_taken_for_dead(hidepid):
+    mount = f'mount -t proc -o hidepid={hidepid} proc /proc && exec "$@"'
+    hiding = ["unshare", "--pid", "--mount", "--fork", "sh", "-c", mount, "sh"]
+    if not shutil.which("unshare") or subprocess.run([*hiding, "true"], capture_output=True).returncode:
+        pytest.skip("only root can mount a /proc of its own")
+    said = subprocess.run([*hiding, sys.executable, "-c", JUDGE], capture_output=True, text=True)
+    assert said.stdout.splitlines() == ["False None", "True False"], said.stderr

@@ -8,8 +8,6 @@ from contextlib import ExitStack, closing, suppress
 from functools import cache, partial
 from typing import TYPE_CHECKING, Final, TypeAlias
 
-import psutil
-
 from graphquilt.cores import usable_cores
 from graphquilt.driver import chores, election
 from graphquilt.driver.blame import Health
@@ -21,7 +19,7 @@ from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Jobs
 from graphquilt.driver.permits import Permits
 from graphquilt.driver.recorder import deadline_reason
-from graphquilt.driver.turns import Turns, pid_namespace
+from graphquilt.driver.turns import Turns, pid_namespace, start_of
 from graphquilt.engines import Engine, Machine
 from graphquilt.engines.local import LocalEngine
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
@@ -396,7 +394,6 @@ def _connect(scheduler: "Scheduler | None", invitation: Invitation, term: Term) 
 
 def _has_exited(leader: election.Leader) -> bool:
     pid, _, namespace = leader.name.partition("@")
-    try:
-        return namespace == pid_namespace() and psutil.Process(int(pid)).status() == psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return True
+    with suppress(PermissionError):
+        return namespace == pid_namespace() and start_of(int(pid)) is None
+    return False

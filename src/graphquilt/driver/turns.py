@@ -40,10 +40,18 @@ def pid_namespace() -> str:
     return f"{socket.gethostname()}:{boot}:{namespace}"
 
 
-def _started(pid: int) -> str | None:
-    """When the process started, which tells it from others that had its ID, or None if it has ended."""
-    with suppress(FileNotFoundError, ProcessLookupError):
-        state, *fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+def start_of(pid: int) -> str | None:
+    """When the process started, which tells it from others that had its ID, or None if it has ended.
+
+    Raises `PermissionError` if it is there, but this machine hides other users' processes.
+    """
+    with suppress(ProcessLookupError):
+        try:
+            stat = Path(f"/proc/{pid}/stat").read_text(errors="replace")
+        except FileNotFoundError as error:
+            os.kill(pid, 0)
+            raise PermissionError from error
+        state, *fields = stat.rpartition(")")[2].split()
         return None if state == "Z" else fields[18]
     return None
 
@@ -60,11 +68,14 @@ class _Command(Frozen):
     @classmethod
     def ours(cls) -> Self:
         pid = os.getpid()
-        return cls(namespace=pid_namespace(), pid=pid, started=_started(pid), began=time.time())
+        return cls(namespace=pid_namespace(), pid=pid, started=start_of(pid), began=time.time())
 
     def lives(self) -> bool | None:
-        """None if it is on another machine, so that we cannot tell."""
-        return _started(self.pid) == self.started if self.namespace == pid_namespace() else None
+        """None if it is on another machine, or hidden from us, so that we cannot tell."""
+        with suppress(PermissionError):
+            if self.namespace == pid_namespace():
+                return start_of(self.pid) == self.started
+        return None
 
 
 class Turns:
