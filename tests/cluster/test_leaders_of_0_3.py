@@ -10,8 +10,9 @@ from graphquilt.dataflow.tasks import Result
 from graphquilt.driver.recorder import Recorder
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Config
+from graphquilt.pipeline.layout import layout
 from graphquilt.runs.ledger import LEADER, Ledger, queue_key, run_key
-from graphquilt.runs.records import Receipt, TaskId
+from graphquilt.runs.records import Receipt, RunRecord, TaskId
 from graphquilt.runs.submission import Submitter
 from graphquilt.storage.folder_catalog import FolderCatalog
 from tests.cluster.test_leader import queue
@@ -37,9 +38,13 @@ def queue_of_0_3(ledger):
     return [stored.record.id for stored in found if stored and stored.record.state == "running"]
 
 
+def read_as_0_3(ledger, run):
+    return RunRecord.model_validate_json(ledger.catalog.get(run_key(run.id)).value)
+
+
 def change_as_0_3(ledger, run, state):
     key = queue_key(run.id)
-    put = {run_key(run.id): run.changed(state=state).model_dump_json().encode()}
+    put = {run_key(run.id): read_as_0_3(ledger, run).changed(state=state).model_dump_json().encode()}
     if state == "running":
         ledger.catalog.commit(expect={}, put=put | {key: b"1"})
     else:
@@ -90,9 +95,20 @@ def test_the_command_says_what_it_waits_for_meanwhile(ledger):
         Submitter(ledger, Mock(), Config(), print)._poll("r1")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
-def test_it_does_not_see_that_run_after_a_command_of_0_3_has_repeated_it(ledger):
-    run = queue(ledger, 1)
+@pytest.mark.parametrize("nodes", [None, 12345])
+def test_it_cannot_start_that_run_again_after_a_command_of_0_3_has_repeated_it(ledger, nodes):
+    """To do that it must lay the run out, by the same arithmetic as ours."""
+    spec = queue(ledger, 1).spec.model_copy(update={"nodes": nodes})
+    ledger.change(ledger.find("r1"), expect={}, spec=spec)
+    run = ledger.run("r1")
+    finish(ledger, run, "pack")
+    assert read_as_0_3(ledger, run) == run
     finish(ledger, run, "train")
-    change_as_0_3(ledger, run, "running")
-    assert not queue_of_0_3(ledger)
+    for _ in range(2):
+        change_as_0_3(ledger, run, "running")
+        with pytest.raises(OverflowError):
+            layout(read_as_0_3(ledger, run).spec)
+        assert ledger.queue() == [run]
+        ledger.stop(ledger.find(run.id), "failed", "oh dear", expect={})
+        ledger.reopen(ledger.find(run.id), run.terms)
+    assert read_as_0_3(ledger, ledger.cancel(run.id)).spec == spec

@@ -397,6 +397,18 @@ def test_a_deadline_passes_while_the_command_is_busy_with_something_slow(cli, le
         embed(cli.graph, cli.home.path, run_id="a", deadline="5s", progress=False)
 
 
+def test_it_passes_too_once_the_record_has_been_written_again(cli, ledger, toy, monkeypatch):
+    """The driver writes it before the first saved partition."""
+
+    def slowly(*_):
+        ledger.change(ledger.find("a"), expect={})
+        eventually(lambda: ledger.run("a").state == "failed")
+
+    monkeypatch.setattr(caller.Caller, "_drive", slowly)
+    with pytest.raises(GraphquiltError, match="deadline of 0:00:05 passed"):
+        embed(cli.graph, cli.home.path, run_id="a", deadline="5s", progress=False)
+
+
 def test_nights_that_all_miss_their_deadlines_do_not_pile_up(cli, ledger, toy, monkeypatch):
     monkeypatch.setenv("TOY_FRAME_AFTER", str(cli.graph.with_name("never")))
     cli.home.config = Config(keep_runs=1)

@@ -203,8 +203,13 @@ class Caller:
         if (stored.revision, stored.record.terms.deadline) == (revision, self._deadline):
             self._fail(stored)
             return
-        self._deadline = math.inf  # It has ended, or may have been given more time. Its driver knows.
-        self._note_if_overdue(stored.record)
+        run = stored.record
+        if run.state == "running" and run.terms.deadline:  # It may have been given more time.
+            self._clock = (stored.revision, time.monotonic() - self._ledger.seconds_used(run))
+            self._deadline = run.terms.deadline
+            return
+        self._deadline = math.inf
+        self._note_if_overdue(run)
 
     def _fail(self, stored: Stored) -> None:
         fleet = self._fleet

@@ -23,6 +23,7 @@ from graphquilt.runs.ledger import (
     Ledger,
     Stored,
     clock_key,
+    guarded,
     history_prefix,
     progress_key,
     queue_key,
@@ -128,7 +129,7 @@ class Recorder:
         run_id = self._run.id
         while (stored := self._ledger.stored(run_id)) and stored.record.is_resumable:
             expect = {LEADER: self._fence, run_key(run_id): stored.revision}
-            put = {saved_queue_key(run_id): b"1"}
+            put = {saved_queue_key(run_id): b"1", run_key(run_id): guarded(stored.record)}
             if self._ledger.catalog.commit(expect=expect, put=put, delete=[queue_key(run_id)]):
                 break
             self._check_leading()

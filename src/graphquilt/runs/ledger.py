@@ -88,6 +88,7 @@ NIGHTS_REMEMBERED: Final = 8
 FORGOTTEN: Final = "~"
 """A run whose ID has been freed waits for retention under an ID that contains this character."""
 _SAVED: Final = "/saved"
+_BEYOND_FLOATS: Final = 2**1100
 HISTORY_ENTRIES: Final = TypeAdapter(list[HistoryEntry])
 REASONS: Final = TypeAdapter(dict[str, str])
 
@@ -133,7 +134,23 @@ def _parsed(value: bytes) -> RunRecord:
     record = RunRecord.model_validate_json(value)
     if "terms" not in record.model_fields_set:
         raise FirstVersionError
+    if (nodes := record.spec.nodes or 0) >= _BEYOND_FLOATS:
+        return _with_nodes(record, nodes - _BEYOND_FLOATS or None)
     return record
+
+
+def guarded(record: RunRecord) -> bytes:
+    """The record of a run with a saved partition, in a form that 0.3 can read but cannot start again.
+
+    Its leader sees the run once a command of 0.3 has repeated it. Before it abandons any work, it lays the
+    run out, which fails if no float can hold the number of nodes. It then fails the run, which stays
+    resumable. Its commands never look at that number, and write it back as it was.
+    """
+    return _with_nodes(record, (record.spec.nodes or 0) + _BEYOND_FLOATS).model_dump_json().encode()
+
+
+def _with_nodes(record: RunRecord, nodes: int | None) -> RunRecord:
+    return record.changed(spec=record.spec.model_copy(update={"nodes": nodes}))
 
 
 def _replaced_key(run: RunRecord) -> str:
@@ -402,6 +419,8 @@ class Ledger:
             put[queue_key(record.id)] = b"1"
         if not record.is_resumable:
             delete.append(saved_queue_key(record.id))
+        elif self.is_hidden_from_0_3(record):
+            put[run_key(record.id)] = guarded(record)
         put.update(also_put or {})
         return self.catalog.commit(expect=expect, put=put, delete=delete) is not None
 
