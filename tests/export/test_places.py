@@ -165,7 +165,9 @@ def test_a_path_that_cannot_exist_is_refused(run, tmp_path, monkeypatch, name):
         run.export(name)
 
 
-@pytest.mark.parametrize("answer", ["403 Forbidden", "501 Not Implemented"])
+@pytest.mark.parametrize(
+    "answer", ["400 Bad Request", "403 Forbidden", "405 Method Not Allowed", "501 Not Implemented"]
+)
 @pytest.mark.parametrize("method", ["copy", "delete"])
 def test_a_bucket_need_neither_copy_nor_delete(run, s3_url, monkeypatch, method, answer):
     def refuse(*_):
@@ -174,3 +176,17 @@ def test_a_bucket_need_neither_copy_nor_delete(run, s3_url, monkeypatch, method,
     monkeypatch.setattr(S3Store, method, refuse)
     assert run.export(s3_url) == 300
     assert "_SUCCESS" in contents(s3_url)
+
+
+@pytest.mark.parametrize(
+    "answer", ["408 Request Timeout", "429 Too Many Requests", "503 Service Unavailable"]
+)
+def test_a_bucket_that_is_only_busy_gets_no_mark_that_a_rollback_could_not_stop(s3_url, monkeypatch, answer):
+    def refuse(*_):
+        raise GenericError(f"Server returned non-2xx status code: {answer}")
+
+    place = places.open_place(s3_url)
+    monkeypatch.setattr(S3Store, "copy", refuse)
+    with pytest.raises(UnavailableError):
+        place.mark(places.draft_mark(place))
+    assert not place.has("_SUCCESS")

@@ -48,6 +48,8 @@ _NO_LINKS: Final = {errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS, errno.EMLINK}
 """How s3fs, gcsfuse and many SMB shares refuse a hard link."""
 _PART_BYTES: Final = 16 << 20
 _REFUSALS: Final = ("401 Unauthorized", "403 Forbidden", "404 Not Found")
+_WILL_NOT_COPY: Final = re.compile(r"status(?: code)?: (?!408|409|429)(4\d\d|501)")
+"""The three that are left out may pass, like an error of the server's."""
 _STATUS: Final = re.compile(r"status(?: code)?: (\d{3})")
 
 
@@ -265,7 +267,7 @@ class Bucket:
         except GraphquiltError as error:
             if not self.has(draft):  # Stores differ in how they say that it is gone.
                 return
-            if isinstance(error, UnavailableError) and "501 Not Implemented" not in str(error):
+            if isinstance(error, UnavailableError) and not _WILL_NOT_COPY.search(str(error)):
                 raise
             self.write(SUCCESS, [])  # A store that will not copy gets a mark that no rollback can stop.
 
