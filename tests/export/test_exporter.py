@@ -353,6 +353,27 @@ def test_no_mark_appears_after_a_rollback_wherever_its_writer_is_paused(fleet, p
     assert set(seen) == {False, True}
 
 
+def test_a_rollback_stops_a_mark_at_a_place_that_the_run_was_given_earlier(fleet, place, tmp_path):
+    def before(task):
+        if isinstance(task.action, tasks.Mark) and task.place == str(place):
+            fleet.before = lambda task: task
+            for later in ("second", "third"):
+                (tmp_path / later).mkdir()
+                fleet.client.request_with(run, ExportOptions(place=str(tmp_path / later)))
+            fleet.end_due()
+            assert exported_run(tmp_path / "third") == "tue"
+            rollback(Home(fleet.home), "mon")
+        return task
+
+    fleet.publish("mon")
+    fleet.request("tue", place)
+    run = fleet.ledger.run("tue")
+    fleet.before = before
+    fleet.end_due()
+    assert fleet.ledger.current().id == "mon"
+    assert "_SUCCESS" not in contents(place)
+
+
 def test_a_rollback_does_not_fail_an_export_that_was_asked_for_by_hand(fleet, place):
     fleet.publish("mon")
     own = fleet.request("tue", place)

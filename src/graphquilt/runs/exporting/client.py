@@ -137,9 +137,10 @@ def stop_rolled_back(ledger: Ledger, say: Callable[[str], None]) -> None:
     This only warns, since a plain rollback that is repeated goes back once more.
     """
 
-    def unfinished() -> list[ExportRecord]:
-        exports = (Exports(ledger).own(run) for run in ledger.runs() if run.rolled_back)
-        return [export for export in exports if export and export.state != "complete"]
+    def unfinished() -> list[tuple[str, ExportStatus]]:
+        own = filter(None, (Exports(ledger).own(run) for run in ledger.runs() if run.rolled_back))
+        exports = ((export.run_id, each) for export in own for each in (export, *export.replaced))
+        return [(run_id, export) for run_id, export in exports if export.state != "complete"]
 
     @contextmanager
     def or_warning(what: str) -> Iterator[None]:
@@ -150,13 +151,13 @@ def stop_rolled_back(ledger: Ledger, say: Callable[[str], None]) -> None:
             say(f"warning: if {what} is being marked complete, that was not stopped: {error}. {advice}")
 
     with or_warning("an export"):
-        for export in patiently(unfinished, UNATTENDED_SECONDS):
-            with or_warning(f"the export of run {export.run_id}"):
-                if _stop(export):
-                    say(f"warning: run {export.run_id} had already been exported to {export.options.place}")
+        for run_id, export in patiently(unfinished, UNATTENDED_SECONDS):
+            with or_warning(f"the export of run {run_id}"):
+                if _stop(run_id, export):
+                    say(f"warning: run {run_id} had already been exported to {export.options.place}")
 
 
-def _stop(export: ExportRecord) -> bool:
+def _stop(run_id: str, export: ExportStatus) -> bool:
     """Returns whether it was too late."""
     place = places.open_place(export.options.place)
     if isinstance(place, places.Folder) and not place.has("."):
@@ -164,7 +165,7 @@ def _stop(export: ExportRecord) -> bool:
     claim = places.read_claim(place)
     if claim is None and export.state == "writing":
         raise places.OutOfReachError(f"this machine does not see its files in {place.name}")
-    if claim is None or claim.run_id != export.run_id:
+    if claim is None or claim.run_id != run_id:
         return False
     places.stop_marking(place)
     return place.has(places.SUCCESS)

@@ -10,13 +10,15 @@ from collections.abc import Collection, Mapping
 from contextlib import suppress
 from typing import Any, Final, Literal, Self, TypeAlias
 
+from pydantic import ValidationError
+
 from graphquilt.errors import RefusedError, UnreadableRecordError, UsageError
 from graphquilt.pipeline.facts import short_name
 from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.records import RunRecord
 from graphquilt.settings import Frozen
-from graphquilt.storage.catalog import readable_values
+from graphquilt.storage.catalog import ABSENT, readable_values
 
 ExportState: TypeAlias = Literal[
     "waiting", "writing", "left to the client", "complete", "refused", "failed", "dropped"
@@ -50,6 +52,8 @@ class ExportRecord(ExportStatus):
     run_id: str
     space: str
     requested: float
+    replaced: tuple[ExportStatus, ...] = ()
+    """The unfinished exports to other places that had this key. Their writers may only be paused."""
 
     @classmethod
     def of(cls, run: RunRecord, options: ExportOptions, *, with_run: bool) -> Self:
@@ -78,6 +82,16 @@ class ExportRecord(ExportStatus):
             fields["state"] = "waiting" if run.state in later else "dropped"
             fields["reason"] = f"the run's state is {run.state}{later.get(run.state, '')}"
         return ExportStatus.model_validate(fields, extra="ignore")
+
+
+def _left_unfinished(record: bytes, new_place: str) -> tuple[ExportStatus, ...]:
+    """What a request for `new_place` must remember of the record that it replaces."""
+    try:
+        old = ExportRecord.model_validate_json(record)
+    except ValidationError:
+        return ()
+    exports = (*old.replaced, ExportStatus.model_validate(dict(old), extra="ignore"))
+    return tuple(each for each in exports if each.state != "complete" and each.options.place != new_place)
 
 
 def require_relation(options: ExportOptions, edges: Mapping[str, int]) -> None:
@@ -138,7 +152,12 @@ class Exports:
         return found if found and found.options == export.options else None
 
     def put(self, export: ExportRecord) -> None:
-        self._catalog.commit(expect={}, put=export.entry())
+        while True:
+            entry = self._catalog.get(export.key)
+            replaced = _left_unfinished(entry.value, export.options.place) if entry else ()
+            put = export.model_copy(update={"replaced": replaced}).entry()
+            if self._catalog.commit(expect={export.key: entry.revision if entry else ABSENT}, put=put):
+                return
 
     def change(
         self,
