@@ -134,6 +134,23 @@ def test_a_stray_quote_is_refused(graph, pairs_of, line, limit):
         pairs_of(write(graph / "a.csv", f"src,dst\n1,a\n{line}"), max_bad_rows=limit)
 
 
+@pytest.mark.parametrize("title", ['"air max" shoes', '"27\\" monitor"', '"red, \\"big\\" one"'])
+def test_a_stray_quote_does_no_harm_in_a_column_that_is_not_read(graph, pairs_of, title):
+    file = write(graph / "a.csv", f'src,title,dst\n1,{title},2\n3,plain,"4"\n')
+    assert pairs_of(file) == [(1, 2), (3, 4)]
+    with pytest.raises(BadInputError, match="column 'title': a quote is not closed"):
+        pairs_of(file, columns={"dst": "title"})
+
+
+@pytest.mark.parametrize(
+    "line",
+    ['1,"27\\" monitor, black",2', '1,"27\\" monitor, black"', '1,"open,2', '1,"a\\"",2', '1,"a" b,"2" c'],
+)
+def test_it_is_refused_there_too_if_it_could_move_another_field(graph, pairs_of, line):
+    with pytest.raises(BadInputError, match="a quote is not closed"):
+        pairs_of(write(graph / "a.csv", f'src,title,dst\n{line}\n3,"b",4\n'), max_bad_rows=10)
+
+
 @pytest.mark.parametrize("mark", [",", "\t", "|", "^", "]", "\\"])
 def test_sound_quotes_are_read(graph, pairs_of, mark):
     text = 'src,dst\r\n1,"27"" monitor"\r\n"2",27" café\n3,"a,b"\n4,""\n'.replace(",", mark)

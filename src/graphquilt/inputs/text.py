@@ -29,7 +29,7 @@ from graphquilt.inputs.files import (
 )
 from graphquilt.inputs.schema import ENDS, LABELS, as_bad_input, how_to_name, partition_keys
 from graphquilt.inputs.splits import Excerpt
-from graphquilt.settings import IGNORED, InputSettings
+from graphquilt.settings import IGNORED, InputColumn, InputSettings
 
 BLOCK_BYTES = 1 << 21
 LONGEST_LINE = 1 << 20
@@ -81,6 +81,7 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
     blocks = []
     integers = set(columns)
     ids = {settings.columns.get(column, column) for column in ENDS[file.holds]} & integers or set(columns[:2])
+    unread = _unread(file, columns, settings) if header or len(columns) > len(ENDS[file.holds]) else set()
     while start < file.size:
         lines = bytes(file.read(start, min(start + BLOCK_BYTES, file.size)))
         if start + len(lines) < file.size:
@@ -88,7 +89,7 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
         if not lines:
             raise BadInputError(f"{name}: the line at byte {start} is over {BLOCK_BYTES} bytes long")
         if b'"' in lines:
-            _refuse_stray_quotes(name, lines, delimiter, columns)
+            _refuse_stray_quotes(name, lines, delimiter, columns, unread)
         table = _parse(name, lines, delimiter, columns, settings)
         if header:
             _refuse_second_header(name, table)
@@ -209,10 +210,20 @@ def decompressed(file: SourceFile) -> SourceFile:
     return replace(plain, written=file.written)
 
 
-def _refuse_stray_quotes(name: str, lines: bytes, delimiter: str, columns: Sequence[str]) -> None:
+def _unread(file: SourceFile, columns: Sequence[str], settings: InputSettings) -> set[str]:
+    wanted: list[InputColumn] = [*ENDS[file.holds], *LABELS[file.holds]]
+    if file.holds == "edges":
+        wanted += ["weight", "time"]
+    return set(columns) - {settings.columns.get(column, column) for column in wanted}
+
+
+def _refuse_stray_quotes(
+    name: str, lines: bytes, delimiter: str, columns: Sequence[str], unread: set[str]
+) -> None:
     """Arrow would drop them from an id, or let one swallow the rows after it.
 
-    A field may not span lines either, since we cut files into blocks at line ends.
+    A field may not span lines either, since we cut files into blocks at line ends. In a column that is not
+    read, text may follow the closing quote, provided that the line still has the right number of fields.
     """
     mark = f"\\x{ord(delimiter):02x}"
     field = f'("([^"]|"")*"|[^"{mark}][^{mark}]*|)'
@@ -220,7 +231,12 @@ def _refuse_stray_quotes(name: str, lines: bytes, delimiter: str, columns: Seque
     stray = each.filter(pc.invert(pc.match_substring_regex(each, f"^{field}({mark}{field})*$")))
     if not len(stray):
         return
-    line = stray[0].as_py().decode(errors="replace")
+    exact = f'(?:"(?:[^"]|"")*"|[^"{mark}]*)'
+    loose = f'(?:"(?:[^"]|"")*")?(?:[^"{mark}][^{mark}]*)?'
+    harmless = re.compile(mark.join(loose if column in unread else exact for column in columns))
+    texts = (line.decode(errors="replace") for line in stray.to_pylist())
+    if (line := next((text for text in texts if not harmless.fullmatch(text)), None)) is None:
+        return
     position = 0
     for column in columns:  # noqa: B007  The first that is not sound is named.
         if not (sound := re.compile(field + mark).match(line, position)):
