@@ -236,11 +236,10 @@ def test_rows_are_known_in_files_that_were_written_again(nights, deliver, rolled
     assert deliver("thu", 0 if rolled_back else 1, how) == "published"
 
 
-def test_what_an_author_notes_in_a_footer_counts_as_data(nights, deliver):
-    assert [deliver("mon", 0), deliver("tue", 1, {"day": "tue"})] == ["published"] * 2
+def test_rejected_rows_are_known_though_their_writer_stamps_each_file(nights, deliver):
+    assert [deliver("mon", 0, {"job": "1"}), deliver("tue", 1, {"job": "2"})] == ["published"] * 2
     nights.roll_back()
-    assert deliver("again", 1, {"day": "tue", "writer.model.name": "other"}) == "held"
-    assert deliver("wed", 1, {"day": "wed"}) == "published"
+    assert [deliver("again", 1, {"job": "3"}), deliver("unstamped", 1)] == ["held"] * 2
 
 
 def test_the_checksum_depends_on_every_column(tmp_path):
