@@ -26,3 +26,7 @@ Checking each new connection between members would close that. But etcd makes on
 
 On three machines alone there may be no witness to answer: C is paused, A's snapshot is taken before its next heartbeat, and later both wake without B. Their memories and disks are then the same as if
 they had been paused while B died, and a resumed machine's clocks need not jump. `test_a_member_that_wakes_together_with_one_that_lags_is_found_out_by_no_witness` shows that, and is expected to fail.
+
+**What was tried, and what cannot work.** The second case has no fix. Any rule acts alike in its two histories, so it either loses the commit, or never lets two members go on
+when the third dies, which is the single fault that the catalog is there to outlast. The first case has no such proof, since a store does know. The three checks above narrowed it,
+and the check of each new connection has not been tried in code. It would not cover a connection that was already open.

@@ -14,3 +14,5 @@ witnesses does, if it includes a listener. That is safe because nothing lasting 
 **Cost.** That of x7. Three machines still wait if a second one restarts within five seconds of the first one's loss, [which has no fix](bug-x7-snapshot-of-a-stopped-machine.md#what-has-no-fix).
 
 **Open.** So do two that return from a power cut without the third: `test_two_machines_of_three_go_on_unaided_after_a_power_cut` is expected to fail.
+They have the same bytes, and hear the same silence, as two of which one is a snapshot that lacks a published run. So any rule that lets them go on loses that run.
+Letting one chosen pair go on was tried in code, and did lose it: [x7](bug-x7-snapshot-of-a-stopped-machine.md#what-has-no-fix) has the histories.
