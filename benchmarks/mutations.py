@@ -139,7 +139,7 @@ MUTATIONS = {
         tests="pipeline/test_gate.py",
     ),
     "the last check never refuses": Mutation(
-        before="if max(errors.values(), default=0) <= threshold:",
+        before="if not failed:",
         after="if True:",
         tests="pipeline/test_inspection.py",
     ),

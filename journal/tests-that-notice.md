@@ -73,3 +73,8 @@ gave BLAS one thread in each process.
 
 The pipeline's tests imported `benchmarks/`, and two benchmarks imported `tests/`. What they share is now in `support/`, and an import contract
 keeps them apart. The tests of the benchmarks themselves are in `benchmarks/tests/`.
+
+## A test that failed only on a machine that had just started
+
+A log's client took 0 on the monotonic clock for "never listed". That clock begins at boot, so `test_late_requests.py`, in which a listing stays recent for ten minutes, failed in a machine's
+first ten. With the real half second no user could meet it. "Never" is now minus infinity. `unshare --time --monotonic` shows it on any machine.

@@ -249,6 +249,35 @@ def test_a_new_catalog_is_founded_only_on_request(members: LocalCluster) -> None
     assert_whole(members, set())
 
 
+def test_a_new_catalog_takes_no_disk_of_the_right_one_that_is_put_back(
+    members: LocalCluster, tmp_path: Path
+) -> None:
+    write(members, "precious", through=A)
+    members.kill(*MEMBERS)
+    for name in MEMBERS:
+        disk_of(members, name).folder.rename(tmp_path / name)
+    members.start(*MEMBERS)
+    for name in MEMBERS:
+        await_reason(members, name, "every member's disk is empty")
+    starting.found(members.home)
+    assert_whole(members, set())
+
+    def put_back(*names: str) -> None:
+        members.kill(*names)
+        for name in names:
+            shutil.rmtree(folder := disk_of(members, name).folder)
+            (tmp_path / name).rename(folder)
+
+    put_back(A)
+    members.start(A)
+    await_reason(members, A, "its disk holds another catalog")
+    put_back(B, C)
+    members.start(B, C)
+    eventually(lambda: members.report(B) and members.report(C))
+    starting.resume(members.home)
+    assert_whole(members, {"precious"})
+
+
 def test_empty_machines_found_nothing_without_the_token(idle_cluster: LocalCluster) -> None:
     idle_cluster.home.founding_token.unlink()
     idle_cluster.start(*MEMBERS, *idle_cluster.names("store"))

@@ -12,7 +12,7 @@ import pytest
 from graphquilt.cluster import reports
 from graphquilt.cluster.membership.etcd import Admin, running_etcd
 from graphquilt.cluster.membership.member_disk import MemberDisk
-from graphquilt.cluster.membership.witnesses import Heartbeat, Heartbeats, Witness
+from graphquilt.cluster.membership.witnesses import HEARTBEAT_PATH, Heartbeat, Heartbeats, Witness
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Port
 from tests.cluster.test_catalog_safety import leader_of, members, three
@@ -150,6 +150,17 @@ def test_a_witness_with_the_disk_of_another_cluster_stops_no_member(
             mark.unlink()
     members.start("store-0")
     eventually(lambda: min(witness.counts().values()) > 10**6 + 1)
+    assert [etcd_of(members, name) for name in (A, B, C)] == running
+
+
+def test_a_second_cluster_with_the_same_keys_and_witnesses_stops_no_member(members: LocalCluster) -> None:
+    running = [etcd_of(members, name) for name in (A, B, C)]
+    url = f"{members.description.node('store-0').url(Port.SUPERVISOR)}{HEARTBEAT_PATH}/store-0"
+    with reports.client(members.home, 60) as http:
+        for name in (A, B, C):
+            heartbeat = Heartbeat(member=name, count=10**6, catalog=1)
+            http.post(url, content=heartbeat.model_dump_json()).raise_for_status()
+    eventually(lambda: (report := members.report("store-0")) and min(report.heartbeats.values()) > 10**6 + 1)
     assert [etcd_of(members, name) for name in (A, B, C)] == running
 
 

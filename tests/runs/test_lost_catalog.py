@@ -104,3 +104,24 @@ def test_what_one_catalog_decided_is_not_deleted_in_the_name_of_another(home: Ho
     with pytest.raises(UnavailableError, match="catalog was replaced"):
         sweep("run-1-train", ())
     assert home.blobs().spaces() == SPACES
+
+
+@pytest.mark.parametrize("command", ["upload", "remove"])
+def test_a_restored_catalog_spares_a_later_graph_whose_name_is_used_again(
+    home: Home, tmp_path: Path, command: str
+) -> None:
+    edges = tmp_path / "edges.csv"
+    edges.write_text("src,dst\n1,2\n")
+    shutil.copytree(home.path / "catalog", tmp_path / "backup")
+    with closing(home.catalog()) as catalog:
+        StoredGraphs(catalog, home.blobs()).upload(str(edges), "store://latest")
+    later = home.blobs().spaces()
+    shutil.rmtree(home.path / "catalog")
+    shutil.copytree(tmp_path / "backup", home.path / "catalog")
+
+    with closing(home.catalog()) as catalog:
+        graphs = StoredGraphs(catalog, home.blobs())
+        if command == "upload":
+            graphs.upload(str(edges), "store://latest")
+        graphs.remove("store://latest")
+    assert home.blobs().spaces() == later

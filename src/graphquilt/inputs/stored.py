@@ -128,8 +128,7 @@ class StoredGraphs:
         if (stored := self._catalog.get(key)) is None:
             raise UsageError(f"{url} was removed while it was being stored")
         winner = _Entry.model_validate_json(stored.value)
-        for space in attempts - {winner.files.space}:
-            self._blobs.sweep(space)
+        self._sweep_known(attempts - {winner.files.space})
         if winner.part != part or _contents(self._files([winner])) != _contents(files):
             raise another
 
@@ -182,6 +181,11 @@ class StoredGraphs:
         spaces = {space for space in self._blobs.spaces() if space.startswith(prefix)}
         return spaces - self._holds.spaces()
 
+    def _sweep_known(self, spaces: set[str]) -> None:
+        """A space without a note may be a graph that was stored after this catalog's backup was made."""
+        for space in spaces & self._holds.notes().keys():
+            self._blobs.sweep(space)
+
     def files(self, url: str) -> list[StoredFile]:
         """List the graph's files in the same order as a folder's. An incomplete graph is refused."""
         entries = self._entries(url)
@@ -218,8 +222,7 @@ class StoredGraphs:
         spaces = self._unheld_spaces(_space_prefix(url))
         self._holds.note_freed([entry.files.space for entry in self._entries(url)])
         self._catalog.delete_prefix(_key_prefix(url))
-        for space in spaces:
-            self._blobs.sweep(space)
+        self._sweep_known(spaces)
 
     def _entries(self, url: str) -> list[_Entry]:
         found = self._catalog.scan(_key_prefix(url))

@@ -107,7 +107,7 @@ class BucketCatalog:
         self._anchor: Anchor | None = None
         self._checkpoint = 0
         """The revision of the newest checkpoint that we know of."""
-        self._listed_at = 0.0
+        self._listed_at = -math.inf
         """When we began the last listing that we have caught up with, by our monotonic clock."""
         self._seen_renewed: dict[int, float] = {}
         """When we learnt of each lease's last renewal, by the same clock."""

@@ -27,7 +27,8 @@ _KEEPALIVE_SECONDS: Final = 30
 
 def command(host: str, ports: Mapping[int, int]) -> list[str]:
     """`ports` has, for each port that is listened on, etcd's own."""
-    return [sys.executable, "-I", "-S", __file__, host, *(f"{port}:{own}" for port, own in ports.items())]
+    isolated = (sys.executable, "-I", "-S")  # Stricter than `paths.PYTHON`, which cannot be imported here.
+    return [*isolated, __file__, host, *(f"{port}:{own}" for port, own in ports.items())]
 
 
 class Door:

@@ -138,6 +138,8 @@ class Status(NamedTuple):
     is_learner: bool
     committed: int
     applied: int
+    catalog: int
+    """etcd's ID for its cluster, which is drawn when a catalog is founded."""
 
 
 class Fingerprint(NamedTuple):
@@ -192,6 +194,7 @@ class Admin:
             is_learner=status.get("isLearner", False),
             committed=int(status.get("raftIndex", 0)),
             applied=int(status.get("raftAppliedIndex", 0)),
+            catalog=int(status["header"]["cluster_id"]),
         )
 
     def confirm(self) -> None:

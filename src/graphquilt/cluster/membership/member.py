@@ -40,6 +40,10 @@ _AGREEMENT = (
     "the other members to agree, since one of their copies is damaged; "
     "`graphquilt cluster resume` takes the leader's"
 )
+_ITS_OWN_CATALOG = (
+    "an operator, since its disk holds another catalog than the one that is running: "
+    "put back the other members' folders too, or move this one's `catalog` folder aside"
+)
 _ROOM = "room: its data fills the quota, so raise catalog_quota_mib"
 
 Process = subprocess.Popen[bytes]
@@ -95,7 +99,9 @@ class Member:
                 return self._resume()
         while True:
             if leader := self._leader():
-                if self._is_sealed(leader.node) and self._learner_place_is_free(leader):
+                if (slot := self.disk.slot()) and self._is_foreign(slot, leader):
+                    self.state.waiting_for = _ITS_OWN_CATALOG
+                elif self._is_sealed(leader.node) and self._learner_place_is_free(leader):
                     return self._rejoin(leader)
             else:
                 start, self.state.waiting_for = self.starter.decide()
@@ -177,7 +183,7 @@ class Member:
         if not free:
             raise UnavailableError("its last request to join was granted late")
         slot = min(free, key=lambda slot: slot == self.disk.slot())
-        if leader.has(_passed_over_key(self._node.name)):
+        if leader.has(_passed_over_key(self._node.name)) or self._is_foreign(slot, leader):
             self.disk.set_aside(slot)
         self.disk.wipe(slot)
         identities = leader.add_learner(self._node.url(SLOTS[slot]))
@@ -339,6 +345,10 @@ class Member:
     def _is_sealed(self, node: Node) -> bool:
         """Only such a leader is joined. Any other would return empty after a crash, costing the quorum."""
         return any(report.catalog_disk == "sound" for report in reports.ask(self._home, [node]).values())
+
+    def _is_foreign(self, slot: str, leader: Admin) -> bool:
+        """Such a slot may be the last copy of the right catalog, and the leader's a blank one."""
+        return self.disk.catalog(slot) not in (None, leader.status().catalog)
 
     def _learner_place_is_free(self, leader: Admin) -> bool:
         """etcd allows one learner at a time. This removes any learner that nobody is going to promote."""

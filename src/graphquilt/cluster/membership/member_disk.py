@@ -6,9 +6,11 @@ until the next rejoin needs its place. One that may hold what the catalog has lo
 """
 
 import errno
+import re
 import shutil
 import time
 from collections.abc import Collection
+from contextlib import suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -25,6 +27,9 @@ from graphquilt.storage.durable import (
 SLOTS: Final = {"a": Port.CATALOG_PEER_A, "b": Port.CATALOG_PEER_B}
 _SET_ASIDE: Final = "set-aside-"
 _SHORTAGES: Final = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+_NUMBER: Final = rb"[\x80-\xff]*[\x00-\x7f]"
+_LOG_HEADING: Final = re.compile(rb"\x08\x01\x10%b\x1a.\x08%b\x10(%b)" % ((_NUMBER,) * 3), re.DOTALL)
+"""The Protobuf record near the start of each file of etcd's log: a checksum, the member and its cluster."""
 
 
 class Count(NamedTuple):
@@ -119,6 +124,14 @@ class MemberDisk:
 
     def record_former_listeners(self, slot: str, names: Collection[str]) -> None:
         write_checked(self.folder / slot / "former-listeners", " ".join(sorted(names)))
+
+    def catalog(self, slot: str) -> int | None:
+        """etcd's ID for the catalog that the slot is a copy of. A slot may have to be judged without etcd."""
+        for path in (self.folder / slot).glob("member/wal/*.wal"):
+            with suppress(OSError), path.open("rb") as file:
+                if heading := _LOG_HEADING.search(file.read(128)):
+                    return sum((byte & 0x7F) << 7 * place for place, byte in enumerate(heading[1]))
+        return None
 
     def came_as_a_whole(self, slot: str) -> bool:
         """Whether etcd may have copied the leader's database, and not built its own from the log."""

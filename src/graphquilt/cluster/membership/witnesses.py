@@ -44,8 +44,10 @@ _STORE_WITNESSES: Final = 3
 class Heartbeat(Frozen):
     member: str
     count: int
+    catalog: int | None = None
+    """etcd's ID for the member's catalog."""
     may_be_foreign: bool = False
-    """In an answer, that the count may have come from another cluster, together with the witness's disk."""
+    """In an answer, that the count may be another cluster's, which has this witness too or had its disk."""
 
 
 def majority_of(voters: int) -> int:
@@ -103,7 +105,7 @@ class Witness:
     """One machine's memory of the highest count that it has heard from each member."""
 
     def __init__(self, cluster: ClusterDescription, data_dir: Path, fingerprint: str) -> None:
-        """Each count is marked with the `fingerprint` of the credentials under which it was heard."""
+        """Each count is marked with its catalog, and the `fingerprint` of the credentials that we have."""
         self._folder = data_dir / "heartbeats"
         self._fingerprint = fingerprint
         self._members = [node.name for node in cluster.having("catalog")]
@@ -118,13 +120,14 @@ class Witness:
         if heartbeat.member not in self._members:
             raise ValueError(f"{heartbeat.member!r} is no catalog member")
         mark = self._folder / f".{heartbeat.member}"
+        origin = f"{self._fingerprint} {heartbeat.catalog}"
         with self._writing:
             count = max(heartbeat.count, self.counts().get(heartbeat.member, 0))
             make_folder(self._folder)
             overwrite_checked(self._folder / heartbeat.member, str(count))
-            is_marked = read_checked(mark) == self._fingerprint
+            is_marked = read_checked(mark) == origin
             if not is_marked and count == heartbeat.count:
-                overwrite_checked(mark, self._fingerprint)
+                overwrite_checked(mark, origin)
         return Heartbeat(member=heartbeat.member, count=count, may_be_foreign=not is_marked)
 
 
@@ -154,6 +157,7 @@ class Heartbeats:
         self._witnesses = [cluster.node(name) for name in self._panel.names]
         self._disk = disk
         self._slot = slot
+        self._catalog = disk.catalog(slot)
         self._http = http
         self._changed = threading.Condition()
         self._stop = threading.Event()
@@ -294,8 +298,9 @@ class Heartbeats:
     def _tell(self, node: Node, count: int) -> Heartbeat | None:
         """The highest count that this witness has heard, if it answers."""
         url = f"{node.url(Port.SUPERVISOR)}{HEARTBEAT_PATH}/{node.name}"
+        heartbeat = Heartbeat(member=self._name, count=count, catalog=self._catalog)
         try:
-            reply = self._http.post(url, content=Heartbeat(member=self._name, count=count).model_dump_json())
+            reply = self._http.post(url, content=heartbeat.model_dump_json())
             return Heartbeat.model_validate_json(reply.raise_for_status().content)
         except (httpx.HTTPError, OSError, ValueError):
             return None
