@@ -35,4 +35,5 @@ Without one, none of its nights was affected. Of random sound logs, 2% to 14% lo
 
 **Open.** Wrong dates are believed if they follow the true ones with no pause at over 3% of the rate, or go on for weeks at the usual rate. Those are, row for row, the times of a sound log that has lost most of its traffic, and of one that has resumed.
 No function of the input can serve both. The time of the snapshot would tell them apart, but the same input would then give other bits on another day, against promise 4. `--as-of` gives that time as a setting.
+A hold changes no bit, so the clock now [holds a night whose dates leap into the future](bug-m2b-many-dates-in-the-future.md).
 `test_a_twentieth_of_a_years_rows_may_have_the_wrong_year` is expected to fail.

@@ -116,6 +116,23 @@ def test_a_night_with_wrong_dates_does_not_hold_the_next(nights, market):
         assert nights.complete(nights.submit(f"n{night}"), ending(market[night], day)) == "published"
 
 
+def test_a_night_whose_dates_leap_into_the_future_is_held_and_holds_no_other(nights, market):
+    today = time.time() / 86_400
+    states = [
+        nights.complete(nights.submit(f"n{night}"), ending(market[night], today + day))
+        for night, day in enumerate([-3, -2, 364, 0])
+    ]
+    assert states == ["published", "published", "held", "published"]
+    assert "its edges end 364 days in the future" in nights.ledger.run("n2").reason
+
+
+@pytest.mark.parametrize("days", [(-400, 0), (0, 20, 40), (365, 366)], ids=["resumed", "made up", "bookings"])
+def test_dates_may_leap_to_the_present_or_run_ahead_by_small_steps(nights, market, days):
+    today = time.time() / 86_400
+    for night, day in enumerate(days):
+        assert nights.complete(nights.submit(f"n{night}"), ending(market[night], today + day)) == "published"
+
+
 def test_later_dates_show_that_an_old_path_has_a_new_night(nights):
     for day, path in enumerate("aba"):
         tonight = nights.submit(f"n{day}", data=f"d{day}", path=path)

@@ -14,6 +14,9 @@ from graphquilt.runs.records import CENSUS_STEP, PastRun, RecordChanges, RunReco
 _CONCERNS_KEPT: Final = 10
 _SAME_DELIVERY_SECONDS: Final = 3600
 """Several nights that are copied at once may arrive in any order."""
+_DAY: Final = 86_400
+_LONGEST_LEAP_DAYS: Final = 31
+"""Made-up nights may run ahead of the clock, and so may a log of bookings, but they do so by small steps."""
 
 
 def concerns(ledger: Ledger, run: RunRecord, current: RunRecord | None) -> tuple[str, ...]:
@@ -24,6 +27,7 @@ def concerns(ledger: Ledger, run: RunRecord, current: RunRecord | None) -> tuple
     found = list(_out_of_order(ledger, run, current))
     if not run.terms.fresh:
         tonight, last_night = comparison(ledger, run, current)
+        found += _leap_into_the_future(run, tonight, last_night)
         found += checks.concerns(tonight, last_night, run.terms.checks, _earlier_nights(ledger, current))
     if len(found) > _CONCERNS_KEPT:
         found[_CONCERNS_KEPT:] = [f"and {len(found) - _CONCERNS_KEPT:,} more"]
@@ -87,6 +91,19 @@ def _out_of_order(ledger: Ledger, run: RunRecord, current: RunRecord) -> Iterato
         yield f"run {current.id} has a newer snapshot"
     elif not run.terms.fresh and (reason := _why_input_is_old(ledger, run, current)):
         yield reason
+
+
+def _leap_into_the_future(
+    run: RunRecord, tonight: checks.Figures, last_night: checks.Figures
+) -> Iterator[str]:
+    """Many wrong dates look like a log that goes on. Only a clock can tell, and no task may look at one."""
+    ours = tonight.census.end if tonight.census else None
+    theirs = last_night.census.end if last_night.census else None
+    if ours is None or theirs is None or run.spec.settings.as_of:
+        return
+    if ours - max(theirs, run.snapshot_cost.ended) > _LONGEST_LEAP_DAYS * _DAY:
+        days = (ours - run.snapshot_cost.ended) / _DAY
+        yield f"its edges end {days:,.0f} days in the future: if those dates are wrong, give --until"
 
 
 def _why_input_is_old(ledger: Ledger, run: RunRecord, current: RunRecord) -> str | None:
