@@ -21,3 +21,6 @@ An incremental run has no later round, so it gets a step `retrain`, in which onl
 
 Its tests are `test_each_further_attempt_is_another_and_can_be_published` and `test_an_incremental_run_tries_again_too`, and with the real driver and a crash, `tests/runs/test_refusal_in_the_stitch.py`.
 A sound run pays nothing. Each further attempt costs nearly a night, less `train`, since the scratch that it needs has been freed and is made again. So damage that stays is refused after four times as long as before. The spec has one more field.
+
+**On a cluster and on Dask**, at ba28d0f, one partition of three was spoiled after the last round once, twice, three times and for good. A cluster of three workers, and two Dask workers with a bucket, gave the digests that one machine gives.
+Once left the calm run's, and for good was refused after re-cutting. No saved partition was trained again. That held too when the leader, or Dask's driver and one worker, was killed during the second attempt.

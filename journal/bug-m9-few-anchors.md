@@ -21,6 +21,9 @@ In 20 graphs of 3,000 or 4,000 nodes at one in 1,000, fresh and continued, no so
 That floor was taken out again. The setting exists to force a share on a graph of any size, so that thin overlap can be tried, and a floor only removes the scene.
 
 **Open.** `test_a_partition_fails_if_its_few_anchors_are_scrambled` is expected to fail. By default every graph that has so many nodes gets 256 landmarks or more.
+We also tried a test across partitions, by probing the arcs that leave one before the stitch. It cannot serve: with 15 to 52 landmarks, sound partitions scored .98 to 1.18 and scrambled ones 1.09 to 1.28.
+So few landmarks hardly align anything, and the stitch does that work. Where scrambled anchors passed, in three seeds with code version 63, what was published was as good as without them:
+yelp with 31 landmarks scored .452 to .457 for community against .450 to .456, and .216 to .218 for link against .216 to .217. The sound graphs that are refused are in [m9b](bug-m9b-few-landmarks-refused-sound-nights.md).
 
 **Limits.** Scrambled anchors still pass where no anchor can be held out, with any number of landmarks: in a star, a clique, separate pairs, or a graph of a few dozen nodes. There the frame says nothing of which anchor is where, and the stitch's tests stand alone.
 If under five of its ordinary nodes touch an anchor, a partition that has turned away from them is not noticed. By arithmetic, about one turned attempt in 80 passes by luck.

@@ -113,7 +113,7 @@ def test_rings_stay_where_last_weeks_classifier_learnt_them(tmp_path):
     first = last = embed(tmp_path, 0)
     for night in range(1, 8):
         last = embed(tmp_path, night, last)
-    assert cosine_of_ring_members(tmp_path / "graph-0", first, last) > 0.9
+    assert cosine_of_ring_members(tmp_path / "graph-0", first, last) > 0.97
 
 
 def cosine_of_ring_members(graph, first, last):

@@ -185,9 +185,9 @@ def test_a_large_star_is_not_refused_though_nothing_tells_its_leaves_apart(tmp_p
     assert all(error < THRESHOLD for [error] in done.facts("train", "errors"))
 
 
-def around_hubs(hubs):
+def around_hubs(hubs, edges_each=16):
     """Small communities, whose members also have edges to a few hubs that belong nowhere."""
-    members = np.arange(4000).repeat(16)
+    members = np.arange(4000).repeat(edges_each)
     to_hubs = np.stack([members, 4000 + np.random.default_rng(0).integers(hubs, size=len(members))])
     return np.hstack([communities(4000, size=50), to_hubs])
 
@@ -217,6 +217,33 @@ def test_hubs_that_the_frame_itself_cannot_place_do_not_get_a_night_refused(tmp_
     first = embed(tmp_path, edge_table(*around_hubs(56)), partitions=4, nodes_per_landmark=70)
     second = run(first.spec.model_copy(update={"previous": first.manifest}), first.blobs, until="train")
     assert second.refusal is None
+
+
+@pytest.mark.parametrize(("hubs", "nodes_per_landmark"), [(8, 70), (56, 20)])
+def test_landmarks_that_are_linked_by_chance_fail_no_continued_night_and_still_show_damage(
+    tmp_path, hubs, nodes_per_landmark
+):
+    edges = edge_table(*around_hubs(hubs))
+    first = embed(tmp_path, edges, partitions=2, nodes_per_landmark=nodes_per_landmark)
+    second = run(first.spec.model_copy(update={"previous": first.manifest}), first.blobs, until="train")
+    assert all(errors[0] < THRESHOLD / 2 for errors in second.facts("train", "errors"))
+    for damage in DAMAGES.values():
+        with damage():
+            assert first_error(second, 0) > THRESHOLD
+
+
+def test_a_frame_of_one_or_two_directions_fails_no_sound_partition_and_still_shows_a_turned_one(tmp_path):
+    edges = edge_table(*SHAPES["noise"](1000))
+    done = embed(tmp_path, edges, partitions=1, nodes_per_landmark=200, seed=7, until="train")
+    assert done.facts("train", "errors")[0][0] < THRESHOLD
+    with DAMAGES["rotated but for anchors"]():
+        assert first_error(done, 0) > THRESHOLD
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the partition keeps no trace of such a frame")
+def test_a_sound_graph_is_published_though_its_only_landmarks_are_a_few_hubs(tmp_path):
+    edges = edge_table(*around_hubs(56))
+    assert embed(tmp_path, edges, partitions=4, nodes_per_landmark=1000, until="train").refusal is None
 
 
 @pytest.mark.xfail(

@@ -90,12 +90,7 @@ def align(subgraph: Subgraph, model: Model, started: Witnesses) -> Alignment:
     fitted = procrustes.fit(model.vectors(rows), anchors.informed_frame, np.sqrt(1 + arcs_in[rows]))
     if _has_broken_vectors(model) or _has_untrained_nodes(subgraph, model):
         return Alignment(fitted.rotation, 1.0)
-    landed = _held_out_ties(subgraph).sums(model.table)
-    placed = landed.any(axis=1) & _can_held_out_judge(subgraph)
-    targets = anchors.frame[anchors.held_out]
-    error = procrustes.alignment_error(
-        fitted, landed[placed], targets[placed], anchors.frame[anchors.is_global]
-    )
+    error = _held_out_error(subgraph, model, fitted)
     within, to_frame = _ranking_errors(subgraph, model, started)
     if error is None and to_frame is None and (within or 0) <= USUAL_ALIGNMENT_LIMIT:
         return Alignment(fitted.rotation, None)  # It is sound within, which says nothing of its alignment.
@@ -115,12 +110,36 @@ def _has_untrained_nodes(subgraph: Subgraph, model: Model) -> bool:
     return not (model.trained[:nodes] | may_stand_still).all()
 
 
-def _can_held_out_judge(subgraph: Subgraph) -> bool:
-    """With very few landmarks, all are hubs and linked to all. A trained frame may itself fail them."""
+def _held_out_error(subgraph: Subgraph, model: Model, fitted: procrustes.Fit) -> float | None:
+    """Landmarks that seldom meet are linked by chance, which a trained frame does not follow.
+
+    Then it is enough if the partition's own held-out anchors are clearly in place, as their arcs have put
+    them. Hubs may belong nowhere, and then nothing can place them.
+    """
+    anchors = subgraph.anchors
+    rows = anchors.held_out_rows
+    targets = anchors.frame[anchors.held_out]
+
+    def error_of(landed: F32) -> float | None:
+        placed = landed.any(axis=1)
+        everywhere = anchors.frame[anchors.is_global]
+        return procrustes.alignment_error(fitted, landed[placed], targets[placed], everywhere)
+
+    by_links = _held_out_ties(subgraph).sums(model.table)
+    if _do_links_fit_the_frame(subgraph):
+        return error_of(by_links)
+    degrees = handles.degrees(subgraph.handles[rows])
+    if np.median(degrees) >= MOST_ARCS:
+        return error_of(np.zeros_like(by_links))
+    is_fair = subgraph.mask(subgraph.owned)[rows] & (degrees < MOST_ARCS)
+    own = error_of(model.vectors(rows) * is_fair[:, None])
+    return own if own is not None and own <= tuning.WORST_ERROR_OF_THE_FRAME else error_of(by_links)
+
+
+def _do_links_fit_the_frame(subgraph: Subgraph) -> bool:
+    """Whether they would put the held-out anchors near their places in a perfect partition."""
     anchors = subgraph.anchors
     if not (subgraph.has_trained_frame and len(anchors.links)):
-        return True
-    if np.median(handles.degrees(subgraph.handles[anchors.held_out_rows])) < MOST_ARCS:
         return True
     perfect = Model.on(fixed_point.empty_table(subgraph.size), 0)
     perfect.set(anchors.rows, anchors.frame)
@@ -175,11 +194,19 @@ def _ranking_errors(
         within = _error_within(subgraph, model)
     to_anchors = error_of(is_anchor[heads])
     leaving = error_of(is_outside[heads])
+    if procrustes.directions(anchors.frame[anchors.is_global]) < tuning.FEWEST_DIRECTIONS:
+        # Such probes may fail any partition. If they do, it is judged as if it had none.
+        to_anchors = _if_passed(to_anchors)
+        leaving = _if_passed(leaving)
     if to_anchors is None and leaving is None:
         to_anchors = _turning_error(subgraph, model, started, is_anchor | is_outside, fewest=_FEWEST_NODES)
     if leaving is None:
         leaving = _turning_error(subgraph, model, started, is_outside, fewest=FEWEST_PROBES)
     return within, worst(to_anchors, leaving)
+
+
+def _if_passed(error: float | None) -> float | None:
+    return error if (error or 0) <= USUAL_ALIGNMENT_LIMIT else None
 
 
 def _turning_error(

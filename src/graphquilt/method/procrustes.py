@@ -23,6 +23,13 @@ def _effective_rank(singular_values: F32) -> float:
     return float(np.square(np.sqrt(singular_values).sum(dtype=np.float64)) / whole) if whole else 0.0
 
 
+def directions(vectors: F32) -> float:
+    """About how many they span."""
+    vectors = unit(vectors)
+    _, singular_values, _ = svd(cross_products(vectors, vectors))
+    return _effective_rank(singular_values)
+
+
 def fit(anchors: F32, frame: F32, weights: F32) -> Fit:
     """Orthogonal Procrustes: the rotation that brings the anchors' directions closest to the frame's."""
     covariance = cross_products(unit(anchors) * weights[:, None], unit(frame))
@@ -41,13 +48,11 @@ def alignment_error(fitted: Fit, held_out: F32, frame: F32, everywhere: F32) -> 
     however well the held-out anchors land: they may all lie in the few directions that the fit does fix.
     Otherwise, with no anchors held out, there is no error to give.
     """
-    everywhere = unit(everywhere)
-    _, singular_values, _ = svd(cross_products(everywhere, everywhere))
-    if fitted.rank < tuning.LEAST_COVERAGE * _effective_rank(singular_values):
+    if fitted.rank < tuning.LEAST_COVERAGE * directions(everywhere):
         return 1.0
     if not len(held_out):  # The graph is tiny, or hardly any two landmarks meet.
         return None
-    return distance(multiply(held_out, fitted.rotation), frame, everywhere)
+    return distance(multiply(held_out, fitted.rotation), frame, unit(everywhere))
 
 
 def distance(landed: F32, frame: F32, everywhere: F32) -> float:

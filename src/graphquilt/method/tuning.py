@@ -189,7 +189,9 @@ FEWEST_HELD_OUT = 8
 ENOUGH_TIES = 4
 """A held-out anchor with so many informative links or arcs is as good as any."""
 WORST_ERROR_OF_THE_FRAME = 0.5
-"""Held-out hubs are no test if they would score worse than this even in a perfect partition."""
+"""Links are no test of held-out anchors if they would score worse than this even in a perfect partition."""
+FEWEST_DIRECTIONS = 4
+"""In a frame that spans fewer, a random landmark is about as near to a node as the one that it is tied to."""
 STANDARD_ERRORS_OF_A_TURN = 2.5
 """Nodes must face their hubs by so many. A turned partition does once in 160 times."""
 LEAST_COVERAGE = 0.25
