@@ -179,6 +179,36 @@ def test_nights_with_wrong_dates_hold_neither_their_correction_nor_a_later_night
         assert nights.complete(nights.submit(f"n{number}"), having(week_until(day), dated)) == "published"
 
 
+@pytest.fixture(scope="module")
+def mixed(tmp_path_factory):
+    """The census of a dated log until one day, beside an undated table as it was on another."""
+    folder = tmp_path_factory.mktemp("mixed")
+    edges = np.random.default_rng(5).integers(0, 2000, (2, 30_000))
+
+    def mixed(until, today):
+        times = (np.arange(100 * until) * 864 + 1_800_000_000).astype("datetime64[s]")
+        (graph := folder / f"{until}-{today}").mkdir(exist_ok=True)
+        pq.write_table(edge_table(*edges[:, : len(times)], time=times), graph / "log.parquet")
+        wishes = edges[:, 400 * today :][:, :8000]
+        pq.write_table(edge_table(*wishes, relation="wants"), graph / "wishes.parquet")
+        return counted(graph, folder / "counted")
+
+    return mixed
+
+
+@pytest.mark.parametrize(("before", "missed"), [((40, 41, 42), 40), ((40, 45, 46), 41)], ids=str)
+def test_todays_undated_table_does_not_excuse_a_backfill_of_the_log(nights, mixed, before, missed):
+    for day in before:
+        assert nights.complete(nights.submit(f"n{day}"), mixed(day, day)) == "published"
+    assert nights.complete(nights.submit("missed"), mixed(missed, before[-1] + 1)) == "held"
+    assert "its newest edge is older" in nights.ledger.run("missed").reason
+
+
+def test_wrong_dates_beside_an_undated_table_do_not_hold_the_next_night(nights, mixed):
+    for day, dated in [(40, 40), (41, 400), (42, 42)]:
+        assert nights.complete(nights.submit(f"n{day}"), ending(mixed(day, day), dated)) == "published"
+
+
 def test_the_same_edges_with_older_dates_are_a_backfill(nights):
     for day, state in [(10, "published"), (16, "published"), (11, "held")]:
         assert nights.complete(nights.submit(f"n{day}"), having(week_until(10), day)) == state
@@ -294,6 +324,25 @@ def test_old_files_without_times_are_held_unless_their_edges_move_on(nights, mar
         os.utime(file, (0, time.time() - 3600 * hours))
         found = nights.complete(submit(nights, f"n{night}", file), market[night])
     assert found == state
+
+
+@pytest.mark.parametrize("ends", [(7, 7, 7, 7), (0, 0, 0, 7)], ids=["never changed", "dated by the week"])
+def test_dates_that_end_together_do_not_excuse_a_backfill(nights, market, ends):
+    for night, day in zip((0, 1, 2, 4), ends, strict=True):
+        assert nights.complete(nights.submit(f"n{night}"), ending(market[night], day)) == "published"
+    assert nights.complete(nights.submit("missed"), ending(market[3], 7)) == "held"
+
+
+def test_dates_that_end_together_do_not_excuse_old_files(nights, market):
+    for night, state in [(1, "published"), (0, "held")]:
+        (file := nights.folder / f"{night}.csv").write_text(f"src,dst\na,n{night}\n")
+        os.utime(file, (0, time.time() - 86_400 * (2 - night)))
+        assert nights.complete(submit(nights, f"n{night}", file), ending(market[night], 7)) == state
+
+
+def test_a_night_that_is_known_by_its_dates_may_be_corrected_under_another_path(nights, market):
+    for run_id, night, day in [("mon", 0, 0), ("tue", 2, 1), ("corrected", 1, 1)]:
+        assert nights.complete(nights.submit(run_id), ending(market[night], day)) == "published"
 
 
 def test_a_correction_in_place_may_remove_the_newest_file(nights):

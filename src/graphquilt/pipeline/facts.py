@@ -85,6 +85,8 @@ class DistinctEdges(Frozen):
     """A MinHash, in hexadecimal. Two nights' bytes agree as often as an edge of either is an edge of both."""
     long_sketch: str = ""
     """Another, which shows smaller changes. Version 0.3 had only the first."""
+    dated_sketch: str = ""
+    """One as long, of only the edges that have times. It is empty if all of them do, or none."""
 
     def error(self, relation: str) -> float:
         """The standard error of a relation's count. An empty sample is no surer than a sample of one."""

@@ -353,7 +353,18 @@ def moves_on(tonight: Figures, last_night: Figures, night_before: Figures) -> bo
     A later night keeps what last night changed, and changes what both had. An earlier one undoes the changes.
     Where all three differ, nothing shows their order.
     """
-    sketches = [_sketch(night) for night in (tonight, last_night, night_before)]
+    return _sketches_move_on([_sketch(night) for night in (tonight, last_night, night_before)])
+
+
+def _dated_edges_move_on(tonight: Figures, last_night: Figures, night_before: Figures) -> bool:
+    """A table without times is read as it is today, even by a backfill. So it says nothing of the dates."""
+    nights = (tonight, last_night, night_before)
+    if not any(map(_dated_sketch, nights)):
+        return moves_on(*nights)
+    return _sketches_move_on([_dated_sketch(night) or _long_sketch(night) for night in nights])
+
+
+def _sketches_move_on(sketches: Sequence[bytes]) -> bool:
     if not all(sketches):
         return False
     fewer, undone, by_chance = _odd_bytes(sketches)
@@ -413,7 +424,13 @@ def ends_wrong_dates(tonight: Figures, nights: Sequence[Figures]) -> bool:
     if ahead is None or ahead <= (lag(nights[sound], tonight) or timedelta()):
         return False
     is_correction = _has_same_edges(tonight, nights[-1]) and not _has_same_edges(tonight, nights[sound])
-    return is_correction or moves_on(tonight, nights[-1], nights[-2])
+    return is_correction or _dated_edges_move_on(tonight, nights[-1], nights[-2])
+
+
+def are_told_apart_by_dates(line: Sequence[Figures]) -> bool:
+    """Whether all the edges of these nights have times, and each night ends clearly after the last."""
+    steps = list(pairwise(line))
+    return bool(steps) and all(lag(earlier, later) and not _dated_sketch(later) for earlier, later in steps)
 
 
 def lag(night: Figures, other: Figures) -> timedelta | None:
@@ -430,6 +447,11 @@ def _sketch(night: Figures) -> bytes:
 
 def _long_sketch(night: Figures) -> bytes:
     return bytes.fromhex(night.census.distinct.long_sketch) if night.census and night.census.distinct else b""
+
+
+def _dated_sketch(night: Figures) -> bytes:
+    distinct = night.census and night.census.distinct
+    return bytes.fromhex(distinct.dated_sketch) if distinct else b""
 
 
 def _has_same_edges(one: Figures, other: Figures) -> bool:

@@ -144,9 +144,11 @@ def _why_edges_are_old(
             return f"its newest edge is older than that of run {current.id}, by {lag}"
     elif has_old_name and not (moves_on or checks.lag(last_night, tonight)):
         return f"its ID or its path was first submitted before the input of run {current.id}"
-    elif not (tonight.has_dates and last_night.has_dates):
+    elif not checks.lag(last_night, tonight):  # Dates that end together say no more of the order than none.
+        line = _line(ledger, current)
         is_in_place = run.place == current.place
-        if checks.is_backfill(tonight, _line(ledger, current), may_correct=is_in_place):
+        is_same_night = tonight.has_dates and checks.are_told_apart_by_dates(line)
+        if checks.is_backfill(tonight, line, may_correct=is_in_place or is_same_night):
             return f"its edges are those of a night before run {current.id}, unless it corrects that run"
         if _has_older_files(run, current) and not (moves_on or is_in_place):
             return f"its files are older than those of run {current.id}"

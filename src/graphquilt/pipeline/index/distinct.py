@@ -4,6 +4,7 @@ An edge's *fingerprint* is a hash of the keys at its ends, and the sample is the
 So an edge is sampled once however often it is repeated, and on every night that has it.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable
 from itertools import chain
@@ -14,6 +15,7 @@ import numpy as np
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.kernels.columns import F64, I32, I64
 from graphquilt.kernels.randomness import derive, hashes
+from graphquilt.method.recency import UNDATED
 from graphquilt.pipeline.facts import DistinctEdges
 
 Fingerprints: TypeAlias = dict[str, list[int]]
@@ -31,13 +33,29 @@ def _sampled_share(spec: RunSpec) -> float:
     return _SAMPLED_ROWS / max(spec.snapshot.edge_rows, _SAMPLED_ROWS)
 
 
+def _fingerprints(ends: I64) -> I64:
+    return hashes(derive("fingerprint"), 3 * ends[0] + ends[1])
+
+
 def sample_fingerprints(spec: RunSpec, ends: I64, relations: I32, names: list[str]) -> Fingerprints:
     """ends[:, i] are the hashes of the keys of edge i, whose relation is names[relations[i]]."""
-    fingerprints = hashes(derive("fingerprint"), 3 * ends[0] + ends[1])
+    fingerprints = _fingerprints(ends)
     rows = np.flatnonzero(fingerprints <= int(_sampled_share(spec) * (1 << 63)) - 1)
     fingerprints = fingerprints[rows]
     relations = relations[rows]
     return {name: np.unique(fingerprints[relations == code]).tolist() for code, name in enumerate(names)}
+
+
+def sample_dated(spec: RunSpec, ends: I64, times: I64) -> list[int]:
+    """The fingerprints of a sample of the edges that have `times`, which is empty if the graph has none.
+
+    Its share is a power of two, or else the growth of an undated table would change it on every night.
+    """
+    if not len(times):
+        return []
+    fingerprints = _fingerprints(ends)
+    highest = (1 << 63 + math.ceil(math.log2(_sampled_share(spec)))) - 1
+    return sorted(set(fingerprints[(fingerprints <= highest) & (times != UNDATED)].tolist()))
 
 
 def sum_rows(keys: I64, relations: I32, names: list[str], weights: F64, times: I64) -> int:
@@ -56,8 +74,8 @@ def sum_rows(keys: I64, relations: I32, names: list[str], weights: F64, times: I
     return (int(rows.sum()) + int(keys[2 * edges :].sum())) % 2**64
 
 
-def count_distinct(spec: RunSpec, splits: Iterable[Fingerprints]) -> DistinctEdges:
-    """Merge the samples of all the splits."""
+def count_distinct(spec: RunSpec, splits: Iterable[Fingerprints], dated: list[int]) -> DistinctEdges:
+    """Merge the samples of all the splits. Those of the `dated` edges are given if others have no times."""
     by_relation = defaultdict[str, set[int]](set)
     for split in splits:
         for name, fingerprints in split.items():
@@ -69,6 +87,7 @@ def count_distinct(spec: RunSpec, splits: Iterable[Fingerprints]) -> DistinctEdg
         sampled_share=share,
         sketch=_sketch(descending, _SKETCH_LENGTH),
         long_sketch=_sketch(descending, _LONG_SKETCH_LENGTH),
+        dated_sketch=_sketch(sorted(dated, reverse=True), _LONG_SKETCH_LENGTH) if dated else "",
     )
 
 

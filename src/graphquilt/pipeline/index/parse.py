@@ -23,7 +23,13 @@ from graphquilt.method.weights import Moments, lifted, moments
 from graphquilt.pipeline import imprints
 from graphquilt.pipeline.facts import DistinctEdges
 from graphquilt.pipeline.history import Night
-from graphquilt.pipeline.index.distinct import Fingerprints, count_distinct, sample_fingerprints, sum_rows
+from graphquilt.pipeline.index.distinct import (
+    Fingerprints,
+    count_distinct,
+    sample_dated,
+    sample_fingerprints,
+    sum_rows,
+)
 from graphquilt.pipeline.index.holdout import EdgeSample, Period, Unseen, sample_edges
 from graphquilt.pipeline.index.stray_times import Marks
 from graphquilt.pipeline.layout import layout
@@ -57,6 +63,7 @@ class SplitLabels(Frozen):
     types: list[TypeUse]
     relations: dict[str, Moments]
     fingerprints: Fingerprints
+    dated_fingerprints: list[int]
     sum_of_rows: int
     tables: list[Tally]
     dated_relations: list[str]
@@ -185,6 +192,7 @@ def parse(task: Task) -> Parsed:
             types=types,
             relations=dict(zip(relation_names, sums, strict=True)),
             fingerprints=sample_fingerprints(task.spec, hashes, relations, relation_names),
+            dated_fingerprints=sample_dated(task.spec, hashes, times),
             sum_of_rows=sum_of_rows,
             tables=by_table(rows.tally for rows in split),
             dated_relations=_relation_names(each for each in edges if "time" in each),
@@ -266,10 +274,12 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
         for name, sums in split.relations.items():
             edges[name] += sums
     _check_count("relations", len(edges), MOST_RELATIONS)
+    all_dated = sum(sum(split.marks.rows) for split in splits) == sum(sums.count for sums in edges.values())
+    dated = [] if all_dated else [each for split in splits for each in split.dated_fingerprints]
     labels = Labels(
         types={use.name: use.textual for use in types},
         relations=dict(sorted(edges.items())),
-        distinct=count_distinct(task.spec, [split.fingerprints for split in splits]),
+        distinct=count_distinct(task.spec, [split.fingerprints for split in splits], dated),
         checksum=f"{sum(split.sum_of_rows for split in splits) % 2**64:016x}",
         tables=tables,
         dated_relations=sorted({name for split in splits for name in split.dated_relations}),
