@@ -1,6 +1,7 @@
 """`run --export` from the command line, with the real pipeline."""
 
 import json
+import shutil
 import signal
 import socket
 
@@ -58,6 +59,15 @@ def test_embedded_nights(graph, tmp_path):
     assert commands.ask("status")["run_id"] == "b"
     commands.do("run", graph, "--run-id", "a", "--export", tmp_path / "other")
     assert contents(tmp_path / "other") == contents(out)
+
+
+def test_a_killed_export_does_not_take_the_place_of_the_next_night(graph, tmp_path):
+    commands, out = Commands(tmp_path / "home"), tmp_path / "out"
+    crashing = Commands(commands.home, {"GRAPHQUILT_CRASH_AT": "before-marking-export"})
+    assert crashing.attempt("run", graph, "--run-id", "a", "--export", out)[0] == -signal.SIGKILL
+    shutil.rmtree(out)
+    code, _, _ = commands.attempt("run", graph, "--run-id", "b", "--export", out)
+    assert (code, exported_run(out)) == (0, "b")
 
 
 def test_a_place_that_is_down_keeps_no_run_from_being_published(graph, tmp_path, s3_url):

@@ -287,8 +287,6 @@ class Caller:
         if stored.record.state == "running":
             if run.id == self._run_id:
                 patiently(partial(self._keep_time, stored))
-            else:
-                patiently(partial(Exports(ledger).give_way, stored.record, fence))
             fleet.check_term()
             patiently(partial(retention.make_room, ledger, fleet.blobs))
             # Commands that fail for their deadline free nothing, and every night's may.
@@ -300,6 +298,7 @@ class Caller:
             return
         patiently(self.turns.fail_abandoned)
         patiently(self.turns.forget_the_gone)
+        patiently(partial(Exports(ledger).give_way, own_run_id=self._run_id, fence=fence))
         if patiently(Exports(ledger).due):
             perform_all = (
                 partial(chores.export_while_due, fleet) if self._scheduler else in_this_process(fleet.blobs)

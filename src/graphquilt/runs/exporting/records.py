@@ -179,13 +179,23 @@ class Exports:
                 return
             tried = entry
 
-    def give_way(self, run: RunRecord, fence: int) -> None:
-        """This run's command may be dead. So leave its export to it, if a later run wants the same place."""
-        later = (self.own(other) for other in self._ledger.queue() if other.order > run.order)
-        places = {export.options.place for export in later if export}
-        if (export := self.own(run)) and export.options.place in places:
-            fields = {"state": "left to the client", "reason": "a later run is to be exported there"}
-            self.change(export, fields, states=OPEN, fence={LEADER: fence})
+    def give_way(self, *, own_run_id: str, fence: int) -> None:
+        """Another run's command may be dead. So leave its export to it, if a later run wants that place."""
+        runs = {run.space: run for run in self._ledger.runs()}
+        exports = [(export, runs[export.space]) for export in self.all() if export.space in runs]
+        last = {
+            export.options.place: run.order
+            for export, run in sorted(exports, key=lambda each: each[1].order)
+            if export.status(run).state != "dropped"
+        }
+        fields = {"state": "left to the client", "reason": "a later run is to be exported there"}
+        for export, run in exports:
+            if (
+                export.state in OPEN
+                and run.id != own_run_id
+                and last.get(export.options.place, 0) > run.order
+            ):
+                self.change(export, fields, states=OPEN, fence={LEADER: fence})
 
     def erase(self, run: RunRecord) -> None:
         self._catalog.delete_prefix(f"{_PREFIX}{run.space}/")
