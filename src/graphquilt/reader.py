@@ -11,7 +11,7 @@ import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from itertools import compress
-from typing import Any, BinaryIO, NamedTuple, Self, overload
+from typing import Any, NamedTuple, Self, overload
 
 import numpy as np
 import pyarrow as pa
@@ -178,12 +178,15 @@ class Pin:
                         vars(self._connections).pop("ledger", None)
                         continue
                     except (AccessDeniedError, NotWrittenError):
-                        self._mark = self._mark or self.ledger.holds.mark(self.record.space)
+                        # The file of marks may have been replaced.
+                        earlier, self._mark = self._mark, self.ledger.holds.mark(self.record.space)
+                        if earlier:
+                            earlier.close()
                         continue
                     self._leave_forebears()
 
 
-def _hold_published(ledger: Ledger, run_id: str | None) -> tuple[RunRecord, Lease | None, BinaryIO | None]:
+def _hold_published(ledger: Ledger, run_id: str | None) -> tuple[RunRecord, Lease | None, ExitStack | None]:
     while True:
         record = ledger.current() if run_id is None else ledger.run(run_id)
         if record is None:
@@ -199,7 +202,7 @@ def _hold_published(ledger: Ledger, run_id: str | None) -> tuple[RunRecord, Leas
             continue
 
 
-def _mark(ledger: Ledger, record: RunRecord) -> BinaryIO | None:
+def _mark(ledger: Ledger, record: RunRecord) -> ExitStack | None:
     """Retention retires a run before it last looks for marks. So ours counts unless it is retired."""
     with ExitStack() as undo:
         if mark := ledger.holds.mark(record.space):

@@ -50,6 +50,25 @@ def test_its_run_stays_in_a_folder_until_it_is_closed(nights, monkeypatch):
     assert nights.clean_up(keep=1) == ["c"]
 
 
+@pytest.mark.parametrize("file_of_marks", ["never copied", "restored"])
+def test_its_run_stays_in_a_folder_whose_catalog_was_copied(nights, monkeypatch, file_of_marks):
+    nights.publish("a")
+    marks = nights.folder / "home/catalog/readers"
+    if file_of_marks == "never copied":
+        marks.unlink()
+    with monkeypatch.context() as patch:
+        patch.setattr(Holds, "take", Mock(side_effect=AccessDeniedError("no")))
+        pin = reader.Pin(nights.folder / "home", None)
+    if file_of_marks == "restored":
+        marks.unlink()
+        marks.touch()
+    with closing(pin):
+        nights.publish("b", "c")
+        assert nights.clean_up(keep=1) == ["a", "c"]
+    assert marks.exists()
+    assert nights.clean_up(keep=1) == ["c"]
+
+
 def test_in_a_bucket_a_burst_of_runs_does_not_push_out_the_one_that_was_just_current(tmp_path, s3_url):
     cli = Commands(tmp_path, Home(s3_url))
     for run_id in "abcd":

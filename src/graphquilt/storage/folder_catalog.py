@@ -60,7 +60,7 @@ class FolderCatalog(BucketCatalog):
         self._is_reader = is_reader
         self._must_write = False
         self._has_probed = True
-        self.marks = Marks(home / _MARKS)
+        self.marks = Marks(home / _MARKS, home)
         self._folder.tidy()
 
     @property

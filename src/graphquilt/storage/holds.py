@@ -5,8 +5,8 @@ proves that the space is a leftover and not something that the catalog has merel
 """
 
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
-from typing import BinaryIO, Final
+from contextlib import ExitStack, suppress
+from typing import Final
 
 from graphquilt.errors import OutcomeUnknownError
 from graphquilt.storage.catalog import ABSENT, Catalog, Lease
@@ -57,7 +57,7 @@ class Holds:
         """The spaces that someone holds. Readers write these keys, so their form is not trusted."""
         return {key.removeprefix("holds/").partition("/")[0] for key in self._catalog.scan("holds/")}
 
-    def mark(self, space: str) -> BinaryIO | None:
+    def mark(self, space: str) -> ExitStack | None:
         """Keep a space without writing, until the result is closed. Returns None if that cannot be done."""
         return self._marks.mark(space) if self._marks else None
 
