@@ -47,6 +47,14 @@ def test_scratch_has_a_copy_at_home_wherever_its_task_ran_and_precious_blobs_sta
     assert blobs.spaces() == {"run"} and not (worker.folder / SPACE).exists()
 
 
+def test_a_sweep_reaches_a_store_that_has_become_only_a_worker(fleet: Stores) -> None:
+    ref = fleet.client().put_sections("run", [b"erased"], affinity=0)
+    assert fleet.nodes[2] in fleet.holders(ref)
+    del fleet.urls["store2"]
+    fleet.client().sweep("run")
+    assert fleet.holders(ref) == []
+
+
 def test_a_task_writes_and_reads_its_own_machines_copy_without_any_server(fleet: Stores) -> None:
     here = fleet.nodes[2]
     here.kill()

@@ -127,7 +127,7 @@ class ReplicatedBlobs(Blobs):
         self._catalog_identity.cache_clear()
         request = self._change("/sweep", [space, *{ref.digest for ref in keep}])
         check_same_catalog(decided_by, request.catalog)
-        self._tell((node, request) for node in (self._ring.everyone if is_scratch(space) else self.nodes))
+        self._tell((node, request) for node in self._ring.everyone)  # A worker may once have been a store.
 
     def adopt(self) -> list[str]:
         request = self._change("/adopt", [])
