@@ -55,7 +55,7 @@ class Nights:
             assert self.complete(self.submit(run_id)) == "published"
 
     def roll_back(self):
-        self.ledger.roll_back(self.ledger.before_current().id)
+        self.ledger.roll_back()
         return self.current
 
     def clean_up(self, keep):

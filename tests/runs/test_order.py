@@ -3,7 +3,9 @@
 from contextlib import suppress
 
 import pytest
+from typer.testing import CliRunner
 
+from graphquilt.cli import app
 from graphquilt.driver.recorder import Deadlines, End
 from graphquilt.embedding import raise_unless_usable
 from graphquilt.errors import HeldError, OutcomeUnknownError, UnavailableError, UsageError
@@ -11,6 +13,7 @@ from graphquilt.home import Config, Home
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.pipeline.facts import Census, Holdout, Recall
 from graphquilt.published.export.options import ExportOptions
+from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.metrics import RunMetrics
 from graphquilt.runs.status import status
 from graphquilt.runs.submission import Submission, Submitter
@@ -85,6 +88,25 @@ def test_a_plain_rollback_goes_to_the_run_that_was_current_before(nights):
         nights.roll_back()
     nights.ledger.roll_back("after")
     assert nights.roll_back() == "first"
+
+
+@pytest.mark.parametrize(("other", "current"), [("b", "a"), (None, "b")])
+def test_a_plain_rollback_that_another_overtakes_goes_one_back_from_there(
+    nights, monkeypatch, other, current
+):
+    nights.publish("a", "b", "c", "d")
+    home = ["--home", str(nights.folder / "home")]
+    real = Ledger.change
+
+    def overtaken(*arguments, **changes):
+        monkeypatch.undo()
+        assert CliRunner().invoke(app, ["rollback", *filter(None, [other]), *home]).exit_code == 0
+        return real(*arguments, **changes)
+
+    monkeypatch.setattr(Ledger, "change", overtaken)
+    assert CliRunner().invoke(app, ["rollback", *home]).output == f"run {current} is current\n"
+    assert nights.current == current
+    assert nights.ledger.run("c").rolled_back
 
 
 def test_retention_keeps_the_run_that_a_rollback_would_go_to(nights):

@@ -222,9 +222,7 @@ def rollback(
     from graphquilt.runs.exporting.client import stop_rolled_back
 
     with open_ledger(home) as ledger:
-        run_id = run_id or ledger.before_current().id
-        ledger.roll_back(run_id)
-        echo(f"run {run_id} is current")
+        echo(f"run {ledger.roll_back(run_id)} is current")
         stop_rolled_back(ledger, say)
         with suppress(UnavailableError):  # It has taken effect, and must not be taken for one to repeat.
             for under_way in ledger.queue():

@@ -585,18 +585,23 @@ class Ledger:
             hint = f"; `graphquilt rollback {run_id}` returns to it" if state == "published" else ""
             raise UsageError(f"run {run_id} is {state}: only a held run can be promoted{hint}")
 
-    def roll_back(self, run_id: str) -> None:
-        """Make a published run the current one. Runs that have already begun will be held when they end."""
-        while (stored := self.find(run_id)).record.state == "published":
+    def roll_back(self, run_id: str | None = None) -> str:
+        """Make a published run the current one, by default the one before it, and return its ID.
+
+        Runs that have already begun will be held when they end.
+        """
+        while True:
+            current = self.pointer().revision  # The choice of the one before holds only while this does.
+            target = self.find(run_id or self.before_current().id)
+            if (state := target.record.state) != "published":
+                hint = f"; `graphquilt promote {run_id}` makes it current" if state == "held" else ""
+                raise UsageError(f"run {run_id} is {state}: only a published run can be rolled back to{hint}")
             try:
-                if self._roll_back(stored):
-                    return
+                is_done = self._roll_back(target, current)
             except OutcomeUnknownError:
-                self._settle_rollback(stored)
-                return
-        state = stored.record.state
-        hint = f"; `graphquilt promote {run_id}` makes it current" if state == "held" else ""
-        raise UsageError(f"run {run_id} is {state}: only a published run can be rolled back to{hint}")
+                is_done = self._settle_rollback(target, current)
+            if is_done:
+                return target.record.id
 
     def note_old_rollback(self, run_id: str) -> None:
         """Version 0.3 rejected the input of a run that it rolled back, but did not mark the run."""
@@ -605,24 +610,25 @@ class Ledger:
                 return
             self.change(stored, expect={}, rolled_back=True, exit_code=RefusedError.exit_code)
 
-    def _settle_rollback(self, target: Stored) -> None:
-        """Every try expects the same revision of the record, so at most one of them takes effect."""
+    def _settle_rollback(self, target: Stored, current: int) -> bool:
+        """Every try expects the same revisions, so at most one takes effect. Returns whether one has."""
         run_id = target.record.id
 
-        def settle() -> None:
-            while self.find(run_id).revision == target.revision:
-                self._roll_back(target)
+        def settle() -> bool:
+            while self.pointer().revision == current and self.find(run_id).revision == target.revision:
+                self._roll_back(target, current)
+            return self.find(run_id).revision != target.revision
 
         try:
-            patiently(settle)
+            return patiently(settle)
         except UnavailableError as error:
             advice = f"To be sure, use `graphquilt rollback {run_id}`: a plain one might go back once more"
             raise UnavailableError(f"the rollback may have taken effect ({error}). {advice}") from error
 
-    def _roll_back(self, target: Stored) -> bool:
+    def _roll_back(self, target: Stored, current: int) -> bool:
         """One commit also sees that neither the runs which it leaves nor their inputs come back."""
         begun, revision = self._begun()
-        expect = {ORDER: revision, CURRENT: self.pointer().revision}
+        expect = {ORDER: revision, CURRENT: current}
         runs = {stored.record.id: stored for stored in self.all_stored()}
         succession = self.succession()
         erased = {each: past for each, past in self.past().items() if each in succession and each not in runs}
