@@ -232,6 +232,16 @@ def test_landmarks_that_are_linked_by_chance_fail_no_continued_night_and_still_s
             assert first_error(second, 0) > THRESHOLD
 
 
+def test_a_crowd_that_shares_a_few_hubs_is_not_refused_for_a_few_edges_within_it(tmp_path):
+    edges = edge_table(*SHAPES["biclique"](1500), dst_type="b"), edge_table(*SHAPES["tree"](60))
+    first = embed(tmp_path, *edges, partitions=3)
+    second = run(first.spec.model_copy(update={"previous": first.manifest}), first.blobs, until="train")
+    assert all(errors[0] < THRESHOLD / 2 for errors in second.facts("train", "errors"))
+    for damage in ("untrained", "noise", "noise but for anchors", "rotated but for anchors"):
+        with DAMAGES[damage]():
+            assert all(first_error(second, partition) > THRESHOLD for partition in range(3))
+
+
 def test_a_frame_of_one_or_two_directions_fails_no_sound_partition_and_still_shows_a_turned_one(tmp_path):
     edges = edge_table(*SHAPES["noise"](1000))
     done = embed(tmp_path, edges, partitions=1, nodes_per_landmark=200, seed=7, until="train")

@@ -114,38 +114,43 @@ def _held_out_error(subgraph: Subgraph, model: Model, fitted: procrustes.Fit) ->
     """Landmarks that seldom meet are linked by chance, which a trained frame does not follow.
 
     Then it is enough if the partition's own held-out anchors are clearly in place, as their arcs have put
-    them. Hubs may belong nowhere, and then nothing can place them.
+    them. Hubs may belong nowhere, and then nothing can place them. If the frame is one clump, the links
+    need only put them where they would in a perfect partition.
     """
     anchors = subgraph.anchors
     rows = anchors.held_out_rows
-    targets = anchors.frame[anchors.held_out]
+    in_frame = anchors.frame[anchors.held_out]
+    everywhere = anchors.frame[anchors.is_global]
 
-    def error_of(landed: F32) -> float | None:
+    def error_of(landed: F32, targets: F32 = in_frame) -> float | None:
         placed = landed.any(axis=1)
-        everywhere = anchors.frame[anchors.is_global]
         return procrustes.alignment_error(fitted, landed[placed], targets[placed], everywhere)
 
-    by_links = _held_out_ties(subgraph).sums(model.table)
-    if _do_links_fit_the_frame(subgraph):
+    ties = _held_out_ties(subgraph)
+    by_links = ties.sums(model.table)
+    if not (subgraph.has_trained_frame and len(anchors.links)):
+        return error_of(by_links)
+    perfect = Model.on(fixed_point.empty_table(subgraph.size), 0)
+    perfect.set(anchors.rows, anchors.frame)
+    if_perfect = ties.sums(perfect.table)
+    error_if_perfect = procrustes.distance(if_perfect, in_frame, everywhere)
+    if error_if_perfect <= tuning.WORST_ERROR_OF_THE_FRAME:
         return error_of(by_links)
     degrees = handles.degrees(subgraph.handles[rows])
     if np.median(degrees) >= MOST_ARCS:
         return error_of(np.zeros_like(by_links))
     is_fair = subgraph.mask(subgraph.owned)[rows] & (degrees < MOST_ARCS)
     own = error_of(model.vectors(rows) * is_fair[:, None])
-    return own if own is not None and own <= tuning.WORST_ERROR_OF_THE_FRAME else error_of(by_links)
+    if own is not None and own <= tuning.WORST_ERROR_OF_THE_FRAME:
+        return own
+    if error_if_perfect > USUAL_ALIGNMENT_LIMIT and _is_one_clump(everywhere):
+        return error_of(by_links, targets=if_perfect)
+    return error_of(by_links)
 
 
-def _do_links_fit_the_frame(subgraph: Subgraph) -> bool:
-    """Whether they would put the held-out anchors near their places in a perfect partition."""
-    anchors = subgraph.anchors
-    if not (subgraph.has_trained_frame and len(anchors.links)):
-        return True
-    perfect = Model.on(fixed_point.empty_table(subgraph.size), 0)
-    perfect.set(anchors.rows, anchors.frame)
-    landed = _held_out_ties(subgraph).sums(perfect.table)
-    error = procrustes.distance(landed, anchors.frame[anchors.held_out], anchors.frame[anchors.is_global])
-    return error <= tuning.WORST_ERROR_OF_THE_FRAME
+def _is_one_clump(frame: F32) -> bool:
+    centre = unit(frame).sum(axis=0, dtype=np.float64) / max(len(frame), 1)
+    return bool(np.square(centre).sum() >= tuning.COSINE_OF_A_CLUMP)
 
 
 def _held_out_ties(subgraph: Subgraph) -> Arcs:

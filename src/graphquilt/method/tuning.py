@@ -190,6 +190,8 @@ ENOUGH_TIES = 4
 """A held-out anchor with so many informative links or arcs is as good as any."""
 WORST_ERROR_OF_THE_FRAME = 0.5
 """Links are no test of held-out anchors if they would score worse than this even in a perfect partition."""
+COSINE_OF_A_CLUMP = 0.8
+"""Between two random landmarks. In such a frame it hardly matters which anchor has which vector."""
 FEWEST_DIRECTIONS = 4
 """In a frame that spans fewer, a random landmark is about as near to a node as the one that it is tied to."""
 STANDARD_ERRORS_OF_A_TURN = 2.5
