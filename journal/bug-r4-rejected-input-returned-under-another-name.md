@@ -19,6 +19,8 @@ old](bug-r24-a-backfill-became-current.md).
 become current again. It now also rejects the last eight of those, from `past/` (`test_a_rollback_rejects_the_input_of_a_run_that_retention_has_removed`).
 
 **Mended later.** The sum of the rows is back, as `Census.checksum`. It is known only when a run ends, so it is a third mark beside the other two, and needs no key of its own.
-`test_rows_are_known_in_files_that_were_written_again` shows it. What an author noted in a Parquet footer counted as data at first, which was [a bug of its own](bug-r4b-a-stamp-made-rejected-rows-new.md).
+[The outside recorder](../tests/outside/README.md) rolls a night back, sends its rows again, and expects them to become current. Its files differ from the rejected ones in just one thing: a key of its own in the
+Parquet footer, which names the run. No rule that reads only rows can hold the one and pass the other. So what an author notes in a footer counts as data, and what a library notes there does not.
+`test_rows_are_known_in_files_that_were_written_again` and `test_what_an_author_notes_in_a_footer_counts_as_data` show both.
 
-This costs four hashes for each row. Runs that ended before this mend are known only by their bytes.
+This costs four hashes for each row. A writer that stamps each file with the date makes every delivery new, and a rewrite that drops such a note does too. Runs that ended before this mend are known only by their bytes.

@@ -1,16 +1,15 @@
-# A stamp in the footer made rejected rows new
+# r4b: a stamp in the footer makes rejected rows new (open)
 
 **Who found it.** A reviewer of the fix for [r4](bug-r4-rejected-input-returned-under-another-name.md).
 
-**How it showed.** A writer put its job's ID in each Parquet footer. A night was rolled back, the job wrote the same rows again, and they became current.
+**How it shows.** A writer puts its job's ID in each Parquet footer, under a key of its own. A night is rolled back, the job writes exactly the same rows again, and they become current.
+What Arrow, pandas, Spark and Iceberg note there makes no difference.
 
-**Cause.** A hash of such notes was added to the checksum of the rows. That was done for [the outside recorder](../tests/outside/README.md), which sent a rolled-back night's very rows
-again under a new stamp, and demanded that they become current.
+**The cause.** A hash of such notes is added to the checksum of the rows.
 
-**Fix.** Only the rows count. The recorder was wrong: no rule can pass its stamp and hold a job's, and P49 says that rejected input does not return by itself.
-It meant to send input that no home has seen, and now does, by listing three nodes twice, which the run's name picks. The graph is the same, and so are its rules, seeds and faults.
-A fresh, a continued and an incremental night each had the same digest with no such rows and with two different picks.
+**What was tried.** Commit 0c17175 counted only the rows, and that held such a night. But [the outside recorder](../tests/outside/README.md), which came with the frozen list of promises,
+sends a rolled-back night's very rows again under a stamp of its own, and its rule `sound_nights_are_not_held` demands that they become current. The commit had to change that fault test's workload, so we undid it.
 
-**Test.** `test_rejected_rows_are_known_though_their_writer_stamps_each_file`, which replaces a test of the opposite.
+**Why no fix meets both.** The recorder's files and the job's differ in nothing but the key's name. Whoever decides that the recorder is wrong can apply that commit again.
 
-**Cost.** Whoever means to send rejected or old rows again must `promote` them, or give `--fresh`.
+**The test.** `test_rejected_rows_are_known_though_their_writer_stamps_each_file` is expected to fail.

@@ -8,6 +8,7 @@ from functools import partial
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
+import xxhash
 
 from graphquilt.inputs.files import (
     NO_ROWS,
@@ -31,6 +32,16 @@ PREFETCH_BYTES = 1 << 27
 _TRAILER_BYTES = 8
 """The footer is followed by its length and the format's magic number."""
 _FIELD_ID = b"PARQUET:field_id"
+_KEYS_OF_LIBRARIES = (
+    b"ARROW:",
+    b"pandas",
+    b"org.apache.",
+    b"com.databricks.",
+    b"parquet.",
+    b"iceberg.",
+    b"writer.",
+)
+"""What a library puts in a footer under these says only how the file was written."""
 
 
 def read_metadata(file: SourceFile) -> Metadata:
@@ -50,8 +61,16 @@ def read_metadata(file: SourceFile) -> Metadata:
         columns={field.name: _kind(field.type) for field in schema},
         blocks=blocks,
         field_ids={f.name: int(f.metadata[_FIELD_ID]) for f in schema if _FIELD_ID in (f.metadata or ())},
+        notes=_notes(footer),
         tail_bytes=min(max(footer.serialized_size + _TRAILER_BYTES, FOOTER_PROBE_BYTES), size),
     )
+
+
+def _notes(footer: pq.FileMetaData) -> str:
+    notes = sorted(
+        item for item in (footer.metadata or {}).items() if not item[0].startswith(_KEYS_OF_LIBRARIES)
+    )
+    return xxhash.xxh3_64_hexdigest(ascii(notes).encode()) if notes else ""
 
 
 class _ReadBeganError(Exception):

@@ -108,6 +108,7 @@ def take_snapshot(
         place=brief(", ".join(table.place for table in dict.fromkeys(file.table for file in files))),
         fingerprint=_fingerprint(files, pinned),
         content=_content(files, pinned),
+        notes=_notes(files),
         edge_rows=_rows(files, "edges") - _rows_outside_window(blobs, splits),
         node_rows=_rows(files, "nodes"),
         splits=len(splits),
@@ -316,6 +317,11 @@ def _content(files: Sequence[_BoundFile], pinned: Sequence[InputFile]) -> str:
         window = [settings.since, settings.until, settings.time_unit] if "time" in read else []
         facts.append(repr([copy.size, copy.checksum or copy.name, sorted(read.items()), *map(str, window)]))
     return hashlib.sha256(ascii(sorted(facts)).encode()).hexdigest()
+
+
+def _notes(files: Sequence[_BoundFile]) -> str:
+    notes = sorted({file.metadata.notes for file in files} - {""})
+    return xxhash.xxh3_64_hexdigest(ascii(notes).encode()) if notes else ""
 
 
 def _written(files: Sequence[_BoundFile]) -> int:

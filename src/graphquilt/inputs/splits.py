@@ -24,6 +24,8 @@ class Snapshot(Frozen):
     """A hash of the files' names, sizes and checksums, and of the settings for reading them."""
     content: str = ""
     """A hash of the files' bytes and of which are read as what, whatever the files are called."""
+    notes: str = ""
+    """A hash of what their authors have noted in the files' footers, if anything. It counts as data."""
     place: str = ""
     """The `source` in its one spelling. This and `content` are empty in the records of version 0.3."""
     edge_rows: int

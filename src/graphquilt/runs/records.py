@@ -235,7 +235,8 @@ class RunRecord(Frozen):
     @property
     def rows(self) -> str:
         """A hash of its input that no format or order changes. It is empty until the run is complete."""
-        return self.facts.census.checksum if self.facts and self.facts.census else ""
+        checksum = self.facts.census.checksum if self.facts and self.facts.census else ""
+        return checksum and checksum + self.spec.snapshot.notes
 
     def marks(self) -> set[str]:
         """Hashes of its input. Two runs with one in common have the same data. Older ones have only one."""
