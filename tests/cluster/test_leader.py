@@ -16,7 +16,7 @@ from graphquilt.driver.blame import Health
 from graphquilt.driver.election import DeposedError, campaign
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Jobs
-from graphquilt.driver.recorder import Recorder
+from graphquilt.driver.recorder import EndedError, Recorder
 from graphquilt.driver.requests import TaskRequest
 from graphquilt.driver.schedule import Schedule
 from graphquilt.engines import Machine, Report
@@ -184,6 +184,42 @@ def test_a_partition_may_no_longer_be_started_by_the_time_that_its_receipt_is_wr
     with pytest.raises(DeposedError):
         driver.Driver(run, Fleet(engine, ledger, simulation.blobs, permits, elect(), Health())).drive()
     assert set(were_permitted) == {False}
+
+
+def test_a_cancelled_runs_permits_are_not_posted_after_its_driver_has_gone_on(ledger, elect, monkeypatch):
+    """They would replace those of the next run, which could then train nothing."""
+    is_held_up, has_gone_on, has_posted = threading.Event(), threading.Event(), threading.Event()
+    was_late, steps = [], []
+
+    class Answering(Mock):
+        """An engine that falls silent once it has trained."""
+
+        def submit(self, calls, listener):
+            for call in calls:
+                if "train" not in steps:
+                    request = TaskRequest.model_validate_json(call.request)
+                    steps.append(request.task.step)
+                    listener(Report(call.id, "answered", "a", simulation._perform(request).model_dump_json()))
+
+    def post(*_):
+        if permits.post.call_count > 1:
+            is_held_up.set()
+            was_late.append(has_gone_on.wait(5))
+            has_posted.set()
+
+    def check_term(_):
+        if is_held_up.is_set():
+            raise EndedError("cancelled")
+
+    run, simulation, permits = queue(ledger, 1), Simulation(0, faults=0), Mock(post=Mock(side_effect=post))
+    monkeypatch.setenv(PIPELINE_VARIABLE, "tests.runs.toy")
+    monkeypatch.setattr(Fleet, "check_term", check_term)
+    engine = Answering(machines=lambda: {"a": Machine(1, "toy")})
+    fleet = Fleet(engine, ledger, simulation.blobs, permits, elect(), Health())
+    assert driver.Driver(run, fleet).drive() == "cancelled"
+    has_gone_on.set()
+    has_posted.wait()
+    assert was_late == [False]
 
 
 def test_a_fleet_waits_for_a_busy_new_leader_and_abandons_no_handshake():

@@ -386,7 +386,7 @@ def test_a_backfill_without_times_is_known_in_a_home_of_two_nights(nights, marke
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
 def test_rejected_rows_are_known_though_their_writer_stamps_each_file(nights, deliver):
-    nights.publish("mon")
+    deliver("mon", 0, {"job": "1"})
     deliver("tue", 1, {"job": "2"})
     nights.roll_back()
     assert deliver("again", 1, {"job": "3"}) == "held"

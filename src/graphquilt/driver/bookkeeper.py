@@ -52,6 +52,10 @@ class Bookkeeper:
         self._committer.add(self._schedule.take_batch())
         patiently(self._committer.commit_all)
 
+    def abandon(self) -> None:
+        """Commit no more, and outwait a job that still is. Its permits could replace the next run's."""
+        self._committer.drop_all()
+
     def _commit(self) -> None:
         batch = self._schedule.take_batch()
 
@@ -101,6 +105,10 @@ class _Committer:
             while self._batches:
                 self._commit(self._batches[0])
                 self._batches.popleft()
+
+    def drop_all(self) -> None:
+        with self._committing:
+            self._batches.clear()
 
     def _commit(self, batch: Batch) -> None:
         fleet = self._fleet

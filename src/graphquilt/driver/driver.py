@@ -177,6 +177,16 @@ class Driver:
         schedule = self._schedule = self._patiently(partial(self._resume, loop))
         self._check_term()
         bookkeeper = Bookkeeper(schedule, self._recorder(), self._fleet, loop)
+        try:
+            return self._see_through(schedule, bookkeeper, loop)
+        except Exception as error:
+            if not isinstance(error, DeposedError):  # Then the fence stops whatever is under way.
+                bookkeeper.abandon()
+            raise
+
+    def _see_through(
+        self, schedule: Schedule, bookkeeper: Bookkeeper, loop: Loop
+    ) -> End | Replan | Retraction:
         bookkeeper.flush(self._patiently)  # This posts the permits, without which no partition can start.
         bookkeeper.start()
         loop.repeat(self._watch, WATCH_SECONDS)
