@@ -371,6 +371,21 @@ def test_a_burst_of_edges_that_fades_is_no_backfill(nights, tmp_path):
         assert nights.complete(nights.submit(f"n{night}"), census) == "published"
 
 
+@pytest.mark.parametrize(("before", "missed"), [((0, 2, 3, 4), 1), ((0, 1, 2, 4), 3)], ids=str)
+def test_a_backfill_is_known_after_a_fresh_night_that_moved_on(nights, market, before, missed):
+    for night in before:
+        assert nights.complete(nights.submit(f"n{night}", fresh=night == 4), market[night]) == "published"
+    assert nights.complete(nights.submit("missed"), market[missed]) == "held"
+
+
+def test_a_backfill_is_known_after_a_promoted_night_that_moved_on(nights, market):
+    for night in (0, 2, 3):
+        nights.complete(nights.submit(f"n{night}"), market[night])
+    assert nights.complete(nights.submit("n4"), market[4], drift=0.9) == "held"
+    nights.ledger.promote("n4")
+    assert nights.complete(nights.submit("missed"), market[1]) == "held"
+
+
 def test_the_nights_before_a_fresh_run_say_nothing_of_the_order_of_those_after_it(nights, market):
     for number, night in enumerate([0, 1, 3, 0, 1, 2]):
         census = market[night].model_copy(update={"checksum": str(number)})

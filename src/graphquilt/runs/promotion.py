@@ -10,6 +10,7 @@ from graphquilt.pipeline.facts import Census
 from graphquilt.runs import checks
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import CENSUS_STEP, PastRun, RecordChanges, RunRecord, normalised
+from graphquilt.settings import CheckSettings
 
 _CONCERNS_KEPT: Final = 10
 _SAME_DELIVERY_SECONDS: Final = 3600
@@ -145,10 +146,11 @@ def _why_edges_are_old(
     elif has_old_name and not (moves_on or checks.lag(last_night, tonight)):
         return f"its ID or its path was first submitted before the input of run {current.id}"
     elif not checks.lag(last_night, tonight):  # Dates that end together say no more of the order than none.
-        line = _line(ledger, current)
+        *earlier_lines, line = _lines(ledger, run.terms.checks)
         is_in_place = run.place == current.place
         is_same_night = tonight.has_dates and checks.are_told_apart_by_dates(line)
-        if checks.is_backfill(tonight, line, may_correct=is_in_place or is_same_night):
+        is_older = any(checks.is_backfill(tonight, each, may_correct=False) for each in earlier_lines)
+        if is_older or checks.is_backfill(tonight, line, may_correct=is_in_place or is_same_night):
             return f"its edges are those of a night before run {current.id}, unless it corrects that run"
         if _has_older_files(run, current) and not (moves_on or is_in_place):
             return f"its files are older than those of run {current.id}"
@@ -162,15 +164,25 @@ def _has_older_files(run: RunRecord, current: RunRecord) -> bool:
     return is_believed and 0 < run.spec.snapshot.written < theirs - _SAME_DELIVERY_SECONDS
 
 
-def _line(ledger: Ledger, current: RunRecord) -> list[checks.Figures]:
-    """The nights that led to the current one with no fresh start and no concern, oldest first."""
-    nights = ledger.nights()
-    line = []
-    run_id: str | None = current.id
-    while run_id and (facts := nights.pop(run_id, None)):
-        line.append(checks.Figures.of(facts))
-        run_id = facts.follows
-    return line[::-1]
+def _lines(ledger: Ledger, limits: CheckSettings) -> list[list[checks.Figures]]:
+    """The nights that are known to have led to the current one, oldest first, parted before each odd one.
+
+    A fresh or promoted night may have gone back in time. So those before it count only if its edges move on.
+    """
+    lines: list[list[checks.Figures]] = [[]]
+    seen: list[checks.Figures] = []
+    last_id = None
+    for run_id, facts in ledger.nights().items():
+        night = checks.Figures.of(facts)
+        if facts.follows != last_id:
+            if len(seen) < 2 or not checks.moves_on(night, seen[-1], seen[-2]):
+                lines = [[]]
+            elif checks.concerns(night, seen[-1], limits):
+                lines.append([])
+        lines[-1].append(night)
+        seen.append(night)
+        last_id = run_id
+    return lines
 
 
 def first_submitted(ledger: Ledger, new: RunRecord) -> RecordChanges:
