@@ -9,7 +9,9 @@ import numpy as np
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
+from deltalake import write_deltalake
 
+from graphquilt import Table
 from graphquilt.home import Config
 from graphquilt.inputs.tables import canonical
 from graphquilt.pipeline.facts import Census, DistinctEdges
@@ -359,6 +361,22 @@ def test_a_correction_in_place_may_remove_the_newest_file(nights):
 def test_a_correction_in_place_may_undo_some_of_last_nights_changes(nights, market):
     for run_id, night in [("mon", 0), ("tue", 2), ("corrected", 1)]:
         assert nights.complete(nights.submit(run_id, path="latest"), market[night]) == "published"
+
+
+@pytest.mark.parametrize(("version", "state"), [(None, "published"), (1, "held")], ids=["latest", "older"])
+def test_a_delta_table_is_corrected_in_place_by_its_latest_version(nights, market, version, state):
+    folder = str(nights.folder / "delta")
+
+    def night(run_id, census, version=None):
+        submitter = Submitter(nights.ledger, nights.blobs, Config(), print)
+        with submitter.submitted(Submission(Table(folder, version=version), run_id)) as record:
+            return nights.complete(record, census)
+
+    for number in range(3):
+        write_deltalake(folder, edge_table([number], [9]), mode="append")
+        assert number == 1 or night(f"n{number}", market[number]) == "published"
+    write_deltalake(folder, edge_table([3], [9]), mode="overwrite")
+    assert night("again", market[1], version) == state
 
 
 def test_a_burst_of_edges_that_fades_is_no_backfill(nights, tmp_path):

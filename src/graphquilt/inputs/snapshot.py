@@ -50,6 +50,7 @@ class _FoundTable:
     location: str
     settings: InputSettings
     files: list[SourceFile]
+    asked_version: int | None = None
 
     @property
     def versions(self) -> list[int]:
@@ -64,6 +65,10 @@ class _FoundTable:
     def place(self) -> str:
         """By this a later run knows that it was given the same table."""
         return canonical(self.location) + self.origin.removeprefix(self.location)
+
+    @property
+    def asked(self) -> str:
+        return canonical(self.location) if self.asked_version is None else self.place
 
 
 class _BoundFile(NamedTuple):
@@ -103,9 +108,11 @@ def take_snapshot(
     copies = list(dict.fromkeys(extent.blob for file in pinned for extent in file.extents))
     sections = [split.model_dump_json(exclude_defaults=True).encode() for split in splits]
     sections.append(json.dumps(copies).encode())
+    tables = dict.fromkeys(file.table for file in files)
     return Snapshot(
-        source=brief(", ".join(table.origin for table in dict.fromkeys(file.table for file in files))),
-        place=brief(", ".join(table.place for table in dict.fromkeys(file.table for file in files))),
+        source=brief(", ".join(table.origin for table in tables)),
+        place=brief(", ".join(table.place for table in tables)),
+        asked=brief(", ".join(table.asked for table in tables)),
         fingerprint=_fingerprint(files, pinned),
         content=_content(files, pinned),
         notes=_notes(files),
@@ -178,7 +185,7 @@ def _inspect(
             name = where
         else:
             raise UsageError(f"{where} can be read only by itself, and with the home that stores it")
-        tables.append(_FoundTable(name, where, own_settings, files))
+        tables.append(_FoundTable(name, where, own_settings, files, table.version))
     return _apply_windows(_bind(tables))
 
 

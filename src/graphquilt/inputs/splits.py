@@ -28,6 +28,8 @@ class Snapshot(Frozen):
     """A hash of what their authors have noted in the files' footers, if anything. It counts as data."""
     place: str = ""
     """The `source` in its one spelling. This and `content` are empty in the records of version 0.3."""
+    asked: str = ""
+    """The `place`, without the version of any table whose latest was wanted."""
     edge_rows: int
     """This counts bad rows too. With a window on time, that of a large graph is estimated from a sample."""
     node_rows: int

@@ -147,7 +147,8 @@ def _why_edges_are_old(
         return f"its ID or its path was first submitted before the input of run {current.id}"
     elif not checks.lag(last_night, tonight):  # Dates that end together say no more of the order than none.
         *earlier_lines, line = _lines(ledger, run.terms.checks)
-        is_in_place = run.place == current.place
+        asked = run.spec.snapshot.asked
+        is_in_place = run.place == current.place or bool(asked and asked == current.spec.snapshot.asked)
         is_same_night = tonight.has_dates and checks.are_told_apart_by_dates(line)
         is_older = any(checks.is_backfill(tonight, each, may_correct=False) for each in earlier_lines)
         if is_older or checks.is_backfill(tonight, line, may_correct=is_in_place or is_same_night):
