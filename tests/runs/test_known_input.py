@@ -14,7 +14,7 @@ from deltalake import write_deltalake
 from graphquilt import Table
 from graphquilt.home import Config
 from graphquilt.inputs.tables import canonical
-from graphquilt.pipeline.facts import Census, DistinctEdges
+from graphquilt.pipeline.facts import Census, DistinctEdges, Survivors
 from graphquilt.runs.submission import Submission, Submitter
 from graphquilt.settings import InputSettings
 from graphquilt.tools.synth import Recipe, write_graph
@@ -377,6 +377,21 @@ def test_a_delta_table_is_corrected_in_place_by_its_latest_version(nights, marke
         assert number == 1 or night(f"n{number}", market[number]) == "published"
     write_deltalake(folder, edge_table([3], [9]), mode="overwrite")
     assert night("again", market[1], version) == state
+
+
+@pytest.mark.parametrize("refreshes", [2, 9])
+def test_refreshes_do_not_show_how_many_nodes_a_night_usually_loses(nights, refreshes):
+    def night(run_id, share, **request):
+        counts = Survivors(nodes_before=1000, weight_before=1000, weight=round(1000 * share))
+        census = FULL.model_copy(update={"survivors": {"bought": {"shopper": counts}}})
+        return nights.complete(nights.submit(run_id, **request), census)
+
+    nights.publish("first")
+    for day, (share, state) in enumerate([(0.7, "published"), (0.5, "published"), (0.1, "held")]):
+        for hour in range(refreshes):
+            assert night(f"refresh-{day}-{hour}", 1, incremental=True) == "published"
+        assert night(f"n{day}", share) == state
+    assert night("wrecked-refresh", 0.5, incremental=True) == "held"
 
 
 def test_a_burst_of_edges_that_fades_is_no_backfill(nights, tmp_path):

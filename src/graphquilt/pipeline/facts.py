@@ -275,3 +275,5 @@ class RunFacts(Facts):
     """This and the census are None for runs that were published before there was one."""
     follows: str | None = None
     """Only the ledger's `nights` have this: the run that it continued, if it raised no concern."""
+    is_refresh: bool = False
+    """Likewise: whether it was incremental."""

@@ -54,10 +54,19 @@ class Figures:
     moved: Mapping[str, Moved] = field(default_factory=dict)
     unrelated: str | None = None
     """Why its vectors have nothing to do with those that they would replace, whatever its drift."""
+    is_refresh: bool = False
 
     @classmethod
     def of(cls, facts: RunFacts) -> Self:
-        return cls(facts.edges, facts.census, facts.holdout, facts.drift, facts.drift_by_type, facts.moved)
+        return cls(
+            facts.edges,
+            facts.census,
+            facts.holdout,
+            facts.drift,
+            facts.drift_by_type,
+            facts.moved,
+            is_refresh=facts.is_refresh,
+        )
 
     @property
     def has_dates(self) -> bool:
@@ -257,6 +266,10 @@ def _lost_nodes(tonight: Figures, nights: Sequence[Figures], limits: CheckSettin
     for relation, by_type in tonight.census.survivors.items():
         for kind, survivors in by_type.items():
             recent = _recent_survival(relation, kind, nights)
+            if not tonight.is_refresh and any(night.is_refresh for night in nights):
+                # A window may slide only at night, so refreshes may lose far fewer nodes than nights do.
+                at_night = _recent_survival(relation, kind, nights, with_refreshes=False)
+                recent = min(recent, at_night, key=lambda shares: max(shares, default=_USUAL_SURVIVAL))
             usual = max(recent, default=_USUAL_SURVIVAL)
             usually_stay = sum(share >= 1 - limits.max_shrink for share in recent) > 1
             connected = tonight.census.connected.get(relation, {})
@@ -329,12 +342,15 @@ def _least_survival(survivors: Survivors, usual: float, limits: CheckSettings) -
     return (1 - limits.max_shrink) * max(usual**_NIGHTS_OF_TURNOVER, usual / _NIGHTS_OF_TURNOVER)
 
 
-def _recent_survival(relation: str, kind: str, nights: Sequence[Figures]) -> list[float]:
+def _recent_survival(
+    relation: str, kind: str, nights: Sequence[Figures], *, with_refreshes: bool = True
+) -> list[float]:
     """Some types, such as orders in a short window, are largely new on every night.
 
     It takes two nights to show that, so that one planned change of ids does not excuse the next.
     """
-    known = [night.census.survivors.get(relation, {}).get(kind) for night in _telling(nights) if night.census]
+    telling = [night for night in _telling(nights) if with_refreshes or not night.is_refresh]
+    known = [night.census.survivors.get(relation, {}).get(kind) for night in telling if night.census]
     return [survivors.share for survivors in known if survivors][-2:]
 
 

@@ -3,7 +3,7 @@
 runs/ID                        the RunRecord
 current                        the ID of the run that readers get
 succession                     the IDs of the runs that were current in turn, less those rolled back
-nights/ID                      the RunFacts of each of the last of those, which outlast their runs
+nights/ID                      the RunFacts of the last of those, and of the last full ones, even if erased
 order                          how many snapshots were ever begun
 rollback                       what `order` was at the last rollback
 past/ID                        a PastRun, from when the ID is first submitted
@@ -84,6 +84,8 @@ SCRUB: Final = "scrub"
 SHORT: Final = "short"
 SUCCESSION_LENGTH: Final = 100
 NIGHTS_REMEMBERED: Final = 8
+_FULL_NIGHTS_REMEMBERED: Final = 3
+"""However many refreshes came between them."""
 """The current run and a week before it."""
 FORGOTTEN: Final = "~"
 """A run whose ID has been freed waits for retention under an ID that contains this character."""
@@ -403,12 +405,16 @@ class Ledger:
             if (current := self.current()) and current.id != record.id:
                 put[_replaced_key(current)] = b"%f" % _now()
             delete += _rejected_keys(record.marks())
+            nights = readable_values(self.catalog, _night_key(""), RunFacts.model_validate_json)
             if record.facts:
-                night = record.facts.model_copy(
-                    update={"follows": None if record.concerns else record.builds_on}
-                )
+                follows = None if record.concerns else record.builds_on
+                update = {"follows": follows, "is_refresh": record.spec.is_incremental}
+                night = nights[record.id] = record.facts.model_copy(update=update)
                 put[_night_key(record.id)] = night.model_dump_json().encode()
-            remembered = set(map(_night_key, succession[-NIGHTS_REMEMBERED:]))
+            full = [each for each in succession if each in nights and not nights[each].is_refresh]
+            remembered = set(
+                map(_night_key, succession[-NIGHTS_REMEMBERED:] + full[-_FULL_NIGHTS_REMEMBERED:])
+            )
             delete += self.catalog.scan(_night_key("")).keys() - remembered
         if record.state != "running":
             delete += [queue_key(record.id), clock_key(record)]

@@ -66,9 +66,8 @@ def census(ledger: Ledger, run: RunRecord) -> Census | None:
 
 def _figures(ledger: Ledger, run: RunRecord) -> checks.Figures:
     rows = run.spec.snapshot.edge_rows
-    if run.facts:
-        return replace(checks.Figures.of(run.facts), edge_rows=rows)
-    return checks.Figures(rows, census(ledger, run))
+    figures = checks.Figures.of(run.facts) if run.facts else checks.Figures(rows, census(ledger, run))
+    return replace(figures, edge_rows=rows, is_refresh=run.spec.is_incremental)
 
 
 def _earlier_nights(ledger: Ledger, current: RunRecord) -> list[checks.Figures]:
