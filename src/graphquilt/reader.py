@@ -195,9 +195,10 @@ def _hold_published(ledger: Ledger, run_id: str | None) -> tuple[RunRecord, Leas
             raise UsageError(f"run {record.id} is {record.state}: only a published or held run has vectors")
         try:
             try:
-                return record, ledger.hold(record.id), None
+                hold = ledger.hold(record.id)
             except (AccessDeniedError, UnavailableError):  # We may only read, or the catalog is full.
                 return record, None, _mark(ledger, record)
+            return record, hold, ledger.holds.mark(record.space)  # Unlike a hold, that outlasts a pause.
         except UnknownRunError:  # Retention deleted it between the two calls, so look again.
             continue
 

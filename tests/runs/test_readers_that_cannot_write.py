@@ -50,6 +50,16 @@ def test_its_run_stays_in_a_folder_until_it_is_closed(nights, monkeypatch):
     assert nights.clean_up(keep=1) == ["c"]
 
 
+def test_a_reader_that_is_paused_until_its_hold_has_ended_keeps_its_run_in_a_folder(nights, monkeypatch):
+    monkeypatch.setattr(reader.Pin, "_keep_holding", lambda _: None)
+    nights.publish("a")
+    with closing(reader.Pin(nights.folder / "home", None)):
+        nights.ledger.catalog.delete_prefix("holds/")
+        nights.publish("b", "c")
+        assert nights.clean_up(keep=1) == ["a", "c"]
+    assert nights.clean_up(keep=1) == ["c"]
+
+
 @pytest.mark.parametrize("file_of_marks", ["never copied", "restored"])
 def test_its_run_stays_in_a_folder_whose_catalog_was_copied(nights, monkeypatch, file_of_marks):
     nights.publish("a")
@@ -102,3 +112,15 @@ def test_its_run_stays_in_a_bucket_until_it_is_closed(s3_url, monkeypatch):
         fence = runs.catalog.commit(expect={}, put={ledger.LEADER: b"us"})
         clean_up(runs, blobs, fence, keep_runs=1, keep_hours=24)
         run.vectors("shopper", [3])
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
+def test_a_paused_reader_keeps_its_run_where_it_can_lock_nothing(nights, monkeypatch):
+    """A bucket and a cluster have no marks."""
+    monkeypatch.setattr(Holds, "mark", lambda *_: None)
+    monkeypatch.setattr(reader.Pin, "_keep_holding", lambda _: None)
+    nights.publish("a")
+    with closing(reader.Pin(nights.folder / "home", None)):
+        nights.ledger.catalog.delete_prefix("holds/")
+        nights.publish("b", "c")
+        assert nights.clean_up(keep=1) == ["a", "c"]

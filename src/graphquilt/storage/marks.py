@@ -1,4 +1,4 @@
-"""How a reader that may not write keeps its run in a folder: it *marks* it, by a shared lock on one byte.
+"""A reader *marks* its run in a folder, by a shared lock on one byte, in case it is paused or may not write.
 
 That needs only the right to read the file. Nobody waits for such a lock, and retention only asks if there
 is one. It lasts until the reader and all its forked children have closed the file, or have ended.
