@@ -2,7 +2,9 @@ import pytest
 
 from graphquilt.errors import BadInputError
 from graphquilt.inputs import text
-from tests.inputs.reading import write
+from graphquilt.inputs.snapshot import take_snapshot
+from graphquilt.settings import InputSettings
+from tests.inputs.reading import all_rows, write
 
 
 def pairs(rows):
@@ -86,3 +88,39 @@ def test_a_long_file_is_cut_between_lines(graph, read, monkeypatch, block_bytes)
     monkeypatch.setattr(text, "BLOCK_BYTES", block_bytes)
     expected = [(number, number**2) for number in range(5000)]
     assert pairs(read(write(graph / "a.csv", "".join(f"{a},{b}\n" for a, b in expected)))) == expected
+
+
+@pytest.mark.parametrize(
+    ("content", "settings"),
+    [
+        ("# From\tTo\n1\t2\n# From\tTo\n3\t4\n", {}),
+        ("1\t2\n%From\tTo\r\n3\t4\n", {"max_bad_rows": 5}),
+        ("ann\tbob\n# From\tTo\ncy\tdi\n", {"csv_header": False}),
+        ("1\t2\n\ufeff3\t4\n", {}),
+        ("ann\tbob\n\ufeffcy\tdi\n", {"csv_header": False}),
+    ],
+)
+@pytest.mark.parametrize("block_bytes", [13, 1000])
+def test_the_top_of_a_second_file_is_no_row(graph, read, monkeypatch, content, settings, block_bytes):
+    monkeypatch.setattr(text, "BLOCK_BYTES", block_bytes)
+    with pytest.raises(BadInputError, match=r"a\.tsv: .* as if files were joined"):
+        read(write(graph / "a.tsv", content), **settings)
+
+
+@pytest.mark.parametrize(
+    ("content", "settings", "expected"),
+    [
+        ("ann,bob\n#cats,di\n", {"csv_header": False}, [("ann", "bob"), ("#cats", "di")]),
+        ('ann,bob\n"# 1",di\n', {"csv_header": False}, [("ann", "bob"), ("# 1", "di")]),
+        ("src,dst\n\ufeffa,b\n% off,di\n", {}, [("\ufeffa", "b"), ("% off", "di")]),
+    ],
+)
+def test_a_marked_line_that_has_one_reading_is_read_so(graph, read, content, settings, expected):
+    assert pairs(read(write(graph / "a.csv", content), **settings)) == expected
+
+
+@pytest.mark.parametrize(("comment", "ids"), [("# Part two", "auto"), ("# From,To", "int")])
+def test_a_comment_that_makes_a_bad_row_can_still_be_skipped(graph, blobs, comment, ids):
+    path = write(graph / "a.csv", f"1,2\n{comment}\n3,4\n")
+    snapshot = take_snapshot(str(path), blobs, "run", InputSettings(max_bad_rows=1, csv_ids=ids))
+    assert pairs(all_rows(blobs, snapshot)) == [(1, 2), (3, 4)]

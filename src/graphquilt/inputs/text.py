@@ -36,6 +36,7 @@ LONGEST_LINE = 1 << 20
 _PREAMBLE = re.compile(rb"(?:\xef\xbb\xbf)?(?:[#%][^\n]*\n|\r?\n)*")
 """This matches a byte order mark, and the comments with which many published edge lists begin."""
 _HASHTAG = re.compile(rb"^[#%][^\s#%]", re.MULTILINE)
+_MARKED_LINE = re.compile(rb"^(?:[#%]|\xef\xbb\xbf).*", re.MULTILINE)
 _NUMBER = re.compile(r"-?[\d.]+")
 
 
@@ -47,6 +48,8 @@ class _Layout(NamedTuple):
     header: bytes | None
     start: int
     """The offset of the first row of data."""
+    begins_with_number: bool = False
+    """If there is no header and the first row does, a line such as `#From` is not taken for a hashtag's."""
 
 
 def _layout(file: SourceFile, settings: InputSettings) -> _Layout:
@@ -66,18 +69,21 @@ def _layout(file: SourceFile, settings: InputSettings) -> _Layout:
         if len(set(fields)) < len(fields):
             raise BadInputError(f"{name}: a column's name is repeated in {', '.join(fields)}")
         return _Layout(delimiter, fields, first_line.encode(), start + len(line) + 1)
-    if _HASHTAG.search(head[:start].removeprefix(BOM_UTF8)) and not (fields and _NUMBER.fullmatch(fields[0])):
+    begins_with_number = bool(fields and _NUMBER.fullmatch(fields[0]))
+    if _HASHTAG.search(head[:start].removeprefix(BOM_UTF8)) and not begins_with_number:
         raise BadInputError(
             f"{name}: a line at its top could be a comment, or a row whose id begins with '#' or '%'. "
             "Put a header above it if it is a row, or a space after the mark if it is a comment"
         )
-    return _Layout(delimiter, [str(position + 1) for position in range(len(fields))], None, start)
+    columns = [str(position + 1) for position in range(len(fields))]
+    return _Layout(delimiter, columns, None, start, begins_with_number)
 
 
 def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
     """Scan the whole file, and cut it into blocks of whole lines."""
     name = file.name
-    delimiter, columns, header, start = _layout(file, settings)
+    layout = _layout(file, settings)
+    delimiter, columns, header, start, _ = layout
     blocks = []
     integers = set(columns)
     ids = {settings.columns.get(column, column) for column in ENDS[file.holds]} & integers or set(columns[:2])
@@ -93,6 +99,8 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
         table = _parse(name, lines, delimiter, columns, settings)
         if header:
             _refuse_second_header(name, table)
+        elif any(mark in lines for mark in (b"#", b"%", BOM_UTF8[:1])):
+            _refuse_second_top(file, lines, layout, ids, settings)
         doubtful = {column for column in integers if not _are_canonical_integers(table[column])}
         if doubtful & ids and (settings.max_bad_rows or settings.has_window):
             table_used = _rows_that_are_used(file, table, ids, settings)
@@ -155,6 +163,8 @@ def _parse(
         malformed.append(row.number)
         return "skip"
 
+    if bytes(lines[: len(BOM_UTF8)]) == BOM_UTF8:  # Arrow would drop it, but this is not the file's start.
+        lines = b"\n" + bytes(lines)
     if settings.max_bad_rows:
         lines = _with_legible_mistakes(bytes(lines), delimiter, len(columns))
     with as_bad_input(name):
@@ -227,7 +237,7 @@ def _refuse_stray_quotes(
     """
     mark = f"\\x{ord(delimiter):02x}"
     field = f'("([^"]|"")*"|[^"{mark}][^{mark}]*|)'
-    each = pa.array(lines.removeprefix(BOM_UTF8).splitlines(), pa.large_binary())
+    each = pa.array(lines.splitlines(), pa.large_binary())
     stray = each.filter(pc.invert(pc.match_substring_regex(each, f"^{field}({mark}{field})*$")))
     if not len(stray):
         return
@@ -256,6 +266,29 @@ def _refuse_second_header(name: str, table: pa.Table) -> None:
     for row in suspects.to_pylist():
         if {(field or b"").removeprefix(BOM_UTF8).strip(b'"') for field in row.values()} == names:
             raise BadInputError(f"{name}: its header appears again among its rows, as if files were joined")
+
+
+def _refuse_second_top(
+    file: SourceFile, lines: bytes, layout: _Layout, ids: set[str], settings: InputSettings
+) -> None:
+    """A comment or a byte order mark among rows that have no header must not become part of the graph.
+
+    One that makes a bad row is left to be treated as such.
+    """
+    if settings.csv_ids == "int" and layout.columns[0] in ids:
+        return
+    marked = [
+        line for line in _MARKED_LINE.findall(lines) if layout.begins_with_number or not _HASHTAG.match(line)
+    ]
+    if not marked:
+        return
+    table = _parse(file.name, b"\n".join(marked), layout.delimiter, layout.columns, settings)
+    if firsts := _rows_that_are_used(file, table, ids, settings).columns[0].to_pylist():
+        raise BadInputError(
+            f"{file.name}: a line among its rows begins with a comment's mark or a byte order mark, as if "
+            f"files were joined: {firsts[0][:100].decode(errors='replace')!r}. "
+            "Give the files apart. If it is a row, quote that field, or put a header at the top"
+        )
 
 
 def _rows_that_are_used(
