@@ -242,3 +242,14 @@ def test_the_command_excludes_only_edges_of_the_right_types_however_an_id_is_pad
     command = ["recommend", "product", "7", "--among=product", f"--home={tmp_path}", "--json"]
     command += [f"--exclude-edges={tmp_path}/edges.csv", f"--only={tmp_path}/stock.txt"]
     assert {row["id"] for row in json.loads(CliRunner().invoke(app, command).stdout)} == {6, 8}
+
+
+@pytest.mark.parametrize("keys", ["since = 2026-11-15", 'time = "time"\nuntil = 2026-11-15', 'weight = "w"'])
+def test_the_command_excludes_every_edge_of_a_file_of_tables(run, tmp_path, keys):
+    (tmp_path / "edges.csv").write_text("src,dst,time,w\n7,5,2026-10-01,-1\n7,9,2026-12-01,1\n")
+    (tmp_path / "graph.toml").write_text(f'[[table]]\nsource = "edges.csv"\n{keys}\n')
+    (tmp_path / "stock.txt").write_text("5\n6\n8\n9\n")
+    command = ["recommend", "product", "7", "--among=product", f"--home={tmp_path}", "--json"]
+    command += [f"--exclude-edges={tmp_path}/graph.toml", f"--only={tmp_path}/stock.txt"]
+    result = CliRunner().invoke(app, command, catch_exceptions=False)
+    assert {row["id"] for row in json.loads(result.stdout)} == {6, 8}

@@ -4,6 +4,7 @@ import json
 import re
 import sys
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -27,6 +28,7 @@ from graphquilt.settings import IGNORED, InputSettings
 if TYPE_CHECKING:
     import pyarrow as pa
 
+    from graphquilt.inputs.tables import Source
     from graphquilt.published.format import NodeType
     from graphquilt.published.search import Rankings
 
@@ -127,7 +129,9 @@ def _edges_from(
         "max_bad_rows": sys.maxsize,
         "csv_ids": "string",
     }
-    for excerpt, columns, tally in read_rows(path, settings.model_copy(update=only_the_ends)):
+    lenient = settings.model_copy(update=only_the_ends)
+    rows = (each for table in _tables_in(path, settings) for each in read_rows(table, lenient))
+    for excerpt, columns, tally in rows:
         if excerpt.file.holds != "edges":
             continue
         if tally.skipped:
@@ -143,6 +147,19 @@ def _edges_from(
         ends = _as_text(target, edges["dst"].filter(wanted))
         for start, end in zip(starts.filter(wanted).to_pylist(), ends.to_pylist(), strict=True):
             yield _id(source, start), _id(target, end)
+
+
+def _tables_in(path: Path, settings: InputSettings) -> list["Source"]:
+    """The tables that a file describes have windows and columns of their own, which must drop no edge."""
+    from graphquilt.inputs.tables import tables_of
+
+    if path.suffix != ".toml":
+        return [path]
+    return [
+        replace(table, relation=None, weight=None, time=None, since=None, until=None)
+        for table, _ in tables_of(path, settings)
+        if not table.lists_nodes
+    ]
 
 
 def _as_text(kind: "NodeType", ids: "pa.ChunkedArray") -> "pa.ChunkedArray":
