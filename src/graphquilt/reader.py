@@ -80,6 +80,17 @@ class _Connections:
     def blobs(self, late: float | None = None) -> Blobs:
         return self._stack.enter_context(closing(self.home.blobs(late=late)))
 
+    def refresh(self) -> bool:
+        """Whether cluster.toml has changed. If so, later clients go by the new one."""
+        if not self.home.cluster:
+            return False
+        home = Home(self.home.location, is_reader=True)
+        if home.cluster in (None, self.home.cluster):
+            return False
+        self.home = home
+        vars(self).pop("ledger", None)
+        return True
+
     def close(self) -> None:
         self._stack.close()
 
@@ -163,9 +174,16 @@ class Pin:
         while self._forebears:
             self._forebears.pop().close()
 
+    def _follow_the_cluster(self) -> None:
+        """Its machines may all be replaced while we are open. Reads under way keep their old clients."""
+        with self._changing, self._connecting, suppress(UsageError):
+            if not (self.closed.is_set() or self._is_inherited) and self._connections.refresh():
+                self._open_blobs()
+
     def _keep_holding(self) -> None:
         """Take a lease if there is none, or if it ran out while this reader was paused or cut off."""
         while not self.closed.wait(_CHECK_SECONDS):
+            self._follow_the_cluster()
             with self._changing, suppress(UnavailableError, UsageError):
                 if not self.closed.is_set() and not (self._hold and self._hold.alive):
                     self.connect()

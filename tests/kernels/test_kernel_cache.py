@@ -45,6 +45,15 @@ def test_machine_code_is_kept_in_a_private_temporary_folder(start, fallback):
     assert fallback.stat().st_mode & 0o777 == 0o700
 
 
+@pytest.mark.parametrize("suffix", ["nbi", "nbc"])
+@pytest.mark.parametrize("left", [b"", bytes(64)])
+def test_a_file_that_a_power_cut_has_torn_is_made_again(start, fallback, suffix, left):
+    start()
+    (file,) = fallback.rglob(f"*.{suffix}")
+    file.write_bytes(left)
+    assert [start(), start()] == ["compiled", "loaded"]
+
+
 @pytest.mark.parametrize("flaw", ["open to others", "a link", "in an unprotected folder"])
 def test_a_folder_that_someone_else_could_fill_is_not_used(start, fallback, tmp_path, flaw):
     if flaw == "a link":

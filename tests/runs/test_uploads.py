@@ -1,10 +1,12 @@
 """An upload beside retention, `adopt`, `graphs --remove` and the runs that read it."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Config
-from graphquilt.inputs import sources
+from graphquilt.inputs import sources, stored
 from graphquilt.inputs.files import SourceFile
 from graphquilt.inputs.stored import Part, StoredGraphs
 from graphquilt.runs.copies import Inventory
@@ -123,3 +125,22 @@ def test_a_plain_verify_covers_stored_graphs_and_the_snapshots_of_other_runs(nig
         assert verified.exit_code == 1
         assert lost.digest in verified.stdout
     assert nights.command("verify", "--run", "mon").exit_code == 0
+
+
+def test_a_removal_that_arrives_again_later_spares_the_next_graph_of_that_name(nights, graphs, upload):
+    catalog = nights.ledger.catalog
+    upload()
+    StoredGraphs(spy := Mock(wraps=catalog), nights.blobs).remove(URL)
+    assert graphs.urls() == []
+    upload()
+    for method, arguments, keywords in spy.method_calls:
+        getattr(catalog, method)(*arguments, **keywords)
+    nights.clean_up(keep=1)
+    assert graphs.urls() == [URL] and all(nights.blobs.audit(graphs.blobs(URL), deep=True))
+
+
+def test_a_graph_of_many_parts_is_removed_whole(graphs):
+    for index in range(stored._PARTS_DELETED_AT_ONCE + 1):
+        graphs.add_part(URL, Part(index=index, of=1000), lambda copy: copy([]))
+    graphs.remove(URL)
+    assert graphs.urls() == []

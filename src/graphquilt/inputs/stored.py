@@ -11,6 +11,7 @@ import secrets
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
+from itertools import islice
 from typing import NamedTuple, TypeAlias
 
 from pydantic import TypeAdapter
@@ -35,6 +36,7 @@ SPACE_PREFIX = "graph-"
 """Spaces with this prefix belong to stored graphs, and not to runs."""
 _KEYS = "graphs/"
 _WRITE_TRIES = 3
+_PARTS_DELETED_AT_ONCE = 100
 
 
 class StoredFile(NamedTuple):
@@ -220,9 +222,23 @@ class StoredGraphs:
     def remove(self, url: str) -> None:
         """Notes come first, so that retention frees what a store that is down, or a crash, leaves behind."""
         spaces = self._unheld_spaces(_space_prefix(url))
-        self._holds.note_freed([entry.files.space for entry in self._entries(url)])
-        self._catalog.delete_prefix(_key_prefix(url))
+        parts = self._catalog.scan(_key_prefix(url))
+        self._holds.note_freed(
+            [_Entry.model_validate_json(part.value).files.space for part in parts.values()]
+        )
+        self._delete(url, {key: part.revision for key, part in parts.items()})
         self._sweep_known(spaces)
+
+    def _delete(self, url: str, revisions: dict[str, int]) -> None:
+        """Each request expects the parts that we saw, since it may arrive after the name is used again."""
+        while revisions:
+            some = dict(islice(revisions.items(), _PARTS_DELETED_AT_ONCE))
+            with suppress(OutcomeUnknownError):
+                self._catalog.commit(expect=some, delete=list(some))
+            left = self._catalog.scan(_key_prefix(url))
+            revisions = {
+                key: part.revision for key, part in left.items() if revisions.get(key) == part.revision
+            }
 
     def _entries(self, url: str) -> list[_Entry]:
         found = self._catalog.scan(_key_prefix(url))

@@ -55,7 +55,13 @@ class Kernel:
     def compiled(self) -> Any:
         can_cache = _arrange_cache(self.function)
         compile_ = numba.njit(list(self.signatures), cache=can_cache, nogil=True, error_model="numpy")
-        compiled = compile_(self.function)
+        try:
+            compiled = compile_(self.function)
+        except Exception:  # Numba does not sync its cache, and unpickling a torn file can raise anything.
+            if not can_cache:
+                raise
+            numba.njit(self.function, cache=True).recompile()  # With no signature, this only forgets.
+            compiled = compile_(self.function)
         if compiled.stats.cache_misses:
             _say_once("compiling for this machine, which happens once and takes up to a minute")
         return compiled
