@@ -19,3 +19,6 @@ With the same crowd, on a busy machine, no commit failed and no etcd ended. A ne
 **The cost.** One more process on a member's machine. A commit and a read took 22 ms and not 17, and 105 ms and not 96 if it was a lasting one, on that busy machine.
 Sixteen writers made 310 commits a second and not 350. A rejoin with 120 MB took 4 s either way. A connection takes two descriptors there. etcd's log names loopback as every caller's address.
 A user on the member's own machine can still crowd etcd's ports on loopback. Unix sockets would prevent that, but a data folder that holds one cannot be copied by every tool.
+
+**A slow return after a pause.** On a very busy machine, a member once took 70 s to serve after its etcd was woken. We could not put that down to the door. With three nodes and six busy loops on two cores,
+a leader or a follower served 1 to 6 s after pauses of 15 to 100 s. With a run and 14 busy loops on a single core it took 28 s, in one trial. A run also got through while the leader's door alone was paused.
