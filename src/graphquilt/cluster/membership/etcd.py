@@ -160,6 +160,9 @@ class Peer:
     def identities(self) -> list[Identity]:
         return [Identity.model_validate(member) for member in self._get("members")]
 
+    def version(self) -> str:
+        return str(self._get("version")["etcdserver"])
+
     def fingerprint(self, revision: int = 0) -> Fingerprint:
         """At this revision, or else at its latest. etcd refuses to be given the one that it has compacted."""
         answer = self._get("members/hashkv", _HASH_SECONDS, revision=0)
@@ -239,6 +242,9 @@ class Admin:
 
     def promote(self, identity: Identity) -> None:
         self._call("cluster/member/promote", ID=identity.id)
+
+    def move(self, identity: Identity, peer_url: str) -> None:
+        self._call("cluster/member/update", _COMMIT_SECONDS, ID=identity.id, peerURLs=[peer_url])
 
     def remove(self, identity: Identity) -> None:
         self._call("cluster/member/remove", ID=identity.id)

@@ -15,6 +15,7 @@ from graphquilt.cluster.membership import copies, lost_voters
 from graphquilt.cluster.membership.checkup import QUORUM, REPORT_SECONDS, Checkup
 from graphquilt.cluster.membership.etcd import Admin, Identity, find_etcd, running_etcd
 from graphquilt.cluster.membership.member_disk import SLOTS, Count, MemberDisk
+from graphquilt.cluster.membership.moves import Moves
 from graphquilt.cluster.membership.starting import OTHERS, Start, Starter
 from graphquilt.cluster.membership.witnesses import Heartbeats
 from graphquilt.cluster.reports import RoleState
@@ -137,7 +138,8 @@ class Member:
             log.warning("most catalog disks are restored copies: whatever the voters all lack is lost")
             self._seal(slot, self.starter.highest_count())
         log.info("resuming the catalog member from its disk, since the others have no quorum")
-        with self._etcd(slot, {}) as etcd:
+        moves = Moves(self._home, self._node, self.disk, slot, self._http)
+        with moves.followed(), self._etcd(slot, {}) as etcd:
             self._watch(etcd, slot)
 
     def _stranded_voters(self) -> list[Identity]:

@@ -28,7 +28,7 @@ SLOTS: Final = {"a": Port.CATALOG_PEER_A, "b": Port.CATALOG_PEER_B}
 _SET_ASIDE: Final = "set-aside-"
 _SHORTAGES: Final = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 _NUMBER: Final = rb"[\x80-\xff]*[\x00-\x7f]"
-_LOG_HEADING: Final = re.compile(rb"\x08\x01\x10%b\x1a.\x08%b\x10(%b)" % ((_NUMBER,) * 3), re.DOTALL)
+_LOG_HEADING: Final = re.compile(rb"\x08\x01\x10%b\x1a.\x08(%b)\x10(%b)" % ((_NUMBER,) * 3), re.DOTALL)
 """The Protobuf record near the start of each file of etcd's log: a checksum, the member and its cluster."""
 
 
@@ -127,10 +127,17 @@ class MemberDisk:
 
     def catalog(self, slot: str) -> int | None:
         """etcd's ID for the catalog that the slot is a copy of. A slot may have to be judged without etcd."""
+        return self._from_heading(slot, 2)
+
+    def identity(self, slot: str) -> int | None:
+        """etcd's ID for the member that the slot belongs to. Without a quorum, etcd does not tell."""
+        return self._from_heading(slot, 1)
+
+    def _from_heading(self, slot: str, field: int) -> int | None:
         for path in (self.folder / slot).glob("member/wal/*.wal"):
             with suppress(OSError), path.open("rb") as file:
                 if heading := _LOG_HEADING.search(file.read(128)):
-                    return sum((byte & 0x7F) << 7 * place for place, byte in enumerate(heading[1]))
+                    return sum((byte & 0x7F) << 7 * place for place, byte in enumerate(heading[field]))
         return None
 
     def came_as_a_whole(self, slot: str) -> bool:

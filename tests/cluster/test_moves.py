@@ -1,0 +1,72 @@
+"""Catalog members whose hosts change together, so that none is where etcd's list has it."""
+
+import re
+
+import pytest
+
+from graphquilt.home import Home
+from tests.cluster.test_membership import (
+    MEMBERS,
+    A,
+    B,
+    C,
+    assert_whole,
+    identities,
+    keys,
+    members,
+    write,
+)
+from tests.local_cluster import LocalCluster, eventually
+
+__all__ = ["members"]
+
+
+@pytest.fixture
+def catalog(members: LocalCluster) -> LocalCluster:
+    write(members, "early", through=A)
+    return members
+
+
+def describe(cluster: LocalCluster, addresses: dict[str, tuple[str, int]]) -> None:
+    file = cluster.home.description_file
+    entries = file.read_text().split("[[nodes]]")
+    for name, (host, port) in addresses.items():
+        (place,) = (place for place, entry in enumerate(entries) if f'name = "{name}"' in entry)
+        entry = re.sub(r"(host|listen) = .*", rf'\1 = "{host}"', entries[place])
+        entries[place] = re.sub(r"port = .*", f"port = {port}", entry)
+    file.write_text("[[nodes]]".join(entries))
+    cluster.home = Home(cluster.home.path)
+    cluster.description = cluster.home.require_cluster()
+
+
+def await_listed(cluster: LocalCluster, *names: str) -> None:
+    def is_listed(name: str) -> bool:
+        url = cluster.report(name).catalog_peer_url
+        return (name, url) in {(each.node, each.peer_url) for each in identities(cluster, names[0])}
+
+    cluster.wait_until_ready(*names)
+    eventually(lambda: all(map(is_listed, names)))
+
+
+def test_two_members_go_on_at_new_hosts_with_a_commit_that_only_one_of_them_has(
+    catalog: LocalCluster,
+) -> None:
+    """It is the last commit, which no disk need have marked as committed."""
+    catalog.kill(A)
+    write(catalog, "late", through=B)
+    catalog.kill(B, C)
+    describe(catalog, {name: ("127.0.4.1", catalog.description.node(name).port) for name in MEMBERS})
+    catalog.start(A, B)
+    await_listed(catalog, A, B)
+    assert keys(catalog, A) == {"early", "late"}
+    catalog.start(C)
+    assert_whole(catalog, {"early", "late"})
+
+
+def test_members_may_take_each_others_addresses(catalog: LocalCluster) -> None:
+    catalog.kill(*MEMBERS)
+    places = [(node.host, node.port) for node in map(catalog.description.node, MEMBERS)]
+    describe(catalog, dict(zip((B, C, A), places, strict=True)))
+    catalog.start(*MEMBERS)
+    await_listed(catalog, *MEMBERS)
+    assert_whole(catalog, {"early"})
