@@ -10,6 +10,7 @@ import psutil
 import pytest
 
 from graphquilt.cluster import dask_setup
+from graphquilt.cluster.health import cluster_status
 from graphquilt.driver import chores
 from graphquilt.engines.local import LocalEngine
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
@@ -156,6 +157,21 @@ def test_a_failed_run_is_resumed_without_training_after_its_stores_are_replaced_
     cli.run("a", "--deadline", "1h")
     assert cli.status()["digest"] == DIGEST
     assert train_starts(cli) == starts
+
+
+def test_status_is_not_clear_until_a_replaced_store_has_its_copies(cli, cluster, gate):
+    def is_clear():
+        status = cluster_status(cli.home)
+        return all(node.ready for node in status.nodes) and not status.warnings
+
+    gate.touch()
+    cli.run("a")
+    for store in cluster.names("store"):
+        cluster.kill(store)
+        cluster.wipe(store)
+        cluster.start(store)
+        eventually(is_clear)
+        assert is_sound(cli)
 
 
 def test_workers_make_the_copies_of_a_large_repair(cli, cluster, monkeypatch):

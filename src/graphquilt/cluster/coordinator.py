@@ -33,7 +33,7 @@ from graphquilt.home import Home, Node, Port
 from graphquilt.runs import retention
 from graphquilt.runs.copies import Inventory
 from graphquilt.runs.exporting.exporter import end_due
-from graphquilt.runs.ledger import FAILING, LEADER, REASONS, SCRUB, SHORT, Ledger
+from graphquilt.runs.ledger import COUNTED, FAILING, LEADER, REASONS, SCRUB, SHORT, Ledger
 from graphquilt.runs.metrics import RunMetrics
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
@@ -261,7 +261,8 @@ class Leader:
         """When each run that was set aside may be tried again, by its space."""
         self._failing: dict[str, str] | None = None
         self._failing_key = OrderedKey(FAILING)
-        self._short: int | None = None
+        self._copies: dict[str, bytes] | None = None
+        """What the catalog was last told about the copies of blobs."""
         self._short_key = OrderedKey(SHORT)
         self._versions_seen: list[str | None] = [None] * 3
         """The code version that most workers had, at each of the last few looks."""
@@ -285,6 +286,7 @@ class Leader:
             stack.callback(REGISTRY.unregister, run_metrics)
             jobs.repeat(self._export, 2 * POLL_SECONDS)
             jobs.repeat(self._repairer.repair, REPAIR_SECONDS, share=0.5)
+            jobs.repeat(self._note_store_starts, REPAIR_SECONDS, share=0.1)
             jobs.repeat(self._scrub, SCRUB_SECONDS)
             jobs.repeat(self._clean_up, CLEAN_UP_SECONDS, share=0.02)
             jobs.repeat(self._follow_the_workers, VERSION_SECONDS)
@@ -339,6 +341,11 @@ class Leader:
 
         end_due(self._ledger, self._fleet.blobs, perform_all, self._fleet.term.fence)
 
+    def _note_store_starts(self) -> None:
+        stores = self._home.require_cluster().having("store")
+        starts = reports.store_starts(reports.ask(self._home, stores), stores)
+        self._repairer.store_starts = self._repairer.store_starts | starts
+
     def _follow_the_workers(self) -> None:
         """While machines are upgraded in turn, step down for a standby that has the version that is needed.
 
@@ -381,16 +388,18 @@ class Leader:
         TASKS_DONE.set(sum(step.done for step in steps))
         WAITING.set(bool(driver and driver.progress.waiting_for))
         BLOBS_LOST.set(self._repairer.lost)
+        counted = self._repairer.counted  # It is read first, so that `short` is no older.
         BLOBS_SHORT.set(short := self._repairer.short)
         if failing != self._failing:  # This is for `cluster status`. It ends with our lease, as strikes do.
             put = {FAILING: REASONS.dump_json(failing)}
             term = self._fleet.term
             self._failing_key.commit(self._ledger, term.fence, put, lease=term.lease.id)
             self._failing = failing
-        if short != self._short:
+        copies = {SHORT: b"%d" % short, COUNTED: " ".join(counted.values()).encode()}
+        if copies != self._copies:
             term = self._fleet.term
-            self._short_key.commit(self._ledger, term.fence, {SHORT: b"%d" % short}, lease=term.lease.id)
-            self._short = short
+            self._short_key.commit(self._ledger, term.fence, copies, lease=term.lease.id)
+            self._copies = copies
 
     def _scrub(self) -> None:
         """Read every copy, repair the corrupt ones, and remove those that are too many.

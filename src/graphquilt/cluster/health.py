@@ -14,7 +14,7 @@ from graphquilt.cluster.reports import NodeReport
 from graphquilt.driver import election
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port, Role
-from graphquilt.runs.ledger import RELIEVED, SHORT, Ledger
+from graphquilt.runs.ledger import COUNTED, RELIEVED, SHORT, Ledger
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import value_of
 from graphquilt.storage.ownership import IDENTITY_KEY
@@ -70,6 +70,8 @@ class _CatalogView:
     failing: dict[str, str] = field(default_factory=dict)
     relieved: str = ""
     short_of_copies: int = 0
+    counted: list[str] = field(default_factory=list)
+    """The stores' starts since which the leader has counted all copies, and made those that it could."""
     unreadable_runs: list[str] = field(default_factory=list)
     kept_versions: dict[str, str] = field(default_factory=dict)
     """The code version of each queued run that has a saved partition, by its ID."""
@@ -89,6 +91,11 @@ def cluster_status(home: Home) -> ClusterStatus:
         warnings.append(
             f"{known.short_of_copies:,} blob(s) lack a copy that cannot be made: "
             "take no store out, and see `graphquilt verify`"
+        )
+    if gateways and (uncounted := _uncounted_stores(home, answers, known)):
+        warnings.append(
+            f"copies may still be lacking on {_some(uncounted)}, until the leader has counted and repaired "
+            "them: replace no other store meanwhile"
         )
     if known.unreadable_runs:
         warnings.append(
@@ -144,7 +151,9 @@ def _ask_catalog(home: Home, gateways: Sequence[Node]) -> _CatalogView:
             ledger = Ledger(catalog)
             view.failing = ledger.failing_workers()
             view.relieved = value_of(catalog, RELIEVED).decode()
+            counted = value_of(catalog, COUNTED).decode().split()
             view.short_of_copies = int(value_of(catalog, SHORT, b"0"))
+            view.counted = counted
             _, unreadable = ledger.records()
             view.unreadable_runs = list(unreadable)
             view.kept_versions = {
@@ -155,6 +164,17 @@ def _ask_catalog(home: Home, gateways: Sequence[Node]) -> _CatalogView:
     reader.start()
     reader.join(_LEADER_SECONDS)
     return view
+
+
+def _uncounted_stores(home: Home, answers: Mapping[str, NodeReport], known: _CatalogView) -> list[str]:
+    """A store is ready at once, even on an empty disk. It is in doubt until the leader says otherwise."""
+    cluster = home.require_cluster()
+    leaders = [known.leader] if known.leader else [node.name for node in cluster.having("coordinator")]
+    can_count = any(name in answers and answers[name].store_start for name in leaders)  # 0.3 does not tell.
+    if not can_count or not any(report.store_catalog for report in answers.values()):
+        return []
+    starts = reports.store_starts(answers, cluster.having("store"))
+    return [name for name, start in starts.items() if start not in known.counted]
 
 
 def concerns(home: Home, heard: Mapping[str, NodeReport], catalog: str | None) -> Iterator[str]:

@@ -1,7 +1,7 @@
 """What a supervisor reports about its node, and how to ask for it."""
 
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from typing import Final, Literal
@@ -72,6 +72,8 @@ class NodeReport(Frozen):
     """The highest count that this node has witnessed from each catalog member."""
     store_catalog: str = ""
     """The identity of the catalog that its store belongs to, once it has been written to."""
+    store_start: str | None = None
+    """It differs after each start of its store, which may have returned with fewer copies than it had."""
     credentials_expire: datetime | None = None
     unreachable: dict[Role, dict[str, float]] = Field(default_factory=dict)
     """For how many seconds its catalog member has not reached each peer, and its coordinator each store."""
@@ -99,6 +101,12 @@ def ask_addresses(home: Home, nodes: Sequence[Node]) -> dict[str, NodeReport]:
     with ThreadPoolExecutor(max_workers=128) as pool:
         reports = pool.map(ask_one, nodes)
     return {node.name: report for node, report in zip(nodes, reports, strict=True) if report}
+
+
+def store_starts(answers: Mapping[str, NodeReport], stores: Iterable[Node]) -> dict[str, str]:
+    """The latest start of each of these stores that is ready."""
+    ready = [each for store in stores if (each := answers.get(store.name)) and "store" not in each.waiting]
+    return {each.name: each.store_start for each in ready if each.store_start}
 
 
 def client(home: Home, timeout: float) -> httpx.Client:

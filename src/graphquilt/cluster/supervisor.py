@@ -6,6 +6,7 @@ There is no orderly shutdown. Every role must survive a power cut anyway, so it 
 import errno
 import logging
 import os
+import secrets
 import socket
 import ssl
 import threading
@@ -87,6 +88,7 @@ class Supervisor:
         self._credentials_expire = home.credentials.expiry()  # The roles are about to load these credentials.
         self._version = version("graphquilt")
         self._starts = dict.fromkeys(node.services, 0)
+        self._own_start = secrets.token_hex(4)
         self._obstacles: dict[Role, str | None] = {}
         """Why each role could not be started at the last try."""
         self._member = Member(home, node, data_dir / "catalog") if "catalog" in node.roles else None
@@ -140,6 +142,7 @@ class Supervisor:
             heartbeats=heartbeats,
             loss=self.loss.share,
             store_catalog=owner.catalog if owner else "",
+            store_start=f"{self._own_start}.{self._starts.get('store', 0)}",
             credentials_expire=self._credentials_expire,
             unreachable={role: state.seconds_unreachable() for role, state in states.items()},
         )

@@ -144,6 +144,10 @@ class Repairer:
         """How many blobs had no copy at the last full check."""
         self.short = 0
         """How many precious blobs that check could not bring back to all their copies."""
+        self.store_starts: dict[str, str] = {}
+        """The latest start that is known of each store. A new one makes a full check due."""
+        self.counted: dict[str, str] = {}
+        """The starts that were known before that check began."""
 
     def wanted(self) -> list[BlobRef]:
         """Every blob that must have all its copies, listed afresh."""
@@ -151,7 +155,8 @@ class Repairer:
         return self._lasting + self._passing()
 
     def repair(self) -> None:
-        if time.monotonic() < self._full_check_due and self._passes_spot_check():
+        starts = self.store_starts
+        if starts == self.counted and time.monotonic() < self._full_check_due and self._passes_spot_check():
             return
         began = time.thread_time()
         # A thorough audit would ask every store about each of the thousands that are freed meanwhile.
@@ -163,6 +168,7 @@ class Repairer:
         wanted = self.wanted() if lost or short else ()
         self.lost = len(lost.intersection(wanted))
         self.short = len(short.union(ref for ref in lost if not is_scratch(ref.space)).intersection(wanted))
+        self.counted = starts
 
     def _passes_spot_check(self) -> bool:
         """A lost store shows even in a small sample."""

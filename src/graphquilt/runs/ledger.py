@@ -82,6 +82,7 @@ UNSAVED: Final = "unsaved"
 FAILING: Final = "failing"
 SCRUB: Final = "scrub"
 SHORT: Final = "short"
+COUNTED: Final = "counted"
 SUCCESSION_LENGTH: Final = 100
 NIGHTS_REMEMBERED: Final = 8
 _FULL_NIGHTS_REMEMBERED: Final = 3
