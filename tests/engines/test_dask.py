@@ -85,6 +85,17 @@ def test_a_run_shows_its_steps_disturbs_nobody_and_leaves_nothing(cli, dask, gat
     assert_nothing_is_left(dask)
 
 
+def test_a_run_leaves_nothing_in_a_workers_temporary_folder(cli, dask, gate, tmp_path):
+    (theirs := tmp_path / "theirs").mkdir()
+    dask.kill(*WORKERS)
+    dask.start_worker("d", TMPDIR=str(theirs))
+    with dask.client() as client:
+        eventually(lambda: [each["name"] for each in client.scheduler_info()["workers"].values()] == ["d"])
+    gate.touch()
+    cli.run("a", "--scheduler", dask.address)
+    assert not list(theirs.glob("graphquilt-*"))
+
+
 def test_no_key_reaches_a_disk_a_log_or_the_bucket(cli, dask, gate):
     driver = run_until_saved(cli, dask)
     # Look while the run is under way, since it clears up after itself.

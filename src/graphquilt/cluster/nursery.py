@@ -36,7 +36,7 @@ def main() -> None:
     """Serve the process whose socket is our standard input, and kill our children when it closes."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Our parent decides what Ctrl-C means.
     workplace = Workplace.model_validate_json(os.environ.pop(WORKPLACE_VARIABLE))
-    home = Home(workplace.home)
+    home = Home(workplace.home, is_guest=workplace.invitation is not None)
     if workplace.scratch:
         home.config = Config(scratch=workplace.scratch)
     logs.configure(None if workplace.invitation else home.log_file, node=workplace.name, role="task")

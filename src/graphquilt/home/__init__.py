@@ -19,7 +19,7 @@ import os
 import secrets
 import ssl
 from collections.abc import Callable, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Final
 
@@ -48,17 +48,21 @@ _SETTINGS: Final = "graphquilt.toml"
 _BUCKET_KEEP_HOURS: Final = 24
 
 
-def _local_folder(parent: Path, url: str) -> Path:
+def _local_folder(parent: Path, url: str, *, is_needed: bool = True) -> Path:
     """What this machine keeps for a bucket. Anyone can predict its name, and its scratch holds the graph."""
     name = f"graphquilt-{os.getuid()}-{hashlib.sha256(url.encode()).hexdigest()[:16]}"
-    try:
-        return private_folder(parent, name, must_last=True)
-    except OSError:  # A reader needs no disk, so any name will do that nobody else can prepare.
-        return parent / f"{name}+{secrets.token_hex(8)}"
+    if is_needed:
+        with suppress(OSError):
+            return private_folder(parent, name, must_last=True)
+    # A reader needs no disk, and a guest has its own, so any name will do that nobody else can prepare.
+    return parent / f"{name}+{secrets.token_hex(8)}"
 
 
 class Home:
-    def __init__(self, location: str | os.PathLike[str], *, is_reader: bool = False) -> None:
+    def __init__(
+        self, location: str | os.PathLike[str], *, is_reader: bool = False, is_guest: bool = False
+    ) -> None:
+        """A guest runs on someone else's worker, where it must leave nothing."""
         refuse_secrets(os.fspath(location))
         self._is_reader = is_reader
         self._bucket: Bucket | None = None
@@ -68,7 +72,8 @@ class Home:
             if not location.split("/")[2]:
                 raise UsageError(f"{location} names no bucket")
             self._bucket = bucket.Bucket(tidy_url(location))
-            self.path = _local_folder(Path(os.environ.get("TMPDIR") or "/tmp"), self._bucket.url)
+            temporary = Path(os.environ.get("TMPDIR") or "/tmp")
+            self.path = _local_folder(temporary, self._bucket.url, is_needed=not is_guest)
             """The home itself if it is a folder, and otherwise what this machine keeps for it."""
         else:
             expected = "a home must be a folder or, unless it is a cluster's, in s3://, gs:// or az://"

@@ -172,7 +172,7 @@ def guest_blobs(
     fence: Mapping[str, int] | None = None,
 ) -> Blobs:
     """`here` is the disk of this task's worker, or None on the driver, whose commits expect its `fence`."""
-    home = Home(invitation.home)
+    home = Home(invitation.home, is_guest=True)
     stores = ReplicatedBlobs({}, invitation.keys(), lambda: invitation.catalog, here=here, uses_relays=True)
     return GuestBlobs(
         home=home.precious_blobs(catalog_identity),
@@ -218,7 +218,7 @@ def _serve() -> None:
     invitation = Invitation.model_validate_json(sys.stdin.readline())
     threading.Thread(target=end_with_parent, daemon=True).start()
     logs.configure(node=name, role="store")
-    home = Home(invitation.home).precious_blobs(lambda: invitation.catalog)
+    home = Home(invitation.home, is_guest=True).precious_blobs(lambda: invitation.catalog)
     serve(
         name,
         Path(folder),
