@@ -52,6 +52,21 @@ def test_every_blob_of_a_saved_partition_is_repaired_and_verified(nights, failed
     assert verify(nights.ledger, nights.blobs, failed.run).problems
 
 
+@pytest.mark.parametrize("place", [0, -1], ids=["listing", "rows"])
+def test_verify_of_a_failed_run_covers_its_snapshot(nights, failed, place):
+    assert nights.command("verify", "--run", "big").exit_code == 0
+    lost = snapshot_blobs(nights.blobs, failed.run.spec.snapshot)[place]
+    nights.blobs.delete([lost])
+    verified = nights.command("verify", "--run", "big")
+    assert verified.exit_code == 1
+    assert lost.digest in verified.stdout
+
+
+def test_a_snapshot_that_is_freed_while_it_is_verified_is_no_problem(nights, failed):
+    make_room(nights.ledger, nights.blobs)
+    assert not verify(nights.ledger, nights.blobs, failed.run).problems
+
+
 def test_a_failed_run_keeps_its_scratch_until_another_is_submitted(nights, failed):
     inventory = Inventory(nights.ledger, nights.blobs)
     nights.clean_up(keep=3)

@@ -8,6 +8,7 @@ from typing import Final, NamedTuple
 from graphquilt.dataflow.tasks import Replan
 from graphquilt.errors import BlobLostError
 from graphquilt.inputs.snapshot import snapshot_blobs
+from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
@@ -34,8 +35,28 @@ def absent_stores(blobs: Blobs, say: Callable[[str], None]) -> list[str]:
 
 def verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str] = ()) -> Verdict:
     """Read every copy of every blob that the run keeps. Copies on the `absent` nodes do not count."""
-    refs = ledger.kept(run)
-    return Verdict(refs, [problem for _, problem in _problems(blobs, refs, absent)])
+    kept = ledger.kept(run)
+    snapshot = _kept_snapshot(blobs, run)
+    problems = _problems(blobs, kept, absent)
+    of_snapshot = _problems(blobs, snapshot, absent)
+    # No hold keeps a snapshot, so it may have been freed meanwhile.
+    if of_snapshot and not ((now := ledger.stored(run.id)) and _keeps(now.record, run.spec.snapshot)):
+        return Verdict(kept, [problem for _, problem in problems])
+    return Verdict(kept + snapshot, [problem for _, problem in problems + of_snapshot])
+
+
+def _keeps(run: RunRecord, snapshot: Snapshot) -> bool:
+    return run.is_resumable and not run.made_room and run.spec.snapshot == snapshot
+
+
+def _kept_snapshot(blobs: Blobs, run: RunRecord) -> list[BlobRef]:
+    snapshot = run.spec.snapshot
+    if not _keeps(run, snapshot):
+        return []
+    try:
+        return snapshot_blobs(blobs, snapshot)
+    except BlobLostError:
+        return [snapshot.listing]
 
 
 def verify_the_rest(
