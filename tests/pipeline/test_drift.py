@@ -116,6 +116,15 @@ def test_rings_stay_where_last_weeks_classifier_learnt_them(tmp_path):
     assert cosine_of_ring_members(tmp_path / "graph-0", first, last) > 0.97
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="steadying only slows the wandering")
+def test_rings_do_not_wander_while_the_input_stays_the_same(tmp_path):
+    write_graph(tmp_path / "graph-0", Recipe(edges=100_000, rings=20), threads=1)
+    first = last = embed(tmp_path, 0)
+    for _ in range(7):
+        last = embed(tmp_path, 0, last)
+    assert cosine_of_ring_members(tmp_path / "graph-0", first, last) > 0.999
+
+
 def cosine_of_ring_members(graph, first, last):
     rings = pq.read_table(graph / "truth/rings.parquet")
     members = rings.filter(pc.equal(rings["type"], "shopper"))["id"].combine_chunks()
