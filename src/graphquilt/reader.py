@@ -472,11 +472,15 @@ class Run:
         cells = self._index(kind, search.relation)
         if search.exact or kind.nodes <= index.SMALL_TYPE:
             return search.best(queries, excluded, cells.everything())
-        rankings = []
-        for query, left_out in zip(queries, excluded, strict=True):
-            near = cells.near(query, results=search.k + len(left_out), with_bias=search.with_bias)
-            rankings += search.best(query[None], [left_out], [near])
-        return rankings
+        rankings = {}
+        for row, (query, left_out) in enumerate(zip(queries, excluded, strict=True)):
+            near = cells.near(query, k=search.k, excluded=len(left_out), with_bias=search.with_bias)
+            if near is not None:
+                [rankings[row]] = search.best(query[None], [left_out], [near])
+        if rest := [row for row in range(len(queries)) if row not in rankings]:
+            found = search.best(queries[rest], [excluded[row] for row in rest], cells.everything_cached())
+            rankings.update(zip(rest, found, strict=True))
+        return [rankings[row] for row in range(len(queries))]
 
     def _index(self, kind: NodeType, relation: str | None) -> index.TypeIndex:
         blobs = self.blobs  # A closed reader is refused, even if its index is in memory.

@@ -60,6 +60,32 @@ def test_a_tenth_of_the_nodes_holds_nearly_all_of_the_exact_answer(run, method, 
     assert len(search(exact=False) & search(exact=True)) >= 0.95 * 100 * 20
 
 
+def test_a_search_goes_on_where_the_cells_tell_little(run):
+    """Like a shopper with mixed tastes, these queries are near no aisle."""
+    queries = np.random.default_rng(0).normal(size=(100, 128)).astype(np.float32)
+
+    def search(exact):
+        rankings = run.nearest(queries, "product", k=20, exact=exact)
+        return {(source, one.id) for source, ranking in enumerate(rankings) for one in ranking}
+
+    assert len(search(exact=False) & search(exact=True)) >= 0.96 * 100 * 20
+
+
+def test_a_search_reads_a_share_of_a_type_however_large_that_is(run, monkeypatch):
+    """Far larger types than this one have good answers in cells that a fixed number never reaches."""
+    monkeypatch.setattr(index, "FEWEST_CANDIDATES", 1)
+    monkeypatch.setattr(index, "CANDIDATES_PER_RESULT", 1)
+    monkeypatch.setattr(index, "_FEWEST_WATCHED", 1)
+    run.similar("product", "p1", k=1)
+    products = run.kind("product")
+    assert run._index(products, None)._cached_nodes >= products.nodes / 16
+
+
+def test_the_neighbours_of_a_best_seller_are_found_in_every_aisle(run):
+    found, exact = (run.similar("product", ["p0"], exact=exact)[0] for exact in (False, True))
+    assert [one.id for one in found] == [one.id for one in exact]
+
+
 def test_a_source_that_has_seen_more_than_a_search_reads_still_gets_k_targets(run):
     [best] = run.recommend("shopper", [0], among="product", k=5000, exact=True)
     seen = {one.id for one in best}
@@ -76,10 +102,10 @@ def test_a_search_reads_only_a_few_cells_and_only_once(run, monkeypatch):
         return read_sections(blobs, wanted)
 
     monkeypatch.setattr(FolderBlobs, "read_sections", counted)
-    first = run.similar("product", "p0")
+    first = run.similar("product", "p1")
     count = len(read)
     assert 0 < count < sum(ref.count for ref in run.manifest.cells) / 4
-    assert run.similar("product", "p0") == first
+    assert run.similar("product", "p1") == first
     assert len(read) == count
 
 

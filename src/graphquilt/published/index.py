@@ -1,6 +1,6 @@
 """Choosing and reading the cells of the search index. Its format is in `published.cells`."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Final
 
 import numpy as np
@@ -20,7 +20,14 @@ SMALL_TYPE: Final = 250_000
 FEWEST_CANDIDATES: Final = 48_000
 FEWEST_CELLS: Final = 128
 """A search reads at least so many cells of the mean size, since a larger graph has larger cells."""
+SMALLEST_SHARE: Final = 1 / 16
+"""Of the type. Good answers may be strewn thinly over all its cells, and less would not show it."""
 CANDIDATES_PER_RESULT: Final = 100
+_FEWEST_WATCHED: Final = 150
+_WATCHED_PER_RESULT: Final = 5
+"""The results alone are too few to show that further cells still have some. The next best show it too."""
+_LARGEST_SHARE: Final = 0.2
+"""Once a search has read this share of a type, it is cheaper to share a pass over all of it with others."""
 _CACHED_NODES: Final = 4_000_000
 """They take about 600 MB."""
 
@@ -44,16 +51,52 @@ class TypeIndex:
         """All the nodes, a block at a time. A small type is one block, which stays in memory."""
         return self._in_memory if self._kind.nodes <= SMALL_TYPE else map(self._read, self._blocks())
 
-    def near(self, query: F32, results: int, *, with_bias: bool) -> Candidates:
-        """The nodes of the most promising cells, which very likely include the query's best results."""
+    def everything_cached(self) -> Iterator[Candidates]:
+        """Like `everything`, for a search that may be one of many."""
+        return (Candidates.joined(self._cached(block)) for block in self._blocks())
+
+    def near(self, query: F32, *, k: int, excluded: int, with_bias: bool) -> Candidates | None:
+        """Some nodes that very likely include the query's best results, or None if the cells tell too little.
+
+        It reads the most promising cells, and then as many again while the later half has any of the best.
+        """
         [promise] = dot_products(query[None], self._directory.centres)
         if with_bias:
             promise += self._directory.top_bias(self._formula.relation)
         order = np.argsort(-promise)
         sizes = self._directory.sizes
-        enough = max(FEWEST_CANDIDATES, FEWEST_CELLS * sizes.mean(), CANDIDATES_PER_RESULT * results)
-        count = np.searchsorted(np.cumsum(sizes[order]), enough) + 1
-        return Candidates.joined(self._cached(np.sort(order[:count])))
+        before = bounds_of(sizes[order])[:-1]
+        enough = max(
+            FEWEST_CANDIDATES,
+            FEWEST_CELLS * sizes.mean(),
+            SMALLEST_SHARE * self._kind.nodes,
+            CANDIDATES_PER_RESULT * (k + excluded),
+        )
+        watched = max(_FEWEST_WATCHED, _WATCHED_PER_RESULT * k) + excluded
+
+        best: list[Candidates] = []
+        scores = np.empty(0, np.float32)
+        start, end = 0.0, enough / 2
+        while start <= max(enough / 2, _LARGEST_SHARE * self._kind.nodes):
+            bar = scores.min() if len(scores) == watched else -np.inf
+            cells = np.sort(order[(start <= before) & (before < end)])
+            # A round is empty if all has been read, or if one huge cell spans it, which shows nothing.
+            is_settled = start > before[-1] or (start > 0 and len(cells) > 0)
+            for block in self._in_blocks(cells):
+                nodes = Candidates.joined(self._cached(block))
+                [found] = dot_products(query[None], nodes.codes)
+                if with_bias:
+                    found += nodes.biases
+                better = np.flatnonzero(found > bar)
+                is_settled &= not len(better)
+                scores = np.concatenate([scores, found[better]])
+                kept = np.sort(np.argsort(-scores, kind="stable")[:watched])
+                scores = scores[kept]
+                best = [Candidates.joined([*best, nodes.take(better)]).take(kept)]
+            if is_settled:
+                return best[0]
+            start, end = end, 2 * end
+        return None
 
     def preload(self) -> None:
         """Keep every cell in memory, however many there are."""
@@ -69,9 +112,12 @@ class TypeIndex:
         return [self._read(block) for block in self._blocks()]
 
     def _blocks(self) -> list[I64]:
-        """All the cells, in groups of about the size of a small type."""
-        blocks = bounds_of(self._directory.sizes)[:-1] // SMALL_TYPE
-        return [np.flatnonzero(blocks == block) for block in np.unique(blocks)]
+        return self._in_blocks(np.arange(len(self._directory.sizes)))
+
+    def _in_blocks(self, cells: I64) -> list[I64]:
+        """These cells, in groups of about the size of a small type."""
+        blocks = bounds_of(self._directory.sizes[cells])[:-1] // SMALL_TYPE
+        return [cells[blocks == block] for block in np.unique(blocks)]
 
     def _cached(self, cells: I64) -> list[Candidates]:
         if self._cached_nodes > self._most_cached:

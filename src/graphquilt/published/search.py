@@ -70,6 +70,9 @@ class Candidates(NamedTuple):
     def slice(self, start: int, end: int) -> Self:
         return type(self)._make(column[start:end] for column in self)
 
+    def take(self, rows: I64) -> Self:
+        return type(self)._make(column[rows] for column in self)
+
     @classmethod
     def joined(cls, parts: Iterable[Self]) -> Self:
         return cls._make(np.concatenate(column) for column in zip(*parts, strict=True))
@@ -91,9 +94,9 @@ class Search(NamedTuple):
     k: int
     with_bias: bool = False
     relation: str | None = None
-    # Finds all of the best 20, where the index found at least .958 of them on the graphs that we tried. Off,
-    # because 2,000 queries at 300 M edges took 36.6 s against 8.7. Turn it on to check the index, or if no
-    # neighbour may be missed. See journal/the-search-index.md.
+    # Finds all of the best 20, where the index found at least .97 of them on the graphs that we tried. Off,
+    # because it reads all of a type, and the index as little as a sixteenth. Turn it on if no neighbour may
+    # be missed, or for hundreds of queries at once, which share one pass. See journal/the-search-index.md.
     exact: bool = False
 
     def best(
