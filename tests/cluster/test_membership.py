@@ -305,6 +305,28 @@ def test_a_full_catalog_makes_room_and_clears_its_alarm(idle_cluster: LocalClust
     assert keys(idle_cluster, C) == {"filler", "after"}
 
 
+def test_every_member_makes_room_however_few_revisions_filled_it(idle_cluster: LocalCluster) -> None:
+    """etcd then compacts in one step, and goes on counting the freed pages as used."""
+    (idle_cluster.home.path / "graphquilt.toml").write_text("catalog_quota_mib = 1")
+    idle_cluster.start(*MEMBERS, *idle_cluster.names("store"))
+    idle_cluster.wait_until_ready(*MEMBERS)
+
+    def is_written() -> bool:
+        with suppress(UnavailableError):
+            return catalog.commit(expect={}, put={"test/filler": bytes(50_000)}) is not None
+        return False
+
+    def has_room(name: str) -> bool:
+        disk = disk_of(idle_cluster, name)
+        return (disk.folder / f"{disk.slot()}/member/snap/db").stat().st_size <= 0.9 * (1 << 20)
+
+    with connect(idle_cluster, A) as catalog:
+        for _ in range(3):
+            eventually(lambda: not is_written())
+            eventually(is_written)
+            eventually(lambda: all(map(has_room, MEMBERS)))
+
+
 def test_killing_every_member_at_once_loses_nothing_even_if_one_disk_is_gone(members: LocalCluster) -> None:
     write(members, "first", through=A)
     members.kill(*MEMBERS)

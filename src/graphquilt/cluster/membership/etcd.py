@@ -188,6 +188,8 @@ class Admin:
     def __init__(self, http: httpx.Client, node: Node) -> None:
         self._http = http
         self.node = node
+        self._defragmented_at = ""
+        """The revision at which a full member last did so. It has nothing to gain until there is another."""
 
     def status(self) -> Status:
         status = self._call("maintenance/status")
@@ -255,16 +257,21 @@ class Admin:
         Returns False if the catalog is still too full to be written.
         """
         alarms = self._call("maintenance/alarm", action="GET").get("alarms", [])
-        if not (alarms := [alarm for alarm in alarms if alarm.get("alarm") == "NOSPACE"]):
-            return True
-        with suppress(UnavailableError):  # Another member may have compacted this far already.
-            revision = self._call("maintenance/status")["header"]["revision"]
-            self._call("kv/compaction", _MAINTENANCE_SECONDS, revision=revision, physical=True)
         status = self._call("maintenance/status")
-        if int(status["dbSizeInUse"]) > _FULL_SHARE * quota_bytes:
-            return False
-        if int(status["dbSize"]) > _FULL_SHARE * quota_bytes:  # The quota limits the size of the file.
+        is_large = int(status["dbSize"]) > _FULL_SHARE * quota_bytes  # The quota limits the size of the file.
+        if not (alarms := [alarm for alarm in alarms if alarm.get("alarm") == "NOSPACE"]):
+            if is_large and int(status["dbSizeInUse"]) < quota_bytes / 2:  # Another has cleared our alarm.
+                self._call("maintenance/defragment", _MAINTENANCE_SECONDS)
+            return True
+        revision = status["header"]["revision"]
+        with suppress(UnavailableError):  # Another member may have compacted this far already.
+            self._call("kv/compaction", _MAINTENANCE_SECONDS, revision=revision, physical=True)
+        # `dbSizeInUse` would not tell whether this helps. It lags until a write, and the alarm stops those.
+        if is_large and revision != self._defragmented_at:
             self._call("maintenance/defragment", _MAINTENANCE_SECONDS)
+            self._defragmented_at = revision
+        if int(self._call("maintenance/status")["dbSize"]) > _FULL_SHARE * quota_bytes:
+            return False
         # Clear other members' alarms too, since they may have left. One that is still full raises it again.
         for alarm in alarms:
             self._call("maintenance/alarm", action="DEACTIVATE", **alarm)
