@@ -247,7 +247,11 @@ def verify(home: HomeOption, run_id: RunOption = None) -> None:
         if record:
             with suppress(AccessDeniedError, NotWrittenError):
                 stack.callback(ledger.hold(record.id).release)
+            if mark := ledger.holds.mark(record.space):  # Unlike a hold, that outlasts a pause.
+                stack.enter_context(mark)
             verdict = copies.verify(ledger, blobs, record, absent)
+            if ledger.stored(record.id) is None:
+                raise GraphquiltError(f"run {record.id} was deleted while it was being verified")
             verdicts[f"run {record.id}" + ("" if verdict.problems else f" ({record.state})")] = verdict
             verified = verdict.refs
         if run_id is None and (verdict := copies.verify_the_rest(ledger, blobs, verified, absent)).refs:
