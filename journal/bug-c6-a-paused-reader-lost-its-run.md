@@ -1,6 +1,6 @@
 # c6: a paused reader lost its run
 
-**Found by** a tester of the clients and connectors.
+**Found by** a tester of the clients and connectors, and on a cluster by the tester who held histories against the list of promises.
 
 **How it showed.** A reader of a folder was stopped for 130 s, and three runs were published. When it woke, its run had been deleted.
 

@@ -43,6 +43,17 @@ def test_members_that_are_ready_and_cannot_reach_each_other_are_named(idle_clust
     assert warnings(60, 1) == []
 
 
+def test_a_dead_link_is_named_though_it_leaves_a_member_without_a_quorum(idle_cluster: LocalCluster) -> None:
+    answers = {
+        "a": report("a", unreachable={"catalog": {"b": 60}}),
+        "b": report("b", unreachable={"catalog": {"a": 60}}).model_copy(
+            update={"waiting": {"catalog": "a quorum"}}
+        ),
+    }
+    (warning,) = concerns(idle_cluster.home, answers, None)
+    assert warning.startswith("a and b cannot reach each other")
+
+
 def test_stores_that_share_a_host_are_named_unless_it_is_loopback(idle_cluster: LocalCluster) -> None:
     assert list(concerns(idle_cluster.home, {}, None)) == []
     file = idle_cluster.home.description_file

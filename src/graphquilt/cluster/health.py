@@ -226,19 +226,18 @@ def _catalog_concerns(home: Home, answers: Mapping[str, NodeReport]) -> Iterator
 
 
 def _broken_links(answers: Mapping[str, NodeReport]) -> Iterator[str]:
-    """Nodes that are ready and yet cannot reach each other. A node that is down needs no warning."""
+    """Nodes that run and yet cannot reach each other. A node that is down needs no warning."""
 
-    def cut_off(name: str, role: Role, their_role: Role) -> list[str]:
+    def cut_off(name: str, role: Role) -> list[str]:
         silences = answers[name].unreachable.get(role, {})
-        others = [other for other, seconds in silences.items() if seconds >= _CUT_OFF_SECONDS]
-        return [other for other in others if other in answers and their_role not in answers[other].waiting]
+        return [other for other in answers if silences.get(other, 0) >= _CUT_OFF_SECONDS]
 
     for name in answers:
-        for peer in cut_off(name, "catalog", "catalog"):
+        for peer in cut_off(name, "catalog"):
             # Both must say so, because one of them may not yet have noticed that the other has returned.
-            if name < peer and name in cut_off(peer, "catalog", "catalog"):
+            if name < peer and name in cut_off(peer, "catalog"):
                 yield f"{name} and {peer} cannot reach each other: one more fault may stop the catalog"
-        if stores := cut_off(name, "coordinator", "store"):
+        if stores := [each for each in cut_off(name, "coordinator") if "store" not in answers[each].waiting]:
             yield f"the coordinator on {name} cannot reach {_some(stores)}: check its DNS and firewall"
 
 
