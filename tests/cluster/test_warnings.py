@@ -1,5 +1,6 @@
 """What `cluster status` warns of, and the renewal of credentials."""
 
+import os
 import re
 from contextlib import closing
 from datetime import UTC, datetime, timedelta
@@ -60,6 +61,16 @@ def test_stores_that_share_a_host_are_named_unless_it_is_loopback(idle_cluster: 
     file.write_text(re.sub("host = .*", 'host = "m7"', file.read_text()))
     (warning,) = concerns(Home(idle_cluster.home.path), {}, None)
     assert warning.startswith("the stores store-0, store-1, store-2 share the host m7")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write another user's credentials")
+def test_credentials_that_root_renews_keep_their_owner(idle_cluster: LocalCluster) -> None:
+    home = idle_cluster.home
+    files = [path for path in home.credentials.folder.rglob("*") if path.is_file()]
+    for path in files:
+        os.chown(path, 1234, 5678)
+    assert CliRunner().invoke(app, ["cluster", "renew", "--home", str(home.path)]).exit_code == 0
+    assert {(path.stat().st_uid, path.stat().st_gid) for path in files} == {(1234, 5678)}
 
 
 def test_credentials_are_renewed_one_machine_at_a_time(

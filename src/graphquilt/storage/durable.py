@@ -35,7 +35,11 @@ def make_folder(folder: Path) -> None:
 def replace_file(path: Path, content: bytes) -> None:
     """Write a file atomically, readable by its owner alone. Only one writer may do so at a time."""
     draft = path.with_name(f"{path.name}.new")
-    with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+    with open(draft, "wb", opener=lambda name, flags: os.open(name, flags | os.O_NOFOLLOW, 0o600)) as file:
+        if os.geteuid() == 0:  # Or the user whose file this was could no longer read it.
+            with suppress(OSError):
+                old = path.stat()
+                os.fchown(file.fileno(), old.st_uid, old.st_gid)
         file.write(content)
         file.flush()
         os.fsync(file.fileno())
