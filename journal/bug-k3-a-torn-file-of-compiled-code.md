@@ -1,13 +1,14 @@
-# k3: a torn file of compiled code failed every run
+# k3: a damaged file of compiled code failed every run
 
-**Who found it.** A tester of the core.
+**Who found it.** A tester of the core. The tester of the first fix showed that it was not enough.
 
-**How it showed.** One empty file in Numba's cache, as a power cut may leave, failed each task with `EOFError`, across restarts.
+**How it showed.** One empty file in Numba's cache, as a power cut may leave, failed each task with `EOFError`, across restarts. A page of zeros within one killed each task with SIGSEGV.
 
-**The cause.** Numba does not sync its cache, and we let its error through.
+**The cause.** Numba neither syncs nor checks its cache.
 
-**The fix.** After any error the kernel's cache is emptied, and it is compiled once more.
+**The fix.** Each file of machine code ends with a checksum. One that fails it, or an index that cannot be read, counts as absent, and the kernel is compiled again.
+We first only caught errors, but damaged machine code unpickles well.
 
-**The test.** `test_a_file_that_a_power_cut_has_torn_is_made_again`.
+**The tests.** `test_a_file_that_a_power_cut_has_torn_is_made_again` and `test_machine_code_with_a_flipped_bit_is_not_run`.
 
-**The cost.** A kernel that cannot compile fails twice. A flipped bit that still unpickles is not noticed.
+**The cost.** Each file is read twice, and hashed. It takes private methods of Numba's, which the tests would show to have changed.

@@ -54,6 +54,15 @@ def test_a_file_that_a_power_cut_has_torn_is_made_again(start, fallback, suffix,
     assert [start(), start()] == ["compiled", "loaded"]
 
 
+def test_machine_code_with_a_flipped_bit_is_not_run(start, fallback):
+    start()
+    (file,) = fallback.rglob("*.nbc")
+    data = bytearray(file.read_bytes())
+    data[data.index(b"\x7fELF") + 64] ^= 1
+    file.write_bytes(data)
+    assert [start(), start()] == ["compiled", "loaded"]
+
+
 @pytest.mark.parametrize("flaw", ["open to others", "a link", "in an unprotected folder"])
 def test_a_folder_that_someone_else_could_fill_is_not_used(start, fallback, tmp_path, flaw):
     if flaw == "a link":

@@ -21,6 +21,8 @@ from pathlib import Path
 from typing import Any, Final, TypeVar, cast
 
 import numba
+import xxhash
+from numba.core.caching import IndexDataCacheFile
 from numba.extending import typeof_impl
 
 from graphquilt.cores import usable_cores
@@ -42,6 +44,23 @@ _HELPER: Final = (
 )
 
 
+class _CheckedFiles(IndexDataCacheFile):  # type: ignore[misc]
+    """Numba neither syncs nor checks its cache, and would run damaged code. Here it counts as absent."""
+
+    def _dump(self, value: object) -> bytes:
+        data = super()._dump(value)
+        return bytes(data + xxhash.xxh3_64_digest(data))  # Unpickling stops before the checksum.
+
+    def _load_data(self, name: str) -> object:
+        data = Path(self._data_path(name)).read_bytes()
+        return super()._load_data(name) if xxhash.xxh3_64_digest(data[:-8]) == data[-8:] else None
+
+    def _load_index(self) -> object:
+        with suppress(Exception):  # Unpickling a torn file can raise anything.
+            return super()._load_index()
+        return {}
+
+
 class Kernel:
     """A function that is compiled, or loaded from the disk, when Python or another kernel first calls it."""
 
@@ -54,14 +73,12 @@ class Kernel:
     @cached_property
     def compiled(self) -> Any:
         can_cache = _arrange_cache(self.function)
-        compile_ = numba.njit(list(self.signatures), cache=can_cache, nogil=True, error_model="numpy")
-        try:
-            compiled = compile_(self.function)
-        except Exception:  # Numba does not sync its cache, and unpickling a torn file can raise anything.
-            if not can_cache:
-                raise
-            numba.njit(self.function, cache=True).recompile()  # With no signature, this only forgets.
-            compiled = compile_(self.function)
+        compiled: Any = numba.njit(self.function, cache=can_cache, nogil=True, error_model="numpy")
+        if can_cache:
+            compiled._cache._cache_file.__class__ = _CheckedFiles
+        for signature in self.signatures:
+            compiled.compile(signature)
+        compiled.disable_compile()
         if compiled.stats.cache_misses:
             _say_once("compiling for this machine, which happens once and takes up to a minute")
         return compiled
