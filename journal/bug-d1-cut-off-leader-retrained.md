@@ -1,5 +1,7 @@
 # d1: a leader that could not reach two stores had saved partitions trained again
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Every 15 minutes the run went back to `parse`, for ever, though every copy was sound.
 
 **The cause.** A store that did not answer counted as one that had no copy, and only the leader counted the copies before publication.

@@ -1,5 +1,7 @@
 # A leader that was short of memory failed every run
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Three runs in a row failed with "can't start new thread", while the standby was sound.
 
 **Cause.** The driver tried three times on the same machine, and then blamed the run.

@@ -1,5 +1,7 @@
 # An upgrade threw away a run's saved partitions
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** With the standby and one worker of three upgraded, a pause of the two old workers made the run start again, and their return made it start again once more. All its saved partitions were trained again.
 
 **Cause.** The leader followed the majority of the workers that were connected at that moment, and a driver of another version always abandoned the run's work.

@@ -1,5 +1,7 @@
 # A leader of 0.3.0 discarded a newer run's saved partitions
 
+**Who found it.** Someone who was mending or attacking the fixes near it. Who it was is not recorded.
+
 **How it showed.** A run of the new code version had saved all ten partitions. The standby and two workers of three ran 0.3.0, and the leader was killed. The standby started the run again, and trained all ten.
 
 **Cause.** 0.3.0 restarts any queued run of another version once most workers have its own, and we cannot change 0.3.0.

@@ -1,5 +1,7 @@
 # Losing a blob of last night's run discarded tonight's saved partitions
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** One blob of last night's vectors was lost after all of tonight's partitions were saved. The run started again and trained them all anew.
 
 **Cause.** Steps after `train` read the previous run: for the drift, the temperature, the night's number, the half-life, the record of unseen edges and, in an

@@ -1,5 +1,7 @@
 # A late commit stalled the next run and rewound a published run's progress
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Two commits that had timed out were applied during the next run. That run then waited for its permits, and the published one showed no tasks done. Within one run, the test shows that a late list permitted a saved partition again.
 
 **Cause.** The list of permits and the progress were overwritten under the fence alone, which does not order one leader's own commits.

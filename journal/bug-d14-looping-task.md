@@ -1,5 +1,7 @@
 # A task that looped blocked every later run
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A task looped on every machine in a run with no deadline. Nothing ended it, so the next night never began.
 
 **Cause.** A task that uses a processor is never taken for hung, and `status` only named it.

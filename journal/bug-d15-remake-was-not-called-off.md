@@ -1,5 +1,7 @@
 # d15: machines that came back did not call off the remaking of their scratch
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** After two machines had been away for 48 s, 59 of 82 finished tasks ran again.
 
 **The cause.** `Backlog.lose` had no inverse.

@@ -1,5 +1,7 @@
 # Making scratch again for over an hour failed the run
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A resumed run had to make all its scratch again. It finished tasks all the while, said that it was waiting for storage, and gave up after the hour. Each repeat began anew.
 
 **Cause.** Only a task's first result counted as progress, and the task that had missed its input was still reported as an obstacle once it was withdrawn.

@@ -1,5 +1,7 @@
 # A node that was a container's first process collected zombies
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Each change of leader left one more zombie under a worker's supervisor.
 
 **Cause.** The first process inherits every orphan, such as the nursery of a worker that has ended, and the supervisor waited only for its own children.

@@ -1,5 +1,7 @@
 # Healthy workers were blamed while the stores were silent
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** With every store paused, `cluster status` named all four workers as failing within about a minute.
 
 **Cause.** An attempt that had lasted 5 s was taken as proof that storage worked, though a silent store takes 15 to 60 s to fail one.

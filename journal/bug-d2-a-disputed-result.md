@@ -1,5 +1,7 @@
 # A result that another machine had contradicted was published
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** One worker flipped a bit in a task that was raced. If its result came first, the run failed, and the repeat published it. If it came second, the run failed for nothing.
 
 **Cause.** The first result got its receipt at once. The mismatch was raised but not recorded, and nothing asked who was right.

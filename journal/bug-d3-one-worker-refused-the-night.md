@@ -1,5 +1,7 @@
 # One worker that trained wrongly got the night refused for good
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** One worker of three computed rubbish. The run was refused, a partition was blamed, and the ID stayed refused without that worker.
 
 **Cause.** All three attempts at a partition run in one process, and the driver took a refusal or a replan from one machine.

@@ -1,5 +1,7 @@
 # The thread that restarts the scheduler died, and the coordinator led on
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** The scheduler died during a shortage of descriptors that lasted 3 s. Long afterwards there was none, and the node showed as ready.
 
 **Cause.** A bare thread met an error that it did not catch. Likewise a background job that was a `partial` ended at its first error, because it had no name to log.

@@ -1,5 +1,7 @@
 # Every retry went to the one worker that was still cut off
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** After a short outage of the stores, one task was tried 17 times on the one worker that could not reach them, while three others were idle.
 
 **Cause.** Once a task had failed everywhere, the first of the least busy machines was always chosen. It got no strike, since no other had the chance to succeed.

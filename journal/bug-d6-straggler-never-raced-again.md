@@ -1,5 +1,7 @@
 # A straggler was never raced again where its racer had failed
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** One worker of two crawled. The other raced it, was restarted once, and then stayed idle for good.
 
 **Cause.** A duplicate was never placed on a machine where the task had gone wrong, or on one with a strike. An idle machine can clear neither.

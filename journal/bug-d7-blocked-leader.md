@@ -1,5 +1,7 @@
 # A leader whose log blocked kept its lease for ever
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** With the log's pipe full, the run and its client outlasted their deadline, and every node showed as ready.
 
 **Cause.** Another thread renewed the lease, whether or not the driver moved. Only the driver kept deadlines.

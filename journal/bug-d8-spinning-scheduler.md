@@ -1,5 +1,7 @@
 # A scheduler that spun was never replaced
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** An endless loop in the leader's scheduler stopped every run, and a deadlock did so for five minutes.
 
 **Cause.** The scheduler was judged by its use of the processor.

@@ -1,5 +1,7 @@
 # A leader that reached no store stalled the run
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** The run waited until someone stopped the leader, though the workers and the standby reached every store.
 
 **Cause.** The coordinator measured which stores it could reach, and nothing acted on that.

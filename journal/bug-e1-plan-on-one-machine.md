@@ -1,5 +1,7 @@
 # e1: `plan` was half too low on one large machine, and its test had lost its rows
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** `plan` said 54 s for 300 M edges on 32 cores, without a warning. They took 89, 92 and 114. Its test could not see that: `benchmarks/runs.csv` had no night on one machine,
 and its seven nights of version 0.2 had been dropped at the last fit. So only three nights held it to 25%, and it had been fitted to all three.
 

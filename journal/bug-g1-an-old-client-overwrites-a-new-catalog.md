@@ -1,5 +1,7 @@
 # g1: a reader of an emptied home overwrote the next home's catalog
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A bucket was emptied and a new night published. A reader of the old home renewed its hold, wrote a checkpoint, and deleted the new log.
 
 **Cause.** An empty listing after our own revision was taken for "up to date". And no look before a request is enough, since a process can be paused between the two.

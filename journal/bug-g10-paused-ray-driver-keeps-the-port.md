@@ -1,5 +1,7 @@
 # A paused driver's actors kept the port from a second driver
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** On Ray with `ports = P`, a second driver had no worker while the first was paused, nor after it was killed.
 
 **Cause.** Actors live as long as their driver, and had random names. The second driver's own were [never set up again](bug-g9-first-failure-is-final.md).

@@ -1,5 +1,7 @@
 # g11: after an outage, one live night failed another as interrupted
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Two commands outlasted 135 s without the bucket, and one then exited 1. A test showed that any later command did the same to a night whose hold had once lapsed.
 
 **Cause.** A submitter never took its hold again, and no hold was taken for no caller.

@@ -1,5 +1,7 @@
 # g12: a copy of a home stalled the original on one Dask
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Both ran a night at once. The copy published, and the original waited for ever.
 
 **Cause.** The plugin and the scratch folders were named after the catalog's identity alone, and a rival's plugin was replaced only once.

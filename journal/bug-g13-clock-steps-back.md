@@ -1,5 +1,7 @@
 # g13: stock Dask stalled when the clocks stepped back
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** "Waiting for a worker", for as long as the step.
 
 **Cause.** Dask times its heartbeats by the wall clock, and we took a worker without them for gone.

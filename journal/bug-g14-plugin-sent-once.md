@@ -1,5 +1,7 @@
 # g14: a worker that missed the plugin never got it
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** The scheduler could not connect to it as the run began, and it was "still loading" for ever.
 
 **Cause.** Dask sends a plugin once, and we hid the error. A refused janitor also kept the workers' plugin from being sent.

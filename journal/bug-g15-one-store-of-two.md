@@ -1,5 +1,7 @@
 # g15: with two workers, one paused store stalled the run
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** No task could write its scratch, until that worker was killed.
 
 **Cause.** Two copies were demanded whenever two stores were listed, and only a dead store was restarted.

@@ -1,5 +1,7 @@
 # g16: the loss of Ray's head killed the driver
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** On one of Ray's nodes the driver died in Ray's native code, and took a Python caller with it.
 
 **Cause.** We connected once, in the driver's own process.

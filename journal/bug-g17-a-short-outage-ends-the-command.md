@@ -1,5 +1,7 @@
 # g17: a command gave up at once if the bucket was down as it started
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** The bucket refused connections for 20 s. The command exited 1 after 6 s, and queued no run.
 
 **Cause.** The settings, the catalog and the look for abandoned runs were read outside any wait. So were the settings in each new task process.

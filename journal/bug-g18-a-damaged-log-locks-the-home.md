@@ -1,5 +1,7 @@
 # g18: one bad object under catalog/ locked a home, or lost its last commit
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A flipped bit in the checkpoint gave every command a traceback, and a missing commit gave "it is gone". If the last commit went missing, nothing showed at all.
 
 **Cause.** Each commit and checkpoint had one copy, errors of decoding were not caught, and `adopt` replayed the log before it started over.

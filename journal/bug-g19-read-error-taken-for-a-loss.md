@@ -1,5 +1,7 @@
 # g19: a moment of I/O errors on a folder home changed the night's vectors
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A soft NFS mount gave EIO for a moment. The night was published with another digest, or started from nothing.
 
 **The cause.** As s5, and a home with no storage nodes never waited at all.

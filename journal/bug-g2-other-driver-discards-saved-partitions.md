@@ -1,5 +1,7 @@
 # A driver of another version threw away every saved partition
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A driver on Dask was killed, and came back in a newer build that no worker had. It deleted the receipts of all the saved partitions at once.
 
 **Cause.** Outside a cluster of our own, a driver was always allowed to start the run again under its own version.

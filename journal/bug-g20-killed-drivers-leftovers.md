@@ -1,5 +1,7 @@
 # g20: a killed driver's leftovers stayed
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** After a kill just past publication, repeating the command cleared nothing. Once Ray had restarted, the scratch stayed on its nodes for good.
 
 **Cause.** The repeat saw no work, and a folder's name has the node's ID in it.

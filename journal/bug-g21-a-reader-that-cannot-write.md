@@ -1,5 +1,7 @@
 # g21: a reader that could not write lost its run, or could not open one
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** In a bucket, three refreshes deleted the run that it had open. In a folder it got `PermissionError`.
 
 **Cause.** Retention counted runs and not time, and such a reader leaves no trace. SQLite had to write even to be read.

@@ -1,5 +1,7 @@
 # g22: a deposed driver committed its rosters
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A driver was paused as it wrote `rosters`, and its commit landed after another had taken over.
 
 **Cause.** That one commit expected no fence.

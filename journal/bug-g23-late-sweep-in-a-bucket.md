@@ -1,5 +1,7 @@
 # g23: a delayed DELETE took the snapshot of a resumed run
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** As s4, in a bucket: one DELETE was held until the resumed run was about to start.
 
 **The cause.** A sweep cannot be fenced, and a resumed run used the very space that had been condemned.

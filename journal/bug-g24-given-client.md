@@ -1,5 +1,7 @@
 # g24: `embed(scheduler=client)` never reached a scheduler that had been away
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** After 30 s without it, the run stalled with "KeyError: 'id'".
 
 **Cause.** Dask closes such a client for good, and we went on using it.

@@ -1,5 +1,7 @@
 # g25: objects below catalog/ were taken for commits
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A home at `s3://vectors` could not be read once another was at `s3://vectors/catalog`.
 
 **Cause.** A listing took objects at any depth, by the last part of their names.

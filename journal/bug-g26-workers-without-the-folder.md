@@ -1,5 +1,7 @@
 # g26: workers that did not share the folder made a run loop or stall
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A worker without the mount was given the publishing tasks without end. If none had it, the run stalled with a false reason.
 
 **The cause.** As g28. Its tasks seemed to succeed, and a file missing from an empty folder was taken for a driver that had ended.

@@ -1,5 +1,7 @@
 # g27: Ray Client never reconnected
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** The head was back after 5 s, and the driver waited for ever.
 
 **Cause.** We connected once, in the driver's own process.

@@ -1,5 +1,7 @@
 # g28: a partition was saved into an empty mount point
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A worker lost its mount of the home, wrote a partition to its own disk, and the partition got its receipt.
 
 **The cause.** Any writer stamped a folder that had no stamp.

@@ -1,5 +1,7 @@
 # g29: workers of another user could not write to a shared folder
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** The run stalled with "Permission denied", whatever the umask.
 
 **The cause.** `blobs/.owner` had mode 600, and every put reads it.

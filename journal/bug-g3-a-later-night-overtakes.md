@@ -1,5 +1,7 @@
 # g3: a pause let a later night overtake an earlier one
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Night 1's command was paused for 20 s. Night 2 continued night 0, with other bits, and night 1 was held.
 
 **Cause.** Each command campaigned whatever the queue held, and drove its own run.

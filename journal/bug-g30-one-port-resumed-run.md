@@ -1,5 +1,7 @@
 # With one open port, a resumed run had no workers
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** On Dask with `ports = P`, the command was killed and repeated. Every worker said "Address already in use" for good.
 
 **Cause.** Closing a store killed its first process. Its forks held the listener a moment longer, and the next store was [never tried again](bug-g9-first-failure-is-final.md).

@@ -1,5 +1,7 @@
 # g31: a run waited for a cluster that had scaled to zero
 
+**Who found it.** Someone who was mending or attacking the fixes near it. Who it was is not recorded.
+
 **How it showed.** On a Dask cluster with `adapt(minimum=0)`, a run said `waiting for a worker` until we stopped it after four minutes, and the cluster never started one.
 
 **Cause.** Each waited for the other. The driver submits a task only to a worker that has greeted it, and the cluster starts a worker only for a task. Ray's adapter had the same gap.

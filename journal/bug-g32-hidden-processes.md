@@ -1,5 +1,7 @@
 # g32: a command that the machine hides was taken for dead
 
+**Who found it.** Someone who was mending or attacking the fixes near it. Who it was is not recorded.
+
 A developer who read the fixes found this.
 
 **How it showed.** Shared machines often mount `/proc` with `hidepid`, which hides other users' processes. Two commands that were hidden from each other shared a folder home.

@@ -1,5 +1,7 @@
 # g4: a distant cancel, rollback or reader never won a commit
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** At a round trip of 0.3 s, all three hung beside a driver that committed several times a second: 268 lost races in 90 s.
 
 **Cause.** A commit needs two round trips in which nobody else commits, and the loop had no limit.

@@ -1,5 +1,7 @@
 # g5: readers that opened and closed in a loop starved the driver
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Beside four readers 5 ms from the bucket, a driver at 40 ms won 2 commits and lost 669.
 
 **Cause.** That of [g4](bug-g4-a-distant-writer-never-wins.md).

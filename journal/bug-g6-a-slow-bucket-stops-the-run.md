@@ -1,5 +1,7 @@
 # g6: a slow bucket stopped a run for ever, and its deadline did not end it
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** With every request answered after 2.5 s, the only driver lost its turn again and again, and ran no task in 420 s.
 
 **Cause.** Each request first timed out at 2 s. A renewal queued behind every other call, and did not fit in the lease of 15 s. Only a leader counted time, and the loop had no bound.

@@ -1,5 +1,7 @@
 # g7: a process that was paused inside a write locked everyone out of a folder home
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A second driver, `rollback` and readers all waited for a driver that had been stopped while it held SQLite's write lock.
 
 **Cause.** The lock belonged to the process, and no lease ended it.

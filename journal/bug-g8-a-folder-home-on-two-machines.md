@@ -1,5 +1,7 @@
 # g8: a folder home could not be used from two machines
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A reader on a second machine lost its run, and a command there failed the night that was under way.
 
 **Cause.** Leases were compared with each machine's own time since boot. SQLite's write-ahead log also needs memory that all its clients share, so commits could be lost.

@@ -1,5 +1,7 @@
 # g8b: a look at an old folder home stranded its unfinished run
 
+**Who found it.** Someone who was mending or attacking the fixes near it. Who it was is not recorded.
+
 **How it showed.** A night of 0.3 was killed with saved partitions. Any command of the new version, even `status`, moved the catalog. The new version must not finish that run ([g2](bug-g2-other-driver-discards-saved-partitions.md)), and 0.3 could no longer open the home.
 A reader likewise shut out a night that was taking its snapshot, or was driven from another machine.
 

@@ -1,5 +1,7 @@
 # A worker's first failure to start was final
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Something held the scratch port for a moment as a run began. The worker was named, and the run waited for it long after the port was free.
 
 **Cause.** Both adapters called the worker's setup once. The thread that restarts a dead store also died if one start failed.

@@ -1,5 +1,7 @@
 # g9b: a moment in which no worker could start a process failed the run
 
+**Who found it.** Someone who was mending or attacking the fixes near it. Who it was is not recorded.
+
 **How it showed.** For 25 s the process that starts tasks exited at once on every worker, as when the folder with the software is away. Within 3 s the run failed: "task parse/0 failed 4 times". A run that began in that time waited, and got through.
 
 **The cause.** A process that could not be started was reported like one that had died, and four of those condemn a task.

@@ -1,5 +1,7 @@
 # A home of version 0.1 gave tracebacks
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** `status`, `verify` and `run` ended in `zlib.error`, and `export` in a validation error.
 
 **Cause.** Its run records still parse, so nothing noticed the version before the receipts or the manifest were read.

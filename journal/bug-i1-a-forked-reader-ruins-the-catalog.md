@@ -1,5 +1,7 @@
 # i1: a reader that forked destroyed a folder home's catalog
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A service opened a reader, forked, and closed its own. After the next night, every command ended in `database disk image is malformed`.
 
 **Cause.** The child inherited SQLite's record of its locks, but not the locks. The parent's close deleted the write-ahead log, and the child later copied its stale pages over the file.

@@ -1,5 +1,7 @@
 # i10: after a process had read a bucket, its forked children hung
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** `graphquilt.open` in a `multiprocessing.Pool` gave neither an answer nor an error.
 
 **Cause.** obstore starts its threads once in a process. A child has none of them, so neither requests nor timeouts run.

@@ -1,5 +1,7 @@
 # i11: `embed` crashed on times that pandas keeps in Arrow
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A bare `KeyError`.
 
 **Cause.** `convert_dtypes()` raised it.

@@ -1,5 +1,7 @@
 # i12: a sound Parquet file was refused
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** "DecodeArrow of DictAccumulator", on nights when DuckDB gave a short row group a `DELTA_` encoding.
 
 **Cause.** Arrow cannot read those encodings straight into a dictionary.

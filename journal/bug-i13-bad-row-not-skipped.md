@@ -1,5 +1,7 @@
 # i13: one bad row ended the night in spite of `max_bad_rows`
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** `2026-02-30`, or a short line that is not UTF-8.
 
 **Cause.** Text of the right form was cast all at once, and Arrow cannot hand an undecodable line to our handler.

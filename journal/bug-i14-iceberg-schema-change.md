@@ -1,5 +1,7 @@
 # i14: a change of an Iceberg schema was not noticed
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Repeating a run's ID said "published", though `product` had become another column.
 
 **Cause.** A rename makes no file and no snapshot, and the fingerprint knew only those.

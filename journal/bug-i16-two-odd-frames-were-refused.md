@@ -1,5 +1,7 @@
 # i16: two odd pandas frames were refused
 
+**Who found it.** Someone who was mending or attacking the fixes near it. Who it was is not recorded.
+
 **How it showed.** A column of objects that were NumPy's times was refused unless they were in seconds or finer, and in days it raised a `TypeError`. An index named `""` was refused whenever a type or a relation was given as a name.
 
 **Cause.** To keep integers exact, columns go to Arrow without pandas' own conversion, and Arrow knows only four units. And `""` is also how the settings say that a column is ignored, so the index seemed to be a column that is read.

@@ -1,5 +1,7 @@
 # i2: long ids in a pandas column lost their last digits
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** 400 shoppers were published as 3, when a column of objects had one `None`.
 
 **Cause.** `convert_dtypes()` took the column through float64. The README advised the same call.

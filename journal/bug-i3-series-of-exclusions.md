@@ -1,5 +1,7 @@
 # i3: `recommend` returned what a pandas Series excluded
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A third of the results on the README's orders were excluded items.
 
 **Cause.** The index's name decided between "by source" and "by position", and only the last list of a repeated key counted.

@@ -1,5 +1,7 @@
 # i4: a renamed or dropped column of a table with a log was still read
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** The wrong column of a Delta table became the products, and a dropped `weight` of an Iceberg table removed edges.
 
 **Cause.** A file without field IDs was read by its own names.

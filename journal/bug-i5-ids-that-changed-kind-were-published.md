@@ -1,5 +1,7 @@
 # A night whose ids had all become strings became current
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** One skipped row of a CSV file made a whole column of ids into strings. The run exited 0, and knew 0 of last night's 120 products.
 
 **Cause.** The reader judged a column by rows that it then left out. The pipeline took the type for new, so it had no drift, and no check saw it.

@@ -1,5 +1,7 @@
 # i6: text that is not sound CSV changed or merged ids
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** `"27\" monitor"` came back as `27\ monitor"`, two search terms of a TSV became one, and a file that was cut inside a quote was accepted.
 
 **Cause.** Arrow's parser is lenient.

@@ -1,5 +1,7 @@
 # i7: `--exclude-edges` misread the file that the run was made from
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Following sellers 1 to 40 excluded products 1 to 40, and shopper `007` was offered what it had bought.
 
 **Cause.** The command had a reader of its own, which knew two columns and compared them as text.

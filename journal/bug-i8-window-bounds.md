@@ -1,5 +1,7 @@
 # i8: a window's bound was misread
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A midnight in graph.toml lost its zone, and `--since 1791011200000` was a day in 1791. Times were also cut to seconds before they met a bound that was not, and a file without times escaped its table's window.
 
 **Cause.** pydantic narrowed a midnight to a date, and `fromisoformat` takes any character after the day.

@@ -1,5 +1,7 @@
 # i9: a run that had dropped all its edges was published
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Beside `nodes/`, edges in a stray file, in `edge/` or outside the window gave exit code 0 and vectors of noise.
 
 **Cause.** Listed nodes counted as rows that are left, and `nodes/` alone as a graph.

@@ -1,5 +1,7 @@
 # The space turned a little every night, and each group wandered in it
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** After 20 nights of the same Gowalla, a node's cosine with its first vector was .25, where one rigid rotation gave back .78. In a drifting market,
 a classifier of known rings fell from an average precision of .81 to .17 in a week. No night was held, since each drifted by only .02.
 

@@ -1,5 +1,7 @@
 # Sound graphs with many nodes without edges were refused
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A market of 50,000 edges with 40,000 unsold products was refused in 3 of 4 runs, and an unchanged star beside such nodes by an incremental run.
 A market of 2,000 edges was refused on most continued nights.
 

@@ -1,5 +1,7 @@
 # Many long names failed the run
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** With 4,000 relations of 150 bytes, `census` failed four times: "its result has 1,259,190 bytes".
 
 **Cause.** Facts go into the catalog, and may have 1 MB. The census has each relation twice and each type up to 33 times. The scores by relation

@@ -1,5 +1,7 @@
 # A weight under 1e-45 removed its edge
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** With every weight 1e-50, each degree was 0 and each vector random, and the run exited 0.
 
 **Cause.** `parse` cast the weights to float32 before it dropped those of zero.

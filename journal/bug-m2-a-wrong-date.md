@@ -1,5 +1,7 @@
 # One row with a wrong date spoiled every bias
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** One row of 293,385 was dated a year ahead. Every other edge then counted as old, the bias's correlation with the degree fell from .82 to -.38,
 and Recall@20 on the next nights from .118 to .098. The night became current. A row five days ahead left five nights unscored.
 

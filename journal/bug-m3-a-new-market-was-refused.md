@@ -1,5 +1,7 @@
 # A new market was refused on every night
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A market of 1 M edges gained a second one with a tenth as many. The partitions that it filled had an alignment error of about 1 after every attempt.
 Only `--fresh` published it.
 

@@ -1,5 +1,7 @@
 # A hub fled from its visitors
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** On unchanged input, a best seller with 500 one-edge visitors had a cosine of -.19 with its own vector of the night before, and the
 visitors went with it. With 8,000 of them the drift was .65, and every night was held.
 

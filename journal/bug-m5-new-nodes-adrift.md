@@ -1,5 +1,7 @@
 # An incremental run gave random vectors to nodes with only new neighbours
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** 390 of 400 new shoppers had a cosine near 0 with the one new product that they had viewed.
 
 **Cause.** A partition sees the nodes of other partitions as they were last night, and a new one has no vector. The same befell the neighbours of a node that

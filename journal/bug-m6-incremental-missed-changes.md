@@ -1,5 +1,7 @@
 # An incremental run left most changed nodes as they were
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** 346 of 500 shoppers who bought something new kept their vector bit for bit, and so did 74 of 500 whose purchases were all erased.
 
 **Cause.** A change was judged by four bytes of MinHash and an eighth of the degree.

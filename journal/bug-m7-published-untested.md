@@ -1,5 +1,7 @@
 # A wrecked partition was published where it had too few probes
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** With planted damage, exit code 0 for noise where every node has over 128 arcs, for noise in partitions of 100 nodes, and for a collapse where few edges leave.
 A star and a clique reported an alignment error of 0.
 

@@ -1,5 +1,7 @@
 # A partition that failed after the stitch was not tried again
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** One partition was spoiled once, as it left the last round. The run was refused for good, though the same input was published under another ID.
 
 **Cause.** The result was first judged in `write_manifest`, which can only refuse.

@@ -1,5 +1,7 @@
 # With fewer anchors than dimensions, a turned partition passed
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Blogcatalog has 52 landmarks at one in 200. With all nodes but those rotated, every partition passed the gate.
 
 **Cause.** So few landmarks are all hubs, and an arc to a hub is no fair probe. So the group of arcs to anchors was empty, and was skipped.

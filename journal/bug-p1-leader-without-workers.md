@@ -1,5 +1,7 @@
 # A leader that the workers could not reach kept leading
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** With the links between the leader and the workers cut, a night of 8 s had not ended after 420 s, and nothing was named.
 
 **Cause.** The lease showed only that the leader could reach etcd.

@@ -1,5 +1,7 @@
 # A leader that reached only a few workers stayed
 
+**Who found it.** The recorded histories, or whoever followed them up.
+
 **How it showed.** With one worker of a hundred, the run finished tasks, so the leader's pulse beat. The night would have taken a hundred times as long.
 
 **Cause.** A standby judged only whether there was progress.

@@ -1,5 +1,7 @@
 # A slow job of the driver's own had a sound leader relieved
 
+**Who found it.** The recorded histories, or whoever followed them up.
+
 **How it showed.** While no task ran, the pulse stopped for as long as the driver did anything itself. After 45 s a standby took over, and began the same job again. On a real cluster whose count of copies was made to take 70 s, a run took 133 s and two leaders; it now takes 78 s and one.
 
 **The jobs.** We went through all that the driver does, and timed the computing with production's plan (172,000 tasks, 600 machines, no real stores) on a busy machine.

@@ -1,5 +1,7 @@
 # With the leader cut off from the stores, no run got through in two minutes
 
+**Who found it.** The recorded histories, or whoever followed them up.
+
 **How it showed.** Three machines held every role, and the leader's packets to the other two stores were dropped. The outside check's `runs_get_through_one_fault` broke (seed 501). An earlier history had taken 108 s of the 120.
 
 **Cause.** Waits in series. The run went on until the driver had to write a step index. That hung without an error, so the leader did not know what it lacked, and the relief came 55 s later.

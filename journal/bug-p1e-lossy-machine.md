@@ -1,5 +1,7 @@
 # A machine that lost packets slowed every run fivefold
 
+**Who found it.** The recorded histories, or whoever followed them up.
+
 **How it showed.** Three machines held every role, and the leader lost a fifth of its packets. No run got through in 120 s, which broke the outside check's `runs_get_through_one_fault` on seed 3. The same loss on another machine took 96 s.
 
 **Cause.** Nothing failed, so nobody was blamed. Each of a run's steps waited a second or two for TCP to send something again: to the scheduler, to a task on that machine, or to its store.

@@ -1,5 +1,7 @@
 # p3: etcd's leader lost large packets, and everything looked healthy
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** With a wrong MTU on the member that led, no run moved, and every node was `ready`.
 
 **The cause.** Small heartbeats kept that member the leader, and nobody checked that a commit could pass.

@@ -1,5 +1,7 @@
 # p4: a short pause of a store put off the mending of corrupt copies
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** After a store had been paused for 45 s, rot that `verify` had found was still there two minutes later.
 
 **The cause.** The scrub rested 49 times as long as it had taken, and waiting counted as work. Nothing else mended a copy that was known to be corrupt.

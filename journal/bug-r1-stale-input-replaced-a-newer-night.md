@@ -1,5 +1,7 @@
 # Stale input replaced a newer night
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Two paths took turns. Once new data on `a` had been promoted, the unchanged `b` became current with exit code 0.
 
 **Cause.** New data on an old path took that path's age, and kept it once it was current. Every stale input was then younger.

@@ -1,5 +1,7 @@
 # A night that had lost a whole relation was excused for a week
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A relation was there for five nights, and its feed failed on the sixth. The edges fell by 60%, and the run exited 0.
 
 **Cause.** Any one of seven earlier nights that was like tonight cleared every concern, however many unlike nights had followed it.

@@ -1,5 +1,7 @@
 # A rollback whose answer was lost went back two nights
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** The commit was applied and its answer was lost. The command exited 1, and its retry rejected a sound night.
 
 **Cause.** `OutcomeUnknownError` was let through.

@@ -1,5 +1,7 @@
 # The fleet gave up an export after seconds of throttling
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Uploads got 503 for 40 s. The export failed for good after 8 s.
 
 **Cause.** The uncaught `OSError` of [a refused upload](bug-r2-a-refused-upload-broke-later-nights.md) counted as a crash, of which four are allowed.

@@ -1,5 +1,7 @@
 # `synth store://` and `upload` failed on one lost answer
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** The command exited 1, though the catalog was sound.
 
 **Cause.** The note that a space is begun was committed only once.

@@ -1,5 +1,7 @@
 # Sound nights were held when paths took turns
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** With the paths `a`, `b`, `a`, `b`, `a`, the third and fifth nights were held.
 
 **Cause.** Other bytes on a known path were always taken for that old night, corrected.

@@ -1,5 +1,7 @@
 # A damaged export was marked complete
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** `export` wrote `_SUCCESS` beside a truncated file. And `run` said "exported" of a folder that had been deleted.
 
 **Cause.** Tasks looked only at names, and the client trusted the record.

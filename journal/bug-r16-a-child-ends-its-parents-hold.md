@@ -1,5 +1,7 @@
 # r16: a forked child's exit ended its parent's hold
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A server forked workers. When one exited, retention deleted the run that the parent still had open.
 
 **Cause.** The child inherited the finalizer that revokes the lease, and had no thread to renew a lease of its own.

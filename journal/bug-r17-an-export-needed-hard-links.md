@@ -1,5 +1,7 @@
 # Nothing could be exported without hard links
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** With `link` made to fail, the run was published and then exited 2.
 
 **Cause.** A finished file was put in place only by a link.

@@ -1,5 +1,7 @@
 # r17b: without hard links, a writer that died in `_EXPORT` left the place refused for ever
 
+**Who found it.** Someone who was mending or attacking the fixes near it. Who it was is not recorded.
+
 **How it showed.** Every repeat exited 2 with "an _EXPORT that this version did not write". A second writer of the same export could meet the same for a moment, with no fault.
 
 **Cause.** Such a file system can make a file only if it is absent, or whole in one step, but not both. So the claim is written in place.

@@ -1,5 +1,7 @@
 # A resumed run was published before its unknown `--relation` was noticed
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** The first try failed early. The same command then trained, published, and exited 2.
 
 **Cause.** The relation was checked only when the census's receipt was written.

@@ -1,5 +1,7 @@
 # Settings that could not take effect were ignored in silence
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** `Viewed = 0` for the relation `viewed`, `as_of` on edges with no times, `stitches` and `start` all gave the default's digest
 without a word.
 

@@ -1,5 +1,7 @@
 # One refused upload made every later night crash
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A bucket answered 403 to the PUT of a file. Each later `run` died on that old export, wrote none of its own, and freed nothing.
 
 **Cause.** The library's writer raises a plain `OSError`, which we did not catch. An unknown error left the export open, and the oldest export goes

@@ -1,5 +1,7 @@
 # `status` said that a sound queued run would be held
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A run that was queued behind a fresh one was said not to follow on, and was then published.
 
 **Cause.** It was judged before its driver had pointed it at the current run.

@@ -1,5 +1,7 @@
 # A doubled slash in a URL gave a traceback
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** `--export s3://vectors/exports//2027-01-05` exited 1, and no night was run.
 
 **Cause.** The library refuses such a path with an error that we did not catch.

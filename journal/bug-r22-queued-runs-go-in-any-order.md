@@ -1,5 +1,7 @@
 # r22: with no cluster, queued runs went in any order
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Four sound nights waited behind a long one, and some were overtaken and held.
 
 **Cause.** That of [g3](bug-g3-a-later-night-overtakes.md).

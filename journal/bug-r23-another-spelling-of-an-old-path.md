@@ -1,5 +1,7 @@
 # An old night replaced a later one if its path was spelled another way
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Monday was completed in place after Tuesday, and run by a relative path. It became current.
 
 **Cause.** Paths were compared as they were typed.

@@ -1,5 +1,7 @@
 # A backfill of a missed night became current
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A graph whose newest edge was of 1 January replaced one of 6 January, with exit code 0.
 
 **Cause.** Only the order of submission was known.

@@ -1,5 +1,7 @@
 # An export inside another mixed two runs
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** `export vectors` and then `export 'vectors/{run}'` left 2,144 rows for 1,072 nodes under one `_SUCCESS`.
 
 **Cause.** We looked for a claim in the place and below it, and never above it.

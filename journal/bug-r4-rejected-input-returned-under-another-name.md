@@ -1,5 +1,7 @@
 # Rejected or old input came back under another name
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A folder that was rolled back became current when it was read through a link, or with `max_bad_rows`. So did a copy of Monday's
 files after Tuesday.
 

@@ -1,5 +1,7 @@
 # Repeating a run ignored changed settings
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** `seed` and `relation_weights` were changed in `graphquilt.toml`. The repeated run published vectors of the old settings, and exited
 0.
 

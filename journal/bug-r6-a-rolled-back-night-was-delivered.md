@@ -1,5 +1,7 @@
 # Repeating a rolled-back night exited 0 and exported it
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Tuesday's process died before its export, and Tuesday was rolled back. The job system's retry wrote `_SUCCESS` and exited 0.
 
 **Cause.** A rollback left the record as it was, with exit code 0.

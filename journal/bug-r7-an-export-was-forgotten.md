@@ -1,5 +1,7 @@
 # An export was forgotten if its client died just after queuing the run
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** The cluster published the run and wrote no export. `promote` exited 0 with nothing exported.
 
 **Cause.** The run and its export were two commits.

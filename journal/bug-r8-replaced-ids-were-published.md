@@ -1,5 +1,7 @@
 # A night in which every product id was wrong became current
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** The edges had another key in place of each product id. The run exited 0, and 20 of 20 recommendations were ids that did not exist.
 
 **Cause.** Every check compared counts, which were unchanged, and a type with fewer than ten returning nodes had no drift.

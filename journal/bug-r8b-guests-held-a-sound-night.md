@@ -1,5 +1,7 @@
 # r8b: guests' baskets held a sound night
 
+**Who found it.** Someone who was mending or attacking the fixes near it. Who it was is not recorded.
+
 **How it showed.** A shop had 3,000 members whose purchases stayed, and each night 700 new guests who bought two of 70 offers. Its second night was held: "about 4% of the nodes of type 'shopper' have the very edges that another id had".
 
 **Cause.** Some of tonight's guests have the basket of one of last night's, by chance. [The allowance for that](bug-r8-replaced-ids-were-published.md) was scaled by the share of all nodes that change, as if every node were as likely to.

@@ -1,5 +1,7 @@
 # A night with 45% of its product ids permuted became current
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** 45% of the products had a cosine under 0.5 with last night, and the run exited 0. So did one with 30%.
 
 **Cause.** Only a type's mean drift was tested, and it was .42.

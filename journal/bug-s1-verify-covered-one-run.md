@@ -1,5 +1,7 @@
 # s1: taking out stores as the runbook says lost a stored graph
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** The stores had no room to repair a graph. `verify` passed, there was no warning, and the next store took the last copies.
 
 **The cause.** `verify` read one run, and a repair that failed was only a line in a log.

@@ -1,5 +1,7 @@
 # s10: one failing disk made the scrub fill the healthy stores
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** With one of five stores giving EIO, two scrubs left 86 copies of 23 blobs on the others.
 
 **The cause.** The repair wanted a new copy for each corrupt one, and turned to a spare if that could not be replaced. A full or read-only store had the same effect.

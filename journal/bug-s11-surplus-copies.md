@@ -1,5 +1,7 @@
 # s11: surplus copies were never removed
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** After three stores had been paused in turn, every blob had three copies, which `plan` does not allow for.
 
 **The cause.** The repair only added.

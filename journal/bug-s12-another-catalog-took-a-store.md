@@ -1,5 +1,7 @@
 # s12: a second cluster took a replaced store
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A staging cluster that listed the same stores stamped the empty disk first, and the published run stayed at one copy.
 
 **The cause.** An empty store went to the first catalog that wrote to it.

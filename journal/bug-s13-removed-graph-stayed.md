@@ -1,5 +1,7 @@
 # s13: a removed graph stayed on a store that was down
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** `graphs --remove` exited 0, and the store kept its copies for ever.
 
 **The cause.** Retention deletes only spaces that the catalog has a note about, and the removal left none.

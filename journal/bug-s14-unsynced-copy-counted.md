@@ -1,5 +1,7 @@
 # s14: a copy whose sync had failed was counted
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A store that could not sync its folders refused each put, but kept the file. The next audit counted it, and `verify` passed.
 
 **The cause.** The folders were synced after the block that cleans up.

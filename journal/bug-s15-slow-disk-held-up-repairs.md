@@ -1,5 +1,7 @@
 # s15: one slow disk held up every repair
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** With one store taking 1 s for each `stat`, nothing of a lost store was copied in 100 s.
 
 **The cause.** Any byte counted as progress, so a store that trickled was never late. The check before publication uses the same audit.

@@ -1,5 +1,7 @@
 # s1b: a plain `verify` passed over blobs that a night had done without
 
+**Who found it.** Someone who was mending or attacking the fixes near it. Who it was is not recorded.
+
 **How it showed.** A shard of last night was zeroed, and tonight went on without it. `verify` said that the rest of the home was sound, and exited 0, though a rollback would have led to a run that cannot be read.
 Nor did it notice if such a blob had come back with a single copy.
 

@@ -1,5 +1,7 @@
 # s2: an upload was acknowledged with blobs that had no copy
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Two stores were replaced in turn during an upload, which then exited 0.
 
 **The cause.** Nobody repairs a blob until the catalog names it, and nothing counted the copies before that commit. `synth store://` and a run's own snapshot did the same, and a repeat accepted a single copy.

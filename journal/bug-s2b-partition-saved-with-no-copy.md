@@ -1,5 +1,7 @@
 # s2b: a partition was called saved with no copy
 
+**Who found it.** Someone who was mending or attacking the fixes near it. Who it was is not recorded.
+
 **How it showed.** A task had written its partition, and was held up before it reported. Meanwhile the copies went from the stores, as when those are replaced in turn. The partition then got its receipt.
 The run would have waited 15 minutes for it, and trained a saved partition again. With one copy left, it was called saved until the next repair found it.
 

@@ -1,5 +1,7 @@
 # s3: the saved partitions of a requeued run were not repaired
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A run missed its deadline, was repeated at once, and queued behind another. Two stores were replaced in turn, and a third of its saved partitions had no copy left.
 
 **The cause.** The leader's `Inventory` cached each run's blobs under a key made of its state. Reopening a run restored the key that it had before any partition was saved. A run that was set aside kept that key too, since receipts change no record.

@@ -1,5 +1,7 @@
 # s4: a late sweep deleted the snapshot of a resumed run
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A client marked a failed run as having made room, and was paused. The run was resumed with its snapshot whole, and the sweep then deleted that. The run waited, and failed.
 
 **The cause.** A sweep cannot be fenced, and a resumed run used the very space that had been condemned.

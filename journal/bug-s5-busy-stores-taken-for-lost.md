@@ -1,5 +1,7 @@
 # s5: stores that were out of descriptors made a night give up last night's vectors
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** For 20 s two stores could open no file. The run said that blobs of the previous run were lost, and was published with another digest.
 
 **The cause.** Any `OSError` was "missing" in a read and "corrupt" in an audit, and the wait was skipped if every store answered a ping. Two hung disks had the same effect, since a ping touches none.

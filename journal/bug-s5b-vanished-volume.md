@@ -1,5 +1,7 @@
 # s5b: a volume that went away under its store was taken for lost
 
+**Who found it.** Someone who was mending or attacking the fixes near it. Who it was is not recorded.
+
 **How it showed.** The folders of both holders of a blob were taken away while their stores ran. Both said "missing", so the blob was [surely lost](bug-s5-busy-stores-taken-for-lost.md). A night then does without that part of the previous run at once, and has another digest.
 
 **The cause.** A bare mount point looks like an empty disk, and the next write even stamps it.

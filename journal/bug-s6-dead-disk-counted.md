@@ -1,5 +1,7 @@
 # s6: a disk that gave back no data counted as a copy
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Readers read around a store's bad copies, and `verify` named them. Nothing was repaired, and the loss of another store took the current run.
 
 **The cause.** The repair judged by `stat`, and only the scrub read data, which waits up to four hours on a busy cluster. Stores and readers told nobody what they had met.

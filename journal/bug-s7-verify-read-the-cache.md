@@ -1,5 +1,7 @@
 # s7: `verify` and the scrub checked the page cache
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** `verify` called a run sound after reading none of it from the disks.
 
 **The cause.** The files were hashed through the cache, which the scrub itself kept warm.

@@ -1,5 +1,7 @@
 # s8: one lost part stopped the repair of a stored graph
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Both copies of one part's list of files were lost. The other seven parts were then not repaired, and decayed.
 
 **The cause.** All the lists were read in one call, and its error dropped the whole graph from the inventory. So the lost list was not counted in `graphquilt_blobs_lost` either.

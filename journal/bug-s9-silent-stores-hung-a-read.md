@@ -1,5 +1,7 @@
 # s9: a large read from many silent stores took half an hour to fail
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** One part of each of 1,024 blobs, with 60 silent stores, took 34 minutes.
 
 **The cause.** Each late request's share was split anew, which ended in one request for every blob and store. Reads of blobs whose places had moved fanned out in the same way.

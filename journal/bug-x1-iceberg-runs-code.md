@@ -1,5 +1,7 @@
 # x1: an Iceberg table's metadata ran any command
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Two small files in an input folder made `run` and `plan` execute a command. A Delta or Iceberg log could also name any Parquet file that the client may read, which was then published.
 
 **Cause.** PyIceberg builds a table's file reader from the table's own properties, and `py-io-impl` names a class that it calls. Its catalogs do the same inside `load_table`.

@@ -1,5 +1,7 @@
 # x10: idle connections stopped every run, and flooded the log
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A burst of silent connections used up the scheduler's descriptors. No worker could join, and the log grew by hundreds of MB.
 
 **Cause.** Dask sets no limit on a TLS handshake, and Tornado logs every failed `accept`.

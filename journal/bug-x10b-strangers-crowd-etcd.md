@@ -1,5 +1,7 @@
 # x10b: strangers crowded etcd's ports
 
+**Who found it.** Someone who was mending or attacking the fixes near it. Who it was is not recorded.
+
 **How it showed.** The members had 1,024 descriptors each, and 1,500 strangers at each one's port called again whenever they were dropped. At the clients' ports, commits
 took 8 to 19 s or failed, and one etcd ended. At the peers' ports nothing showed at first, but none of the three answered there again, even after the strangers had left.
 

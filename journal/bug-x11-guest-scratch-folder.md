@@ -1,5 +1,7 @@
 # x11: another local user had a published run deleted
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** On a guest Dask or Ray they made the scratch folder first, with `.incoming` linked to a run's shards, and the store emptied it.
 
 **Cause.** The folder's name is predictable, and one that existed was accepted.

@@ -1,5 +1,7 @@
 # x11b: another local user could block a bucket home
 
+**Who found it.** Someone who was mending or attacking the fixes near it. Who it was is not recorded.
+
 **How it showed.** They made `/tmp/graphquilt-UID-HASH` first. Every command and reader of that home then exited 2, and in a sticky `/tmp` only root could remove it.
 Taking the name of the fallback cache for machine code made every process of a read-only installation compile for itself.
 

@@ -1,5 +1,7 @@
 # x12: a secret in an input's URL went to every reader
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** `s3://KEY:SECRET@bucket/` and a presigned URL were refused, but only after they had been written to the catalog for good.
 
 **Cause.** Only exports checked their URLs.

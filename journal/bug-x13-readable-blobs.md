@@ -1,5 +1,7 @@
 # x13: any local user could read a store's blobs
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** Blobs were 0644, in folders of 0755.
 
 **Cause.** The supervisor and the store kept the umask.

@@ -1,5 +1,7 @@
 # x14: a stalled disk cost a reader its hold
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** The syncs of etcd's leader hung. The others elected another, while it went on confirming a reader's renewals. The hold ran out, and
 retention deleted the run. `cluster status` called that member ready.
 

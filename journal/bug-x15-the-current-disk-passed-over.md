@@ -1,5 +1,7 @@
 # x15: the only current disk was passed over and deleted
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** One member lagged, one was restored from files, and a `chmod -R` broke the third's seal. The restored one voted, and a run was lost.
 
 **The cause.** Both disks were merely "suspect", and the order of `cluster.toml` chose. The witnesses knew which was old, but a report could not say so.

@@ -1,5 +1,7 @@
 # x16: one request of a reader killed a store
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A list of 6 million zeros took more than 1.5 GB.
 
 **Cause.** pydantic built an error for every bad item, after parsing them all.

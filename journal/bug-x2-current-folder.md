@@ -1,5 +1,7 @@
 # x2: a file in the current folder was run
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** `cd /tmp; graphquilt run ...` executed another user's `secrets.py`, in task processes and in every node of `cluster up`.
 
 **Cause.** Children were started with `python -m` or `-c`, which put the current folder first on the path.

@@ -1,5 +1,7 @@
 # x3: a local user ran code as a node
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A user who had made `/tmp/dask-scratch-space` swapped the scheduler's folder in it, and the scheduler imported their module.
 
 **Cause.** Dask puts its work folder first on `sys.path`, and we left it the default place.

@@ -1,5 +1,7 @@
 # x4: one flipped bit in one member deleted the current run
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A bit in one member's database gave readers yesterday's run. Another made `restarts` 1 in the run's record, and retention then
 deleted every shard. A rolling restart copied the leader's rot to every member.
 

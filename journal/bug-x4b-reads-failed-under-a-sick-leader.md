@@ -1,5 +1,7 @@
 # x4b: reads failed while etcd's leader lost large packets
 
+**Who found it.** Someone who was mending or attacking the fixes near it. Who it was is not recorded.
+
 **How it showed.** For the 39 s until that leader [stood down](bug-p3-a-leader-that-loses-large-packets.md), `open`, `status` and `runs` failed after 13 s each.
 
 **The cause.** Only one member could answer, and since x4 a read takes two.

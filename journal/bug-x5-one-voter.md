@@ -1,5 +1,7 @@
 # x5: a catalog with one voter published runs
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A firewall kept the other members from joining the founder. A run was published and verified, and was lost with that one machine.
 
 **The cause.** The founder served clients at once, and nothing counted the voters.

@@ -1,5 +1,7 @@
 # x6: after the moment with two voters, the catalog never formed again
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A member stopped between the removal of its old identity and the promotion of its new one, and another's disk was lost. Two sound copies
 remained, and neither waiting nor any command gave a quorum.
 

@@ -1,5 +1,7 @@
 # x6b: a rejoining member could remove a voter
 
+**Who found it.** Someone who was mending or attacking the fixes near it. Who it was is not recorded.
+
 **How it showed.** Two of five members were restarted together, 61 times. Four times a running etcd ended with exit code 0, as one does that has been removed. Another run had logged tracebacks. All recovered.
 
 **The cause.** A member listed a learner, asked its owner, and removed it if that was no longer catching up, which is also true of one that has just been promoted.

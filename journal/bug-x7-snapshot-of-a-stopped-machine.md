@@ -1,5 +1,7 @@
 # x7: a disk from a snapshot voted
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** On three machines, A's volume was copied while all were off. A and B then published a run, A was rolled back, and A and C formed a quorum
 without it. B rejoined, and deleted the last copy. With stores as witnesses, a snapshot from the second before a `promote` undid that in the same way.
 

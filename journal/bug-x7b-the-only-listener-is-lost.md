@@ -1,5 +1,7 @@
 # x7b: a snapshot voted on the word of a listener that had died
 
+**Who found it.** Someone who was mending or attacking the fixes near it. Who it was is not recorded.
+
 **How it showed.** On three machines, C was paused, and B was killed 10 s later. A's snapshot was taken 15 s after that. C woke, and A and C confirmed a commit.
 Then A was rolled back, and restarted with B. They formed a quorum without that commit, and C rejoined it. Nothing had to happen within any second.
 

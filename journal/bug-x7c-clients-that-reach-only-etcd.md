@@ -1,5 +1,7 @@
 # x7c: a client that could reach only etcd's port could no longer commit
 
+**Who found it.** Someone who was mending or attacking the fixes near it. Who it was is not recorded.
+
 **How it showed.** `rollback` and `synth store://` failed on a machine whose way to the catalog's machines carried only etcd's port. They had worked in 0.3.
 
 **The cause.** The fix of [x7](bug-x7-snapshot-of-a-stopped-machine.md) has a client call the members' supervisors around each lasting commit.

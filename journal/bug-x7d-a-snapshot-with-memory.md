@@ -1,5 +1,7 @@
 # x7d: a member that was resumed with its memory voted
 
+**Who found it.** Someone who was mending or attacking the fixes near it. Who it was is not recorded.
+
 **How it showed.** C was away, A and B confirmed a commit, B was lost, and A went back to a snapshot of its running machine. A and C formed a quorum without the commit,
 however much later C came.
 

@@ -1,5 +1,7 @@
 # x7e: one machine with another cluster's disk stopped the whole catalog
 
+**Who found it.** Someone who was mending or attacking the fixes near it. Who it was is not recorded.
+
 **How it showed.** A witnessing store came back with higher counts on its disk, as a data folder from an older cluster with the same names has. All three members were running, and all killed their etcd and condemned their disks.
 Once they came back within 10 s. Another time none had counted again after two minutes.
 

@@ -1,5 +1,7 @@
 # x8: two members with their own disks waited for an operator
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** On three machines with one down, killing another's etcd stopped the catalog until `cluster resume`. So did a power cut that reached the
 stores 8 s before the members, if one member never returned.
 

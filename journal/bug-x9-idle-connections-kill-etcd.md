@@ -1,5 +1,7 @@
 # x9: idle connections killed etcd
 
+**Who found it.** The outside review of 3bd8dba.
+
 **How it showed.** A stranger opened as many connections to a supervisor as it had descriptors. It could then not read its disk's seal, and killed a healthy etcd.
 
 **Cause.** The supervisor accepted without limit, and a store did too. Any error in reading the seal counted as a changed disk.
