@@ -24,11 +24,32 @@ The member that stayed up sees exactly what a resumed snapshot of it would see. 
 
 **Open.** The lagging member's etcd may still be running: if it lost its quorum, or woke from a pause, at most some 15 s before A is resumed. The two then have a quorum until
 A's next heartbeat is answered. Nothing lasting is confirmed in that second, but an election in it can make their log win over B's.
-Checking each new connection between members would close that. But etcd makes one for every renewal that it passes to its leader, and each check would have to wait for the witnesses.
+Checking each connection between members does not close that: see below.
 
 On three machines alone there may be no witness to answer: C is paused, A's snapshot is taken before its next heartbeat, and later both wake without B. Their memories and disks are then the same as if
 they had been paused while B died, and a resumed machine's clocks need not jump. `test_a_member_that_wakes_together_with_one_that_lags_is_found_out_by_no_witness` shows that, and is expected to fail.
 
 **What was tried, and what cannot work.** The second case has no fix. Any rule acts alike in its two histories, so it either loses the commit, or never lets two members go on
 when the third dies, which is the single fault that the catalog is there to outlast. The first case has no such proof, since a store does know. The three checks above narrowed it,
-and the check of each new connection has not been tried in code. It would not cover a connection that was already open.
+and a fourth was built and dropped.
+
+**A check in the door.** The door of the peer port asked its supervisor before it passed anything on. That asked the witnesses for their reports, and refused if any member's count was behind.
+The scene was that of the expected failure, with three stores as witnesses: A leads, A and C are paused, a copy of A commits with B, B is killed, and both wake. C was then asked for the commit.
+In the later tries A stopped its etcd a second late, as if its next heartbeat were that far off. The machine was very busy, and the tries are few.
+
+| Check | C answered without the commit | The same, with A a second late | A commit, median of 10 |
+|---|---|---|---|
+| None | 2 of 3 | 2 of 7 | 7 to 10 ms |
+| Of each new connection, by the first majority of witnesses to answer | 0 of 3 | 3 of 5 | 5 to 12 ms |
+| The same, by all that answer within 1.5 s | | No try came to an end | 9 ms |
+| Of each piece of data, by the first majority | No try came to an end | | 87 ms, and 205 ms with one member paused |
+
+The likely reasons that it cannot be made sound:
+
+- A door sees only the calls that come in. A's etcd calls out past its own door, and one such call carries Raft both ways. So C's door must find A out.
+- C's door passes encrypted bytes, and does not know who calls. It needs A's count, so it must either wait for every member, the dead one too, or pass a caller whose report is late.
+- A connection that is already open is not checked. Checking every piece instead puts a round of the witnesses before each Raft heartbeat, and stops the catalog when they are slow.
+- A check that lasts for some time is no check, since the clock of a resumed machine need not jump.
+
+With A a second late, several tries with and without the check also left the catalog stalled after B's return. In the one whose logs we followed, C led, and no commit passed through it. We take it that B's and C's logs had forked.
+What is left is a door that ends TLS and reads Raft's messages, or a change to etcd.
