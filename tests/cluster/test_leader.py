@@ -11,6 +11,7 @@ from unittest.mock import Mock
 import pytest
 
 from graphquilt.cluster import coordinator, worker
+from graphquilt.dataflow.tasks import Result
 from graphquilt.driver import driver
 from graphquilt.driver.blame import Health
 from graphquilt.driver.election import DeposedError, campaign
@@ -22,7 +23,7 @@ from graphquilt.driver.schedule import Schedule
 from graphquilt.engines import Machine, Report
 from graphquilt.runs.ledger import Ledger, queue_key, run_key
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
-from graphquilt.runs.records import HistoryEntry
+from graphquilt.runs.records import Cost, HistoryEntry, Progress, Receipt, TaskId
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.disk import Copies
 from graphquilt.storage.folder import FolderBlobs
@@ -30,6 +31,7 @@ from graphquilt.storage.folder_catalog import FolderCatalog
 from graphquilt.storage.surplus import WARRANT_SECONDS
 from tests.driver.fakes import MemoryBlobs, toy_run
 from tests.driver.simulation import Simulation
+from tests.driver.test_late_commits import unanswered
 from tests.local_cluster import eventually
 from tests.runs.commands import toy_environment
 
@@ -220,6 +222,29 @@ def test_a_cancelled_runs_permits_are_not_posted_after_its_driver_has_gone_on(le
     has_gone_on.set()
     has_posted.wait()
     assert was_late == [False]
+
+
+def test_a_late_receipt_saves_no_partition_that_the_next_driver_is_to_train(ledger, elect, monkeypatch):
+    """The run was failed and resumed under one leader, so the fence does not stop that commit."""
+    run, term = queue(ledger, 1), elect()
+    earlier = Recorder(ledger, run, term.fence)
+    earlier.write([], [], Progress())
+    cost = Cost(started=1, seconds=1, cpu_seconds=1)
+    receipt = Receipt(task=TaskId("train", 0), result=Result(), worker="a", cost=cost)
+    earlier.write([receipt], [], Progress())
+    late = receipt.model_copy(update={"task": TaskId("train", 1)})
+    deliver = unanswered(ledger, lambda: earlier.write([late], [], Progress()))
+    known = []
+
+    def resume(_, receipts, disputed):
+        known.extend(receipts)
+        deliver()
+        raise EndedError("failed")
+
+    monkeypatch.setenv(PIPELINE_VARIABLE, "tests.runs.toy")
+    monkeypatch.setattr(Schedule, "resume", resume)
+    driver.Driver(run, Fleet(Mock(machines=dict), ledger, MemoryBlobs(), Mock(), term, Health())).drive()
+    assert ledger.receipts(run) == known == [receipt]
 
 
 def test_a_fleet_waits_for_a_busy_new_leader_and_abandons_no_handshake():

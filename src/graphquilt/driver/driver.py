@@ -104,6 +104,7 @@ class Driver:
 
     def _find_end(self) -> End:
         """Follow the plan, starting again for a new code version or a replan, until the run should end."""
+        self._patiently(self._recorder().shut_out_late_receipts)
         self._run = self._patiently(self._recorder().continue_current)
         if disproved := self._patiently(partial(self._fleet.ledger.progress, self._run)).disproved:
             raise GraphquiltError(disproved)

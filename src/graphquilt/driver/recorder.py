@@ -87,6 +87,19 @@ class Recorder:
             raise EndedError("failed")
         return stored
 
+    def shut_out_late_receipts(self) -> None:
+        """An earlier driver of this term may have a commit on its way, which our fence would let in.
+
+        It expects the progress to be unchanged. So from now on, a partition that has no receipt gets none
+        but ours. No task starts before the first progress is written.
+        """
+        key = progress_key(self._run)
+        while entry := self._ledger.catalog.get(key):
+            expect = {LEADER: self._fence, key: entry.revision}
+            if self._ledger.catalog.commit(expect=expect, put={key: entry.value}):
+                return
+            self._check_leading()
+
     def continue_current(self) -> RunRecord:
         """Make a run that has done no work yet continue the run that is current now.
 
