@@ -67,6 +67,16 @@ def test_a_snapshot_that_is_freed_while_it_is_verified_is_no_problem(nights, fai
     assert not verify(nights.ledger, nights.blobs, failed.run).problems
 
 
+@pytest.mark.parametrize("state", ["cancelled", "failed", "refused"])
+def test_later_runs_that_came_to_nothing_do_not_push_out_saved_partitions(nights, failed, state):
+    for run_id in "abc":
+        nights.writer(nights.submit(run_id)).conclude(End(state))
+    assert nights.clean_up(keep=2) == ["big", "b", "c"]
+    assert all(nights.blobs.audit(list(failed.saved.values()), deep=True))
+    nights.publish("d", "e")
+    assert nights.clean_up(keep=2) == ["d", "e"]
+
+
 def test_a_failed_run_keeps_its_scratch_until_another_is_submitted(nights, failed):
     inventory = Inventory(nights.ledger, nights.blobs)
     nights.clean_up(keep=3)

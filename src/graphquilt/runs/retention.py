@@ -187,7 +187,7 @@ def _retire(ledger: Ledger, fence: int, *, keep_runs: int, keep_hours: float) ->
     current, pointer = ledger.pointer()
     runs, needed = _runs_and_holds(ledger)
     runs = [stored for stored in runs if not stored.record.retired]
-    spared = _spared([record for record, _ in runs], current, ledger.succession(), keep_runs)
+    spared = _spared(ledger, [record for record, _ in runs], current, keep_runs)
     for stored in reversed(runs):
         record = stored.record
         if record.id in spared or record.state == "running" or _is_wanted(record, needed, runs):
@@ -198,14 +198,19 @@ def _retire(ledger: Ledger, fence: int, *, keep_runs: int, keep_hours: float) ->
             crash_point("after-retiring")
 
 
-def _spared(runs: Sequence[RunRecord], current: Stored | None, succession: list[str], keep: int) -> set[str]:
-    """The IDs to keep: the last `keep` of each group. Held runs never push out published ones."""
+def _spared(ledger: Ledger, runs: Sequence[RunRecord], current: Stored | None, keep: int) -> set[str]:
+    """The IDs to keep: the last `keep` of each group. Held runs never push out published ones.
+
+    Nor do runs that came to nothing push out the saved partitions of a failed one.
+    """
     current_order = current.record.order if current else 0
+    half_done = {run.id for run in runs if run.state == "failed" and ledger.keeps_its_version(run)}
     groups = (
         [run.id for run in runs],
         [run.id for run in runs if run.state == "published"],
         [run.id for run in runs if run.state == "held" and run.order > current_order],
-        succession,  # The current run, and those to which a plain rollback would go.
+        [run.id for run in runs if run.state == "published" or run.id in half_done],
+        ledger.succession(),  # The current run, and those to which a plain rollback would go.
     )
     return {run_id for group in groups for run_id in group[-keep:]}
 
