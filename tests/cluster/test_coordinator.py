@@ -273,3 +273,22 @@ def test_a_partition_whose_copies_went_before_it_was_reported_is_not_called_save
         assert min(blobs.audit(list(receipt.result.blobs.values()), deep=True)) >= 2
     gate.touch()
     cli.finish(client)
+
+
+def test_a_leader_counts_the_copies_on_a_store_that_was_added_since_it_started(cli, idle_cluster, gate):
+    """It would take a blob for lost if both copies were on such stores."""
+    file = idle_cluster.home.description_file
+    whole = file.read_text()
+    file.write_text("[[nodes]]".join(node for node in whole.split("[[nodes]]") if '"store-2"' not in node))
+    first = [*idle_cluster.names("catalog"), "coordinator-0", "store-0", "store-1"]
+    idle_cluster.start(*first)
+    idle_cluster.wait_until_ready(*first)
+    (edited := file.with_name("edited")).write_text(whole)
+    edited.replace(file)
+    idle_cluster.start("store-2", "worker-0")
+    idle_cluster.kill("store-0")
+    gate.touch()
+    client = cli.start_run("a")
+    eventually(lambda: client.poll() is not None)
+    cli.finish(client)
+    assert cli.status()["digest"] == DIGEST

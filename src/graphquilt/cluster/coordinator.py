@@ -91,6 +91,7 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
     gc.set_threshold(5_000, 2**30, 2**30)
     ledger = Ledger(home.catalog())
     blobs = home.blobs()
+    Jobs().repeat(partial(home.tell_of_new_stores, blobs), PING_SECONDS)
     Jobs().repeat(partial(_ping_stores, blobs, state), PING_SECONDS)
     address = node.url(Port.SCHEDULER, "tls")
     tls = dask_setup.mutual_tls(home.credentials)
@@ -101,6 +102,7 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
     left_run = None
     while True:
         term, reliefs = _win_election(ledger, node.name, address, scheduler, state, left_run, handicaps)
+        home.tell_of_new_stores(blobs)  # The last leader may have used them a moment ago.
         engine = DaskEngine(
             address, TaskProcesses.on_node, name=dask_setup.ENGINE_NAME, term=term, security=tls
         )

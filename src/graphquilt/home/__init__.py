@@ -251,6 +251,17 @@ class Home:
             here=Disk(self.data_dir(here) / "store", here, volume=self.volume(here)) if here else None,
         )
 
+    def tell_of_new_stores(self, blobs: "Blobs") -> None:
+        """A client that knows only some of the stores would take the blobs on the others for lost."""
+        from graphquilt.storage.replicated import ReplicatedBlobs
+
+        with suppress(UsageError):  # Someone may be editing the file.
+            if isinstance(blobs, ReplicatedBlobs) and (cluster := Home(self.location).cluster):
+                blobs.include(
+                    {node.name: node.url(Port.STORE) for node in cluster.having("store")},
+                    {node.name: node.url(Port.STORE) for node in cluster.having("worker")},
+                )
+
     def precious_blobs(self, catalog_identity: Callable[[], str] = ownership.no_catalog) -> "Blobs":
         """The blobs that lie in the home itself. A cluster's home has none."""
         if self._bucket:

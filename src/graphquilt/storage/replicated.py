@@ -58,6 +58,14 @@ class ReplicatedBlobs(Blobs):
         others = urls.keys() - {self._here.name} if self._here else urls.keys()
         self._stores.use(urls, relays=others if self._uses_relays else ())
         self._ring = ring
+        self._urls = dict(urls)
+
+    def include(self, stores: Mapping[str, str], workers: Mapping[str, str]) -> None:
+        """Use these nodes too. Those that we know keep their roles and addresses."""
+        ring = self._ring
+        if stores.keys() - ring.names or workers.keys() - ring.workers:
+            wider = Ring({*ring.names, *stores}, {*ring.workers, *workers})
+            self.use({**workers, **stores, **self._urls}, wider)
 
     @property
     def nodes(self) -> Sequence[str]:
