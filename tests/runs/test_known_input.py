@@ -411,6 +411,17 @@ def test_a_backfill_is_known_after_a_fresh_night_that_moved_on(nights, market, b
     assert nights.complete(nights.submit("missed"), market[missed]) == "held"
 
 
+@pytest.mark.parametrize("missed", range(4))
+def test_refreshes_do_not_hide_a_backfill(nights, market, missed):
+    for night in sorted({*range(5)} - {missed}):
+        assert nights.complete(nights.submit(f"n{night}"), market[night]) == "published"
+        for number in range(8):
+            census = market[night].model_copy(update={"checksum": f"{night}-{number}"})
+            refresh = nights.submit(f"n{night}-{number}", incremental=True)
+            assert nights.complete(refresh, census) == "published"
+    assert nights.complete(nights.submit("missed"), market[missed]) == "held"
+
+
 def test_a_backfill_is_known_after_a_promoted_night_that_moved_on(nights, market):
     for night in (0, 2, 3):
         nights.complete(nights.submit(f"n{night}"), market[night])

@@ -85,9 +85,7 @@ SHORT: Final = "short"
 COUNTED: Final = "counted"
 SUCCESSION_LENGTH: Final = 100
 NIGHTS_REMEMBERED: Final = 8
-_FULL_NIGHTS_REMEMBERED: Final = 3
-"""However many refreshes came between them."""
-"""The current run and a week before it."""
+"""The current run and a week before it, however many refreshes came between the full nights."""
 FORGOTTEN: Final = "~"
 """A run whose ID has been freed waits for retention under an ID that contains this character."""
 _SAVED: Final = "/saved"
@@ -409,13 +407,19 @@ class Ledger:
             nights = readable_values(self.catalog, _night_key(""), RunFacts.model_validate_json)
             if record.facts:
                 follows = None if record.concerns else record.builds_on
-                update = {"follows": follows, "is_refresh": record.spec.is_incremental}
+                continued = nights.get(follows or "")
+                last_night = continued.follows_night if continued and continued.is_refresh else follows
+                if known := nights.get(record.id):  # After a rollback, what it continued may be forgotten.
+                    last_night = known.follows_night
+                update = {
+                    "follows": follows,
+                    "follows_night": last_night,
+                    "is_refresh": record.spec.is_incremental,
+                }
                 night = nights[record.id] = record.facts.model_copy(update=update)
                 put[_night_key(record.id)] = night.model_dump_json().encode()
             full = [each for each in succession if each in nights and not nights[each].is_refresh]
-            remembered = set(
-                map(_night_key, succession[-NIGHTS_REMEMBERED:] + full[-_FULL_NIGHTS_REMEMBERED:])
-            )
+            remembered = set(map(_night_key, succession[-NIGHTS_REMEMBERED:] + full[-NIGHTS_REMEMBERED:]))
             delete += self.catalog.scan(_night_key("")).keys() - remembered
         if record.state != "running":
             delete += [queue_key(record.id), clock_key(record)]

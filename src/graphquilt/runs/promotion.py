@@ -1,12 +1,12 @@
 """Decides whether a run that completes becomes current by itself, or is held until someone promotes it."""
 
 import os
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
 from typing import Final
 
-from graphquilt.pipeline.facts import Census
+from graphquilt.pipeline.facts import Census, RunFacts
 from graphquilt.runs import checks
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import CENSUS_STEP, PastRun, RecordChanges, RunRecord, normalised
@@ -145,12 +145,12 @@ def _why_edges_are_old(
     elif has_old_name and not (moves_on or checks.lag(last_night, tonight)):
         return f"its ID or its path was first submitted before the input of run {current.id}"
     elif not checks.lag(last_night, tonight):  # Dates that end together say no more of the order than none.
-        *earlier_lines, line = _lines(ledger, run.terms.checks)
         asked = run.spec.snapshot.asked
         is_in_place = run.place == current.place or bool(asked and asked == current.spec.snapshot.asked)
-        is_same_night = tonight.has_dates and checks.are_told_apart_by_dates(line)
-        is_older = any(checks.is_backfill(tonight, each, may_correct=False) for each in earlier_lines)
-        if is_older or checks.is_backfill(tonight, line, may_correct=is_in_place or is_same_night):
+        if any(
+            _is_among(tonight, _lines(nights, run.terms.checks), is_in_place=is_in_place)
+            for nights in _with_and_without_refreshes(ledger.nights())
+        ):
             return f"its edges are those of a night before run {current.id}, unless it corrects that run"
         if _has_older_files(run, current) and not (moves_on or is_in_place):
             return f"its files are older than those of run {current.id}"
@@ -164,7 +164,26 @@ def _has_older_files(run: RunRecord, current: RunRecord) -> bool:
     return is_believed and 0 < run.spec.snapshot.written < theirs - _SAME_DELIVERY_SECONDS
 
 
-def _lines(ledger: Ledger, limits: CheckSettings) -> list[list[checks.Figures]]:
+def _is_among(tonight: checks.Figures, lines: list[list[checks.Figures]], *, is_in_place: bool) -> bool:
+    *earlier_lines, line = lines
+    is_same_night = tonight.has_dates and checks.are_told_apart_by_dates(line)
+    is_older = any(checks.is_backfill(tonight, each, may_correct=False) for each in earlier_lines)
+    return is_older or checks.is_backfill(tonight, line, may_correct=is_in_place or is_same_night)
+
+
+def _with_and_without_refreshes(runs: Mapping[str, RunFacts]) -> Iterator[Mapping[str, RunFacts]]:
+    """Refreshes are soon forgotten, and change too little to show what is usual from night to night."""
+    yield runs
+    if refreshes := [run_id for run_id, facts in runs.items() if facts.is_refresh]:
+        # A refresh that does not follow on from a night may have gone back in time, so it stays in the line.
+        yield {
+            run_id: facts.model_copy(update={"follows": facts.follows_night or facts.follows})
+            for run_id, facts in runs.items()
+            if run_id not in refreshes or not facts.follows_night
+        }
+
+
+def _lines(nights: Mapping[str, RunFacts], limits: CheckSettings) -> list[list[checks.Figures]]:
     """The nights that are known to have led to the current one, oldest first, parted before each odd one.
 
     A fresh or promoted night may have gone back in time. So those before it count only if its edges move on.
@@ -172,7 +191,7 @@ def _lines(ledger: Ledger, limits: CheckSettings) -> list[list[checks.Figures]]:
     lines: list[list[checks.Figures]] = [[]]
     seen: list[checks.Figures] = []
     last_id = None
-    for run_id, facts in ledger.nights().items():
+    for run_id, facts in nights.items():
         night = checks.Figures.of(facts)
         if facts.follows != last_id:
             if len(seen) < 2 or not checks.moves_on(night, seen[-1], seen[-2]):
