@@ -46,6 +46,7 @@ def test_damage_after_the_last_round_costs_no_bit_and_no_saved_partition(cli):
     spoiling(cli, "calm", times=0)
     assert cli.status("damaged")["digest"] == cli.status("calm")["digest"]
     assert trainings(cli, "damaged") == {1}
+    assert [partition["attempts"] for partition in cli.status("damaged")["partitions"]] == [1, 2, 1]
 
 
 def test_damage_that_stays_is_refused_after_every_attempt_and_a_crash_skips_none(cli):

@@ -207,13 +207,17 @@ def _busy_seconds(steps: Sequence[StepProgress]) -> float:
 
 def _partitions(ledger: Ledger, run: RunRecord) -> list[PartitionStatus]:
     trained = {receipt.task.number: _partition(receipt) for receipt in ledger.receipts(run, PARTITION_STEP)}
+    shown = {
+        number: _retried(partition, run.spec.failed_inspections.get(number, ()))
+        for number, partition in trained.items()
+    }
     for refusal in ledger.refusals(run):
         if "stitch_errors" in refusal.result.facts:
             facts = StitchFacts.model_validate(refusal.result.facts)
             number = refusal.task.number if facts.partition is None else facts.partition
             if number in trained:
-                trained[number] = _refused_in_stitch(trained[number], facts)
-    return [trained.get(number) or PartitionStatus(id=number) for number in range(run.partitions)]
+                shown[number] = _refused_in_stitch(trained[number], facts)
+    return [shown.get(number) or PartitionStatus(id=number) for number in range(run.partitions)]
 
 
 def _partition(receipt: Receipt) -> PartitionStatus:
@@ -226,6 +230,12 @@ def _partition(receipt: Receipt) -> PartitionStatus:
         seconds=receipt.cost.seconds,
         **facts.model_dump(include=set(PartitionStatus.model_fields)),
     )
+
+
+def _retried(trained: PartitionStatus, failed_inspections: tuple[float, ...]) -> PartitionStatus:
+    """The error that stands still comes last."""
+    errors = (*trained.errors[:-1], *failed_inspections, *trained.errors[-1:])
+    return trained.model_copy(update={"errors": errors, "attempts": len(errors)})
 
 
 def _refused_in_stitch(trained: PartitionStatus, facts: StitchFacts) -> PartitionStatus:
