@@ -187,11 +187,13 @@ class Pin:
             with self._changing, suppress(UnavailableError, UsageError):
                 if not self.closed.is_set() and not (self._hold and self._hold.alive):
                     self.connect()
-                    if self._hold:
-                        self._hold.release()
+                    # The catalog may still honour the old one, so that goes only once we have another.
+                    doubted = self._hold
                     try:
                         self._hold = self.ledger.hold(self.record.id)
                     except CatalogReplacedError:  # A restored catalog may still have the run.
+                        if doubted:
+                            doubted.let_lapse()
                         self._hold = None
                         vars(self._connections).pop("ledger", None)
                         continue
@@ -201,6 +203,8 @@ class Pin:
                         if earlier:
                             earlier.close()
                         continue
+                    if doubted:
+                        doubted.release()
                     self._leave_forebears()
 
 

@@ -17,6 +17,7 @@ from graphquilt.home import Home
 from graphquilt.runs import ledger
 from graphquilt.runs.retention import clean_up
 from graphquilt.storage.holds import Holds
+from tests.local_cluster import eventually
 from tests.published_runs import publish, random_nodes
 from tests.runs.commands import Commands
 
@@ -124,3 +125,22 @@ def test_a_paused_reader_keeps_its_run_where_it_can_lock_nothing(nights, monkeyp
         nights.ledger.catalog.delete_prefix("holds/")
         nights.publish("b", "c")
         assert nights.clean_up(keep=1) == ["a", "c"]
+
+
+def test_a_hold_that_the_catalog_still_honours_is_kept_until_there_is_another(nights, monkeypatch):
+    """After an outage of the catalog, a lease that seems to have run out has all its time again."""
+    monkeypatch.setattr(Holds, "mark", lambda *_: None)
+    monkeypatch.setattr(reader, "_CHECK_SECONDS", 0.01)
+    nights.publish("a")
+    hold, kept = ledger.Ledger.hold, []
+
+    def after_retention(*args):
+        kept.append(nights.clean_up(keep=1))
+        return hold(*args)
+
+    with closing(reader.Pin(nights.folder / "home", None)) as pinned:
+        nights.publish("b")
+        monkeypatch.setattr(ledger.Ledger, "hold", after_retention)
+        pinned._hold._deadline = 0
+        eventually(lambda: kept)
+    assert kept[0] == ["a", "b"]

@@ -139,8 +139,8 @@ class Submitter:
                 while not done.wait(_CHECK_HOLD_SECONDS):
                     with suppress(GraphquiltError):
                         if not hold.alive:
-                            hold.let_lapse()
-                            hold = self._ledger.hold(run_id)
+                            doubted, hold = hold, self._ledger.hold(run_id)
+                            doubted.let_lapse()
                             later_holds.callback(hold.release)
 
         keeper = threading.Thread(target=keep, args=[self._hold], name="hold", daemon=True)
