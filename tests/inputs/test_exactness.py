@@ -151,6 +151,14 @@ def test_it_is_refused_there_too_if_it_could_move_another_field(graph, pairs_of,
         pairs_of(write(graph / "a.csv", f'src,title,dst\n{line}\n3,"b",4\n'), max_bad_rows=10)
 
 
+@pytest.mark.parametrize("first_line", ['"Nice 15\\" screen', '"A \\"nice\\" screen'])
+def test_a_field_of_two_lines_is_refused_though_an_escaped_quote_seems_to_close_it(
+    graph, pairs_of, first_line
+):
+    with pytest.raises(BadInputError, match="a quote is not closed"):
+        pairs_of(write(graph / "a.csv", f'src,dst,review\n1,2,{first_line}\ncheap, light, fast"\n3,4,fine\n'))
+
+
 @pytest.mark.parametrize("mark", [",", "\t", "|", "^", "]", "\\"])
 def test_sound_quotes_are_read(graph, pairs_of, mark):
     text = 'src,dst\r\n1,"27"" monitor"\r\n"2",27" café\n3,"a,b"\n4,""\n'.replace(",", mark)

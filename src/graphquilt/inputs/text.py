@@ -234,6 +234,7 @@ def _refuse_stray_quotes(
 
     A field may not span lines either, since we cut files into blocks at line ends. In a column that is not
     read, text may follow the closing quote, provided that the line still has the right number of fields.
+    It must also have them if a backslash escapes a quote, as Spark writes it, or the field may still be open.
     """
     mark = f"\\x{ord(delimiter):02x}"
     field = f'("([^"]|"")*"|[^"{mark}][^{mark}]*|)'
@@ -242,10 +243,13 @@ def _refuse_stray_quotes(
     if not len(stray):
         return
     exact = f'(?:"(?:[^"]|"")*"|[^"{mark}]*)'
-    loose = f'(?:"(?:[^"]|"")*")?(?:[^"{mark}][^{mark}]*)?'
-    harmless = re.compile(mark.join(loose if column in unread else exact for column in columns))
+    readings = []
+    for within_quotes in ('[^"]|""', r'[^"\\]|""|\\.'):
+        loose = f'(?:"(?:{within_quotes})*")?(?:[^"{mark}][^{mark}]*)?'
+        readings.append(re.compile(mark.join(loose if column in unread else exact for column in columns)))
     texts = (line.decode(errors="replace") for line in stray.to_pylist())
-    if (line := next((text for text in texts if not harmless.fullmatch(text)), None)) is None:
+    harmful = (text for text in texts if not all(reading.fullmatch(text) for reading in readings))
+    if (line := next(harmful, None)) is None:
         return
     position = 0
     for column in columns:  # noqa: B007  The first that is not sound is named.
