@@ -3,7 +3,9 @@
 import gzip
 import os
 import shutil
+import tempfile
 import time
+from pathlib import Path
 
 import numpy as np
 import pyarrow.csv
@@ -14,7 +16,7 @@ from deltalake import write_deltalake
 from graphquilt import Table
 from graphquilt.home import Config
 from graphquilt.inputs.tables import canonical
-from graphquilt.pipeline.facts import Census, DistinctEdges, Survivors
+from graphquilt.pipeline.facts import Census, DistinctEdges, Log, Survivors
 from graphquilt.runs.submission import Submission, Submitter
 from graphquilt.settings import InputSettings
 from graphquilt.tools.synth import Recipe, write_graph
@@ -211,6 +213,72 @@ def test_wrong_dates_beside_an_undated_table_do_not_hold_the_next_night(nights, 
         assert nights.complete(nights.submit(f"n{day}"), ending(mixed(day, day), dated)) == "published"
 
 
+@pytest.fixture
+def tables(tmp_path):
+    """The census of some tables. Each is a range of rows. Those with times have 100 for each day."""
+    edges = np.random.default_rng(5).integers(0, 2000, (2, 30_000))
+
+    def tables(*, undated=(), hours_late=0, **dated):
+        graph = Path(tempfile.mkdtemp(dir=tmp_path))
+        for number, (relation, rows) in enumerate(dated.items()):
+            seconds = np.array(rows) * 864 + 1_700_000_000 + (3600 * hours_late if relation == "sells" else 0)
+            table = edge_table(
+                *edges[:, rows] + number, relation=relation, time=seconds.astype("datetime64[s]")
+            )
+            pq.write_table(table, graph / f"{relation}.parquet")
+        if undated:
+            pq.write_table(edge_table(*edges[::-1, undated], relation="wants"), graph / "wants.parquet")
+        return counted(graph, tmp_path / "counted")
+
+    return tables
+
+
+def states_of(nights, censuses):
+    return [nights.complete(nights.submit(f"n{number}"), each) for number, each in enumerate(censuses)]
+
+
+@pytest.mark.parametrize("missed", [40, 39], ids=["missed", "run again"])
+@pytest.mark.parametrize("last", [44, 45], ids=["corrected", "next"])
+def test_rows_that_were_deleted_from_a_log_do_not_excuse_its_backfill(nights, tables, last, missed):
+    days = [(0, 39), (0, 42), (0, 43), (0, 44), (4, last), (4, missed)]
+    states = states_of(nights, [tables(bought=range(100 * since, 100 * until)) for since, until in days])
+    assert states == ["published"] * 5 + ["held"]
+
+
+def test_wrong_dates_in_a_table_that_does_not_change_hold_no_later_night(nights, tables):
+    censuses = [
+        tables(sells=range(500), hours_late=hours, undated=range(200 * night, 200 * night + 8000))
+        for night, hours in enumerate([0, 0, 9, 0, 0])
+    ]
+    assert states_of(nights, censuses) == ["published"] * 5
+
+
+@pytest.mark.parametrize("today", [44, 45])
+@pytest.mark.parametrize("step", [1, 10], ids=["as large", "smaller"])
+def test_todays_dated_table_does_not_excuse_a_backfill_of_another(nights, tables, step, today):
+    days = [(40, 40), (42, 42), (43, 43), (44, 44), (41, today), (45, 45)]
+    censuses = [tables(bought=range(0, 100 * one, step), sells=range(100 * other)) for one, other in days]
+    assert states_of(nights, censuses) == ["published"] * 4 + ["held", "published"]
+    assert "its newest edge of relation 'bought' is older" in nights.ledger.run("n4").reason
+
+
+@pytest.mark.parametrize(
+    "sells",
+    [
+        [(3000, 0), (3000, 0), (3000, 0), (3300, 0), (3000, 0)],
+        [(3000, 0), (3100, 0), (3200, 0), (3300, 0), (3295, 0)],
+        [(3000, 0), (3100, 0), (3200, 0), (3300, 120), (3400, 0)],
+    ],
+    ids=["an offer ends", "its last few rows go", "its dates were wrong"],
+)
+def test_one_of_several_tables_may_end_sooner_on_a_sound_night(nights, tables, sells):
+    censuses = [
+        tables(bought=range(100 * day), sells=range(rows), hours_late=hours)
+        for day, (rows, hours) in enumerate(sells, start=40)
+    ]
+    assert states_of(nights, censuses) == ["published"] * 5
+
+
 def test_the_same_edges_with_older_dates_are_a_backfill(nights):
     for day, state in [(10, "published"), (16, "published"), (11, "held")]:
         assert nights.complete(nights.submit(f"n{day}"), having(week_until(10), day)) == state
@@ -392,6 +460,27 @@ def test_refreshes_do_not_show_how_many_nodes_a_night_usually_loses(nights, refr
             assert night(f"refresh-{day}-{hour}", 1, incremental=True) == "published"
         assert night(f"n{day}", share) == state
     assert night("wrecked-refresh", 0.5, incremental=True) == "held"
+
+
+@pytest.mark.parametrize(("refreshes", "incremental"), [(1, True), (9, True), (1, False)])
+def test_a_run_that_moves_the_window_is_judged_by_those_that_moved_it(nights, refreshes, incremental):
+    def night(run_id, since, share, **request):
+        counts = Survivors(nodes_before=1000, weight_before=1000, weight=round(1000 * share))
+        log = Log(rows=1000, start=since, end=9, lenient_end=9, sketch="")
+        census = FULL.model_copy(
+            update={"survivors": {"bought": {"shopper": counts}}, "logs": {"bought": log}}
+        )
+        return nights.complete(nights.submit(run_id, **request), census)
+
+    assert [night("first", 0, 1), night("refresh", 0, 1, incremental=True)] == ["published"] * 2
+    for day, share in enumerate([0.7, 0.5, 0.5], start=1):
+        assert night(f"slide-{day}", day, share, incremental=incremental) == "published"
+        assert night(f"n{day}", day, 1) == "published"
+        for hour in range(refreshes):
+            assert night(f"refresh-{day}-{hour}", day, 1, incremental=incremental) == "published"
+    assert night("wrecked-refresh", 3, 0.5, incremental=incremental) == "held"
+    assert night("wrecked-night", 3, 0.5) == "held"
+    assert night("wrecked-slide", 4, 0.05, incremental=True) == "held"
 
 
 def test_a_burst_of_edges_that_fades_is_no_backfill(nights, tmp_path):

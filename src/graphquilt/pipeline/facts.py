@@ -94,6 +94,19 @@ class DistinctEdges(Frozen):
         return math.sqrt(sampled * (1 - self.sampled_share)) / self.sampled_share
 
 
+class Log(Frozen):
+    """The edges of one relation that have times, which are in seconds since the epoch."""
+
+    rows: int
+    start: int
+    end: int
+    """Several are dated this late, so a later night does not end sooner because it has lost one or two."""
+    lenient_end: int
+    """None is dated later and believed."""
+    sketch: str
+    """Like the `long_sketch` of `DistinctEdges`."""
+
+
 class Survivors(Frozen):
     """Of a type's nodes that had edges of a relation in the continued run, those that still have some."""
 
@@ -155,6 +168,8 @@ class Census(Facts):
     """The time of the latest edge whose date is believed, in seconds since the epoch, if any has a time."""
     lenient_end: int | None = None
     """A later one, if the log has dwindled so far that an earlier night may have believed more of it."""
+    logs: dict[str, Log] = Field(default_factory=dict)
+    """For the largest few relations that have times, by their `short_name`."""
     checksum: str = ""
     """A hash of the rows that were read. It does not depend on their order, or on the files that had them."""
     survivors: dict[str, dict[str, Survivors]] = Field(default_factory=dict)
@@ -172,6 +187,11 @@ class Census(Facts):
                 f"skipped the dates of about {self.stray_times:,} edge(s), long after all the others"
             )
         return lines
+
+    def slides_from(self, before: "Census | None") -> bool:
+        """Whether some relation's oldest edges have gone since then, as when a window moves."""
+        logs = before.logs if before else {}
+        return any(log.start > logs[name].start for name, log in self.logs.items() if name in logs)
 
     def fitting(self) -> Self:
         """This census if it is small enough for the catalog, and otherwise a shorter one."""
@@ -279,3 +299,5 @@ class RunFacts(Facts):
     """Likewise: the last full night before it, if it and the refreshes between them all follow on."""
     is_refresh: bool = False
     """Likewise: whether it was incremental."""
+    has_slid: bool = False
+    """Likewise: whether its census `slides_from` that of the run that it replaced."""

@@ -13,7 +13,7 @@ from itertools import pairwise
 from statistics import median_low
 from typing import Final, Self
 
-from graphquilt.pipeline.facts import Census, Moved, Recall, Renamed, RunFacts, Survivors
+from graphquilt.pipeline.facts import Census, DistinctEdges, Log, Moved, Recall, Renamed, RunFacts, Survivors
 from graphquilt.settings import CheckSettings
 
 _LONGEST_NAME: Final = 60
@@ -55,6 +55,7 @@ class Figures:
     unrelated: str | None = None
     """Why its vectors have nothing to do with those that they would replace, whatever its drift."""
     is_refresh: bool = False
+    has_slid: bool = False
 
     @classmethod
     def of(cls, facts: RunFacts) -> Self:
@@ -66,11 +67,31 @@ class Figures:
             facts.drift_by_type,
             facts.moved,
             is_refresh=facts.is_refresh,
+            has_slid=facts.has_slid,
         )
 
     @property
     def has_dates(self) -> bool:
         return self.census is not None and self.census.end is not None
+
+    @property
+    def logs(self) -> Mapping[str, Log]:
+        return self.census.logs if self.census else {}
+
+    def only(self, relation: str) -> "Figures":
+        """The dates and the sketch that the run would have if that relation's log were all of it."""
+        if not (self.census and self.census.end is not None and (log := self.logs.get(relation))):
+            return Figures(0)
+        census = Census(
+            nodes={},
+            edges={relation: log.rows},
+            distinct=DistinctEdges(
+                by_relation={}, sampled_share=1, sketch=log.sketch, long_sketch=log.sketch
+            ),
+            end=min(log.end, self.census.end),
+            lenient_end=log.lenient_end,
+        )
+        return Figures(log.rows, census)
 
 
 def concerns(
@@ -263,13 +284,16 @@ def _lost_nodes(tonight: Figures, nights: Sequence[Figures], limits: CheckSettin
         return
     for kind in tonight.census.other_kind_of_id if limits.max_drift < 1 else ():
         yield f"the ids of type {_quoted(kind)} have changed between integers and strings"
+    telling = _telling(nights)
+    has_slid = tonight.census.slides_from(nights[-1].census)
+    peers = [night for night in telling if _is_same_sort(night, replace(tonight, has_slid=has_slid))]
     for relation, by_type in tonight.census.survivors.items():
         for kind, survivors in by_type.items():
-            recent = _recent_survival(relation, kind, nights)
-            if not tonight.is_refresh and any(night.is_refresh for night in nights):
-                # A window may slide only at night, so refreshes may lose far fewer nodes than nights do.
-                at_night = _recent_survival(relation, kind, nights, with_refreshes=False)
-                recent = min(recent, at_night, key=lambda shares: max(shares, default=_USUAL_SURVIVAL))
+            recent = _recent_survival(relation, kind, telling)
+            if not all(_is_same_sort(night, nights[-1]) for night in nights):
+                # Of a day's several runs, one may lose all the nodes that go on that day.
+                of_peers = _recent_survival(relation, kind, peers)
+                recent = min(recent, of_peers, key=lambda shares: max(shares, default=_USUAL_SURVIVAL))
             usual = max(recent, default=_USUAL_SURVIVAL)
             usually_stay = sum(share >= 1 - limits.max_shrink for share in recent) > 1
             connected = tonight.census.connected.get(relation, {})
@@ -342,15 +366,17 @@ def _least_survival(survivors: Survivors, usual: float, limits: CheckSettings) -
     return (1 - limits.max_shrink) * max(usual**_NIGHTS_OF_TURNOVER, usual / _NIGHTS_OF_TURNOVER)
 
 
-def _recent_survival(
-    relation: str, kind: str, nights: Sequence[Figures], *, with_refreshes: bool = True
-) -> list[float]:
+def _is_same_sort(one: Figures, other: Figures) -> bool:
+    """Runs that move a window are of one sort. The rest are refreshes, or nights that may move it unseen."""
+    return one.has_slid == other.has_slid and (one.has_slid or one.is_refresh == other.is_refresh)
+
+
+def _recent_survival(relation: str, kind: str, nights: Sequence[Figures]) -> list[float]:
     """Some types, such as orders in a short window, are largely new on every night.
 
     It takes two nights to show that, so that one planned change of ids does not excuse the next.
     """
-    telling = [night for night in _telling(nights) if with_refreshes or not night.is_refresh]
-    known = [night.census.survivors.get(relation, {}).get(kind) for night in telling if night.census]
+    known = [night.census.survivors.get(relation, {}).get(kind) for night in nights if night.census]
     return [survivors.share for survivors in known if survivors][-2:]
 
 
@@ -373,9 +399,12 @@ def moves_on(tonight: Figures, last_night: Figures, night_before: Figures) -> bo
 
 
 def _dated_edges_move_on(tonight: Figures, last_night: Figures, night_before: Figures) -> bool:
-    """A table without times is read as it is today, even by a backfill. So it says nothing of the dates."""
+    """A table without times is read as it is today, even by a backfill.
+
+    So it counts only if the dated edges are last night's own, and nothing but their dates can be older.
+    """
     nights = (tonight, last_night, night_before)
-    if not any(map(_dated_sketch, nights)):
+    if not any(map(_dated_sketch, nights)) or _has_same_dated_edges(tonight, last_night):
         return moves_on(*nights)
     return _sketches_move_on([_dated_sketch(night) or _long_sketch(night) for night in nights])
 
@@ -430,8 +459,8 @@ def is_backfill(tonight: Figures, line: Sequence[Figures], *, may_correct: bool)
 def ends_wrong_dates(tonight: Figures, nights: Sequence[Figures]) -> bool:
     """Whether the last of these nights end after tonight only because their dates leapt ahead.
 
-    A night from within a gap also ends between two others. But its edges neither are last night's nor move on
-    from them, and if they seem to, it is because it ends near the far side of the gap.
+    A backfill also ends before them. So tonight must correct the last, or its edges must come after every one
+    of them. If a night from within a gap seems to, it is because it ends near the far side of the gap.
     """
     sound = max((at for at, night in enumerate(nights) if not lag(tonight, night)), default=len(nights))
     if sound + 1 >= len(nights):
@@ -440,7 +469,34 @@ def ends_wrong_dates(tonight: Figures, nights: Sequence[Figures]) -> bool:
     if ahead is None or ahead <= (lag(nights[sound], tonight) or timedelta()):
         return False
     is_correction = _has_same_edges(tonight, nights[-1]) and not _has_same_edges(tonight, nights[sound])
-    return is_correction or _dated_edges_move_on(tonight, nights[-1], nights[-2])
+    return is_correction or all(
+        _dated_edges_move_on(tonight, later, earlier) for earlier, later in pairwise(nights[sound:])
+    )
+
+
+def stale_logs(tonight: Figures, nights: Sequence[Figures]) -> Iterator[tuple[str, timedelta]]:
+    """Each relation that usually goes on from night to night and now goes back, and by how much.
+
+    A table that seldom gains a row may also lose its newest ones, as when an offer ends.
+    """
+    full_nights = [night for night in nights if not night.is_refresh]
+    steps = [(a, b) for a, b in pairwise(full_nights) if any(_goes_on(name, a, b) for name in b.logs)]
+    for relation in tonight.logs:
+        ours = tonight.only(relation)
+        theirs = [night.only(relation) for night in nights]
+        is_nightly = not steps or 2 * sum(_goes_on(relation, *step) for step in steps) > len(steps)
+        if not is_nightly or _has_same_edges(ours, theirs[-1]):
+            continue
+        if (behind := lag(ours, theirs[-1])) and not ends_wrong_dates(ours, theirs):
+            yield relation, behind
+
+
+def _goes_on(relation: str, earlier: Figures, later: Figures) -> bool:
+    return (
+        relation in earlier.logs
+        and relation in later.logs
+        and (later.logs[relation].lenient_end > earlier.logs[relation].lenient_end)
+    )
 
 
 def are_told_apart_by_dates(line: Sequence[Figures]) -> bool:
@@ -474,6 +530,11 @@ def _has_same_edges(one: Figures, other: Figures) -> bool:
     if not (one.census and other.census):
         return False
     return _shared_edges(one, other) == 1 and one.census.edges == other.census.edges
+
+
+def _has_same_dated_edges(one: Figures, other: Figures) -> bool:
+    ours, theirs = ({name: log.rows for name, log in night.logs.items()} for night in (one, other))
+    return bool(ours) and ours == theirs and _dated_sketch(one) == _dated_sketch(other)
 
 
 def _shared_edges(one: Figures, other: Figures) -> float:

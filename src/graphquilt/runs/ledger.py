@@ -86,6 +86,8 @@ COUNTED: Final = "counted"
 SUCCESSION_LENGTH: Final = 100
 NIGHTS_REMEMBERED: Final = 8
 """The current run and a week before it, however many refreshes came between the full nights."""
+_SLIDES_REMEMBERED: Final = 3
+"""Runs that moved a window. They may be refreshes."""
 FORGOTTEN: Final = "~"
 """A run whose ID has been freed waits for retention under an ID that contains this character."""
 _SAVED: Final = "/saved"
@@ -409,17 +411,25 @@ class Ledger:
                 follows = None if record.concerns else record.builds_on
                 continued = nights.get(follows or "")
                 last_night = continued.follows_night if continued and continued.is_refresh else follows
+                census = record.facts.census
+                has_slid = bool(
+                    census and current and current.facts and census.slides_from(current.facts.census)
+                )
                 if known := nights.get(record.id):  # After a rollback, what it continued may be forgotten.
                     last_night = known.follows_night
+                    has_slid = known.has_slid
                 update = {
                     "follows": follows,
                     "follows_night": last_night,
                     "is_refresh": record.spec.is_incremental,
+                    "has_slid": has_slid,
                 }
                 night = nights[record.id] = record.facts.model_copy(update=update)
                 put[_night_key(record.id)] = night.model_dump_json().encode()
             full = [each for each in succession if each in nights and not nights[each].is_refresh]
-            remembered = set(map(_night_key, succession[-NIGHTS_REMEMBERED:] + full[-NIGHTS_REMEMBERED:]))
+            slid = [each for each in succession if each in nights and nights[each].has_slid]
+            older = full[-NIGHTS_REMEMBERED:] + slid[-_SLIDES_REMEMBERED:]
+            remembered = set(map(_night_key, succession[-NIGHTS_REMEMBERED:] + older))
             delete += self.catalog.scan(_night_key("")).keys() - remembered
         if record.state != "running":
             delete += [queue_key(record.id), clock_key(record)]

@@ -154,6 +154,8 @@ def _why_edges_are_old(
             return f"its edges are those of a night before run {current.id}, unless it corrects that run"
         if _has_older_files(run, current) and not (moves_on or is_in_place):
             return f"its files are older than those of run {current.id}"
+    for relation, lag in checks.stale_logs(tonight, [*earlier, last_night]):
+        return f"its newest edge of relation {relation!r} is older than that of run {current.id}, by {lag}"
     return None
 
 

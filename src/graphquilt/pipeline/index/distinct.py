@@ -15,7 +15,6 @@ import numpy as np
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.kernels.columns import F64, I32, I64
 from graphquilt.kernels.randomness import derive, hashes
-from graphquilt.method.recency import UNDATED
 from graphquilt.pipeline.facts import DistinctEdges
 
 Fingerprints: TypeAlias = dict[str, list[int]]
@@ -46,16 +45,14 @@ def sample_fingerprints(spec: RunSpec, ends: I64, relations: I32, names: list[st
     return {name: np.unique(fingerprints[relations == code]).tolist() for code, name in enumerate(names)}
 
 
-def sample_dated(spec: RunSpec, ends: I64, times: I64) -> list[int]:
-    """The fingerprints of a sample of the edges that have `times`, which is empty if the graph has none.
+def sample_dated(spec: RunSpec, ends: I64) -> list[int]:
+    """The fingerprints of a sample of these edges, which have times.
 
     Its share is a power of two, or else the growth of an undated table would change it on every night.
     """
-    if not len(times):
-        return []
     fingerprints = _fingerprints(ends)
     highest = (1 << 63 + math.ceil(math.log2(_sampled_share(spec)))) - 1
-    return sorted(set(fingerprints[(fingerprints <= highest) & (times != UNDATED)].tolist()))
+    return sorted(set(fingerprints[fingerprints <= highest].tolist()))
 
 
 def sum_rows(keys: I64, relations: I32, names: list[str], weights: F64, times: I64) -> int:
@@ -87,8 +84,12 @@ def count_distinct(spec: RunSpec, splits: Iterable[Fingerprints], dated: list[in
         sampled_share=share,
         sketch=_sketch(descending, _SKETCH_LENGTH),
         long_sketch=_sketch(descending, _LONG_SKETCH_LENGTH),
-        dated_sketch=_sketch(sorted(dated, reverse=True), _LONG_SKETCH_LENGTH) if dated else "",
+        dated_sketch=long_sketch(dated) if dated else "",
     )
+
+
+def long_sketch(fingerprints: Iterable[int]) -> str:
+    return _sketch(sorted(fingerprints, reverse=True), _LONG_SKETCH_LENGTH)
 
 
 def _sketch(descending: list[int], length: int) -> str:

@@ -21,16 +21,11 @@ from graphquilt.method.recency import UNDATED
 from graphquilt.method.signatures import Signatures, checksums, sign
 from graphquilt.method.weights import Moments, lifted, moments
 from graphquilt.pipeline import imprints
-from graphquilt.pipeline.facts import DistinctEdges
+from graphquilt.pipeline.facts import DistinctEdges, Log
 from graphquilt.pipeline.history import Night
-from graphquilt.pipeline.index.distinct import (
-    Fingerprints,
-    count_distinct,
-    sample_dated,
-    sample_fingerprints,
-    sum_rows,
-)
+from graphquilt.pipeline.index.distinct import Fingerprints, count_distinct, sample_fingerprints, sum_rows
 from graphquilt.pipeline.index.holdout import EdgeSample, Period, Unseen, sample_edges
+from graphquilt.pipeline.index.logs import SplitLog, merge_logs, split_logs
 from graphquilt.pipeline.index.stray_times import Marks
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import Frozen, InputColumn
@@ -63,7 +58,7 @@ class SplitLabels(Frozen):
     types: list[TypeUse]
     relations: dict[str, Moments]
     fingerprints: Fingerprints
-    dated_fingerprints: list[int]
+    logs: dict[str, SplitLog]
     sum_of_rows: int
     tables: list[Tally]
     dated_relations: list[str]
@@ -192,7 +187,7 @@ def parse(task: Task) -> Parsed:
             types=types,
             relations=dict(zip(relation_names, sums, strict=True)),
             fingerprints=sample_fingerprints(task.spec, hashes, relations, relation_names),
-            dated_fingerprints=sample_dated(task.spec, hashes, times),
+            logs=split_logs(task.spec, hashes, relations, relation_names, times),
             sum_of_rows=sum_of_rows,
             tables=by_table(rows.tally for rows in split),
             dated_relations=_relation_names(each for each in edges if "time" in each),
@@ -238,6 +233,7 @@ class Labels(Frozen):
     dated_relations: list[str]
     """Those that have edges with times."""
     period: Period
+    logs: dict[str, Log]
 
     @property
     def relations_with_edges(self) -> list[str]:
@@ -275,7 +271,13 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
             edges[name] += sums
     _check_count("relations", len(edges), MOST_RELATIONS)
     all_dated = sum(sum(split.marks.rows) for split in splits) == sum(sums.count for sums in edges.values())
-    dated = [] if all_dated else [each for split in splits for each in split.dated_fingerprints]
+    logs = [log for split in splits for log in split.logs.values()]
+    dated = [] if all_dated else [each for log in logs for each in log.fingerprints]
+    period = Period.of(
+        task,
+        marks=[split.marks for split in splits],
+        sampled_times=[time for split in splits for time in split.sampled_times],
+    )
     labels = Labels(
         types={use.name: use.textual for use in types},
         relations=dict(sorted(edges.items())),
@@ -283,11 +285,8 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
         checksum=f"{sum(split.sum_of_rows for split in splits) % 2**64:016x}",
         tables=tables,
         dated_relations=sorted({name for split in splits for name in split.dated_relations}),
-        period=Period.of(
-            task,
-            marks=[split.marks for split in splits],
-            sampled_times=[time for split in splits for time in split.sampled_times],
-        ),
+        period=period,
+        logs=merge_logs((split.logs for split in splits), believed_until=period.lenient_end),
     )
     type_counts, type_codes = codes_in(labels.types, [[use.name for use in split.types] for split in splits])
     relation_counts, relation_codes = codes_in(

@@ -1,0 +1,13 @@
+# n1: rows that were deleted from a log excused its backfill
+
+**Found by** a tester who attacked the recent fixes.
+
+**How it showed.** Some shoppers were erased from a log, and the last run lacked them. A night of five days before was then backfilled from the same log, and became current.
+
+**Cause.** A night that ends before the current one [is excused](bug-r24-a-backfill-became-current.md) if its edges move on from the last two runs. The deletion was one change that it kept, and the days that it lacked passed for its own.
+
+**Fix.** The excuse says that the dates of every night after the last sound one are wrong. So the edges must now move on from each of those nights, and not only from the last.
+
+**Test.** `test_rows_that_were_deleted_from_a_log_do_not_excuse_its_backfill`.
+
+**Cost.** After several nights of wrong dates, one `promote` is needed if any of them repeated the one before, or no longer shares edges with tonight.
