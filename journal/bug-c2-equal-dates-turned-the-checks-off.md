@@ -11,4 +11,4 @@
 **Test.** `test_dates_that_end_together_do_not_excuse_a_backfill` and `..._old_files`. `test_a_night_that_is_known_by_its_dates_may_be_corrected_under_another_path` guards the exception.
 
 **Cost.** Such nights now bear [the costs of those without times](bug-r24-a-backfill-became-current.md): a correction under another path that only undoes changes, or has older files, needs a `promote`.
-[The count on sound nights](holds-on-sound-nights.md) ignored dates in the test of the edges, so it covers these nights too. It was not repeated.
+[The count on sound nights](holds-on-sound-nights.md) was repeated afterwards.

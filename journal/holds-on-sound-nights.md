@@ -62,3 +62,20 @@ The last two leave out the window of one day, whose nights share too little to t
 
 In a week of Online Retail few items keep their buyers overnight, and many have the same ones, so the allowance for chance is large. With 5% of the shoppers replaced, or 8% permuted, every graph was held.
 None was when 5% of the rows got another row's target. We made each of these 66 wrecks current, held or not, and the sound night after it always passed.
+
+## After the mends of backfills and refreshes
+
+We ran seventeen chains after [c1](bug-c1-an-undated-table-excused-a-backfill.md) to c8 and [n1](bug-n1-deleted-rows-excused-a-backfill.md) to [n5](bug-n5-a-dated-table-excused-a-backfill.md), and judged the same facts
+by the rules before and after them. A held night was promoted. **Of 230 nights, the new rules held none that the old ones passed.** The wrecks and the backfills above were not given again.
+
+| Chains | Nights judged | Held before | Held now |
+|---|---|---|---|
+| The drifting market: 20,000 edges with and without times, and 200,000 with a gap | 44 | 0 | 0 |
+| Online Retail: 7 days with and without times and with gaps, 28 days nightly and weekly, and growing | 94 | 0 | 0 |
+| ... 3 days | 10 | 1 | 1 |
+| ... joined by Amazon Beauty with times, or beside it without | 19 | 0 | 0 |
+| ... 7 days in four dated relations, one of about ten rows a day | 20 | 1 | 1 |
+| ... with a refresh that moves the window by three days at once | 18 | 6 | 3 |
+| Amazon Beauty: 7 days, 28 days with times, and all history | 25 | 0 | 0 |
+
+The first of the five was a home's second night. In the others a type or a relation really did shrink by over a fifth.
