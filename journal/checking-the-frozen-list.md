@@ -55,6 +55,71 @@ None was rerun on the same commit. *Plain* is the recorder as it was before the 
    For the same reason seeds 0, 1 and 3 met only about half as many faults as the others. **Give each recorder three cores.**
 6. Both survivors waited for the third, and said so, and 39 calls of readers failed meanwhile. Seed 104 of 3bd8dba got through the same fault. In this history a leader that was cut from the stores also cost 108 s of the 120 allowed.
 
+## The histories of ba28d0f
+
+None was rerun, and none lost data or gave a wrong answer. Each had five cores of a busy machine with 32. *Load* is that machine's mean load, and how busy the five were.
+Other checks shared those cores during seeds 0 to 5, and the test suite did for the first seven minutes of seeds 0 and 1.
+
+| Commit | History | Faults | Runs | Load | What broke |
+|---|---|---|---|---|---|
+| ba28d0f | Plain, seed 0 | 16 | 45 | 144, 95% | Nothing |
+| ba28d0f | Plain, seed 1 | 18 | 48 | 144, 95% | Nothing |
+| ba28d0f | Plain, seed 2 | 17 | 46 | 112, 95% | Nothing |
+| ba28d0f | Plain, seed 3 | 10 | 26 | 112, 95% | `runs_get_through_one_fault`, under `kill:leader` (7) |
+| ba28d0f | Plain, seed 4 | 23 | 58 | 78, 85% | Nothing |
+| ba28d0f | Plain, seed 5 | 20 | 58 | 78, 87% | Nothing |
+| ba28d0f | Plain, seed 610, with `blackhole:etcd_leader` three times | 3 | 12 | 131, 60% | Nothing. Runs got through in 30, 57 and 40 s |
+| ba28d0f | `--harsh`, seed 611, with all nine faults | 9 | 44 | 83, 73% | Nothing |
+| ba28d0f | `--layout three`, seed 612, with four pauses of catalog members | 6 | 14 | 71, 49% | `runs_get_through_one_fault` and `readers_are_served`, under `kill_all_but_one_returns` (8) |
+
+7. The same seed and fault as (5). The standby led after 9 s, and tasks ran again after 25 s. Two nights were already queued, and they ended after 54 s and 119 s, so no later one could begin in time.
+   The cores were 99% busy, in part with tests and scenes that had a higher priority than tasks, which run at `nice` 19. With nothing beside it, seed 612 got through that fault on that layout in 30 s.
+   That points to the load. Seed 3 itself has not passed on this commit. **Run nothing else on a recorder's cores.**
+8. The known issue, as in (6). Both survivors waited for the third, and said so, and 38 calls failed meanwhile.
+
+Scenes beside the histories found three bugs that no rule sees. The later commits were not checked here.
+
+| Promise | The bug | Since |
+|---|---|---|
+| P53, P54 | A plain `rollback` chose its run outside its commit. Beside `rollback ID`, it made a run current that had just been rejected. The recorder never gives two such commands at once | 59519df |
+| P59, P72 | A reader that is paused for over two minutes loses its run. No reader of the recorder lives that long on one run, except those that fork, and none is paused | A known issue |
+| P43 | `cluster status` did not warn of a dead link to etcd's leader | f7a6c48 |
+
+### What checked each promise
+
+*Rule* is the rule that the list names for it, over the histories above. *Scene* is a script that was written for this check and is not kept: real nodes, each with its own network, unless it says otherwise.
+The scenes of input, reading and exports ran under 17 faults, in each of which a node was killed, paused, cut off or emptied. *Test* is what [the list](../tests/outside/PROMISES.md#what-holds-those-that-had-no-rule) names: 53 tests with 135 cases, which all passed. Its six integration tests were not run.
+
+| Promises | Checked by |
+|---|---|
+| P1, P7, P9, P17 to P19, P21 to P24, P27 to P29, P46, P48, P73, P78, P80, P81 | Rule |
+| P2 to P4, P12, P55, P94 | Rule, and further rules over the records: counts of nodes, of saved partitions and of trainings, and whether each command told the truth |
+| P5, P32 | Rule. Scene: a chain with times and string ids has the digests of an embedded one. Another processor cannot be had on one machine |
+| P6, P10, P20, P25, P35 | Rule, in part. Not checked: a retraining that succeeds, lost unsynced writes, five idle minutes, a sick worker, a task that kills its workers |
+| P8, P26, P31 | Rule. **Broken** in (7) and (8) |
+| P11, P33, P38 | Test. Scene: with both copies of last night's only large blob deleted, the night said why it started again, and ended held in 26 s |
+| P13 | Test. Embedded scene: with a hub of 20 M edges, repeated among 296,000 shoppers, the largest partition had 1.13 times the median's work |
+| P14 | Test. Scene and further rule: anchors and errors of every partition, with 8 and 16 partitions only |
+| P15 | Cannot be checked on one machine, since it is a time on 600 |
+| P16 | The recorder itself, and test |
+| P30, P34 | Rule, in part. Scene: one store saves nothing. With every store silent, `status` gave its reason only after 70 s, so a further rule that wants one in 30 s flagged seed 2. The hour was not waited for |
+| P36, P37, P41, P44, P64 | Test only |
+| P39, P40, P42 | Test. Scene: blank members found nothing, a new catalog deletes nothing, copies are counted on the disks, and three stores are added and two taken out |
+| P43 | Test, further rule and scene. **Broken:** a dead link between etcd's leader and a follower got no warning, 3 times of 3 |
+| P45, P47, P50, P52, P60, P62, P67 | Rule, and scene |
+| P49, P51 | Rule for a shrunken night. Scene: old input, rejected input, permuted ids and a broken join are held. The known issues were not tried again |
+| P53, P54 | Rule, and scene. **Broken:** a plain `rollback` beside `rollback ID` made a rejected run current, 23 times of 30 |
+| P56 to P58 | Rule. Scene: `cancel` with no coordinator frees every disk, and a deadline outlasts two leaders. A failed run kept, besides its partitions, what `set_random_exam` keeps |
+| P59, P72 | Rule, and a further rule that surplus runs go. Scene: readers outlast 190 s of a paused etcd leader and a power cut. **Broken:** a reader that was paused for 140 s lost its run, 2 times of 2 |
+| P61, P63, P68 to P71, P77, P83 | Test, and scene |
+| P65 | Scene: the metrics of the current run's date, held runs, no leader and lost blobs. The alert rules were not run |
+| P66, P74, P75, P79, P82 | Rule. Scene: odd strings and extreme integers as ids, degrees by relation, 180 searches of each kind against brute force, and five races of exports |
+| P76 | Test. Embedded scene: the index found 99.2% of the exact top 20 among 296,000 |
+| P84 | Not checked this time. It needs histories of tests/faults on Dask and Ray |
+| P85 to P87, P92, P93 | Test only, and not on Ray. Real buckets cannot be checked on one machine |
+| P88 | Not checked: its tests are integration tests, and need Airflow, Slurm and containers |
+| P89 to P91 | Test. Scene: every port with no certificate and with a reader's, a reader's commands that write, and a renewal |
+
 ## What changed in the checkers
 
 - **One rule follows a change of the interface.** A `run` may exit with 3 and leave no export if it says that its run was rolled back, and a rollback to an earlier run can have left it.
