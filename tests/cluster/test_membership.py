@@ -9,7 +9,7 @@ import httpx
 import psutil
 import pytest
 
-from graphquilt.cluster import processes
+from graphquilt.cluster import processes, reports
 from graphquilt.cluster.membership import starting
 from graphquilt.cluster.membership.etcd import Admin, Identity
 from graphquilt.cluster.membership.member_disk import MemberDisk
@@ -276,6 +276,39 @@ def test_a_new_catalog_takes_no_disk_of_the_right_one_that_is_put_back(
     eventually(lambda: members.report(B) and members.report(C))
     starting.resume(members.home)
     assert_whole(members, {"precious"})
+
+
+def test_a_restored_catalog_keeps_a_later_disk_that_is_put_back(
+    members: LocalCluster, tmp_path: Path
+) -> None:
+    for name in MEMBERS:
+        members.back_up(name)
+    write(members, "precious", through=A)
+    members.kill(*MEMBERS)
+    disk = disk_of(members, A)
+    shutil.copytree(disk.folder, tmp_path / "later")
+    for name in MEMBERS:
+        members.restore(name)
+    members.start(*MEMBERS)
+    eventually(lambda: all(map(members.report, MEMBERS)))
+    starting.resume(members.home)
+    assert_whole(members, set())
+
+    members.kill(A)
+    shutil.rmtree(disk.folder)
+    (tmp_path / "later").rename(disk.folder)
+    members.start(A)
+    assert_whole(members, set())
+    logs = "set-aside-*/member/wal/*.wal"
+    eventually(lambda: any(b"precious" in log.read_bytes() for log in disk.folder.glob(logs)))
+
+    with reports.client(members.home, 60) as http:
+        eventually(lambda: not Admin(http, members.description.node(A)).has(f"passed-over/{A}"))
+    kept = disk.folders_set_aside()
+    members.kill(A)
+    members.start(A)
+    assert_whole(members, set())
+    assert disk.folders_set_aside() == kept
 
 
 def test_empty_machines_found_nothing_without_the_token(idle_cluster: LocalCluster) -> None:

@@ -7,7 +7,7 @@ import shutil
 import socket
 import subprocess
 import threading
-from base64 import b64encode
+from base64 import b64decode, b64encode
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -212,6 +212,10 @@ class Admin:
 
     def has(self, key: str) -> bool:
         return "kvs" in self._call("kv/range", key=_text(key))
+
+    def get(self, key: str) -> str:
+        found = self._call("kv/range", key=_text(key)).get("kvs", [{}])
+        return b64decode(found[0].get("value", "")).decode()
 
     def revision_of(self, key: str) -> int:
         """When the key was last written, or 0."""

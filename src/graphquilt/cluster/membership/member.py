@@ -16,7 +16,7 @@ from graphquilt.cluster.membership.checkup import QUORUM, REPORT_SECONDS, Checku
 from graphquilt.cluster.membership.etcd import Admin, Identity, find_etcd, running_etcd
 from graphquilt.cluster.membership.member_disk import SLOTS, Count, MemberDisk
 from graphquilt.cluster.membership.moves import Moves
-from graphquilt.cluster.membership.starting import OTHERS, Start, Starter
+from graphquilt.cluster.membership.starting import OTHERS, Start, Starter, name_of_disk
 from graphquilt.cluster.membership.witnesses import Heartbeats
 from graphquilt.cluster.reports import RoleState
 from graphquilt.crashpoints import crash_point
@@ -35,6 +35,8 @@ _ALARM_SECONDS = 5
 _COMPARISONS = 3
 """How often a new copy must differ from the others before we believe it. They may be compacting."""
 _TAKE_BACK_SECONDS = 60
+_ERA_KEY = "era"
+"""It changes whenever the catalog goes on in doubt. A disk of another era may have what was lost then."""
 
 _CATCHING_UP = "its copy to catch up"
 _AGREEMENT = (
@@ -63,6 +65,8 @@ class Member:
         self._breaks_a_tie = False
         self._passed_over: list[str] = []
         """The members that are yet to be told that the catalog went on without their disks."""
+        self._new_era = ""
+        """One that this member has begun, and is yet to tell the catalog of."""
         self.starter = Starter(home, node, self.disk)
         self.state = RoleState()
         self.voters: list[str] = []
@@ -134,6 +138,7 @@ class Member:
         if (slot := self.disk.slot()) is None:
             return
         self._passed_over += self.starter.passed_over
+        self._new_era = self.starter.new_era or self._new_era
         if self.disk.state() == "suspect":
             log.warning("most catalog disks are restored copies: whatever the voters all lack is lost")
             self._seal(slot, self.starter.highest_count())
@@ -185,6 +190,9 @@ class Member:
         if not free:
             raise UnavailableError("its last request to join was granted late")
         slot = min(free, key=lambda slot: slot == self.disk.slot())
+        era = leader.get(_ERA_KEY)
+        if self._has_turned_up(era):
+            leader.put(_passed_over_key(self._node.name))
         if leader.has(_passed_over_key(self._node.name)) or self._is_foreign(slot, leader):
             self.disk.set_aside(slot)
         self.disk.wipe(slot)
@@ -203,6 +211,7 @@ class Member:
             leader.probe()
             self._catch_up(etcd, leader)
             crash_point("member-removed")
+            self.disk.record_era(slot, era)
             self._seal(slot, heartbeats)
             crash_point("member-sealed")
             self._promote(etcd, leader, new)
@@ -313,6 +322,10 @@ class Member:
 
     def _keep_last_copies(self, slot: str) -> None:
         """A member that the catalog went on without, though in doubt, never deletes the disk that it had."""
+        if self._new_era:
+            self._me.put(_ERA_KEY, self._new_era)
+            self._new_era = ""
+        self.disk.record_era(slot, self._me.get(_ERA_KEY))
         while self._passed_over:
             self._me.put(_passed_over_key(self._passed_over[-1]))
             self._passed_over.pop()
@@ -351,6 +364,12 @@ class Member:
     def _is_foreign(self, slot: str, leader: Admin) -> bool:
         """Such a slot may be the last copy of the right catalog, and the leader's a blank one."""
         return self.disk.catalog(slot) not in (None, leader.status().catalog)
+
+    def _has_turned_up(self, era: str) -> bool:
+        """Whether our disk has had no part in this era, and was not there to be weighed when it began."""
+        if (slot := self.disk.slot()) is None or self.disk.era(slot) == era:
+            return False
+        return name_of_disk(self._node.name, self.disk.count(slot).heartbeats) not in era.split()
 
     def _learner_place_is_free(self, leader: Admin) -> bool:
         """etcd allows one learner at a time. This removes any learner that nobody is going to promote."""

@@ -125,6 +125,14 @@ class MemberDisk:
     def record_former_listeners(self, slot: str, names: Collection[str]) -> None:
         write_checked(self.folder / slot / "former-listeners", " ".join(sorted(names)))
 
+    def era(self, slot: str) -> str:
+        """The era of the catalog that the slot was last known to follow. The first has no name."""
+        return read_checked(self.folder / slot / "era") or ""
+
+    def record_era(self, slot: str, era: str) -> None:
+        if era != self.era(slot):
+            write_checked(self.folder / slot / "era", era)
+
     def catalog(self, slot: str) -> int | None:
         """etcd's ID for the catalog that the slot is a copy of. A slot may have to be judged without etcd."""
         return self._from_heading(slot, 2)
