@@ -164,6 +164,27 @@ def test_a_second_cluster_with_the_same_keys_and_witnesses_stops_no_member(membe
     assert [etcd_of(members, name) for name in (A, B, C)] == running
 
 
+def test_a_second_cluster_with_the_same_witnesses_condemns_no_disk_at_a_start(members: LocalCluster) -> None:
+    members.kill(A, B, C)
+    with reports.client(members.home, 60) as http:
+        for store in members.description.having("store"):
+            url = f"{store.url(Port.SUPERVISOR)}{HEARTBEAT_PATH}/{store.name}"
+            for name in (A, B, C):
+                heartbeat = Heartbeat(member=name, count=10**6, catalog=1)
+                http.post(url, content=heartbeat.model_dump_json()).raise_for_status()
+    members.start(A, B)
+    members.wait_until_ready(A, B)
+
+
+def test_a_count_that_names_no_catalog_counts_for_all(idle_cluster: LocalCluster, tmp_path: Path) -> None:
+    witness = Witness(idle_cluster.description, tmp_path, "keys")
+    witness.hear(Heartbeat(member=A, count=5, catalog=1))
+    witness.hear(Heartbeat(member=A, count=7, catalog=2))
+    assert witness.counts_by_catalog() == {1: {A: 5}, 2: {A: 7}}
+    witness.hear(Heartbeat(member=A, count=9))
+    assert (witness.counts(), witness.counts_by_catalog()) == ({A: 9}, {1: {}, 2: {}})
+
+
 @pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="a known issue in README.md")
 def test_a_member_that_wakes_together_with_one_that_lags_is_found_out_by_no_witness(
     three: LocalCluster, tmp_path: Path

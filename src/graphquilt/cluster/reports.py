@@ -62,6 +62,8 @@ class NodeReport(Frozen):
     """Whether a suspect disk is known to be an old copy, or to be damaged."""
     catalog_count: int | None = None
     """The count of heartbeats on its disk."""
+    catalog_id: int | None = None
+    """etcd's ID for the catalog on its disk."""
     catalog_peer_url: str | None = None
     """That of the identity whose data is on its disk."""
     catalog_voters: list[str] = Field(default_factory=list)
@@ -70,6 +72,8 @@ class NodeReport(Frozen):
     """The folders that may hold what the catalog has lost."""
     heartbeats: dict[str, int] = Field(default_factory=dict)
     """The highest count that this node has witnessed from each catalog member."""
+    heartbeats_by_catalog: dict[int, dict[str, int]] = Field(default_factory=dict)
+    """The same for each catalog, since another cluster may have this witness and the same names."""
     store_catalog: str = ""
     """The identity of the catalog that its store belongs to, once it has been written to."""
     store_start: str | None = None
@@ -79,6 +83,11 @@ class NodeReport(Frozen):
     """For how many seconds its catalog member has not reached each peer, and its coordinator each store."""
     loss: float = 0
     """The share of its TCP segments that were lately sent again."""
+
+    def witnessed(self, member: str, catalog: int | None) -> int | None:
+        """The highest count that this member may have sent as a member of this catalog."""
+        own = self.heartbeats_by_catalog.get(catalog, {}) if catalog else {}
+        return own.get(member, self.heartbeats.get(member))
 
 
 def ask(home: Home, nodes: Sequence[Node]) -> dict[str, NodeReport]:

@@ -118,14 +118,17 @@ class Supervisor:
         states = {role: runner.state for role, runner in self._roles.items()}
         reasons = {role: self._obstacles.get(role) or state.waiting_for for role, state in states.items()}
         heartbeats = {}
+        by_catalog = {}
         owner = None
-        count = None
+        count = catalog_id = None
         member = self._member
         with suppress(OSError):  # A node whose disk has failed still reports.
             heartbeats = self._witness.counts()
+            by_catalog = self._witness.counts_by_catalog()
             owner = self._stamp.owner()
             if member and (slot := member.disk.slot()):
                 count = member.disk.count(slot).heartbeats
+                catalog_id = member.disk.catalog(slot)
         return NodeReport(
             name=self._node.name,
             pgid=os.getpgrp(),
@@ -136,10 +139,12 @@ class Supervisor:
             catalog_disk=self._member.disk.state() if self._member else None,
             catalog_disk_is_old=bool(member and member.disk.is_condemned()),
             catalog_count=count,
+            catalog_id=catalog_id,
             catalog_peer_url=self._node.url(SLOTS[slot]) if member and (slot := member.disk.slot()) else None,
             catalog_voters=member.voters if member else [],
             catalog_set_aside=member.disk.folders_set_aside() if member else [],
             heartbeats=heartbeats,
+            heartbeats_by_catalog=by_catalog,
             loss=self.loss.share,
             store_catalog=owner.catalog if owner else "",
             store_start=f"{self._own_start}.{self._starts.get('store', 0)}",

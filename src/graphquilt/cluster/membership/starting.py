@@ -175,7 +175,7 @@ class Starter:
             return Age.UNKNOWN
         own = self._disk.count(slot).heartbeats
         listeners = self._panel.listeners(self._disk, slot)
-        age = age_of_disk(own, listeners, self._remembered(answers), self._panel)
+        age = age_of_disk(own, listeners, self._remembered(answers, self._disk.catalog(slot)), self._panel)
         if age is Age.OLD and not self._disk.is_condemned():
             log.warning("this catalog disk is older than the one that its witnesses last heard from")
             self._disk.condemn()
@@ -183,8 +183,8 @@ class Starter:
         is_trusted = self._disk.is_as_we_left_it(slot) and (not listeners or listeners & answers.keys())
         return Age.CURRENT if age is Age.UNKNOWN and is_trusted else age
 
-    def _remembered(self, answers: Mapping[str, NodeReport]) -> dict[str, int]:
-        counts = {name: report.heartbeats.get(self._name) for name, report in answers.items()}
+    def _remembered(self, answers: Mapping[str, NodeReport], catalog: int | None = None) -> dict[str, int]:
+        counts = {name: report.witnessed(self._name, catalog) for name, report in answers.items()}
         return {name: count for name, count in counts.items() if count is not None}
 
     def _objection_to_founding(self, answers: Mapping[str, NodeReport]) -> str | None:
@@ -205,7 +205,7 @@ def name_of_disk(member: str, count: int | None) -> str:
 
 def _is_behind(member: NodeReport, answers: Mapping[str, NodeReport]) -> bool:
     """Whether a witness knows that this member's disk is old. The member itself may not know it yet."""
-    remembered = max(each.heartbeats.get(member.name, 0) for each in answers.values())
+    remembered = max(each.witnessed(member.name, member.catalog_id) or 0 for each in answers.values())
     return member.catalog_count is not None and member.catalog_count < remembered
 
 

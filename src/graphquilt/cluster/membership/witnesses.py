@@ -112,8 +112,15 @@ class Witness:
         self._writing = threading.Lock()
 
     def counts(self) -> dict[str, int]:
-        found = {member: read_checked(self._folder / member) for member in self._members}
-        return {member: int(text) for member, text in found.items() if text}
+        return self._read(self._folder)
+
+    def counts_by_catalog(self) -> dict[int, dict[str, int]]:
+        """A member is left out if its highest count named no catalog, as those of version 0.3 do not."""
+        highest = self.counts()
+        folders = (folder for folder in self._folder.glob("catalogs/*") if folder.name.isdecimal())
+        found = {int(folder.name): self._read(folder) for folder in folders}
+        known = {name for each in found.values() for name in each if each[name] >= highest.get(name, 0)}
+        return {catalog: {name: each[name] for name in known & set(each)} for catalog, each in found.items()}
 
     def hear(self, heartbeat: Heartbeat) -> Heartbeat:
         """Record a heartbeat durably, and return the highest count that this member has ever sent."""
@@ -122,13 +129,23 @@ class Witness:
         mark = self._folder / f".{heartbeat.member}"
         origin = f"{self._fingerprint} {heartbeat.catalog}"
         with self._writing:
-            count = max(heartbeat.count, self.counts().get(heartbeat.member, 0))
-            make_folder(self._folder)
-            overwrite_checked(self._folder / heartbeat.member, str(count))
+            if heartbeat.catalog is not None:
+                self._record(self._folder / "catalogs" / str(heartbeat.catalog), heartbeat)
+            count = self._record(self._folder, heartbeat)
             is_marked = read_checked(mark) == origin
             if not is_marked and count == heartbeat.count:
                 overwrite_checked(mark, origin)
         return Heartbeat(member=heartbeat.member, count=count, may_be_foreign=not is_marked)
+
+    def _read(self, folder: Path) -> dict[str, int]:
+        found = {member: read_checked(folder / member) for member in self._members}
+        return {member: int(text) for member, text in found.items() if text}
+
+    def _record(self, folder: Path, heartbeat: Heartbeat) -> int:
+        count = max(heartbeat.count, self._read(folder).get(heartbeat.member, 0))
+        make_folder(folder)
+        overwrite_checked(folder / heartbeat.member, str(count))
+        return count
 
 
 class Heartbeats:
