@@ -278,6 +278,29 @@ def test_a_new_catalog_takes_no_disk_of_the_right_one_that_is_put_back(
     assert_whole(members, {"precious"})
 
 
+def test_two_copies_bring_a_catalog_back_though_the_third_disk_holds_a_new_one(
+    members: LocalCluster, tmp_path: Path
+) -> None:
+    write(members, "precious", through=A)
+    members.kill(*MEMBERS)
+    for name in MEMBERS:
+        disk_of(members, name).folder.rename(tmp_path / name)
+    members.start(*MEMBERS)
+    for name in MEMBERS:
+        await_reason(members, name, "every member's disk is empty")
+    starting.found(members.home)
+    assert_whole(members, set())
+
+    members.kill(*MEMBERS)
+    for name in (A, B):
+        shutil.rmtree(folder := disk_of(members, name).folder)
+        shutil.copytree(tmp_path / name, folder)
+    members.start(*MEMBERS)
+    await_reason(members, C, "its disk holds another catalog")
+    starting.resume(members.home)
+    assert keys(members, B) == {"precious"}
+
+
 def test_a_restored_catalog_keeps_a_later_disk_that_is_put_back(
     members: LocalCluster, tmp_path: Path
 ) -> None:

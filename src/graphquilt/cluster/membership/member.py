@@ -16,7 +16,7 @@ from graphquilt.cluster.membership.checkup import QUORUM, REPORT_SECONDS, Checku
 from graphquilt.cluster.membership.etcd import Admin, Identity, find_etcd, running_etcd
 from graphquilt.cluster.membership.member_disk import SLOTS, Count, MemberDisk
 from graphquilt.cluster.membership.moves import Moves
-from graphquilt.cluster.membership.starting import OTHERS, Start, Starter, name_of_disk
+from graphquilt.cluster.membership.starting import ITS_OWN_CATALOG, OTHERS, Start, Starter, name_of_disk
 from graphquilt.cluster.membership.witnesses import Heartbeats
 from graphquilt.cluster.reports import RoleState
 from graphquilt.crashpoints import crash_point
@@ -42,10 +42,6 @@ _CATCHING_UP = "its copy to catch up"
 _AGREEMENT = (
     "the other members to agree, since one of their copies is damaged; "
     "`graphquilt cluster resume` takes the leader's"
-)
-_ITS_OWN_CATALOG = (
-    "an operator, since its disk holds another catalog than the one that is running: "
-    "put back the other members' folders too, or move this one's `catalog` folder aside"
 )
 _ROOM = "room: its data fills the quota, so raise catalog_quota_mib"
 
@@ -105,7 +101,7 @@ class Member:
         while True:
             if leader := self._leader():
                 if (slot := self.disk.slot()) and self._is_foreign(slot, leader):
-                    self.state.waiting_for = _ITS_OWN_CATALOG
+                    self.state.waiting_for = ITS_OWN_CATALOG
                 elif self._is_sealed(leader.node) and self._learner_place_is_free(leader):
                     return self._rejoin(leader)
             else:

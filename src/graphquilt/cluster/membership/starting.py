@@ -8,6 +8,7 @@ overrule them with `found` and `resume`. journal/etcd-membership.md and journal/
 import logging
 import secrets
 import time
+from collections import Counter
 from collections.abc import Collection, Mapping, Sequence, Set
 from enum import Enum, auto
 from typing import Final
@@ -25,6 +26,10 @@ from graphquilt.home import Home, Node, Port
 log = logging.getLogger(__name__)
 
 OTHERS: Final = "the other catalog members"
+ITS_OWN_CATALOG: Final = (
+    "an operator, since its disk holds another catalog than most members' do: "
+    "put back the other members' folders too, or move this one's `catalog` folder aside"
+)
 PERMIT_PATH: Final = "/permit"
 _PERMISSION_SECONDS: Final = 10.0
 """A permission expires quickly, because it applies to the state that the operator saw."""
@@ -118,6 +123,12 @@ class Starter:
         permission = self.permission
         answers = reports.ask(self._home, self._witnesses)
         age = self._check_age(answers)
+        if self._is_outnumbered(answers):
+            return Start.WAIT, ITS_OWN_CATALOG
+        for name in self._other_catalogs(answers):  # Such a disk is of no use to ours.
+            answers[name] = answers[name].model_copy(
+                update={"catalog_disk": "empty", "catalog_disk_is_old": False}
+            )
         known = {name: report.catalog_disk for name, report in answers.items()}
         own = known[self._name] = self._disk.state()
         disks = {member.name: known.get(member.name) for member in self._members}
@@ -152,13 +163,24 @@ class Starter:
         return start, f"{silent}, since its own disk {doubt}; {_ADVICE} without {silent}"
 
     def is_alone(self) -> bool:
-        return self._lacks_company(reports.ask(self._home, self._witnesses))
+        answers = reports.ask(self._home, self._witnesses)
+        return self._lacks_company(answers) or self._is_outnumbered(answers)
 
     def highest_count(self) -> int:
         """The highest count of heartbeats that this member's disk, or any witness that answers, has."""
         slot = self._disk.slot()
         own = self._disk.count(slot).heartbeats if slot else 0
         return max([own, *self._remembered(reports.ask(self._home, self._witnesses)).values()])
+
+    def _other_catalogs(self, answers: Mapping[str, NodeReport]) -> dict[str, int]:
+        """The members whose disks hold another catalog than ours does, and which."""
+        if (slot := self._disk.slot()) is None or (own := self._disk.catalog(slot)) is None:
+            return {}
+        return {name: its for name, each in answers.items() if (its := each.catalog_id) and its != own}
+
+    def _is_outnumbered(self, answers: Mapping[str, NodeReport]) -> bool:
+        disks = Counter(self._other_catalogs(answers).values())
+        return max(disks.values(), default=0) >= majority_of(len(self._members))
 
     def _lacks_company(self, answers: Mapping[str, NodeReport]) -> bool:
         """Whether a member is silent, and too few of the others could vote. Then no etcd may run and wait.
