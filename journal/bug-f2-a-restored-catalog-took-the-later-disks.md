@@ -1,0 +1,15 @@
+# f2: a restored catalog deleted all three later disks
+
+**Who found it.** A tester who tried to break the fix of [o1](bug-o1-a-blank-catalog-took-the-right-disks.md).
+
+**How it showed.** The catalog was restored from a backup. The later folders then turned up, and were put back one machine at a time. Each member joined the restored catalog, and deleted its own copy at that start or the next.
+
+**The cause.** o1 compares etcd's ID for the catalog, which a backup shares. And only the disks that were in place at the restore were marked as passed over.
+
+**The fix.** Whenever the catalog goes on in doubt, it begins a new *era*, with a random name. Each member notes the era on its disk. A disk of another era, unless it was in place when this one began,
+is treated like one that was passed over: it is set aside for good, and `cluster status` says so.
+
+**The test.** `test_a_restored_catalog_keeps_a_later_disk_that_is_put_back`.
+
+**The cost.** One key, which each member reads every five seconds, and one small file. 0.3 ignores both. After such a restart a disk that has nothing more may be set aside too, such as an older backup.
+A restore that nobody can notice, of whole volumes and of all their witnesses, begins no era.
