@@ -6,10 +6,11 @@
 
 **The cause.** o1 compares etcd's ID for the catalog, which a backup shares. And only the disks that were in place at the restore were marked as passed over.
 
-**The fix.** Whenever the catalog goes on in doubt, it begins a new *era*, with a random name. Each member notes the era on its disk. A disk of another era, unless it was in place when this one began,
+**The fix.** Whenever the catalog goes on in doubt, it begins a new *era*, with a random name. Each member notes the era on its disk. A disk of another era
 is treated like one that was passed over: it is set aside for good, and `cluster status` says so.
 
 **The test.** `test_a_restored_catalog_keeps_a_later_disk_that_is_put_back`.
 
 **The cost.** One key, which each member reads every five seconds, and one small file. 0.3 ignores both. After such a restart a disk that has nothing more may be set aside too, such as an older backup.
+We tried to spare those that were in place at the restart, by their counts of heartbeats, but a restored disk takes on the count of the later one.
 A restore that nobody can notice, of whole volumes and of all their witnesses, begins no era.

@@ -317,6 +317,12 @@ def test_a_restored_catalog_keeps_a_later_disk_that_is_put_back(
     starting.resume(members.home)
     assert_whole(members, set())
 
+    def has_dealt_with_its_disks() -> bool:
+        with reports.client(members.home, 60) as http, suppress(UnavailableError):
+            return not Admin(http, members.description.node(A)).has(f"passed-over/{A}")
+        return False
+
+    eventually(has_dealt_with_its_disks)
     members.kill(A)
     shutil.rmtree(disk.folder)
     (tmp_path / "later").rename(disk.folder)
@@ -325,8 +331,7 @@ def test_a_restored_catalog_keeps_a_later_disk_that_is_put_back(
     logs = "set-aside-*/member/wal/*.wal"
     eventually(lambda: any(b"precious" in log.read_bytes() for log in disk.folder.glob(logs)))
 
-    with reports.client(members.home, 60) as http:
-        eventually(lambda: not Admin(http, members.description.node(A)).has(f"passed-over/{A}"))
+    eventually(has_dealt_with_its_disks)
     kept = disk.folders_set_aside()
     members.kill(A)
     members.start(A)

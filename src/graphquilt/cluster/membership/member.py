@@ -1,6 +1,7 @@
 """Runs a node's etcd member once: decides how it may start, starts it, and watches it until it ends."""
 
 import logging
+import secrets
 import subprocess
 import time
 from collections.abc import Iterator, Mapping
@@ -16,7 +17,7 @@ from graphquilt.cluster.membership.checkup import QUORUM, REPORT_SECONDS, Checku
 from graphquilt.cluster.membership.etcd import Admin, Identity, find_etcd, running_etcd
 from graphquilt.cluster.membership.member_disk import SLOTS, Count, MemberDisk
 from graphquilt.cluster.membership.moves import Moves
-from graphquilt.cluster.membership.starting import ITS_OWN_CATALOG, OTHERS, Start, Starter, name_of_disk
+from graphquilt.cluster.membership.starting import ITS_OWN_CATALOG, OTHERS, Start, Starter
 from graphquilt.cluster.membership.witnesses import Heartbeats
 from graphquilt.cluster.reports import RoleState
 from graphquilt.crashpoints import crash_point
@@ -61,8 +62,7 @@ class Member:
         self._breaks_a_tie = False
         self._passed_over: list[str] = []
         """The members that are yet to be told that the catalog went on without their disks."""
-        self._new_era = ""
-        """One that this member has begun, and is yet to tell the catalog of."""
+        self._begins_an_era = False
         self.starter = Starter(home, node, self.disk)
         self.state = RoleState()
         self.voters: list[str] = []
@@ -134,7 +134,7 @@ class Member:
         if (slot := self.disk.slot()) is None:
             return
         self._passed_over += self.starter.passed_over
-        self._new_era = self.starter.new_era or self._new_era
+        self._begins_an_era |= self.starter.is_in_doubt
         if self.disk.state() == "suspect":
             log.warning("most catalog disks are restored copies: whatever the voters all lack is lost")
             self._seal(slot, self.starter.highest_count())
@@ -187,7 +187,7 @@ class Member:
             raise UnavailableError("its last request to join was granted late")
         slot = min(free, key=lambda slot: slot == self.disk.slot())
         era = leader.get(_ERA_KEY)
-        if self._has_turned_up(era):
+        if (sealed := self.disk.slot()) and self.disk.era(sealed) != era:
             leader.put(_passed_over_key(self._node.name))
         if leader.has(_passed_over_key(self._node.name)) or self._is_foreign(slot, leader):
             self.disk.set_aside(slot)
@@ -318,9 +318,9 @@ class Member:
 
     def _keep_last_copies(self, slot: str) -> None:
         """A member that the catalog went on without, though in doubt, never deletes the disk that it had."""
-        if self._new_era:
-            self._me.put(_ERA_KEY, self._new_era)
-            self._new_era = ""
+        if self._begins_an_era:
+            self._me.put(_ERA_KEY, secrets.token_hex(8))
+            self._begins_an_era = False
         self.disk.record_era(slot, self._me.get(_ERA_KEY))
         while self._passed_over:
             self._me.put(_passed_over_key(self._passed_over[-1]))
@@ -360,12 +360,6 @@ class Member:
     def _is_foreign(self, slot: str, leader: Admin) -> bool:
         """Such a slot may be the last copy of the right catalog, and the leader's a blank one."""
         return self.disk.catalog(slot) not in (None, leader.status().catalog)
-
-    def _has_turned_up(self, era: str) -> bool:
-        """Whether our disk has had no part in this era, and was not there to be weighed when it began."""
-        if (slot := self.disk.slot()) is None or self.disk.era(slot) == era:
-            return False
-        return name_of_disk(self._node.name, self.disk.count(slot).heartbeats) not in era.split()
 
     def _learner_place_is_free(self, leader: Admin) -> bool:
         """etcd allows one learner at a time. This removes any learner that nobody is going to promote."""

@@ -6,7 +6,6 @@ overrule them with `found` and `resume`. journal/etcd-membership.md and journal/
 """
 
 import logging
-import secrets
 import time
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence, Set
@@ -104,8 +103,8 @@ class Starter:
         self._witnesses = [cluster.node(name) for name in self._panel.names]
         self.passed_over: list[str] = []
         """The members whose disks may have what is lost if this one starts as was last decided."""
-        self.new_era = ""
-        """If that start is in doubt, a name for what follows it, and then the disks that were weighed."""
+        self.is_in_doubt = False
+        """Whether that start may be from an old copy."""
         self._permission = ""
         self._permitted_until = 0.0
 
@@ -143,8 +142,7 @@ class Starter:
         unheard = [name for name, state in disks.items() if state in (None, "suspect") and name != self._name]
         known_to_be_older = set() if self._name in old else old
         self.passed_over = [name for name in unheard if is_in_doubt and name not in known_to_be_older]
-        weighed = [name_of_disk(name, each.catalog_count) for name, each in answers.items() if name in disks]
-        self.new_era = " ".join([secrets.token_hex(8), *weighed]) if is_in_doubt else ""
+        self.is_in_doubt = is_in_doubt
         if is_permitted:
             disks = {name: state or "empty" for name, state in disks.items()}
         start = start_without_quorum(self._name, disks, age, old=old, is_permitted=is_permitted)
@@ -219,10 +217,6 @@ class Starter:
         if silent and len(stores) - len(silent) < majority_of(len(stores)):
             return f"{', '.join(silent)} to confirm that this cluster is new"
         return None
-
-
-def name_of_disk(member: str, count: int | None) -> str:
-    return f"{member}:{count}"
 
 
 def _is_behind(member: NodeReport, answers: Mapping[str, NodeReport]) -> bool:
