@@ -107,6 +107,8 @@ class Pin:
         self._changing = threading.Lock()
         self._connections = _Connections(home)
         self._is_inherited = False
+        self._hold_is_outdated = False
+        """Whether it is renewed by an earlier cluster.toml, whose addresses may all be gone."""
         with ExitStack() as undo:
             undo.callback(self._connections.close)
             ledger = self.ledger
@@ -178,6 +180,7 @@ class Pin:
         """Its machines may all be replaced while we are open. Reads under way keep their old clients."""
         with self._changing, self._connecting, suppress(UsageError):
             if not (self.closed.is_set() or self._is_inherited) and self._connections.refresh():
+                self._hold_is_outdated = True
                 self._open_blobs()
 
     def _keep_holding(self) -> None:
@@ -185,7 +188,8 @@ class Pin:
         while not self.closed.wait(_CHECK_SECONDS):
             self._follow_the_cluster()
             with self._changing, suppress(UnavailableError, UsageError):
-                if not self.closed.is_set() and not (self._hold and self._hold.alive):
+                is_held = self._hold and self._hold.alive and not self._hold_is_outdated
+                if not self.closed.is_set() and not is_held:
                     self.connect()
                     # The catalog may still honour the old one, so that goes only once we have another.
                     doubted = self._hold
@@ -203,6 +207,7 @@ class Pin:
                         if earlier:
                             earlier.close()
                         continue
+                    self._hold_is_outdated = False
                     if doubted:
                         doubted.release()
                     self._leave_forebears()

@@ -9,10 +9,12 @@ import pyarrow.parquet as pq
 
 import graphquilt
 from graphquilt import reader
+from graphquilt.cluster import reports
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home
 from graphquilt.home.setup import create_reader
 from graphquilt.runs.ledger import Ledger
+from graphquilt.storage import holds
 from tests.local_cluster import eventually
 from tests.published_runs import publish, random_nodes
 
@@ -58,9 +60,28 @@ def test_an_open_reader_follows_the_stores_to_their_new_machines(cluster, tmp_pa
                     )
             edited.replace(file)
         cluster.start(*stores)
+        moved = Home(cluster.home.path).require_cluster().having("store")
+        eventually(lambda: len(reports.store_starts(reports.ask(cluster.home, moved), moved)) == len(moved))
 
         def is_served():
             with suppress(UnavailableError):
                 return np.allclose(run.vectors("product", ids), vectors, atol=1e-4)
 
         eventually(is_served)
+
+
+def test_an_open_reader_holds_its_run_by_a_new_description_before_its_hold_has_ended(
+    cluster, tmp_path, monkeypatch
+):
+    """The hold that it has is renewed at the old addresses, which may all be gone."""
+    publish(cluster.home.path, random_nodes(product=[1, 2, 3]))
+    create_reader(cluster.home, home := Home(tmp_path / "reader"))
+    monkeypatch.setattr(reader, "_CHECK_SECONDS", 0.01)
+    monkeypatch.setattr(holds, "HOLD_SECONDS", 3600)
+
+    with closing(cluster.home.catalog()) as catalog, graphquilt.open(home.path):
+        first = catalog.scan("holds/").keys()
+        worker = f'"{cluster.names("worker")[0]}"'
+        (edited := tmp_path / "edited").write_text(home.description_file.read_text().replace(worker, '"new"'))
+        edited.replace(home.description_file)
+        eventually(lambda: catalog.scan("holds/").keys() - first)
