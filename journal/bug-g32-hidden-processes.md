@@ -15,3 +15,5 @@ Both runs are now published, in order.
 **Test.** `test_another_users_command_that_the_machine_hides_is_not_taken_for_dead`. It needs root.
 
 **Cost.** None.
+
+**Found later,** by the tester of this fix, from the code. A command that could not see its own process would have failed (`test_a_command_starts_where_it_cannot_see_its_own_process`).

@@ -11,3 +11,5 @@
 **The test.** `test_a_removal_that_arrives_again_later_spares_the_next_graph_of_that_name` sends every request of a removal again. The tester's relay knew the old request by its size, so it no longer finds one to hold.
 
 **The cost.** A graph of over 100 parts goes in several commits. If the command is killed between them, the rest is refused as incomplete until it is repeated.
+
+**Checked.** Another tester stalled the new request with such a relay, and the graph stayed, four times of four. They found the test as strict, except that it lost no answer. `test_a_removal_that_gets_no_answer_ends_the_old_graph_and_not_the_next` does.

@@ -11,3 +11,5 @@
 **Test.** `test_a_bucket_need_neither_copy_nor_delete` and `test_a_bucket_that_is_only_busy_gets_no_mark_that_a_rollback_could_not_stop`.
 
 **Cost.** A 400 that would have passed also gets the direct write, which a rollback cannot stop once it is on its way.
+
+**Found later,** by the tester of this fix, from the code. S3 also answers a timeout with 400. That is now waited out, like a 408.

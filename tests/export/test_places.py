@@ -179,7 +179,13 @@ def test_a_bucket_need_neither_copy_nor_delete(run, s3_url, monkeypatch, method,
 
 
 @pytest.mark.parametrize(
-    "answer", ["408 Request Timeout", "429 Too Many Requests", "503 Service Unavailable"]
+    "answer",
+    [
+        "400 Bad Request: <Code>RequestTimeout</Code>",
+        "408 Request Timeout",
+        "429 Too Many Requests",
+        "503 Service Unavailable",
+    ],
 )
 def test_a_bucket_that_is_only_busy_gets_no_mark_that_a_rollback_could_not_stop(s3_url, monkeypatch, answer):
     def refuse(*_):

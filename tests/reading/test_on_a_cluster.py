@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 import graphquilt
 from graphquilt import reader
 from graphquilt.cluster import reports
-from graphquilt.errors import UnavailableError
+from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.home import Home
 from graphquilt.home.setup import create_reader
 from graphquilt.runs.ledger import Ledger
@@ -64,7 +64,7 @@ def test_an_open_reader_follows_the_stores_to_their_new_machines(cluster, tmp_pa
         eventually(lambda: len(reports.store_starts(reports.ask(cluster.home, moved), moved)) == len(moved))
 
         def is_served():
-            with suppress(UnavailableError):
+            with suppress(UnavailableError, BlobLostError):  # The stores are starting.
                 return np.allclose(run.vectors("product", ids), vectors, atol=1e-4)
 
         eventually(is_served)

@@ -421,3 +421,13 @@ def test_a_queued_run_that_will_continue_a_fresh_one_is_not_said_to_be_unrelated
     assert status(nights.ledger, "tue").concerns == ()
     nights.report(tue, "parse", {})
     assert "unrelated" in status(nights.ledger, "tue").concerns[0]
+
+
+def test_a_rollback_that_was_lost_does_not_take_another_change_of_its_run_for_its_own(nights, monkeypatch):
+    nights.publish("mon", "tue")
+
+    def change_it():
+        assert nights.ledger.change(nights.ledger.find("mon"), expect={})
+
+    lose_an_answer(nights, monkeypatch, applied=False, meanwhile=change_it)
+    assert nights.roll_back() == "mon"

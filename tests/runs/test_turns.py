@@ -15,6 +15,7 @@ import pytest
 from graphquilt import embed
 from graphquilt.driver import caller, election
 from graphquilt.driver.election import DeposedError
+from graphquilt.driver.turns import _Command
 from graphquilt.embedding import carried_out
 from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Config, Home
@@ -422,3 +423,11 @@ def test_nights_that_all_miss_their_deadlines_do_not_pile_up(cli, ledger, toy, m
     for run_id in "abcd":
         assert next_night(cli, run_id, deadline=3600).state == "failed"
     assert "a" not in [run.id for run in ledger.runs()]
+
+
+def test_a_command_starts_where_it_cannot_see_its_own_process(monkeypatch):
+    def hidden(_):
+        raise PermissionError
+
+    monkeypatch.setattr("graphquilt.driver.turns.start_of", hidden)
+    assert _Command.ours().lives() is None

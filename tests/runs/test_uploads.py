@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from graphquilt.errors import GraphquiltError, UsageError
+from graphquilt.errors import GraphquiltError, OutcomeUnknownError, UsageError
 from graphquilt.home import Config
 from graphquilt.inputs import sources, stored
 from graphquilt.inputs.files import SourceFile
@@ -144,3 +144,26 @@ def test_a_graph_of_many_parts_is_removed_whole(graphs):
         graphs.add_part(URL, Part(index=index, of=1000), lambda copy: copy([]))
     graphs.remove(URL)
     assert graphs.urls() == []
+
+
+@pytest.mark.parametrize("applied", [True, False])
+def test_a_removal_that_gets_no_answer_ends_the_old_graph_and_not_the_next(nights, graphs, upload, applied):
+    catalog, held_back = nights.ledger.catalog, []
+
+    def commit(**request):
+        if held_back or not request.get("delete"):
+            return catalog.commit(**request)
+        held_back.append(request)
+        if applied:
+            catalog.commit(**request)
+            upload()
+        raise OutcomeUnknownError("no answer")
+
+    upload()
+    StoredGraphs(Mock(wraps=catalog, commit=commit), nights.blobs).remove(URL)
+    if not applied:
+        assert graphs.urls() == []
+        upload()
+    catalog.commit(**held_back[0])
+    nights.clean_up(keep=1)
+    assert graphs.urls() == [URL] and all(nights.blobs.audit(graphs.blobs(URL), deep=True))

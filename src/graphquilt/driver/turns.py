@@ -67,8 +67,10 @@ class _Command(Frozen):
 
     @classmethod
     def ours(cls) -> Self:
-        pid = os.getpid()
-        return cls(namespace=pid_namespace(), pid=pid, started=start_of(pid), began=time.time())
+        started = None
+        with suppress(PermissionError):  # /proc may be that of another namespace.
+            started = start_of(os.getpid())
+        return cls(namespace=pid_namespace(), pid=os.getpid(), started=started, began=time.time())
 
     def lives(self) -> bool | None:
         """None if it is on another machine, or hidden from us, so that we cannot tell."""

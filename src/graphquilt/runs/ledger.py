@@ -638,7 +638,7 @@ class Ledger:
         def settle() -> bool:
             while self.pointer().revision == current and self.find(run_id).revision == target.revision:
                 self._roll_back(target, current)
-            return self.find(run_id).revision != target.revision
+            return self.find(run_id).revision != target.revision and self.pointer().revision != current
 
         try:
             return patiently(settle)

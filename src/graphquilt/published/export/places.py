@@ -267,7 +267,10 @@ class Bucket:
         except GraphquiltError as error:
             if not self.has(draft):  # Stores differ in how they say that it is gone.
                 return
-            if isinstance(error, UnavailableError) and not _WILL_NOT_COPY.search(str(error)):
+            has_timed_out = "RequestTimeout" in str(error.__context__)  # S3 gives that the status 400.
+            if isinstance(error, UnavailableError) and (
+                has_timed_out or not _WILL_NOT_COPY.search(str(error))
+            ):
                 raise
             self.write(SUCCESS, [])  # A store that will not copy gets a mark that no rollback can stop.
 
