@@ -12,4 +12,7 @@ A sound table may lose its newest rows. So a relation counts only if it went on 
 **Test.** `test_todays_dated_table_does_not_excuse_a_backfill_of_another`. `test_one_of_several_tables_may_end_sooner_on_a_sound_night` guards the sound nights.
 
 **Cost.** 4 kB in the census for each of those relations, and one more sort of each split's times. `CODE_VERSION` rose, but the vectors are the same.
-A night needs a `promote` if a nightly table loses its ten newest rows and gains none. Two tables of one relation still have one end.
+A night needs a `promote` if a nightly table loses its ten newest rows and gains none.
+
+**Still open.** Two tables of one relation have one end. Nothing names a table from night to night, since its path may change, and no other way was tried.
+`test_todays_table_does_not_excuse_a_backfill_of_another_of_the_same_relation` is expected to fail.

@@ -245,6 +245,18 @@ def test_rows_that_were_deleted_from_a_log_do_not_excuse_its_backfill(nights, ta
     assert states == ["published"] * 5 + ["held"]
 
 
+def test_a_backfill_is_held_though_its_log_loses_far_more_rows_than_it_gains_on_every_night(nights, tables):
+    days = [(0, 60), (4, 61), (8, 62), (12, 60)]
+    states = states_of(nights, [tables(bought=range(100 * since, 100 * until)) for since, until in days])
+    assert states == ["published"] * 3 + ["held"]
+
+
+def test_wrong_dates_in_a_log_that_loses_rows_hold_no_later_night(nights, tables):
+    days = [(0, 60, 0), (4, 61, 200), (8, 62, 200), (12, 63, 0)]
+    censuses = [tables(sells=range(100 * since, 100 * until), hours_late=late) for since, until, late in days]
+    assert states_of(nights, censuses) == ["published"] * 4
+
+
 def test_wrong_dates_in_a_table_that_does_not_change_hold_no_later_night(nights, tables):
     censuses = [
         tables(sells=range(500), hours_late=hours, undated=range(200 * night, 200 * night + 8000))
@@ -260,6 +272,13 @@ def test_todays_dated_table_does_not_excuse_a_backfill_of_another(nights, tables
     censuses = [tables(bought=range(0, 100 * one, step), sells=range(100 * other)) for one, other in days]
     assert states_of(nights, censuses) == ["published"] * 4 + ["held", "published"]
     assert "its newest edge of relation 'bought' is older" in nights.ledger.run("n4").reason
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
+def test_todays_table_does_not_excuse_a_backfill_of_another_of_the_same_relation(nights, tables):
+    days = [(40, 40), (42, 42), (43, 43), (41, 44)]
+    censuses = [tables(bought=[*range(0, 100 * one, 2), *range(1, 100 * other, 2)]) for one, other in days]
+    assert states_of(nights, censuses) == ["published"] * 3 + ["held"]
 
 
 @pytest.mark.parametrize(

@@ -105,6 +105,14 @@ class Log(Frozen):
     """None is dated later and believed."""
     sketch: str
     """Like the `long_sketch` of `DistinctEdges`."""
+    newest_bins: list[int] = Field(default_factory=list)
+    """The few bytes of the sketch whose edges first came latest."""
+
+    def has_newest_of(self, other: "Log") -> bool:
+        """Whether it has most of the other's newest edges, whatever their dates."""
+        ours = bytes.fromhex(self.sketch)
+        theirs = bytes.fromhex(other.sketch)
+        return 2 * sum(ours[place] == theirs[place] for place in other.newest_bins) > len(other.newest_bins)
 
 
 class Survivors(Frozen):

@@ -90,6 +90,7 @@ class Figures:
             ),
             end=min(log.end, self.census.end),
             lenient_end=log.lenient_end,
+            logs={relation: log},
         )
         return Figures(log.rows, census)
 
@@ -468,10 +469,17 @@ def ends_wrong_dates(tonight: Figures, nights: Sequence[Figures]) -> bool:
     ahead = lag(tonight, nights[sound + 1])
     if ahead is None or ahead <= (lag(nights[sound], tonight) or timedelta()):
         return False
+    if any(_is_cut_short(log, nights[-1].logs.get(relation)) for relation, log in tonight.logs.items()):
+        return False
     is_correction = _has_same_edges(tonight, nights[-1]) and not _has_same_edges(tonight, nights[sound])
     return is_correction or all(
         _dated_edges_move_on(tonight, later, earlier) for earlier, later in pairwise(nights[sound:])
     )
+
+
+def _is_cut_short(log: Log, other: Log | None) -> bool:
+    """Whether it lacks the other's newest edges and brings no newer ones, whatever else has been deleted."""
+    return other is not None and other.has_newest_of(log) and not log.has_newest_of(other)
 
 
 def stale_logs(tonight: Figures, nights: Sequence[Figures]) -> Iterator[tuple[str, timedelta]]:

@@ -45,14 +45,17 @@ def sample_fingerprints(spec: RunSpec, ends: I64, relations: I32, names: list[st
     return {name: np.unique(fingerprints[relations == code]).tolist() for code, name in enumerate(names)}
 
 
-def sample_dated(spec: RunSpec, ends: I64) -> list[int]:
-    """The fingerprints of a sample of these edges, which have times.
+def sample_dated(spec: RunSpec, ends: I64, times: I64) -> list[tuple[int, int]]:
+    """The fingerprints of a sample of these edges, each with the first of its times.
 
     Its share is a power of two, or else the growth of an undated table would change it on every night.
     """
     fingerprints = _fingerprints(ends)
     highest = (1 << 63 + math.ceil(math.log2(_sampled_share(spec)))) - 1
-    return sorted(set(fingerprints[fingerprints <= highest].tolist()))
+    rows = np.flatnonzero(fingerprints <= highest)
+    rows = rows[np.argsort(times[rows], kind="stable")]
+    distinct, firsts = np.unique(fingerprints[rows], return_index=True)
+    return list(zip(distinct.tolist(), times[rows[firsts]].tolist(), strict=True))
 
 
 def sum_rows(keys: I64, relations: I32, names: list[str], weights: F64, times: I64) -> int:
@@ -90,6 +93,11 @@ def count_distinct(spec: RunSpec, splits: Iterable[Fingerprints], dated: list[in
 
 def long_sketch(fingerprints: Iterable[int]) -> str:
     return _sketch(sorted(fingerprints, reverse=True), _LONG_SKETCH_LENGTH)
+
+
+def times_of_bins(sample: Iterable[tuple[int, int]]) -> dict[int, int]:
+    """For each bin of the `long_sketch`, the first time of the edge that leaves its byte there."""
+    return {fingerprint % _LONG_SKETCH_LENGTH: time for fingerprint, time in sorted(sample, reverse=True)}
 
 
 def _sketch(descending: list[int], length: int) -> str:

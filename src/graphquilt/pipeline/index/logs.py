@@ -10,10 +10,11 @@ from graphquilt.kernels.columns import I32, I64
 from graphquilt.kernels.grouping import bounds_of
 from graphquilt.method.recency import UNDATED
 from graphquilt.pipeline.facts import Log, short_name
-from graphquilt.pipeline.index.distinct import long_sketch, sample_dated
+from graphquilt.pipeline.index.distinct import long_sketch, sample_dated, times_of_bins
 from graphquilt.settings import Frozen
 
 _NEWEST_KEPT = 10
+_NEWEST_BINS = 5
 _MOST_LOGS = 8
 """Each takes 4 kB of the census."""
 
@@ -25,7 +26,8 @@ class SplitLog(Frozen):
     start: int
     newest: list[int]
     """The latest few times."""
-    fingerprints: list[int]
+    sample: list[tuple[int, int]]
+    """Fingerprints and their times."""
 
 
 def split_logs(spec: RunSpec, ends: I64, relations: I32, names: list[str], times: I64) -> dict[str, SplitLog]:
@@ -42,7 +44,7 @@ def split_logs(spec: RunSpec, ends: I64, relations: I32, names: list[str], times
                 rows=len(rows),
                 start=int(ordered[0]),
                 newest=ordered[-_NEWEST_KEPT:].tolist(),
-                fingerprints=sample_dated(spec, ends[:, rows]),
+                sample=sample_dated(spec, ends[:, rows], times[rows]),
             )
     return logs
 
@@ -61,10 +63,13 @@ def _merged(parts: Sequence[SplitLog], believed_until: int) -> Log:
     # Where strays have crowded out all of a split's newest times, it may end as late as any.
     believed = [[time for time in part.newest if time <= believed_until] for part in parts]
     newest = sorted(time for times in believed for time in times or [believed_until])[-_NEWEST_KEPT:]
+    sample = [each for part in parts for each in part.sample]
+    bins = sorted((time, place) for place, time in times_of_bins(sample).items() if time <= believed_until)
     return Log(
         rows=sum(part.rows for part in parts),
         start=min(part.start for part in parts),
         end=newest[0],
         lenient_end=newest[-1],
-        sketch=long_sketch(each for part in parts for each in part.fingerprints),
+        sketch=long_sketch(fingerprint for fingerprint, _ in sample),
+        newest_bins=[place for _, place in bins[-_NEWEST_BINS:]],
     )

@@ -272,7 +272,7 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
     _check_count("relations", len(edges), MOST_RELATIONS)
     all_dated = sum(sum(split.marks.rows) for split in splits) == sum(sums.count for sums in edges.values())
     logs = [log for split in splits for log in split.logs.values()]
-    dated = [] if all_dated else [each for log in logs for each in log.fingerprints]
+    dated = [] if all_dated else [fingerprint for log in logs for fingerprint, _ in log.sample]
     period = Period.of(
         task,
         marks=[split.marks for split in splits],
