@@ -7,6 +7,7 @@
 **Cause.** The hubs make the frame one clump, so chance misses by very little. The only links are those of the tree, which the trained frame hardly follows. A perfect partition scored as badly as the real one.
 
 **Fix.** Where a perfect partition would be refused, and two random landmarks have a cosine of .8 or more, held-out anchors must land where a perfect partition would put them. The graph now scores .19.
+That missed looser clumps. Since [n6](bug-n6-a-loose-crowd-was-refused.md) it serves only where hardly any links are arcs.
 
 **What failed.** Doing so in any frame let scrambled anchors pass in all 16 partitions of two graphs with communities. Their landmarks have cosines under .2, and those of the refused graphs had .9.
 

@@ -242,6 +242,38 @@ def test_a_crowd_that_shares_a_few_hubs_is_not_refused_for_a_few_edges_within_it
             assert all(first_error(second, partition) > THRESHOLD for partition in range(3))
 
 
+def crowd(nodes, edges_within, seed):
+    within = np.random.default_rng(seed).integers(nodes, size=(2, edges_within))
+    return edge_table(*SHAPES["biclique"](nodes), dst_type="b"), edge_table(*within)
+
+
+def test_a_crowd_that_is_only_a_loose_clump_is_not_refused_and_still_shows_damage(tmp_path):
+    first = embed(tmp_path, *crowd(1500, 150, seed=0), partitions=3)
+    second = run(first.spec.model_copy(update={"previous": first.manifest}), first.blobs, until="train")
+    assert all(errors[0] < 0.6 for errors in second.facts("train", "errors"))
+    for name, damage in DAMAGES.items():
+        with damage():
+            fails = [first_error(second, partition) > THRESHOLD for partition in range(3)]
+        # Many of a crowd's anchors are alike, so that a scramble may leave a partition as it was.
+        assert any(fails) if name == "scrambled anchors" else all(fails)
+
+
+@pytest.mark.parametrize("seed", [6, 11])
+def test_the_first_night_of_a_small_crowd_is_not_refused_and_still_shows_damage(tmp_path, seed):
+    done = embed(tmp_path, *crowd(300, 20, seed), partitions=4, until="train")
+    assert done.refusal is None
+    with DAMAGES["scrambled anchors"]():
+        assert done.again("train", until="train").refusal
+
+
+def test_a_clump_is_no_excuse_for_scrambled_anchors_if_arcs_tie_them_to_each_other(tmp_path):
+    first = embed(tmp_path, *crowd(6000, 100, seed=1), partitions=3)
+    second = run(first.spec.model_copy(update={"previous": first.manifest}), first.blobs, until="train")
+    assert second.refusal is None
+    with DAMAGES["scrambled anchors"]():
+        assert any(first_error(second, partition) > THRESHOLD for partition in range(3))
+
+
 def test_a_frame_of_one_or_two_directions_fails_no_sound_partition_and_still_shows_a_turned_one(tmp_path):
     edges = edge_table(*SHAPES["noise"](1000))
     done = embed(tmp_path, edges, partitions=1, nodes_per_landmark=200, seed=7, until="train")

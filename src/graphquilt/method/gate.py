@@ -38,6 +38,7 @@ _PROBES = 16_384
 _OWN_PROBES = 2048
 FEWEST_PROBES = 32
 _FEWEST_NODES = 5
+_FEWEST_PLACED_BY_ARCS = 3
 _MOST_ARCS_OF_A_PROBED_NODE = 128
 
 
@@ -111,11 +112,12 @@ def _has_untrained_nodes(subgraph: Subgraph, model: Model) -> bool:
 
 
 def _held_out_error(subgraph: Subgraph, model: Model, fitted: procrustes.Fit) -> float | None:
-    """Landmarks that seldom meet are linked by chance, which a trained frame does not follow.
+    """Landmarks that seldom meet are linked by chance, which a frame need not follow.
 
-    Then it is enough if the partition's own held-out anchors are clearly in place, as their arcs have put
-    them. Hubs may belong nowhere, and then nothing can place them. If the frame is one clump, the links
-    need only put them where they would in a perfect partition.
+    Then it is enough if those links that are arcs put the held-out anchors clearly in place. In a trained
+    frame it is also enough if the partition's own are clearly in place, as training has put them. Hubs may
+    belong nowhere, and then nothing can place them. If that frame is one clump, and too few links are arcs,
+    the links need only put the anchors where they would in a perfect partition.
     """
     anchors = subgraph.anchors
     rows = anchors.held_out_rows
@@ -128,24 +130,33 @@ def _held_out_error(subgraph: Subgraph, model: Model, fitted: procrustes.Fit) ->
 
     ties = _held_out_ties(subgraph)
     by_links = ties.sums(model.table)
-    if not (subgraph.has_trained_frame and len(anchors.links)):
-        return error_of(by_links)
+    error = error_of(by_links)
+    if not len(anchors.links) or (not subgraph.has_trained_frame and (error or 0) <= USUAL_ALIGNMENT_LIMIT):
+        return error
     perfect = Model.on(fixed_point.empty_table(subgraph.size), 0)
     perfect.set(anchors.rows, anchors.frame)
     if_perfect = ties.sums(perfect.table)
     error_if_perfect = procrustes.distance(if_perfect, in_frame, everywhere)
     if error_if_perfect <= tuning.WORST_ERROR_OF_THE_FRAME:
-        return error_of(by_links)
-    degrees = handles.degrees(subgraph.handles[rows])
-    if np.median(degrees) >= MOST_ARCS:
-        return error_of(np.zeros_like(by_links))
-    is_fair = subgraph.mask(subgraph.owned)[rows] & (degrees < MOST_ARCS)
-    own = error_of(model.vectors(rows) * is_fair[:, None])
-    if own is not None and own <= tuning.WORST_ERROR_OF_THE_FRAME:
-        return own
-    if error_if_perfect > USUAL_ALIGNMENT_LIMIT and _is_one_clump(everywhere):
+        return error
+    if subgraph.has_trained_frame:
+        degrees = handles.degrees(subgraph.handles[rows])
+        if np.median(degrees) >= MOST_ARCS:
+            return error_of(np.zeros_like(by_links))
+        is_fair = subgraph.mask(subgraph.owned)[rows] & (degrees < MOST_ARCS)
+        if _is_clear(own := error_of(model.vectors(rows) * is_fair[:, None])):
+            return own
+    by_arcs = _held_out_ties(subgraph, only_arcs=True).sums(model.table)
+    if by_arcs.any(axis=1).sum() >= _FEWEST_PLACED_BY_ARCS:
+        of_arcs = error_of(by_arcs)
+        return of_arcs if _is_clear(of_arcs) else error
+    if subgraph.has_trained_frame and error_if_perfect > USUAL_ALIGNMENT_LIMIT and _is_one_clump(everywhere):
         return error_of(by_links, targets=if_perfect)
-    return error_of(by_links)
+    return error
+
+
+def _is_clear(error: float | None) -> bool:
+    return error is not None and error <= tuning.WORST_ERROR_OF_THE_FRAME
 
 
 def _is_one_clump(frame: F32) -> bool:
@@ -153,16 +164,20 @@ def _is_one_clump(frame: F32) -> bool:
     return bool(np.square(centre).sum() >= tuning.COSINE_OF_A_CLUMP)
 
 
-def _held_out_ties(subgraph: Subgraph) -> Arcs:
+def _held_out_ties(subgraph: Subgraph, only_arcs: bool = False) -> Arcs:
     """Each held-out anchor is put at the mean of the trained vectors that it is tied to, as the frame did.
 
     So it lands on its frame vector only if the rotation brings those back onto theirs. The ties are its
-    links, or in an incremental run its arcs.
+    links, or in an incremental run its arcs. `only_arcs` leaves out the links that are weaker than an arc,
+    and those to a node that much of the partition shares.
     """
     rows = subgraph.anchors.held_out_rows
     ties = subgraph.arcs
     if len(subgraph.anchors.links):
         links = linked(subgraph.anchors.links, rows, subgraph.handles[: subgraph.size])
+        if only_arcs:
+            is_crowded = _is_crowded(subgraph.handles[links.heads], subgraph.size)
+            links = links.where((links.weights >= tuning.COOCCURRENCES_OF_AN_ARC) & ~is_crowded)
         ties = links._replace(weights=np.sqrt(links.weights))
     damping = handles.damping(subgraph.handles) * ~subgraph.mask(rows)
     return ties.of_nodes(rows).normalised(damping)
@@ -297,9 +312,12 @@ def probes(arcs: Arcs, nodes: I64, tails: I32, count: int, size_of_a_partition: 
     tails = tails[turns * len(tails) // max(count, 1)]
     chosen, firsts = np.unique(arcs.bounds[tails] + turns % arcs.counts()[tails], return_index=True)
     heads = arcs.heads[chosen]
-    is_crowded = handles.degrees(nodes[heads]) >= tuning.CROWD_OF_A_PARTITION * size_of_a_partition
-    fair = (arcs.weights[chosen] > 0.5) & ~is_crowded
+    fair = (arcs.weights[chosen] > 0.5) & ~_is_crowded(nodes[heads], size_of_a_partition)
     return tails[firsts][fair], heads[fair]
+
+
+def _is_crowded(nodes: I64, size_of_a_partition: float) -> Mask:
+    return handles.degrees(nodes) >= tuning.CROWD_OF_A_PARTITION * size_of_a_partition
 
 
 def _margins(tails: I64, full_margin: float) -> F32:
